@@ -1,0 +1,3 @@
+module github.com/tapseal/tapseal
+
+go 1.26.8
