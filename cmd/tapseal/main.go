@@ -1,0 +1,58 @@
+// Tapseal audits an AI operator's inference traffic: taps commit to every
+// answer before releasing it, and checkers replay a random sample.
+//
+// This one command runs every role and every tool. Each subcommand has its own
+// file, which takes flags in and makes one call out. The exit status is 0 for
+// success, 1 when a verification fails, and 2 for any other error.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type commands struct {
+	Version versionCmd `cmd:"" help:"Print the version of this binary."`
+}
+
+// A verificationError says that a check ran to its end and the evidence failed
+// it, as opposed to a check that could not be made.
+type verificationError struct{ error }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+
+	parser := kong.Must(new(commands),
+		kong.Name("tapseal"),
+		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command, err := parser.Parse(os.Args[1:])
+	if err != nil {
+		err = fmt.Errorf("%w; see tapseal --help", err)
+	} else {
+		err = command.Run()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "tapseal:", err)
+	}
+	os.Exit(exitStatus(err))
+}
+
+func exitStatus(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.As(err, new(verificationError)):
+		return 1
+	default:
+		return 2
+	}
+}
