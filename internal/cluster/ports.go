@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"strconv"
+	"syscall"
+)
+
+// Nodes listen below the ports that the kernel gives to outgoing connections,
+// which start at 32768 on Linux. A port from net.Listen(":0") would not do: any
+// connection could take it while its node is down.
+const (
+	firstPort = 10000
+	lastPort  = 32767
+)
+
+// freePorts returns n loopback ports that nobody listens on.
+//
+// A port can be idle and yet spoken for, by a cluster that is starting or
+// stopped. So all of a user's clusters take ports in turn from one locked
+// cursor, and a port comes round again only after some 22,000 others.
+func freePorts(n int) ([]int, error) {
+	cursor, err := os.OpenFile(fmt.Sprintf("/tmp/tapseal-ports-%d", os.Getuid()), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer cursor.Close()
+	if err := syscall.Flock(int(cursor.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, err
+	}
+	last, err := io.ReadAll(cursor)
+	if err != nil {
+		return nil, err
+	}
+	port, err := strconv.Atoi(string(last))
+	if err != nil || port < firstPort {
+		port = firstPort + rand.N(lastPort-firstPort)
+	}
+
+	var ports []int
+	for tried := 0; len(ports) < n; tried++ {
+		if tried > lastPort-firstPort {
+			return nil, errors.New("too few free loopback ports")
+		}
+		if port++; port > lastPort {
+			port = firstPort
+		}
+		// Dial, not listen: a child that is forked meanwhile would hold the
+		// listener open for a moment after it is closed here.
+		if conn, err := net.Dial("tcp", net.JoinHostPort(loopback, strconv.Itoa(port))); err == nil {
+			conn.Close()
+			continue
+		}
+		ports = append(ports, port)
+	}
+	_, err = cursor.WriteAt([]byte(strconv.Itoa(port)), 0)
+	return ports, err
+}

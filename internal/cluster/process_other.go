@@ -1,0 +1,11 @@
+//go:build !linux
+
+package cluster
+
+import "syscall"
+
+// childAttributes gives a child its own process group, so that Ctrl-C reaches
+// only the parent. Only Linux can also end the child when its parent is killed.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true}
+}

@@ -1,0 +1,169 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A node that dies is restarted after minRestartDelay, doubled up to
+// maxRestartDelay for as long as it keeps dying young.
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 2 * time.Second
+)
+
+// A supervisor keeps the processes of one folder's nodes running.
+type supervisor struct {
+	dir     Dir
+	restart bool
+	bypass  bool
+	log     *slog.Logger
+	fail    context.CancelCauseFunc // ends the whole cluster
+
+	mu       sync.Mutex
+	manifest Manifest
+	serving  bool // cluster.json exists and is kept up to date
+}
+
+// run starts every node, publishes the manifest once all are ready, and returns
+// when ctx has ended and every process is gone.
+func (s *supervisor) run(ctx context.Context, onServing func(Manifest)) error {
+	running, fail := context.WithCancelCause(ctx)
+	s.fail = fail
+	nodes := slices.Clone(s.manifest.Nodes)
+
+	// Taps stop first, so that what they admitted can still be committed.
+	behindTaps, stopBehindTaps := context.WithCancel(context.WithoutCancel(ctx))
+	var taps, others sync.WaitGroup
+	for i, node := range nodes {
+		if node.Role == "tap" {
+			taps.Go(func() { s.keep(running, i, node) })
+		} else {
+			others.Go(func() { s.keep(behindTaps, i, node) })
+		}
+	}
+	if s.awaitReady(running, nodes) {
+		var serving Manifest
+		s.update(func() {
+			s.serving = true
+			serving = s.manifest
+			serving.Nodes = slices.Clone(serving.Nodes)
+		})
+		onServing(serving)
+	}
+	<-running.Done()
+	taps.Wait()
+	stopBehindTaps()
+	others.Wait()
+	os.Remove(s.dir.manifest())
+	if ctx.Err() != nil {
+		return nil
+	}
+	return context.Cause(running)
+}
+
+// keep runs the i-th node again and again until ctx ends.
+func (s *supervisor) keep(ctx context.Context, i int, node Node) {
+	entry := &s.manifest.Nodes[i]
+	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
+		began := time.Now()
+		state := s.runProcess(ctx, node.Argv, node.Log, &entry.PID)
+		if state == nil {
+			return
+		}
+		s.log.Warn("node ended", "node", node.Name, "how", state.String(), "log", node.Log)
+		if !s.isServing() && (state.ExitCode() > 0 || !s.restart) {
+			s.fail(fmt.Errorf("%s failed to start: %s (from %s)", node.Name, LogTail(node.Log, 1), node.Log))
+			return
+		}
+		if s.bypass && node.Role == "tap" {
+			bare := append(slices.Clip(node.Argv), "--bare")
+			if s.runProcess(ctx, bare, s.dir.Log(node.Name+"-bypass"), &entry.BypassPID) == nil {
+				return
+			}
+			s.update(func() { entry.BypassPID = 0 })
+		}
+		if !s.restart {
+			return
+		}
+		if time.Since(began) > maxRestartDelay {
+			delay = minRestartDelay
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
+// runProcess runs argv and notes its pid in the manifest. It returns how the
+// process ended by itself, or nil if the cluster is stopping.
+func (s *supervisor) runProcess(ctx context.Context, argv []string, log string, pid *int) *os.ProcessState {
+	process, err := StartProcess(argv, log)
+	if err != nil {
+		s.fail(err)
+		return nil
+	}
+	s.update(func() { *pid = process.PID() })
+	select {
+	case <-ctx.Done():
+		process.Stop()
+		return nil
+	case <-process.Done():
+		return process.Wait()
+	}
+}
+
+// update changes the manifest and, once the cluster is serving, its file.
+func (s *supervisor) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	if !s.serving {
+		return
+	}
+	if err := writeJSON(s.dir.manifest(), s.manifest); err != nil {
+		s.log.Error("cluster.json is out of date", "error", err)
+	}
+}
+
+func (s *supervisor) isServing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.serving
+}
+
+// awaitReady reports whether each node became ready before ctx ended. It has no
+// time limit of its own, since a host may be waiting for others to start.
+func (s *supervisor) awaitReady(ctx context.Context, nodes []Node) bool {
+	remind := time.Tick(10 * time.Second)
+	for _, node := range nodes {
+		for err := Ready(ctx, node.Monitor); err != nil; err = Ready(ctx, node.Monitor) {
+			select {
+			case <-ctx.Done():
+				return false
+			case <-remind:
+				s.log.Info("still waiting", "node", node.Name, "why", err, "log", node.Log)
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}
+	return true
+}
+
+// LogTail returns the last lines of a log, or why they cannot be read.
+func LogTail(path string, lines int) string {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	all := strings.Split(strings.TrimSpace(string(data)), "\n")
+	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}
