@@ -1,0 +1,240 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A Role is what a node does, and so what it may ask of others.
+type Role string
+
+// Replayers have no role of their own: they hold their checker's key.
+const (
+	Tap     Role = "tap"
+	Gateway Role = "gateway"
+	Vault   Role = "vault"
+	Replica Role = "replica"
+	Office  Role = "office"
+	Checker Role = "checker"
+)
+
+// Roles lists every role.
+var Roles = []Role{Tap, Gateway, Vault, Replica, Office, Checker}
+
+// Checkers is how many checkers there are. Two of them make a verdict.
+const Checkers = 3
+
+// A Node is one machine that the accord names.
+type Node struct {
+	Name     string   `toml:"name"`
+	Role     Role     `toml:"role"`
+	Key      Key      `toml:"key"`                // Ed25519, for its TLS and its signatures
+	Addr     string   `toml:"addr,omitempty"`     // host:port that other nodes dial
+	Public   string   `toml:"public,omitempty"`   // URL of a tap's link or the office's console
+	Gateways []string `toml:"gateways,omitempty"` // the gateways behind a tap, preferred first
+}
+
+// A Model is a declared model: the name that clients ask for, and the digest of its weights.
+type Model struct {
+	Name   string `toml:"name"`
+	Digest Hash   `toml:"digest"`
+}
+
+// A Duration is a time.Duration with a text form such as "1h".
+type Duration struct{ time.Duration }
+
+func (d Duration) MarshalText() ([]byte, error) { return []byte(d.String()), nil }
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	d.Duration, err = time.ParseDuration(string(text))
+	return err
+}
+
+// Policy holds the numbers that the parties agreed on.
+type Policy struct {
+	Epoch         Duration `toml:"epoch"`          // time between seals
+	Samples       uint32   `toml:"samples"`        // challenges for an epoch of that length
+	Deadline      Duration `toml:"deadline"`       // ledger time allowed for revealing that many
+	Overdue       Duration `toml:"overdue"`        // lateness at which a missing seal stops service, and a missing draw or verdict is a finding
+	Grace         Duration `toml:"grace"`          // wait for a third checker, after an epoch's last verdict
+	ReceiptWindow Duration `toml:"receipt_window"` // how long a finished epoch's records are kept
+	Silence       Duration `toml:"silence"`        // silence after which a lane is fenced
+	Probe         Duration `toml:"probe"`          // mean time between a checker's probes of a healthy link
+
+	MaxBody   uint32   `toml:"max_body"`   // bytes in a request
+	MaxTokens uint32   `toml:"max_tokens"` // tokens in an answer
+	MaxAge    Duration `toml:"max_age"`    // life of an exchange
+
+	// Budgets, for each link in each epoch.
+	GapBudget        Duration `toml:"gap_budget"`
+	RestartBudget    uint32   `toml:"restart_budget"`
+	UnansweredBudget uint64   `toml:"unanswered_budget"` // input bytes of exchanges with no output
+}
+
+// Terms are the text of an accord.
+type Terms struct {
+	Name       string  `toml:"name"`
+	Nonce      Hash    `toml:"nonce"`       // random, so that no two accords share an identity
+	Operator   Key     `toml:"operator"`    // Ed25519, with which the operator agrees to amendments
+	OpeningKey Key     `toml:"opening_key"` // X25519, whose secret half only the checkers hold
+	DrawKey    Key     `toml:"draw_key"`    // the office's VRF key
+	Policy     Policy  `toml:"policy"`
+	Models     []Model `toml:"model"`
+	Nodes      []Node  `toml:"node"`
+}
+
+func (t *Terms) code(c *canon.Coder) {
+	c.Name(&t.Name)
+	c.Fixed(t.Nonce[:])
+	c.Fixed(t.Operator[:])
+	c.Fixed(t.OpeningKey[:])
+	c.Fixed(t.DrawKey[:])
+	t.Policy.code(c)
+	canon.List(c, &t.Models, func(m *Model, c *canon.Coder) {
+		c.Name(&m.Name)
+		m.Digest.code(c)
+	})
+	canon.List(c, &t.Nodes, func(n *Node, c *canon.Coder) {
+		c.Name(&n.Name)
+		c.Name((*string)(&n.Role))
+		c.Fixed(n.Key[:])
+		c.Name(&n.Addr)
+		c.Name(&n.Public)
+		canon.List(c, &n.Gateways, func(name *string, c *canon.Coder) { c.Name(name) })
+	})
+}
+
+func (p *Policy) durations() []*Duration {
+	return []*Duration{&p.Epoch, &p.Deadline, &p.Overdue, &p.Grace, &p.ReceiptWindow, &p.Silence, &p.Probe, &p.MaxAge, &p.GapBudget}
+}
+
+func (p *Policy) code(c *canon.Coder) {
+	for _, d := range p.durations() {
+		codeDuration(c, &d.Duration)
+	}
+	c.U32(&p.Samples)
+	c.U32(&p.MaxBody)
+	c.U32(&p.MaxTokens)
+	c.U32(&p.RestartBudget)
+	c.U64(&p.UnansweredBudget)
+}
+
+// codeDuration codes nanoseconds.
+func codeDuration(c *canon.Coder, d *time.Duration) {
+	ns := uint64(*d)
+	if c.U64(&ns); c.Reading() {
+		*d = time.Duration(ns)
+		c.Require(*d >= 0, "negative duration")
+	}
+}
+
+var (
+	validName = regexp.MustCompile(`^[a-z][a-z0-9.-]{0,62}$`)
+	validText = regexp.MustCompile(`^[ -~]{0,255}$`)
+)
+
+// check returns everything that is wrong with t.
+func (t *Terms) check() error {
+	var errs []error
+	want := func(ok bool, format string, args ...any) {
+		if !ok {
+			errs = append(errs, fmt.Errorf(format, args...))
+		}
+	}
+	p := &t.Policy
+	want(t.Name != "" && validText.MatchString(t.Name), "the accord needs a name of printable ASCII")
+	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{}, "the accord needs the operator, opening and draw keys")
+	want(!slices.ContainsFunc(p.durations(), func(d *Duration) bool { return d.Duration <= 0 }), "every duration in the policy must be positive")
+	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
+	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
+	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
+	want(len(t.Models) > 0, "the accord declares no model")
+	for i, m := range t.Models {
+		want(validName.MatchString(m.Name), "model name %q must be lower-case letters, digits, dots and dashes", m.Name)
+		want(!slices.ContainsFunc(t.Models[:i], func(o Model) bool { return o.Name == m.Name }), "model %s is declared twice", m.Name)
+	}
+	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}
+	for _, n := range t.Nodes {
+		want(validName.MatchString(n.Name), "node name %q must be lower-case letters, digits, dots and dashes", n.Name)
+		want(slices.Contains(Roles, n.Role), "%s has the unknown role %q", n.Name, n.Role)
+		want(roles[n.Name] == "", "%s is named twice", n.Name)
+		want(n.Key != Key{}, "%s has no key", n.Name)
+		want(owners[n.Key] == "", "%s has the same key as %s", n.Name, owners[n.Key])
+		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public), "%s has an address that is not printable ASCII", n.Name)
+		want(n.Addr != "" || n.Role == Tap || n.Role == Office, "%s needs an addr", n.Name)
+		want(n.Role != Tap || n.Public != "" && len(n.Gateways) > 0, "%s needs a public URL and a gateway", n.Name)
+		roles[n.Name], owners[n.Key] = n.Role, n.Name
+		count[n.Role]++
+	}
+	for _, n := range t.Nodes {
+		for _, g := range n.Gateways {
+			want(roles[g] == Gateway, "%s lists %q, which is not a gateway", n.Name, g)
+		}
+	}
+	want(count[Replica] == 3 || count[Replica] == 5, "there must be 3 or 5 replicas, not %d", count[Replica])
+	want(count[Checker] == Checkers, "there must be %d checkers, not %d", Checkers, count[Checker])
+	want(count[Office] == 1, "there must be one office, not %d", count[Office])
+	want(count[Tap] > 0 && count[Vault] > 0, "there must be a tap and a vault")
+	return errors.Join(errs...)
+}
+
+// An Accord is a set of valid terms, with the terms that it amended. It never changes.
+type Accord struct {
+	Terms
+	id        Hash
+	byName    map[string]Node
+	byKey     map[Key]Node
+	amendment *Amendment // nil for the first terms
+	previous  *Accord
+}
+
+// NewAccord validates the first terms of an accord. The caller must not change them afterwards.
+func NewAccord(t Terms) (*Accord, error) {
+	if err := t.check(); err != nil {
+		return nil, err
+	}
+	a := &Accord{Terms: t, byName: map[string]Node{}, byKey: map[Key]Node{}}
+	a.id = sha256.Sum256(canon.Append([]byte(tagPrefix+"accord\n"), t.code))
+	for _, n := range t.Nodes {
+		a.byName[n.Name], a.byKey[n.Key] = n, n
+	}
+	return a, nil
+}
+
+// ID is the accord's identity: the hash of its first terms. Amendments keep it.
+func (a *Accord) ID() Hash { return a.id }
+
+// Node returns the node with the given name.
+func (a *Accord) Node(name string) (Node, bool) { n, ok := a.byName[name]; return n, ok }
+
+// NodeWithKey returns the node that holds the given key.
+func (a *Accord) NodeWithKey(key Key) (Node, bool) { n, ok := a.byKey[key]; return n, ok }
+
+// Names returns the names of the nodes with the given role, in the accord's order.
+func (a *Accord) Names(role Role) []string {
+	var names []string
+	for _, n := range a.Nodes {
+		if n.Role == role {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+// Majority is the number of replicas that make one.
+func (a *Accord) Majority() int { return len(a.Names(Replica))/2 + 1 }
+
+// Model returns the digest declared under the given name.
+func (a *Accord) Model(name string) (Hash, bool) {
+	for _, m := range a.Models {
+		if m.Name == name {
+			return m.Digest, true
+		}
+	}
+	return Hash{}, false
+}

@@ -1,0 +1,92 @@
+package audit
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// An Amendment replaces the accord's terms from an epoch on.
+// The operator agrees to it, and then the office signs it.
+type Amendment struct {
+	Number    uint64 // from 1, with no holes
+	From      uint64 // the first epoch under the new terms
+	Terms     Terms
+	Agreement [ed25519.SignatureSize]byte // the operator's
+	Signed
+}
+
+func (*Amendment) kind() string  { return "amendment" }
+func (m *Amendment) Key() string { return fmt.Sprintf("amendment/%010d", m.Number) }
+
+func (m *Amendment) proposal(c *canon.Coder) {
+	c.U64(&m.Number)
+	c.U64(&m.From)
+	m.Terms.code(c)
+}
+
+func (m *Amendment) body(c *canon.Coder) {
+	m.proposal(c)
+	c.Fixed(m.Agreement[:])
+}
+
+// Agree adds the operator's signature.
+func (m *Amendment) Agree(a *Accord, operator ed25519.PrivateKey) {
+	copy(m.Agreement[:], ed25519.Sign(operator, canon.Append(a.Domain("agreement"), m.proposal)))
+}
+
+// Verify checks m against the terms that it amends, which a must include.
+func (m *Amendment) Verify(a *Accord) error {
+	for a.amendment != nil && a.amendment.Number >= m.Number {
+		a = a.previous
+	}
+	_, err := a.Amend(m)
+	return err
+}
+
+// Amend returns the accord with its next amendment applied.
+func (a *Accord) Amend(m *Amendment) (*Accord, error) {
+	var last Amendment
+	if a.amendment != nil {
+		last = *a.amendment
+	}
+	if m.Number != last.Number+1 || m.From <= last.From {
+		return nil, fmt.Errorf("amendment %d from epoch %d does not follow amendment %d from epoch %d", m.Number, m.From, last.Number, last.From)
+	}
+	if err := a.checkSigned(m, m.From, Office); err != nil {
+		return nil, err
+	}
+	if !ed25519.Verify(a.Operator[:], canon.Append(a.Domain("agreement"), m.proposal), m.Agreement[:]) {
+		return nil, errors.New("the operator did not sign this amendment")
+	}
+	next, err := NewAccord(m.Terms)
+	if err != nil {
+		return nil, err
+	}
+	for _, role := range []Role{Replica, Checker} {
+		if !slices.Equal(a.Names(role), next.Names(role)) {
+			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)
+		}
+	}
+	next.id, next.amendment, next.previous = a.id, m, a
+	return next, nil
+}
+
+// At returns the accord as it stands for the given epoch.
+func (a *Accord) At(epoch uint64) *Accord {
+	for a.amendment != nil && a.amendment.From > epoch {
+		a = a.previous
+	}
+	return a
+}
+
+// Amendments returns the amendments that a includes, oldest first.
+func (a *Accord) Amendments() []Amendment {
+	if a.amendment == nil {
+		return nil
+	}
+	return append(a.previous.Amendments(), *a.amendment)
+}

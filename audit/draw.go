@@ -1,0 +1,215 @@
+package audit
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+	"sort"
+	"time"
+
+	vrf "filippo.io/mostly-harmless/vrf-r255"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A Draw fixes an epoch's samples. Its proof is the office's: nobody else can predict it, and the
+// office can make only one. The replica that accepts it adds the times, and signs.
+type Draw struct {
+	Epoch uint64
+	Root  Hash
+	Proof [80]byte
+	At    time.Duration // ledger time
+	Due   time.Duration // ledger time after which a reveal is missed
+	Signed
+}
+
+func (*Draw) kind() string  { return "draw" }
+func (d *Draw) Key() string { return EpochPrefix(d.Epoch) + "draw" }
+
+func (d *Draw) input(c *canon.Coder) {
+	c.U64(&d.Epoch)
+	d.Root.code(c)
+}
+
+func (d *Draw) body(c *canon.Coder) {
+	d.input(c)
+	c.Fixed(d.Proof[:])
+	codeDuration(c, &d.At)
+	codeDuration(c, &d.Due)
+}
+
+// NewDraw evaluates the office's VRF on a sealed epoch. The result has no times or signature yet.
+func NewDraw(a *Accord, s *Seal, secret Key) (*Draw, error) {
+	key, err := vrf.NewPrivateKey(secret[:])
+	if err != nil {
+		return nil, err
+	}
+	d := &Draw{Epoch: s.Epoch, Root: s.Root()}
+	copy(d.Proof[:], key.Prove(canon.Append(a.Domain("vrf"), d.input)).Bytes())
+	return d, nil
+}
+
+// Seed checks the office's proof and returns its output.
+func (d *Draw) Seed(a *Accord) ([]byte, error) {
+	key, err := vrf.NewPublicKey(a.At(d.Epoch).DrawKey[:])
+	if err != nil {
+		return nil, fmt.Errorf("the accord's draw key: %w", err)
+	}
+	if proof, err := vrf.NewProof(d.Proof[:]); err == nil {
+		if seed, err := key.Verify(proof, canon.Append(a.Domain("vrf"), d.input)); err == nil {
+			return seed, nil
+		}
+	}
+	return nil, fmt.Errorf("the draw of epoch %d has no valid proof by the office", d.Epoch)
+}
+
+func (d *Draw) Verify(a *Accord) error {
+	if _, err := d.Seed(a); err != nil {
+		return err
+	}
+	return a.checkSigned(d, d.Epoch, Replica)
+}
+
+// A Basis is what a sample is uniform over.
+type Basis uint8
+
+const (
+	ByRequest Basis = iota // exchange records with output
+	ByByte                 // bytes of output
+)
+
+func (b Basis) String() string { return [...]string{"request", "byte"}[b] }
+
+// of picks the total that b is uniform over.
+func (b Basis) of(t Totals) uint64 {
+	if b == ByRequest {
+		return t.Exchanges
+	}
+	return t.Bytes
+}
+
+// A Sample is one drawn exchange or byte.
+type Sample struct {
+	Epoch    uint64
+	Index    uint32
+	By       Basis
+	Lane     LaneID
+	Position uint64 // counted from 0 at the start of the lane
+}
+
+// maxStretch bounds the samples of a long epoch, in epochs' worth. Service stops well before it.
+const maxStretch = 64
+
+// SampleCount returns how many samples the epoch gets: the policy's number,
+// more in proportion if it ran long, and none if it has no output.
+func (s *Seal) SampleCount(a *Accord) int {
+	if s.Totals() == (Totals{}) {
+		return 0
+	}
+	p := a.At(s.Epoch).Policy
+	if s.Length/p.Epoch.Duration >= maxStretch {
+		return maxStretch * int(p.Samples)
+	}
+	hi, lo := bits.Mul64(uint64(p.Samples), uint64(max(s.Length, p.Epoch.Duration)))
+	n, _ := bits.Div64(hi, lo, uint64(p.Epoch.Duration))
+	return int(n)
+}
+
+// Samples checks that d is the office's draw for the sealed epoch s, and returns its samples.
+func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
+	if d.Epoch != s.Epoch || d.Root != s.Root() {
+		return nil, fmt.Errorf("the draw is not for the root of epoch %d", s.Epoch)
+	}
+	seed, err := d.Seed(a)
+	if err != nil {
+		return nil, err
+	}
+	return s.Pick(seed, s.SampleCount(a)), nil
+}
+
+// Pick expands a seed into n independent samples: even ones by request and odd ones by byte,
+// unless the epoch has only one kind. If n is not 0, the epoch must have output.
+func (s *Seal) Pick(seed []byte, n int) []Sample {
+	before := make([]Totals, len(s.Cut)+1) // what the lanes before each one add
+	for i := range s.Cut {
+		added := s.Cut[i].Added()
+		before[i+1] = Totals{before[i].Exchanges + added.Exchanges, before[i].Bytes + added.Bytes}
+	}
+	total := before[len(s.Cut)]
+	samples := make([]Sample, n)
+	for i := range samples {
+		by := Basis(i % 2)
+		if by.of(total) == 0 {
+			by = 1 - by
+		}
+		k := uniform(seed, uint32(i), by.of(total))
+		lane := sort.Search(len(s.Cut), func(j int) bool { return by.of(before[j+1]) > k })
+		e := &s.Cut[lane]
+		samples[i] = Sample{s.Epoch, uint32(i), by, e.Head.Lane, by.of(e.From) + k - by.of(before[lane])}
+	}
+	return samples
+}
+
+// uniform returns a number below n, rejecting the few hashes that would bias it.
+func uniform(seed []byte, index uint32, n uint64) uint64 {
+	prefix := binary.BigEndian.AppendUint32(append([]byte(tagPrefix+"sample\n"), seed...), index)
+	for try := uint32(0); ; try++ {
+		h := sha256.Sum256(binary.BigEndian.AppendUint32(prefix, try))
+		if v := binary.BigEndian.Uint64(h[:]); v/n < math.MaxUint64/n {
+			return v % n
+		}
+	}
+}
+
+// Holds reports whether r is the record of its lane that holds the sample.
+func (s Sample) Holds(r *Record) bool {
+	if s.By == ByRequest {
+		return r.Kind == ExchangeRecord && r.Size > 0 && r.Totals.Exchanges == s.Position+1
+	}
+	return r.Kind == FrameRecord && s.Position < r.Totals.Bytes && r.Totals.Bytes-s.Position <= uint64(r.Size)
+}
+
+// Piece returns which of a frame's leaves holds the sampled byte, or -1. r is the frame's record.
+func (s Sample) Piece(r *Record, leaves []Leaf) int {
+	end := r.Totals.Bytes - uint64(r.Size)
+	for i, l := range leaves {
+		if end += uint64(l.Size); s.Position < end {
+			return i
+		}
+	}
+	return -1
+}
+
+// A Proof shows which record of a sealed lane holds a sample.
+type Proof struct {
+	Index  uint64
+	Record Record
+	Path   []Hash // in the lane's tree at the size of the cut
+}
+
+func (p *Proof) code(c *canon.Coder) {
+	c.U64(&p.Index)
+	p.Record.code(c)
+	canon.List(c, &p.Path, (*Hash).code)
+}
+
+// Marshal returns the proof's encoding.
+func (p *Proof) Marshal() []byte { return canon.Encode(p.code) }
+
+// Unmarshal decodes a proof, which it does not check.
+func (p *Proof) Unmarshal(data []byte) error { return canon.Decode(data, p.code) }
+
+// Check verifies that the proof's record is in the sealed lane and holds the sample.
+func (p *Proof) Check(s *Seal, sample Sample) error {
+	e := s.Entry(sample.Lane)
+	if e == nil || !sample.Holds(&p.Record) {
+		return errors.New("the record is not the one that was drawn")
+	}
+	if err := CheckPath(LeafHash(p.Record.Append(nil)), p.Index, e.Head.Size, p.Path, e.Head.Root); err != nil {
+		return fmt.Errorf("the record is not in lane %s: %w", sample.Lane, err)
+	}
+	return nil
+}

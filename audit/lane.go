@@ -1,0 +1,230 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A LaneID names the log of one boot of one tap. A tap numbers its lanes from 1.
+type LaneID struct {
+	Tap    string
+	Number uint64
+}
+
+func (id LaneID) String() string { return fmt.Sprintf("%s/%d", id.Tap, id.Number) }
+
+// Compare orders lanes by tap name, then number.
+func (id LaneID) Compare(other LaneID) int {
+	switch {
+	case id.Tap != other.Tap:
+		return strings.Compare(id.Tap, other.Tap)
+	case id.Number < other.Number:
+		return -1
+	case id.Number > other.Number:
+		return 1
+	}
+	return 0
+}
+
+func (id *LaneID) code(c *canon.Coder) {
+	c.Name(&id.Tap)
+	c.U64(&id.Number)
+}
+
+// checkWriter verifies that s was signed by the lane's own tap.
+func (id LaneID) checkWriter(a *Accord, s Statement) error {
+	if s.signed().Signer != id.Tap {
+		return fmt.Errorf("the %s of lane %s is signed by %q", s.kind(), id, s.signed().Signer)
+	}
+	return a.checkSigned(s, anyEpoch, Tap)
+}
+
+// A LaneOpening gives a lane to one tap process.
+type LaneOpening struct {
+	Lane  LaneID
+	Nonce Hash // random, so that a tap can tell its own opening from a twin's
+	Signed
+}
+
+func (*LaneOpening) kind() string             { return "lane" }
+func (o *LaneOpening) Key() string            { return fmt.Sprintf("lane/%s/%010d", o.Lane.Tap, o.Lane.Number) }
+func (o *LaneOpening) Verify(a *Accord) error { return o.Lane.checkWriter(a, o) }
+
+func (o *LaneOpening) body(c *canon.Coder) {
+	o.Lane.code(c)
+	o.Nonce.code(c)
+}
+
+// An Ending says how an exchange ended, and so who ended it.
+type Ending uint8
+
+const (
+	Open Ending = iota // it has not
+
+	// The operator's pieces may carry these.
+	Stop        // the model ended its answer
+	Length      // the answer reached max_tokens
+	Cancelled   // the operator stopped it, saying that the tap asked
+	Aborted     // the operator cut it short
+	Overloaded  // refused: the model has no room
+	Unavailable // refused: it cannot be retained, or the model is not loaded
+
+	// Only the tap records these.
+	Disconnected // the connection to the gateway ended
+	ClientGone
+	SlowReader
+	OverAge
+)
+
+var endingNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "over-age"}
+
+func (e Ending) String() string { return endingNames[e] }
+
+// Refusal reports whether e is one of the operator's refusal codes.
+func (e Ending) Refusal() bool { return e == Overloaded || e == Unavailable }
+
+// A Party is who ended an exchange.
+type Party uint8
+
+const (
+	ByOperator Party = iota
+	ByClient
+	ByTap
+)
+
+func (p Party) String() string { return [...]string{"operator", "client", "tap"}[p] }
+
+// By returns the party behind the ending.
+func (e Ending) By() Party {
+	switch e {
+	case ClientGone, SlowReader:
+		return ByClient
+	case OverAge:
+		return ByTap
+	}
+	return ByOperator
+}
+
+// A RecordKind says what a record commits to.
+type RecordKind uint8
+
+const (
+	HeartbeatRecord  RecordKind = iota // the tap is alive; only Totals is set
+	FrameRecord                        // one frame of pieces
+	ExchangeRecord                     // one exchange that ended
+	DisconnectRecord                   // connection Conn ended after frame Frame
+)
+
+// Totals count what can be drawn from a lane.
+type Totals struct {
+	Exchanges uint64 // exchange records with output
+	Bytes     uint64 // bytes of output in frame records
+}
+
+func (t *Totals) code(c *canon.Coder) {
+	c.U64(&t.Exchanges)
+	c.U64(&t.Bytes)
+}
+
+// After returns the totals once r follows records with totals t.
+func (t Totals) After(r *Record) Totals {
+	switch {
+	case r.Kind == FrameRecord:
+		t.Bytes += uint64(r.Size)
+	case r.Kind == ExchangeRecord && r.Size > 0:
+		t.Exchanges++
+	}
+	return t
+}
+
+// A Record is one leaf of a lane. Frames are numbered from 1 on each connection;
+// connections and exchanges from 1 in each lane.
+type Record struct {
+	Kind   RecordKind
+	Ending Ending // of an exchange
+	Conn   uint32
+	First  uint64 // the frame of an exchange's first piece, or 0 if it had none
+	Frame  uint64 // a frame's number, or the frame of an exchange's last piece
+	Number uint64 // an exchange's number, or how many pieces a frame has
+	Size   uint32 // bytes of output
+	Digest Hash   // an exchange's last digest, or the root over a frame's leaves
+	Totals Totals // of the lane, this record included
+}
+
+// RecordSize is the length of every encoded record.
+const RecordSize = 82
+
+func (r *Record) code(c *canon.Coder) {
+	canon.Enum(c, &r.Kind, DisconnectRecord)
+	canon.Enum(c, &r.Ending, OverAge)
+	by := r.Ending.By()
+	canon.Enum(c, &by, ByTap)
+	c.Require(by == r.Ending.By(), "wrong party for the ending")
+	c.U32(&r.Conn)
+	c.U64(&r.First)
+	c.U64(&r.Frame)
+	c.U64(&r.Number)
+	c.U32(&r.Size)
+	r.Digest.code(c)
+	r.Totals.code(c)
+}
+
+// Append appends the record's encoding, whose [LeafHash] is its leaf in the lane.
+func (r *Record) Append(dst []byte) []byte { return canon.Append(dst, r.code) }
+
+// ParseRecord decodes one record.
+func ParseRecord(data []byte) (r Record, err error) {
+	err = canon.Decode(data, r.code)
+	return r, err
+}
+
+// A Tally is what a tap has counted on a lane so far.
+type Tally struct {
+	Totals                  // those of the last record
+	Oldest        uint64    // every exchange with a lower number has its record
+	Admitted      uint64    // requests sent down the link
+	AdmittedBytes uint64    // their size
+	Unanswered    [3]uint64 // the size of those that ended with no output, by Party
+}
+
+func (t *Tally) code(c *canon.Coder) {
+	t.Totals.code(c)
+	c.U64(&t.Oldest)
+	c.U64(&t.Admitted)
+	c.U64(&t.AdmittedBytes)
+	for i := range t.Unanswered {
+		c.U64(&t.Unanswered[i])
+	}
+}
+
+// A Head is a tap's signed checkpoint of its lane. An honest tap signs one head for each size.
+// The head of an empty lane has only Lane set, and no signature.
+type Head struct {
+	Lane  LaneID
+	Size  uint64
+	Root  Hash
+	Tally Tally
+	Signed
+}
+
+func (*Head) kind() string { return "head" }
+
+func (h *Head) body(c *canon.Coder) {
+	h.Lane.code(c)
+	c.U64(&h.Size)
+	h.Root.code(c)
+	h.Tally.code(c)
+}
+
+func (h *Head) Verify(a *Accord) error {
+	if h.Size > 0 {
+		return h.Lane.checkWriter(a, h)
+	}
+	if *h != (Head{Lane: h.Lane}) {
+		return errors.New("the head of an empty lane is not empty")
+	}
+	return nil
+}

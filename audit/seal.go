@@ -1,0 +1,221 @@
+package audit
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// An Entry is one lane's part of an epoch: the records from FromSize up to Head.Size.
+type Entry struct {
+	Head     Head
+	FromSize uint64 // where the previous cut left the lane
+	From     Totals // and its totals there
+	Closed   bool   // the lane ends at Head, and is in no later cut
+}
+
+func (e *Entry) code(c *canon.Coder) {
+	codeSigned(&e.Head, c)
+	c.U64(&e.FromSize)
+	e.From.code(c)
+	c.Bool(&e.Closed)
+}
+
+// Added returns what the lane adds to the epoch.
+func (e *Entry) Added() Totals {
+	return Totals{e.Head.Tally.Exchanges - e.From.Exchanges, e.Head.Tally.Bytes - e.From.Bytes}
+}
+
+// A Seal fixes an epoch as a cut through the lanes. The replica that made it signs it.
+type Seal struct {
+	Epoch    uint64        // from 1
+	Previous Hash          // the root of the epoch before; for the first, the accord's identity
+	Length   time.Duration // by the replicas' monotonic clocks
+	UnixTime uint64        // seconds, by the signer's wall clock: for people to read, and it decides nothing
+	Cut      []Entry       // in the order of LaneID.Compare
+	Signed
+}
+
+func (*Seal) kind() string  { return "seal" }
+func (s *Seal) Key() string { return fmt.Sprintf("seal/%010d", s.Epoch) }
+
+func (s *Seal) header(c *canon.Coder) {
+	c.U64(&s.Epoch)
+	s.Previous.code(c)
+	codeDuration(c, &s.Length)
+	c.U64(&s.UnixTime)
+}
+
+func (s *Seal) body(c *canon.Coder) {
+	s.header(c)
+	canon.List(c, &s.Cut, (*Entry).code)
+}
+
+// Root returns the epoch root. It does not depend on who signed the seal.
+func (s *Seal) Root() Hash {
+	leaves := []Hash{LeafHash(canon.Append([]byte(tagPrefix+"epoch\n"), s.header))}
+	for i := range s.Cut {
+		leaves = append(leaves, LeafHash(canon.Encode(s.Cut[i].code)))
+	}
+	return NewTree(leaves).Root()
+}
+
+// Totals returns how much the epoch holds.
+func (s *Seal) Totals() (t Totals) {
+	for i := range s.Cut {
+		added := s.Cut[i].Added()
+		t.Exchanges += added.Exchanges
+		t.Bytes += added.Bytes
+	}
+	return t
+}
+
+// Entry returns a lane's entry in the cut, or nil.
+func (s *Seal) Entry(lane LaneID) *Entry {
+	i, ok := slices.BinarySearchFunc(s.Cut, lane, func(e Entry, id LaneID) int { return e.Head.Lane.Compare(id) })
+	if !ok {
+		return nil
+	}
+	return &s.Cut[i]
+}
+
+func (s *Seal) Verify(a *Accord) error {
+	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
+		return errors.New("epochs start at 1, from the accord's identity")
+	}
+	limit := math.MaxInt64 / uint64(len(s.Cut)+1) // so that the epoch's totals cannot overflow
+	for i := range s.Cut {
+		e := &s.Cut[i]
+		if i > 0 && s.Cut[i-1].Head.Lane.Compare(e.Head.Lane) >= 0 {
+			return fmt.Errorf("lane %s is out of order in the cut", e.Head.Lane)
+		}
+		if to := e.Head.Tally; e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
+			return fmt.Errorf("the cut lowers lane %s", e.Head.Lane)
+		}
+		if added := e.Added(); max(added.Exchanges, added.Bytes) > limit {
+			return fmt.Errorf("lane %s claims impossible totals", e.Head.Lane)
+		}
+		if err := e.Head.Verify(a); err != nil {
+			return err
+		}
+	}
+	return a.checkSigned(s, s.Epoch, Replica)
+}
+
+// Follows checks that s takes up every lane exactly where prev left it, so that no
+// record falls between the two epochs or into both. Before the first epoch, prev is nil.
+func (s *Seal) Follows(prev *Seal) error {
+	if prev == nil {
+		prev = new(Seal)
+	}
+	if s.Epoch != prev.Epoch+1 || prev.Epoch > 0 && s.Previous != prev.Root() {
+		return fmt.Errorf("epoch %d does not name the root of epoch %d", s.Epoch, prev.Epoch)
+	}
+	for i := range prev.Cut {
+		if was := &prev.Cut[i]; was.Closed == (s.Entry(was.Head.Lane) != nil) {
+			return fmt.Errorf("lane %s must be in epoch %d if and only if it is still open", was.Head.Lane, s.Epoch)
+		}
+	}
+	for _, e := range s.Cut {
+		was := Head{Lane: e.Head.Lane}
+		if before := prev.Entry(e.Head.Lane); before != nil {
+			was = before.Head
+		}
+		if e.FromSize != was.Size || e.From != was.Tally.Totals || e.Head.Size == was.Size && e.Head.Root != was.Root {
+			return fmt.Errorf("lane %s does not go on from where epoch %d left it", e.Head.Lane, prev.Epoch)
+		}
+	}
+	return nil
+}
+
+// A Cosignature is one replica's signature on an epoch's checkpoint.
+type Cosignature struct {
+	Epoch uint64
+	Root  Hash
+	Signed
+}
+
+func (*Cosignature) kind() string             { return "cosignature" }
+func (s *Cosignature) Key() string            { return fmt.Sprintf("seal/%010d/%s", s.Epoch, s.Signer) }
+func (s *Cosignature) Verify(a *Accord) error { return a.checkSigned(s, s.Epoch, Replica) }
+
+func (s *Cosignature) body(c *canon.Coder) {
+	c.U64(&s.Epoch)
+	s.Root.code(c)
+}
+
+// Published is a seal with the cosignatures of a majority of replicas.
+type Published struct {
+	Seal         Seal
+	Cosignatures []Cosignature
+}
+
+func (p *Published) code(c *canon.Coder) {
+	codeSigned(&p.Seal, c)
+	canon.List(c, &p.Cosignatures, codeSigned)
+}
+
+// Verify checks the seal, and that a majority of replicas cosigned its root.
+func (p *Published) Verify(a *Accord) error {
+	if err := p.Seal.Verify(a); err != nil {
+		return err
+	}
+	root, signers := p.Seal.Root(), map[string]bool{}
+	for _, co := range p.Cosignatures {
+		if co.Epoch != p.Seal.Epoch || co.Root != root {
+			return fmt.Errorf("%s cosigned another root than that of epoch %d", co.Signer, p.Seal.Epoch)
+		}
+		if err := co.Verify(a); err != nil {
+			return err
+		}
+		signers[co.Signer] = true
+	}
+	if len(signers) < a.Majority() {
+		return fmt.Errorf("epoch %d is cosigned by %d replicas, and needs %d", p.Seal.Epoch, len(signers), a.Majority())
+	}
+	return nil
+}
+
+// Origin is the first line of the accord's checkpoints.
+func (a *Accord) Origin() string { return "tapseal/" + a.id.String() }
+
+func (a *Accord) checkpointText(epoch uint64, root Hash) string {
+	return fmt.Sprintf("%s\n%d\n%s\n", a.Origin(), epoch, base64.StdEncoding.EncodeToString(root[:]))
+}
+
+// VerifierKey returns the node's key as signed-note verifiers take it.
+func (n Node) VerifierKey() (string, error) { return note.NewEd25519VerifierKey(n.Name, n.Key[:]) }
+
+// Checkpoint returns the epoch's root as a C2SP checkpoint: a signed note whose size is the epoch's number.
+func (p *Published) Checkpoint(a *Accord) ([]byte, error) {
+	n := &note.Note{Text: a.checkpointText(p.Seal.Epoch, p.Seal.Root())}
+	for _, co := range p.Cosignatures {
+		for terms := a; terms != nil; terms = terms.previous {
+			signer, ok := terms.Node(co.Signer)
+			if !ok || !ed25519.Verify(signer.Key[:], []byte(n.Text), co.Signature[:]) {
+				continue
+			}
+			key, err := signer.VerifierKey()
+			if err != nil {
+				return nil, err
+			}
+			v, err := note.NewVerifier(key)
+			if err != nil {
+				return nil, err
+			}
+			id := v.KeyHash()
+			sig := canon.Encode(func(c *canon.Coder) { c.U32(&id); c.Fixed(co.Signature[:]) })
+			n.Sigs = append(n.Sigs, note.Signature{Name: co.Signer, Hash: id, Base64: base64.StdEncoding.EncodeToString(sig)})
+			break
+		}
+	}
+	return note.Sign(n)
+}

@@ -1,0 +1,84 @@
+package accord
+
+import (
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"crypto/rand"
+
+	vrf "filippo.io/mostly-harmless/vrf-r255"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// Secrets are the keys that one node holds. Those of other roles are zero.
+type Secrets struct {
+	Signing   audit.Key `toml:"signing"`             // Ed25519 seed
+	Draw      audit.Key `toml:"draw,omitempty"`      // the office's VRF key
+	Opening   audit.Key `toml:"opening,omitempty"`   // X25519, shared by the checkers
+	Retention audit.Key `toml:"retention,omitempty"` // encrypts at rest; shared by gateways and vaults
+}
+
+// LoadSecrets reads a node's key file.
+func LoadSecrets(path string) (s Secrets, err error) {
+	err = read(path, &s)
+	return s, err
+}
+
+// Save writes a key file, which must not exist yet.
+func (s Secrets) Save(path string) error { return create(path, s, 0o600) }
+
+// SigningKey returns the node's Ed25519 key.
+func (s Secrets) SigningKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(s.Signing[:]) }
+
+// Public returns the key by which the accord knows the node.
+func (s Secrets) Public() audit.Key { return audit.Key(s.SigningKey().Public().(ed25519.PublicKey)) }
+
+// NewSecret returns 32 random bytes.
+func NewSecret() (k audit.Key) {
+	rand.Read(k[:])
+	return k
+}
+
+// NewDrawKey makes the office's VRF key.
+func NewDrawKey() (secret, public audit.Key) {
+	k := vrf.GenerateKey()
+	return audit.Key(k.Bytes()), audit.Key(k.PublicKey().Bytes())
+}
+
+// NewOpeningKey makes the key to which openings are encrypted.
+func NewOpeningKey() (secret, public audit.Key) {
+	secret = NewSecret()
+	k, err := ecdh.X25519().NewPrivateKey(secret[:])
+	if err != nil {
+		panic(err) // any 32 bytes are a key
+	}
+	return secret, audit.Key(k.PublicKey().Bytes())
+}
+
+// OperatorName stands for the operator's amendment key among the results of [Rehearse].
+const OperatorName = "operator"
+
+// Rehearse makes every party's keys at once, as no real deployment should. It fills the
+// public halves and the nonce into t, and returns the secrets by node name.
+func Rehearse(t *audit.Terms) map[string]Secrets {
+	var draw, opening audit.Key
+	draw, t.DrawKey = NewDrawKey()
+	opening, t.OpeningKey = NewOpeningKey()
+	retention, operator := NewSecret(), Secrets{Signing: NewSecret()}
+	t.Nonce, t.Operator = audit.Hash(NewSecret()), operator.Public()
+
+	all := map[string]Secrets{OperatorName: operator}
+	for i, n := range t.Nodes {
+		s := Secrets{Signing: NewSecret()}
+		switch n.Role {
+		case audit.Office:
+			s.Draw = draw
+		case audit.Checker:
+			s.Opening = opening
+		case audit.Gateway, audit.Vault:
+			s.Retention = retention
+		}
+		t.Nodes[i].Key, all[n.Name] = s.Public(), s
+	}
+	return all
+}

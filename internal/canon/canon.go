@@ -1,0 +1,175 @@
+// Package canon is the one encoding of everything that Tapseal hashes or signs:
+// big-endian integers, and lengths in front of whatever varies in size.
+//
+// A type describes its fields once, as a function of a [Coder], and that function both
+// writes and reads it. So each value has exactly one encoding, and decoding accepts
+// no other. Decoding never allocates more than a small multiple of its input.
+package canon
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// ErrMalformed is wrapped by every decoding error. Errors never quote the input.
+var ErrMalformed = errors.New("malformed encoding")
+
+// A Coder either appends the fields that it is shown, or fills them from its input.
+type Coder struct {
+	buf     []byte
+	reading bool
+	err     error
+}
+
+// Append appends the encoding of fields to dst.
+func Append(dst []byte, fields func(*Coder)) []byte {
+	c := Coder{buf: dst}
+	fields(&c)
+	return c.buf
+}
+
+// Encode returns the encoding of fields.
+func Encode(fields func(*Coder)) []byte { return Append(make([]byte, 0, 256), fields) }
+
+// Decode fills fields from the whole of src. Byte slices in the result point into src.
+func Decode(src []byte, fields func(*Coder)) error {
+	c := Coder{buf: src, reading: true}
+	fields(&c)
+	c.Require(len(c.buf) == 0, "trailing bytes")
+	return c.err
+}
+
+// Reading reports whether c fills fields.
+func (c *Coder) Reading() bool { return c.reading }
+
+// Require fails a decoding unless ok. It does nothing while encoding.
+func (c *Coder) Require(ok bool, otherwise string) {
+	if !ok && c.reading && c.err == nil {
+		c.err, c.buf = fmt.Errorf("%w: %s", ErrMalformed, otherwise), nil
+	}
+}
+
+// take consumes n bytes of input, or fails and returns none.
+func (c *Coder) take(n int) []byte {
+	if c.Require(n <= len(c.buf), "cut short"); c.err != nil {
+		return nil
+	}
+	b := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return b
+}
+
+// Fixed codes exactly len(b) bytes.
+func (c *Coder) Fixed(b []byte) {
+	if c.reading {
+		copy(b, c.take(len(b)))
+	} else {
+		c.buf = append(c.buf, b...)
+	}
+}
+
+// U8 codes one byte.
+func (c *Coder) U8(v *uint8) {
+	if !c.reading {
+		c.buf = append(c.buf, *v)
+	} else if b := c.take(1); b != nil {
+		*v = b[0]
+	}
+}
+
+// U32 codes four bytes.
+func (c *Coder) U32(v *uint32) {
+	if !c.reading {
+		c.buf = binary.BigEndian.AppendUint32(c.buf, *v)
+	} else if b := c.take(4); b != nil {
+		*v = binary.BigEndian.Uint32(b)
+	}
+}
+
+// U64 codes eight bytes.
+func (c *Coder) U64(v *uint64) {
+	if !c.reading {
+		c.buf = binary.BigEndian.AppendUint64(c.buf, *v)
+	} else if b := c.take(8); b != nil {
+		*v = binary.BigEndian.Uint64(b)
+	}
+}
+
+// Bool codes one byte, 0 or 1.
+func (c *Coder) Bool(v *bool) {
+	var b uint8
+	if *v {
+		b = 1
+	}
+	if Enum(c, &b, 1); c.reading {
+		*v = b == 1
+	}
+}
+
+// Bytes codes a four-byte length, then the bytes.
+func (c *Coder) Bytes(v *[]byte) {
+	n := uint32(len(*v))
+	if c.U32(&n); c.reading {
+		*v = c.take(int(n))
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// Name codes a one-byte length, then that much printable ASCII.
+// It panics if asked to write a longer name: names are validated where they enter.
+func (c *Coder) Name(v *string) {
+	if len(*v) > 255 {
+		panic("canon: name longer than 255 bytes")
+	}
+	n := uint8(len(*v))
+	if c.U8(&n); !c.reading {
+		c.buf = append(c.buf, *v...)
+		return
+	}
+	b := c.take(int(n))
+	for _, r := range b {
+		c.Require(' ' <= r && r <= '~', "name is not printable ASCII")
+	}
+	*v = string(b)
+}
+
+// Enum codes one byte that is at most last.
+func Enum[T ~uint8](c *Coder, v *T, last T) {
+	b := uint8(*v)
+	if c.U8(&b); c.reading {
+		c.Require(T(b) <= last, "unknown code")
+		*v = T(b)
+	}
+}
+
+// List codes a four-byte count, then each item. An item must take at least one byte.
+func List[T any](c *Coder, v *[]T, item func(*T, *Coder)) {
+	n := uint32(len(*v))
+	if c.U32(&n); !c.reading {
+		for i := range *v {
+			item(&(*v)[i], c)
+		}
+		return
+	}
+	*v = (*v)[:0]
+	for ; n > 0 && c.err == nil; n-- {
+		var zero T
+		*v = append(*v, zero)
+		item(&(*v)[len(*v)-1], c)
+	}
+}
+
+// Optional codes a Bool, then the item if there is one.
+func Optional[T any](c *Coder, v **T, item func(*T, *Coder)) {
+	present := *v != nil
+	if c.Bool(&present); c.reading {
+		if *v = nil; present {
+			*v = new(T)
+		}
+	}
+	if present {
+		item(*v, c)
+	}
+}

@@ -1,0 +1,112 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"unicode/utf8"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// An Engine runs models. The stand-in is one; a GPU engine would be another.
+type Engine interface {
+	// Start begins an exchange, without blocking. The engine calls emit with each piece, one
+	// call at a time, from any goroutine and perhaps before Start returns. The last call has an
+	// ending, also after cancel or a refusal. emit must not block, nor keep the piece or its
+	// slices. cancel must not block or call emit itself, and may come late or twice.
+	Start(x *Exchange, emit func(*Piece)) (cancel func())
+}
+
+// Steps say how each token was made: two bytes of batch size, then one of length. Neither is 0.
+type Steps []byte
+
+// StepSize is the length of one step.
+const StepSize = 3
+
+// Append adds a step.
+func (s Steps) Append(batch, length int) Steps {
+	return append(s, byte(batch>>8), byte(batch), byte(length))
+}
+
+// Len returns the number of tokens.
+func (s Steps) Len() int { return len(s) / StepSize }
+
+// At returns the batch size and length in bytes of token i.
+func (s Steps) At(i int) (batch, length int) {
+	return int(binary.BigEndian.Uint16(s[i*StepSize:])), int(s[i*StepSize+2])
+}
+
+// A Piece is whole tokens of one exchange's answer, with what a replay needs.
+type Piece struct {
+	Exchange uint64
+	Model    audit.Hash // the weights' digest, on the first piece only; zero on a refusal
+	Text     []byte
+	Steps    Steps
+	Ending   audit.Ending // Open on all but the last piece
+	State    audit.Hash   // the model's final state, on the last piece only; zero on a refusal
+}
+
+// Code describes the piece's encoding on the link.
+func (p *Piece) Code(c *canon.Coder) {
+	c.U64(&p.Exchange)
+	first := p.Model != audit.Hash{}
+	if c.Bool(&first); first {
+		c.Fixed(p.Model[:])
+		c.Require(p.Model != audit.Hash{}, "empty model digest")
+	}
+	c.Bytes(&p.Text)
+	c.Bytes((*[]byte)(&p.Steps))
+	if canon.Enum(c, &p.Ending, audit.Unavailable); p.Ending != audit.Open {
+		c.Fixed(p.State[:])
+	}
+}
+
+// Extend adds the exchange's next piece to p, copying it.
+func (p *Piece) Extend(next *Piece) {
+	if next.Model != (audit.Hash{}) {
+		p.Model = next.Model
+	}
+	p.Text, p.Steps = append(p.Text, next.Text...), append(p.Steps, next.Steps...)
+	p.Ending, p.State = next.Ending, next.State
+}
+
+// Check reports whether the piece is well formed, taken alone.
+func (p *Piece) Check() error {
+	if len(p.Steps)%StepSize != 0 {
+		return errors.New("a piece has part of a step")
+	}
+	total := 0
+	for i := range p.Steps.Len() {
+		batch, length := p.Steps.At(i)
+		if batch == 0 || length == 0 {
+			return errors.New("a piece has an empty batch or token")
+		}
+		total += length
+	}
+	switch {
+	case total != len(p.Text):
+		return errors.New("a piece's tokens do not add up to its text")
+	case total == 0 && p.Ending == audit.Open:
+		return errors.New("a piece has neither text nor an ending")
+	case total > 0 && p.Ending.Refusal():
+		return errors.New("a refusal has text")
+	case !utf8.Valid(p.Text):
+		return errors.New("a piece's text is not UTF-8")
+	}
+	return nil
+}
+
+// A Frame is what a connection's exchanges produced since its last frame:
+// at least one piece, and at most one for each exchange.
+type Frame struct {
+	Number uint64 // from 1 on each connection, with no holes
+	Pieces []Piece
+}
+
+// Code describes the frame's encoding on the link.
+func (f *Frame) Code(c *canon.Coder) {
+	c.U64(&f.Number)
+	canon.List(c, &f.Pieces, (*Piece).Code)
+	c.Require(len(f.Pieces) > 0, "a frame has no pieces")
+}

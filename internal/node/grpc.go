@@ -1,0 +1,157 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+const (
+	// MaxMessage bounds every message between nodes. The largest opening fits in it.
+	MaxMessage = 64 << 20
+
+	// Fixed windows spare the pings that gRPC would send to size them.
+	streamWindow = 8 << 20
+	connWindow   = 32 << 20
+	ioBuffer     = 256 << 10
+
+	pingAfter   = 10 * time.Second // the least that gRPC allows
+	pingTimeout = 5 * time.Second
+)
+
+// Dial returns the shared connection to the named node. It connects in the
+// background, and again whenever it breaks.
+func (s *Self) Dial(name string) *grpc.ClientConn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conns[name] == nil {
+		s.conns[name] = s.DialNew(name)
+	}
+	return s.conns[name]
+}
+
+// DialNew is like Dial, but the connection is the caller's own, to keep
+// bulk traffic apart from urgent traffic. The caller closes it.
+func (s *Self) DialNew(name string) *grpc.ClientConn {
+	conn, err := grpc.NewClient("passthrough:///"+name,
+		grpc.WithContextDialer(s.dialTCP),
+		grpc.WithTransportCredentials(credentials.NewTLS(s.TLS(name))),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: 3 * time.Second,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingTimeout, PermitWithoutStream: true}),
+		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
+		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessage)),
+		grpc.WithDisableRetry(), grpc.WithIdleTimeout(0),
+	)
+	if err != nil {
+		panic(err) // only bad options fail here
+	}
+	conn.Connect()
+	return conn
+}
+
+// dialTCP looks the address up at each attempt, since an amendment may move a node.
+func (s *Self) dialTCP(ctx context.Context, name string) (net.Conn, error) {
+	n, ok := s.Accord().Node(name)
+	if !ok {
+		return nil, fmt.Errorf("the accord has no node named %q", name)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
+}
+
+// Access names, for each full method name, the roles that may call it.
+type Access map[string][]audit.Role
+
+type callerKey struct{}
+
+// Caller returns the node that made the call being served.
+func Caller(ctx context.Context) audit.Node {
+	n, _ := ctx.Value(callerKey{}).(audit.Node)
+	return n
+}
+
+// Server returns a gRPC server that admits only the calls that one of the tables allows.
+func (s *Self) Server(tables ...Access) *grpc.Server {
+	admit := func(ctx context.Context, method string) (context.Context, error) {
+		p, _ := peer.FromContext(ctx)
+		n, err := s.Peer(p.AuthInfo.(credentials.TLSInfo).State)
+		if err != nil {
+			return nil, status.Error(codes.Unauthenticated, err.Error())
+		}
+		if !slices.ContainsFunc(tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
+			return nil, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
+		}
+		return context.WithValue(ctx, callerKey{}, n), nil
+	}
+	return grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(s.TLS(""))),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
+		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),
+		grpc.MaxRecvMsgSize(MaxMessage),
+		grpc.UnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			ctx, err := admit(ctx, info.FullMethod)
+			if err != nil {
+				return nil, err
+			}
+			return handle(ctx, req)
+		}),
+		grpc.StreamInterceptor(func(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			ctx, err := admit(stream.Context(), info.FullMethod)
+			if err != nil {
+				return err
+			}
+			return handle(srv, admitted{stream, ctx})
+		}),
+	)
+}
+
+// admitted is a stream whose context names its caller.
+type admitted struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s admitted) Context() context.Context { return s.ctx }
+
+// Serve runs srv on the node's address until ctx ends.
+func (s *Self) Serve(ctx context.Context, srv *grpc.Server) error {
+	l, err := Listen(s.Node().Addr)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, srv.Stop)()
+	if err := srv.Serve(l); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// Listen listens on the port of an address from the accord. A loopback address is taken as it is;
+// any other may be a name or a translated address, so it means every interface.
+func Listen(addr string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(addr)
+	if err != nil {
+		return nil, err
+	}
+	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	return net.Listen("tcp", net.JoinHostPort(host, port))
+}

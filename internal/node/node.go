@@ -1,0 +1,96 @@
+// Package node is what every role starts from: who it is, the accord, and connections to other nodes.
+//
+// All connections are mutual TLS, pinned to the keys in the accord. There is no certificate
+// authority and no expiry, so no clock matters. A method that names no roles cannot be called.
+package node
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// Self is one running node. Its methods are safe for concurrent use.
+type Self struct {
+	Name    string
+	Dir     string // holds all of its state; may be missing or old
+	Secrets accord.Secrets
+	Key     ed25519.PrivateKey
+	Log     *slog.Logger
+	Metrics *prometheus.Registry
+
+	accord atomic.Pointer[audit.Accord]
+	ready  atomic.Pointer[func() error]
+	cert   tls.Certificate
+
+	mu    sync.Mutex
+	conns map[string]*grpc.ClientConn
+}
+
+// New returns the named node of the accord.
+func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
+	if n, ok := a.Node(name); !ok {
+		return nil, fmt.Errorf("the accord has no node named %q", name)
+	} else if n.Key != secrets.Public() {
+		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
+	}
+	s := &Self{
+		Name: name, Dir: dir, Secrets: secrets, Key: secrets.SigningKey(), Log: log,
+		Metrics: prometheus.NewRegistry(), conns: map[string]*grpc.ClientConn{},
+	}
+	s.accord.Store(a)
+	var err error
+	s.cert, err = selfSigned(s.Key)
+	return s, err
+}
+
+// Accord returns the accord, with every amendment that the node has heard of.
+func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
+
+// SetAccord replaces the accord with an amended one.
+func (s *Self) SetAccord(a *audit.Accord) { s.accord.Store(a) }
+
+// Node returns the node's own entry in the accord.
+func (s *Self) Node() audit.Node {
+	n, _ := s.Accord().Node(s.Name)
+	return n
+}
+
+// Sign signs a statement in place.
+func (s *Self) Sign(st audit.Statement) { audit.Sign(s.Accord(), st, s.Name, s.Key) }
+
+// SetReady tells the node how to find out whether its role is being served, and if not, why.
+func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
+
+// Ready returns nil if the node is serving its role.
+func (s *Self) Ready() error {
+	if ready := s.ready.Load(); ready != nil {
+		return (*ready)()
+	}
+	return errors.New("starting")
+}
+
+// Gauge registers a metric named tapseal_<name>, which is read when it is scraped.
+func (s *Self) Gauge(name, help string, read func() float64) {
+	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tapseal", Name: name, Help: help}, read))
+}
+
+// Close closes the connections that Dial made.
+func (s *Self) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, conn := range s.conns {
+		conn.Close()
+	}
+	clear(s.conns)
+}

@@ -1,0 +1,80 @@
+// Package nodetest makes an accord whose nodes all live in the test's own process.
+package nodetest
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// Counts says how many nodes of each role there are. A role that is left out has as few as it may.
+type Counts map[audit.Role]int
+
+// A Cluster is an accord with everybody's secrets.
+type Cluster struct {
+	Accord  *audit.Accord
+	Secrets map[string]accord.Secrets
+
+	t   testing.TB
+	dir string
+}
+
+// New makes an accord with nodes named ROLE-N, on a random loopback address of its own.
+// Epochs last a second. Each edit may change the terms before they are fixed.
+func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
+	t.Helper()
+	least := Counts{audit.Replica: 3, audit.Checker: audit.Checkers}
+	count := func(role audit.Role) int { return max(counts[role], least[role], 1) }
+	terms := audit.Terms{
+		Name:   "test",
+		Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second),
+		Models: []audit.Model{{Name: "nano", Digest: audit.Hash{1}}},
+	}
+	host, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), 7000
+	for _, role := range audit.Roles {
+		for i := range count(role) {
+			port++
+			n := audit.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Addr: fmt.Sprintf("%s:%d", host, port)}
+			if role == audit.Tap || role == audit.Office {
+				n.Addr, n.Public = "", "http://"+n.Addr
+			}
+			for g := 0; role == audit.Tap && g < count(audit.Gateway); g++ {
+				n.Gateways = append(n.Gateways, fmt.Sprintf("gateway-%d", g))
+			}
+			terms.Nodes = append(terms.Nodes, n)
+		}
+	}
+	for _, edit := range edits {
+		edit(&terms)
+	}
+	c := &Cluster{Secrets: accord.Rehearse(&terms), t: t, dir: t.TempDir()}
+	var err error
+	if c.Accord, err = audit.NewAccord(terms); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+// Self returns a fresh start of the named node: new connections and metrics, and the same folder.
+func (c *Cluster) Self(name string) *node.Self {
+	c.t.Helper()
+	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
+	self, err := node.New(c.Accord, name, c.Secrets[name], filepath.Join(c.dir, name), log)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(self.Close)
+	return self
+}
+
+// Sign signs a statement in place, as the named node.
+func (c *Cluster) Sign(s audit.Statement, name string) {
+	audit.Sign(c.Accord, s, name, c.Secrets[name].SigningKey())
+}

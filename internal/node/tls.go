@@ -1,0 +1,51 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// selfSigned wraps a key in a certificate. Peers read nothing from it but the key.
+func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := new(x509.Certificate)
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+// Peer returns the accord's node at the other end of a connection.
+func (s *Self) Peer(state tls.ConnectionState) (audit.Node, error) {
+	if len(state.PeerCertificates) > 0 {
+		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
+			if n, ok := s.Accord().NodeWithKey(audit.Key(key)); ok {
+				return n, nil
+			}
+		}
+	}
+	return audit.Node{}, errors.New("the peer's key is not in the accord")
+}
+
+// TLS returns a configuration for either end of a connection with the named node,
+// or with any node of the accord if the name is empty.
+func (s *Self) TLS(name string) *tls.Config {
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{s.cert},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		InsecureSkipVerify:          true, // of chains and names; VerifyConnection pins the key instead
+		VerifyConnection: func(state tls.ConnectionState) error {
+			n, err := s.Peer(state)
+			if err == nil && name != "" && n.Name != name {
+				return fmt.Errorf("dialled %s, but %s answered", name, n.Name)
+			}
+			return err
+		},
+	}
+}
