@@ -1,0 +1,129 @@
+package openai
+
+import (
+	"bytes"
+	"errors"
+	"math"
+)
+
+var errForm = errors.New("the response is not a chat completion")
+
+// An Answer is what a client can read from the body of a response.
+type Answer struct {
+	Text    []byte
+	Finish  string // "stop" or "length"; empty until the last chunk
+	Tokens  int    // as the server counted them; 0 if it did not say
+	Receipt string // from a stream's latest comment
+	Done    bool   // the body ended as it should
+	Cut     string // the code of the error event that ended a stream
+}
+
+// ReadAnswer reads the body of a response: a completion, or as much of a stream as was received.
+func ReadAnswer(body []byte) (*Answer, error) {
+	a := new(Answer)
+	if bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
+		return a, a.ReadCompletion(body)
+	}
+	for line := range bytes.Lines(body) {
+		if err := a.ReadLine(line); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+// ReadCompletion reads the body of an unstreamed response.
+func (a *Answer) ReadCompletion(body []byte) error {
+	if err := a.readObject(body, "chat.completion", "message"); err != nil || a.Finish == "" {
+		return errForm
+	}
+	a.Done = true
+	return nil
+}
+
+// ReadLine reads the next line of a stream.
+func (a *Answer) ReadLine(line []byte) error {
+	line = bytes.TrimRight(line, "\r\n")
+	if receipt, ok := bytes.CutPrefix(line, []byte(receiptComment)); ok && !a.Done {
+		a.Receipt = string(receipt)
+	}
+	if len(line) == 0 || line[0] == ':' {
+		return nil
+	}
+	data, ok := bytes.CutPrefix(line, []byte("data: "))
+	switch {
+	case !ok || a.Done || a.Cut != "":
+		return errForm
+	case string(data) != "[DONE]":
+		return a.readObject(data, "chat.completion.chunk", "delta")
+	case a.Finish == "":
+		return errForm
+	}
+	a.Done = true
+	return nil
+}
+
+// readObject reads an error, or an object of the given type whose text is under the given name.
+func (a *Answer) readObject(data []byte, object, holder string) error {
+	r, typed := newReader(data), false
+	for name := range r.members() {
+		switch string(name) {
+		case "object":
+			typed = r.word() == object
+		case "choices":
+			for i := range r.elements() {
+				if i > 0 || a.Finish != "" {
+					r.invalid("is one too many")
+				}
+				a.readChoice(r, holder)
+			}
+		case "usage":
+			for name := range r.members() {
+				if string(name) == "completion_tokens" {
+					a.Tokens = int(r.int(0, math.MaxInt32))
+				} else {
+					r.value()
+				}
+			}
+		case "error":
+			a.Cut, typed = "error", true
+			for name := range r.members() {
+				if string(name) == "code" {
+					a.Cut = r.word()
+				} else {
+					r.value()
+				}
+			}
+		default:
+			r.value()
+		}
+	}
+	if r.close() != nil || !typed {
+		return errForm
+	}
+	return nil
+}
+
+func (a *Answer) readChoice(r *reader, holder string) {
+	for name := range r.members() {
+		switch string(name) {
+		case holder:
+			for name := range r.members() {
+				switch string(name) {
+				case "content":
+					a.Text = r.appendText(a.Text)
+				case "role":
+					r.value()
+				default: // such as a tool call, which no receipt would cover
+					r.invalid("is unexpected")
+				}
+			}
+		case "finish_reason":
+			a.Finish = r.word()
+		case "index":
+			r.int(0, 0)
+		default:
+			r.invalid("is unexpected")
+		}
+	}
+}

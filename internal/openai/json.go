@@ -1,0 +1,187 @@
+package openai
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A reader walks one JSON document, once. The decoder under it rejects
+// duplicate names, invalid UTF-8 and lone surrogates, which are the ways for
+// two parsers to read one document differently.
+//
+// The first error sticks, and makes every later method do nothing.
+type reader struct {
+	decoder jsontext.Decoder
+	input   bytes.Buffer // which the decoder reads in place
+	field   []byte       // the name read last
+	text    []byte       // the message being read
+	err     *Error
+}
+
+var readers = sync.Pool{New: func() any { return new(reader) }}
+
+func newReader(document []byte) *reader {
+	r := readers.Get().(*reader)
+	r.input, r.field, r.err = *bytes.NewBuffer(document), r.field[:0], nil
+	r.decoder.Reset(&r.input)
+	return r
+}
+
+// close ends the use of r, and returns its error if it has one.
+func (r *reader) close() error {
+	if r.err == nil && len(bytes.Trim(r.decoder.UnreadBuffer(), " \t\r\n")) > 0 {
+		r.malformed()
+	}
+	err := r.err
+	r.input = bytes.Buffer{}
+	r.decoder.Reset(&r.input)
+	if cap(r.field)+cap(r.text) <= 1<<20 {
+		readers.Put(r)
+	}
+	if err == nil {
+		return nil
+	}
+	return err
+}
+
+// malformed leaves out the decoder's own error, which quotes its input.
+func (r *reader) malformed() {
+	if r.err == nil {
+		r.err = &Error{Status: 400, Code: "invalid_json", Message: fmt.Sprintf(
+			"The body is not strict JSON (one value, valid UTF-8, no duplicate keys) after byte %d.", r.decoder.InputOffset())}
+	}
+}
+
+// reject blames the field read last. It is named only if its name could not be prose.
+func (r *reader) reject(code, complaint string) {
+	if r.err != nil {
+		return
+	}
+	r.err = &Error{Status: 400, Code: code, Message: "A value " + complaint + "."}
+	if n := len(r.field); n > 0 && n <= 32 && len(bytes.Trim(r.field, "abcdefghijklmnopqrstuvwxyz_")) == 0 {
+		r.err.Param = string(r.field)
+		r.err.Message = "The field " + r.err.Param + " " + complaint + "."
+	}
+}
+
+func (r *reader) invalid(complaint string) { r.reject("invalid_value", complaint) }
+
+func (r *reader) unsupported() {
+	r.reject("unsupported_parameter", "is unknown, or would change the answer in a way that is not supported")
+}
+
+func (r *reader) require(present bool, field string) {
+	if !present && r.err == nil {
+		r.field = append(r.field[:0], field...)
+		r.reject("missing_required_parameter", "is required, and may not be empty")
+	}
+}
+
+// peek returns the kind of the next token, or 0 after an error.
+func (r *reader) peek() jsontext.Kind {
+	if r.err != nil {
+		return 0
+	}
+	kind := r.decoder.PeekKind()
+	if kind == 0 {
+		r.malformed()
+	}
+	return kind
+}
+
+// value reads any value. Its bytes last until the next read.
+func (r *reader) value() jsontext.Value {
+	if r.err != nil {
+		return nil
+	}
+	v, err := r.decoder.ReadValue()
+	if err != nil {
+		r.malformed()
+	}
+	return v
+}
+
+// take consumes the next token if it is of the given kind.
+func (r *reader) take(kind jsontext.Kind) bool {
+	if r.peek() != kind {
+		return false
+	}
+	if _, err := r.decoder.ReadToken(); err != nil {
+		r.malformed()
+	}
+	return r.err == nil
+}
+
+// members yields the names in an object, skipping those whose value is null.
+// The loop's body must read the value, after which the name is no longer valid.
+func (r *reader) members() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if !r.take('{') {
+			r.invalid("must be an object")
+		}
+		for !r.take('}') && r.err == nil {
+			r.field = r.unquote(r.field[:0], r.value())
+			if !r.take('n') && (r.err != nil || !yield(r.field)) {
+				return
+			}
+		}
+	}
+}
+
+// elements yields the indexes of an array. The loop's body must read each element.
+func (r *reader) elements() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		if !r.take('[') {
+			r.invalid("must be an array")
+		}
+		for i := 0; !r.take(']') && r.err == nil && yield(i); i++ {
+		}
+	}
+}
+
+func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
+	switch {
+	case r.err != nil:
+	case v.Kind() != '"':
+		r.invalid("must be a string")
+	case bytes.IndexByte(v, '\\') < 0:
+		dst = append(dst, v[1:len(v)-1]...)
+	default:
+		dst, _ = jsontext.AppendUnquote(dst, v) // the decoder has validated it
+	}
+	return dst
+}
+
+func (r *reader) appendText(dst []byte) []byte { return r.unquote(dst, r.value()) }
+
+// word reads a short string.
+func (r *reader) word() string { return string(r.appendText(make([]byte, 0, 32))) }
+
+func (r *reader) bool() bool {
+	kind := r.value().Kind()
+	if kind != 't' && kind != 'f' {
+		r.invalid("must be true or false")
+	}
+	return kind == 't'
+}
+
+func (r *reader) int(least, most int64) int64 {
+	n, err := strconv.ParseInt(string(r.value()), 10, 64)
+	if err != nil || n < least || n > most {
+		r.invalid(fmt.Sprintf("must be an integer from %d to %d", least, most))
+	}
+	return n
+}
+
+func (r *reader) float(least, most float64) float64 {
+	f, err := strconv.ParseFloat(string(r.value()), 64)
+	if err != nil || f < least || f > most {
+		r.invalid(fmt.Sprintf("must be a number from %g to %g", least, most))
+	}
+	return f
+}

@@ -1,0 +1,165 @@
+package openai
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tapseal/tapseal/internal/link"
+)
+
+// No accord allows more than these.
+const (
+	MaxBody   = 8 << 20
+	MaxTokens = 32768
+)
+
+// defaultTokens limits an answer whose request does not.
+const defaultTokens = 4096
+
+// harmless fields cannot change the answer, whatever their value.
+var harmless = []string{
+	"user", "metadata", "store", "service_tier", "safety_identifier",
+	"prompt_cache_key", "prompt_cache_retention", "parallel_tool_calls",
+}
+
+// neutral holds, for fields that would change the answer, the values that do
+// not. Many client libraries send those unasked.
+var neutral = map[string][]string{
+	"n":                 {`1`},
+	"top_p":             {`1`},
+	"frequency_penalty": {`0`},
+	"presence_penalty":  {`0`},
+	"logprobs":          {`false`},
+	"top_logprobs":      {`0`},
+	"logit_bias":        {`{}`},
+	"stop":              {`[]`},
+	"tools":             {`[]`},
+	"tool_choice":       {`"none"`, `"auto"`},
+	"response_format":   {`{"type":"text"}`},
+	"modalities":        {`["text"]`},
+
+	// In an earlier answer, sent back as a message.
+	"tool_calls":  {`[]`},
+	"annotations": {`[]`},
+}
+
+var speakers = map[string]link.Speaker{
+	"system": link.System, "developer": link.Developer, "user": link.User, "assistant": link.Assistant,
+}
+
+// ParseRequest reads the body of a chat completion request, which it does not keep. A field whose
+// value is null counts as absent. A request that sets no length gets 4,096 tokens, or
+// policyTokens if that is less. Any error is an [*Error].
+func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
+	r := newReader(body)
+	q.Temperature = 1
+	for name := range r.members() {
+		switch string(name) {
+		case "model":
+			q.Model = r.word()
+		case "messages":
+			q.Prompt = make([]byte, 0, len(body)) // a message is shorter than its JSON
+			for range r.elements() {
+				q.Prompt = readMessage(r, q.Prompt)
+			}
+		case "max_tokens", "max_completion_tokens":
+			n := uint32(r.int(1, MaxTokens))
+			if q.MaxTokens != 0 && q.MaxTokens != n {
+				r.invalid("disagrees with the other limit on tokens")
+			}
+			q.MaxTokens = n
+		case "temperature":
+			q.Temperature = float32(math.Abs(r.float(0, 2))) // zero has one encoding
+		case "seed":
+			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
+		case "stream":
+			q.Stream = r.bool()
+		case "ignore_eos":
+			q.IgnoreEOS = r.bool()
+		case "stream_options":
+			for name := range r.members() {
+				switch string(name) {
+				case "include_usage":
+					includeUsage = r.bool()
+				case "include_obfuscation", "continuous_usage_stats":
+					r.bool()
+				default:
+					r.unsupported()
+				}
+			}
+		default:
+			readOther(r, string(name))
+		}
+	}
+	r.require(q.Model != "", "model")
+	r.require(len(q.Prompt) > 0, "messages")
+	if q.MaxTokens == 0 {
+		q.MaxTokens = uint32(min(defaultTokens, policyTokens))
+	}
+	if err := r.close(); err != nil {
+		return link.Request{}, false, err
+	}
+	return q, includeUsage, nil
+}
+
+// readOther reads a field that a request has no place for, and accepts it only if that loses nothing.
+func readOther(r *reader, name string) {
+	v := r.value()
+	if r.err != nil || slices.Contains(harmless, name) {
+		return
+	}
+	if len(v) <= 64 {
+		if v = v.Clone(); v.Canonicalize() == nil && slices.Contains(neutral[name], string(v)) {
+			return
+		}
+	}
+	r.unsupported()
+}
+
+func readMessage(r *reader, prompt []byte) []byte {
+	var speaker link.Speaker
+	var hasRole, hasContent bool
+	r.text = r.text[:0]
+	for name := range r.members() {
+		switch string(name) {
+		case "role":
+			if speaker, hasRole = speakers[r.word()]; !hasRole {
+				r.invalid("must be system, developer, user or assistant")
+			}
+		case "content":
+			if hasContent = true; r.peek() != '[' {
+				r.text = r.appendText(r.text)
+				continue
+			}
+			for i := range r.elements() {
+				if i > 0 {
+					r.text = append(r.text, '\n') // as vLLM joins parts
+				}
+				readPart(r)
+			}
+		default:
+			readOther(r, string(name))
+		}
+	}
+	r.require(hasRole, "role")
+	r.require(hasContent, "content")
+	return link.AppendMessage(prompt, speaker, r.text)
+}
+
+func readPart(r *reader) {
+	var hasType, hasText bool
+	for name := range r.members() {
+		switch string(name) {
+		case "type":
+			if hasType = r.word() == "text"; !hasType {
+				r.invalid("must be text: these models take nothing else")
+			}
+		case "text":
+			r.text, hasText = r.appendText(r.text), true
+		default:
+			r.unsupported()
+		}
+	}
+	r.require(hasType, "type")
+	r.require(hasText, "text")
+}

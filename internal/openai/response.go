@@ -1,0 +1,140 @@
+package openai
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"strconv"
+	"time"
+)
+
+// Where receipts go.
+const (
+	// ReceiptHeader holds the receipt of an unstreamed answer.
+	ReceiptHeader = "Tapseal-Receipt"
+	// ReceiptsHeader, set to EveryRelease in a request, asks for a receipt
+	// after each release of a stream, not only the last.
+	ReceiptsHeader = "Tapseal-Receipts"
+	EveryRelease   = "every-release"
+
+	receiptComment = ": tapseal-receipt "
+	doneEvent      = "data: [DONE]\n\n"
+)
+
+// An encoder writes the body of one response.
+type encoder struct {
+	head         []byte // how each of its JSON objects begins
+	includeUsage bool
+	begun        bool
+	promptTokens int
+	tokens       int
+}
+
+func newEncoder(model string, stream, includeUsage bool, promptTokens int) encoder {
+	var id [12]byte
+	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
+	binary.LittleEndian.PutUint32(id[8:], rand.Uint32())
+	b := append(make([]byte, 0, 128), `{"id":"chatcmpl-`...)
+	b = append(hex.AppendEncode(b, id[:]), `","object":"chat.completion`...)
+	if stream {
+		b = append(b, ".chunk"...)
+	}
+	b = strconv.AppendInt(append(b, `","created":`...), time.Now().Unix(), 10)
+	b = AppendString(append(b, `,"model":`...), model)
+	return encoder{head: append(b, `,"choices":[`...), includeUsage: includeUsage, promptTokens: promptTokens}
+}
+
+// completion appends a whole unstreamed answer.
+func (e *encoder) completion(b, text []byte, finish string) []byte {
+	b = append(append(b, e.head...), `{"index":0,"message":{"role":"assistant","content":`...)
+	b = append(AppendString(b, text), `,"refusal":null},"logprobs":null,"finish_reason":`...)
+	return e.usage(append(AppendString(b, finish), "}]"...))
+}
+
+// chunk appends the event for one release. If finish is set it is the last,
+// and the usage event follows if the client asked for one.
+func (e *encoder) chunk(b, text []byte, finish string) []byte {
+	b = append(append(append(b, "data: "...), e.head...), `{"index":0,"delta":{`...)
+	if !e.begun {
+		b, e.begun = append(b, `"role":"assistant",`...), true
+	}
+	b = append(AppendString(append(b, `"content":`...), text), `},"finish_reason":`...)
+	if finish == "" {
+		return append(b, "null}]}\n\n"...)
+	}
+	b = append(AppendString(b, finish), "}]}\n\n"...)
+	if e.includeUsage {
+		b = append(append(append(b, "data: "...), e.head...), ']')
+		b = append(e.usage(b), "\n\n"...)
+	}
+	return b
+}
+
+func (e *encoder) usage(b []byte) []byte {
+	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(e.promptTokens), 10)
+	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(e.tokens), 10)
+	b = strconv.AppendInt(append(b, `,"total_tokens":`...), int64(e.promptTokens+e.tokens), 10)
+	return append(b, "}}"...)
+}
+
+func appendReceipt(b, receipt []byte) []byte {
+	if len(receipt) == 0 {
+		return b
+	}
+	return append(append(append(b, receiptComment...), receipt...), "\n\n"...)
+}
+
+func appendModels(b []byte, names []string) []byte {
+	b = append(b, `{"object":"list","data":[`...)
+	for i, name := range names {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendModel(b, name)
+	}
+	return append(b, "]}"...)
+}
+
+func appendModel(b []byte, name string) []byte {
+	return append(AppendString(append(b, `{"id":`...), name), `,"object":"model","created":0,"owned_by":"operator"}`...)
+}
+
+// AppendString appends text, which must be valid UTF-8, as a JSON string.
+func AppendString[Text string | []byte](b []byte, text Text) []byte {
+	b = append(b, '"')
+	for {
+		n := plainPrefix(text)
+		b = append(b, text[:n]...)
+		if n == len(text) {
+			return append(b, '"')
+		}
+		switch c := text[n]; c {
+		case '"', '\\':
+			b = append(b, '\\', c)
+		case '\n':
+			b = append(b, `\n`...)
+		default:
+			b = hex.AppendEncode(append(b, `\u00`...), []byte{c})
+		}
+		text = text[n+1:]
+	}
+}
+
+// plainPrefix counts the bytes before the first that JSON must escape.
+func plainPrefix[Text string | []byte](text Text) (n int) {
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	for ; len(text)-n >= 8; n += 8 {
+		t := text[n : n+8]
+		w := uint64(t[0]) | uint64(t[1])<<8 | uint64(t[2])<<16 | uint64(t[3])<<24 |
+			uint64(t[4])<<32 | uint64(t[5])<<40 | uint64(t[6])<<48 | uint64(t[7])<<56
+		// Subtracting sets the high bit of an ASCII byte only if that byte, or
+		// an earlier one, is a control character, a quote or a backslash.
+		if ((w-ones*' ')|((w^ones*'"')-ones)|((w^ones*'\\')-ones))&^w&highs != 0 {
+			break
+		}
+	}
+	for n < len(text) && text[n] >= ' ' && text[n] != '"' && text[n] != '\\' {
+		n++
+	}
+	return n
+}
