@@ -1,0 +1,165 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http/httputil"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+// maxResponse bounds what a faulty server can make the generator hold.
+const maxResponse = 16 << 20
+
+var errHTTP = errors.New("the response is not well-formed HTTP/1.1")
+
+// A conn is a kept-alive HTTP/1.1 connection. It does what the generator needs
+// in one goroutine, where net/http's client uses three.
+type conn struct {
+	net.Conn
+	tcp     *net.TCPConn
+	in      *bufio.Reader
+	timeout time.Duration
+	heard   time.Time // when the last read returned
+	armed   time.Time // when the deadline was last moved
+	unwatch func() bool
+}
+
+func (p *pool) connect() (*conn, error) {
+	outer, tcp, err := p.dial()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: outer, tcp: tcp, timeout: p.Timeout, heard: time.Now(), armed: time.Now()}
+	c.in = bufio.NewReaderSize(c, 4<<10)
+	c.unwatch = context.AfterFunc(p.ctx, func() { tcp.Close() })
+	return c, nil
+}
+
+func (c *conn) close() {
+	c.unwatch()
+	c.tcp.Close()
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.heard = time.Now()
+	c.extend(c.heard)
+	return n, err
+}
+
+// extend moves the deadline, though not for every read.
+func (c *conn) extend(now time.Time) {
+	if now.Sub(c.armed) > c.timeout/8 {
+		c.armed = now
+		_ = c.SetDeadline(now.Add(c.timeout + c.timeout/8)) // the next read or write reports a closed connection
+	}
+}
+
+// stale reports whether the server closed the connection while it was idle.
+// Requests are never sent twice, so this is the only second chance.
+func (c *conn) stale(now time.Time) bool {
+	c.extend(now)
+	if now.Sub(c.heard) < 100*time.Millisecond {
+		return false
+	}
+	raw, err := c.tcp.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), make([]byte, 1)) })
+	}
+	return err != syscall.EAGAIN
+}
+
+// A head is what matters in a response's status line and headers.
+type head struct {
+	status  int
+	length  int // or -1 if the body is chunked
+	events  bool
+	closing bool
+	receipt string
+}
+
+func readHead(in *bufio.Reader) (h head, err error) {
+	line, err := in.ReadSlice('\n')
+	if err != nil {
+		return h, err
+	}
+	if len(line) < len("HTTP/1.1 200\r\n") || !bytes.HasPrefix(line, []byte("HTTP/1.1 ")) {
+		return h, errHTTP
+	}
+	if h.status, err = strconv.Atoi(string(line[9:12])); err != nil {
+		return h, errHTTP
+	}
+	for framed := false; ; {
+		if line, err = in.ReadSlice('\n'); err != nil {
+			return h, err
+		}
+		name, value, ok := bytes.Cut(line, []byte(":"))
+		if !ok && framed && string(line) == "\r\n" {
+			return h, nil
+		}
+		value = bytes.TrimSpace(value)
+		switch is := func(s string) bool { return len(name) == len(s) && bytes.EqualFold(name, []byte(s)) }; {
+		case !ok:
+			return h, errHTTP
+		case is("Content-Length"):
+			if h.length, err = strconv.Atoi(string(value)); err != nil || h.length < 0 || h.length > maxResponse {
+				return h, errHTTP
+			}
+			framed = true
+		case is("Transfer-Encoding"):
+			h.length, framed = -1, true
+		case is("Content-Type"):
+			h.events = bytes.HasPrefix(value, []byte("text/event-stream"))
+		case is("Connection"):
+			h.closing = string(value) == "close"
+		case is(openai.ReceiptHeader):
+			h.receipt = string(value)
+		}
+	}
+}
+
+// readBody reads a body into buf. If each is set, it is given what has arrived
+// after each read, and returns how much of that it has used.
+func readBody(in *bufio.Reader, h head, buf []byte, each func([]byte) (int, error)) (_ []byte, err error) {
+	var from io.Reader = &io.LimitedReader{R: in, N: int64(h.length)}
+	if h.length < 0 {
+		from = httputil.NewChunkedReader(in)
+	}
+	total := 0
+	for err == nil {
+		if len(buf) == cap(buf) {
+			buf = append(make([]byte, 0, 2*len(buf)+2048), buf...)
+		}
+		var n int
+		n, err = from.Read(buf[len(buf):cap(buf)])
+		buf, total = buf[:len(buf)+n], total+n
+		if total > maxResponse {
+			return buf, errHTTP
+		}
+		if each != nil {
+			used, err := each(buf)
+			if err != nil {
+				return buf, err
+			}
+			buf = buf[:copy(buf, buf[used:])]
+		}
+	}
+	switch {
+	case err != io.EOF:
+		return buf, err
+	case total < h.length:
+		return buf, io.ErrUnexpectedEOF
+	case h.length < 0:
+		_, err = in.Discard(len("\r\n")) // the end of an empty trailer
+		return buf, err
+	}
+	return buf, nil
+}

@@ -1,0 +1,200 @@
+// Package load sends the reference load to a cluster's links, and measures it.
+//
+// It is open-loop: the schedule depends on the seed alone, and every latency
+// runs from the time a request was due, so neither a slow server nor a slow
+// generator can hide a delay. An answer counts only if its form, its length
+// and its receipt are right.
+package load
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+// ReferenceUnstreamed is the share of the reference load that is not streamed.
+const ReferenceUnstreamed = 0.2
+
+// A Config describes a run.
+type Config struct {
+	Links  []string      // base URLs
+	Accord *audit.Accord // against which receipts are checked; nil for a bare server
+	TLS    *tls.Config   // for https links; nil trusts the system's roots
+
+	Rate     float64       // requests a second, on average
+	Start    time.Time     // when to begin; the default is now
+	Warmup   time.Duration // sent and checked, but not measured
+	Duration time.Duration // after the warm-up
+	Seed     uint64
+
+	Model        string  // default nano
+	Unstreamed   float64 // share of requests
+	EveryRelease bool    // ask for a receipt with every release, and check each
+	// Pace is the servers' tokens a second, if they are paced. Total latency then leaves out the
+	// time that the pace imposes, beside which a few milliseconds could not be seen.
+	Pace float64
+
+	Apart  bool    // count the first link by itself
+	Hot    float64 // also give it this many times an even share of Rate, in place of its own
+	Long   float64 // share of requests with a prompt of 100,000 tokens
+	Unruly float64 // share of requests from slow, cancelling and hostile clients
+
+	Connections int           // the most to open; the default follows the limit on open files
+	Timeout     time.Duration // of silence; default 30 s
+
+	History  io.Writer    // receives an [Entry] for each response that had a receipt
+	Progress func(Counts) // called once a second with the totals so far, warm-up included
+}
+
+// An Entry is one line of a history.
+type Entry struct {
+	Request  []byte `json:"request"`
+	Response []byte `json:"response"` // less its receipt comments, and whatever followed the last
+	Receipt  string `json:"receipt"`
+}
+
+type generator struct {
+	Config
+	verifier *openai.Verifier // nil for a bare server
+
+	ctx     context.Context
+	pending sync.WaitGroup // arrivals handed out
+	clients sync.WaitGroup
+
+	mu     sync.Mutex
+	result *Result
+	totals Counts
+
+	historyMu sync.Mutex
+	history   *bufio.Writer
+}
+
+// Run sends the load, and waits for the last answers. If ctx ends first, it
+// returns what it has measured, leaving out requests that were under way.
+func Run(ctx context.Context, c Config) (*Result, error) {
+	switch {
+	case len(c.Links) == 0:
+		return nil, errors.New("there are no links to send load to")
+	case !(c.Rate > 0) || c.Duration <= 0:
+		return nil, errors.New("the rate and the duration must be positive")
+	case min(c.Unstreamed, c.Long, c.Unruly) < 0 || max(c.Unstreamed, c.Long+c.Unruly) > 1:
+		return nil, errors.New("shares must be from 0 to 1")
+	}
+	c.Model = cmp.Or(c.Model, "nano")
+	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
+	c.Connections = cmp.Or(c.Connections, defaultConnections())
+	english() // before the clock starts
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	g := &generator{Config: c, ctx: ctx}
+	if c.Accord != nil {
+		g.verifier = openai.NewVerifier(c.Accord)
+	}
+	if c.History != nil {
+		g.history = bufio.NewWriterSize(c.History, 1<<20)
+	}
+	orderly, unruly, err := g.newPools()
+	if err != nil {
+		return nil, err
+	}
+	g.Start = time.Now() // keeps the monotonic clock
+	if !c.Start.IsZero() {
+		g.Start = g.Start.Add(c.Start.Sub(g.Start))
+	}
+	g.result = newResult(g.Start.Add(c.Warmup))
+	if c.Progress != nil {
+		g.clients.Go(g.showProgress)
+	}
+
+	g.dispatch(orderly, unruly)
+	g.result.Seconds = max(min(c.Duration, time.Since(g.result.Start)), time.Millisecond).Seconds()
+	if ctx.Err() == nil {
+		g.result.Seconds = c.Duration.Seconds()
+	}
+	g.pending.Wait()
+	stop()
+	for _, p := range append(orderly, unruly...) {
+		p.close()
+	}
+	g.clients.Wait()
+	if g.history != nil {
+		err = g.history.Flush()
+	}
+	return g.result, err
+}
+
+// dispatch hands out each arrival when it is due.
+func (g *generator) dispatch(orderly, unruly []*pool) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var now time.Duration = -1 << 62
+	for s := newSchedule(&g.Config); g.ctx.Err() == nil; {
+		a := s.next()
+		if a.at >= g.Warmup+g.Duration {
+			return
+		}
+		if a.at > now {
+			now = time.Since(g.Start)
+		}
+		if a.at > now {
+			timer.Reset(a.at - now)
+			select {
+			case <-timer.C:
+			case <-g.ctx.Done():
+				return
+			}
+		}
+		if a.group == Unruly {
+			unruly[a.link].submit(a)
+		} else {
+			orderly[a.link].submit(a)
+		}
+	}
+}
+
+func (g *generator) showProgress() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			g.mu.Lock()
+			totals := g.totals
+			g.mu.Unlock()
+			g.Progress(totals)
+		case <-g.ctx.Done():
+			return
+		}
+	}
+}
+
+// finish counts an arrival.
+func (g *generator) finish(a *arrival, s *sample) {
+	defer g.pending.Done()
+	if s.outcome == failed && g.ctx.Err() != nil {
+		return // we closed its connection ourselves
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.totals.count(s.outcome)
+	if a.at >= g.Warmup || s.outcome == wrong {
+		g.result.Group(a.group).record(int(max(a.at-g.Warmup, 0)/time.Second), s)
+	}
+}
+
+func (g *generator) remember(e Entry) {
+	line, _ := json.Marshal(e) // bytes and a string always encode
+	g.historyMu.Lock()
+	defer g.historyMu.Unlock()
+	_, _ = g.history.Write(append(line, '\n')) // Flush reports the error
+}

@@ -1,0 +1,294 @@
+package load
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// resultVersion is the version of a Result's JSON form.
+const resultVersion = 1
+
+// A Result is what one generator measured, or several merged. It leaves out
+// requests scheduled during the warm-up, unless their answers were wrong.
+type Result struct {
+	Version int              `json:"version"`
+	Start   time.Time        `json:"start"` // the end of the warm-up
+	Seconds float64          `json:"seconds"`
+	Groups  map[Group]*Tally `json:"groups"`
+}
+
+// Counts says how requests ended. Every request sent is in one other count.
+type Counts struct {
+	Sent     int64 `json:"sent"`
+	Answered int64 `json:"answered"` // whole, and checked
+	Refused  int64 `json:"refused"`  // with an error status, before any output
+	Failed   int64 `json:"failed"`   // no connection, silence, or a stream cut short
+	Wrong    int64 `json:"wrong"`    // a bad form, length or receipt: never acceptable
+}
+
+// A Tally measures one group. Latencies run from the time a request was
+// scheduled, so a generator that falls behind cannot flatter the servers.
+type Tally struct {
+	Counts
+	Tokens     int64            `json:"tokens"`
+	FirstToken Latency          `json:"first_token"`
+	Gap        Latency          `json:"gap"` // the longest of each stream
+	Total      Latency          `json:"total"`
+	Refusal    Latency          `json:"refusal"`
+	Reasons    map[string]int64 `json:"reasons,omitempty"` // why requests were not answered
+	// Timeline has an entry for each second, by the time of scheduling.
+	Timeline []*Second `json:"timeline"`
+}
+
+// A Second is one second of a Tally.
+type Second struct {
+	Counts
+	Total Latency `json:"total"`
+}
+
+type outcome uint8
+
+const (
+	answered outcome = iota
+	refused
+	failed
+	wrong
+)
+
+// A sample is how one request went.
+type sample struct {
+	outcome           outcome
+	reason            string // from a small set, and never plaintext
+	tokens            int
+	first, gap, total time.Duration
+	stream            bool
+}
+
+func (c *Counts) count(o outcome) {
+	c.Sent++
+	switch o {
+	case answered:
+		c.Answered++
+	case refused:
+		c.Refused++
+	case failed:
+		c.Failed++
+	case wrong:
+		c.Wrong++
+	}
+}
+
+func (c *Counts) add(o Counts) {
+	c.Sent += o.Sent
+	c.Answered += o.Answered
+	c.Refused += o.Refused
+	c.Failed += o.Failed
+	c.Wrong += o.Wrong
+}
+
+// Group returns the tally of a group, which is empty if it sent nothing.
+func (r *Result) Group(g Group) *Tally {
+	if r.Groups[g] == nil {
+		r.Groups[g] = &Tally{Reasons: map[string]int64{}}
+	}
+	return r.Groups[g]
+}
+
+// Counts adds up the groups.
+func (r *Result) Counts() (sum Counts) {
+	for _, t := range r.Groups {
+		sum.add(t.Counts)
+	}
+	return sum
+}
+
+func (t *Tally) second(i int) *Second {
+	for len(t.Timeline) <= i {
+		t.Timeline = append(t.Timeline, new(Second))
+	}
+	return t.Timeline[i]
+}
+
+func (t *Tally) record(second int, s *sample) {
+	at := t.second(second)
+	t.count(s.outcome)
+	at.count(s.outcome)
+	if s.outcome != answered {
+		t.Reasons[s.reason]++
+		if s.outcome == refused {
+			t.Refusal.record(s.total)
+		}
+		return
+	}
+	t.Tokens += int64(s.tokens)
+	t.Total.record(s.total)
+	at.Total.record(s.total)
+	if s.stream {
+		t.FirstToken.record(s.first)
+		t.Gap.record(s.gap)
+	}
+}
+
+// WorstSecond returns the highest p99 of total latency in any one second.
+func (t *Tally) WorstSecond() (worst time.Duration) {
+	for _, s := range t.Timeline {
+		worst = max(worst, s.Total.At(99))
+	}
+	return worst
+}
+
+// Merge adds what another generator measured over the same period.
+func (r *Result) Merge(other *Result) error {
+	if other.Version != resultVersion {
+		return fmt.Errorf("a result has version %d, not %d", other.Version, resultVersion)
+	}
+	if skew := r.Start.Sub(other.Start).Abs(); skew > time.Second {
+		return fmt.Errorf("the runs began %v apart; give every generator the same start time", skew)
+	}
+	r.Seconds = max(r.Seconds, other.Seconds)
+	for g, from := range other.Groups {
+		if from == nil {
+			return errors.New("a result has a null group")
+		}
+		t := r.Group(g)
+		t.add(from.Counts)
+		t.Tokens += from.Tokens
+		t.FirstToken.merge(from.FirstToken)
+		t.Gap.merge(from.Gap)
+		t.Total.merge(from.Total)
+		t.Refusal.merge(from.Refusal)
+		for reason, n := range from.Reasons {
+			t.Reasons[reason] += n
+		}
+		for i, s := range from.Timeline {
+			if s != nil {
+				t.second(i).add(s.Counts)
+				t.second(i).Total.merge(s.Total)
+			}
+		}
+	}
+	return nil
+}
+
+// Merged reads results in JSON, one after another, and adds them up.
+func Merged(in io.Reader) (*Result, error) {
+	var sum *Result
+	for d := json.NewDecoder(in); d.More(); {
+		var r Result
+		if err := d.Decode(&r); err != nil {
+			return nil, err
+		}
+		if sum == nil {
+			sum = newResult(r.Start)
+		}
+		if err := sum.Merge(&r); err != nil {
+			return nil, err
+		}
+	}
+	if sum == nil {
+		return nil, errors.New("there are no results to merge")
+	}
+	return sum, nil
+}
+
+func newResult(start time.Time) *Result {
+	return &Result{Version: resultVersion, Start: start, Groups: map[Group]*Tally{}}
+}
+
+// Print writes the result for people.
+func (r *Result) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, g := range []Group{Ordinary, Apart, Long, Unruly} {
+		t := r.Groups[g]
+		if t == nil {
+			continue
+		}
+		fmt.Fprintf(table, "%s: %d sent, %d answered (%.0f requests/s, %.0f tokens/s), %d refused, %d failed, %d wrong\n",
+			g, t.Sent, t.Answered, float64(t.Answered)/r.Seconds, float64(t.Tokens)/r.Seconds, t.Refused, t.Failed, t.Wrong)
+		for reason, n := range t.Reasons {
+			fmt.Fprintf(table, "  %d × %s\n", n, reason)
+		}
+		fmt.Fprintln(table, "  ms\tp50\tp90\tp99\tp99.9\tmax")
+		row := func(name string, l Latency) {
+			if l.h != nil {
+				fmt.Fprintf(table, "  %s\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\n", name,
+					ms(l.At(50)), ms(l.At(90)), ms(l.At(99)), ms(l.At(99.9)), ms(l.At(100)))
+			}
+		}
+		row("first token", t.FirstToken)
+		row("longest gap", t.Gap)
+		row("total", t.Total)
+		row("refusal", t.Refusal)
+		fmt.Fprintf(table, "  the worst second's p99 was %.1f ms\n", ms(t.WorstSecond()))
+	}
+	return table.Flush()
+}
+
+func ms(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
+
+// A Latency is a distribution of times up to an hour, to three digits.
+// The zero value is empty.
+type Latency struct{ h *hdr.PackedHistogram }
+
+func (l *Latency) histogram() *hdr.PackedHistogram {
+	if l.h == nil {
+		l.h = hdr.NewPacked(1, time.Hour.Microseconds(), 3)
+	}
+	return l.h
+}
+
+func (l *Latency) record(d time.Duration) {
+	_ = l.histogram().RecordValue(min(max(d, 0), time.Hour).Microseconds()) // in range
+}
+
+func (l *Latency) merge(from Latency) {
+	if from.h != nil {
+		l.histogram().Merge(from.h)
+	}
+}
+
+// At returns a percentile, or 0 if there are no samples.
+func (l Latency) At(percentile float64) time.Duration {
+	if l.h == nil {
+		return 0
+	}
+	return time.Duration(l.h.ValueAtPercentile(percentile)) * time.Microsecond
+}
+
+// latencyJSON has percentiles for readers, and the histogram for merging.
+type latencyJSON struct {
+	P50  float64 `json:"p50_ms"`
+	P99  float64 `json:"p99_ms"`
+	P999 float64 `json:"p999_ms"`
+	Max  float64 `json:"max_ms"`
+	HDR  string  `json:"hdr,omitempty"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (l Latency) MarshalJSON() ([]byte, error) {
+	j := latencyJSON{P50: ms(l.At(50)), P99: ms(l.At(99)), P999: ms(l.At(99.9)), Max: ms(l.At(100))}
+	if l.h != nil {
+		encoded, err := l.h.Encode()
+		if err != nil {
+			return nil, err
+		}
+		j.HDR = string(encoded)
+	}
+	return json.Marshal(j)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *Latency) UnmarshalJSON(data []byte) error {
+	var j latencyJSON
+	err := json.Unmarshal(data, &j)
+	if err == nil && j.HDR != "" {
+		l.h, err = hdr.DecodePacked([]byte(j.HDR))
+	}
+	return err
+}

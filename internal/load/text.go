@@ -1,0 +1,160 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A lexicon writes English-looking prose: words and stock phrases drawn with
+// Zipf's frequencies. Every prompt is drawn afresh, never cut from a corpus, so
+// a compressor gains only what it gains on real text.
+type lexicon struct {
+	entries []entry
+	draw    [1 << 16]uint16 // 16 random bits name an entry
+}
+
+// An entry has a fixed size so that appending it is one unconditional copy.
+type entry struct {
+	text [31]byte
+	size uint8
+}
+
+var english = sync.OnceValue(newLexicon)
+
+func newLexicon() *lexicon {
+	function, content := strings.Fields(functionWords), strings.Fields(contentWords)
+	r := rand.New(rand.NewPCG(1, 1))
+	skewed := func(words []string) string {
+		u := r.Float64()
+		return words[int(u*u*u*float64(len(words)))]
+	}
+	word := func() string {
+		stem := content[r.IntN(len(content))]
+		if suffix := suffixes[r.IntN(len(suffixes))]; suffix != "" {
+			return strings.TrimSuffix(stem, "e") + suffix
+		}
+		return stem
+	}
+	ranked := slices.Clone(function[:8])
+	for len(ranked) < lexiconSize {
+		var s string
+		switch n := r.IntN(100); {
+		case n < 28:
+			s = word()
+		case n < 40:
+			s = function[r.IntN(len(function))]
+		case n < 70:
+			s = skewed(function) + " " + word()
+		case n < 80:
+			s = word() + " " + skewed(function)
+		case n < 88:
+			s = word() + ","
+		case n < 97:
+			s = word() + ". " + capital(skewed(function))
+		case n < 99:
+			s = word() + ".\n\n" + capital(skewed(function))
+		default:
+			s = `"` + word() + `"`
+		}
+		ranked = append(ranked, s)
+	}
+
+	l := &lexicon{entries: make([]entry, len(ranked))}
+	for i, s := range ranked {
+		e := &l.entries[i]
+		e.size = uint8(copy(e.text[:], s+" "))
+	}
+	ranks := zipf(len(ranked), 0.85)
+	for i := range l.draw {
+		l.draw[i] = uint16(ranks.at((float64(i) + 0.5) / float64(len(l.draw))))
+	}
+	return l
+}
+
+func capital(word string) string { return strings.ToUpper(word[:1]) + word[1:] }
+
+// append adds exactly n bytes of prose, all ASCII.
+func (l *lexicon) append(dst []byte, n int, r *rand.PCG) []byte {
+	at, end := len(dst), len(dst)+n
+	const slack = 4 * len(entry{}.text)
+	dst = slices.Grow(dst, n+slack)[:end+slack]
+	for at < end {
+		bits := r.Uint64()
+		for range 4 {
+			e := &l.entries[l.draw[uint16(bits)]]
+			*(*[len(e.text)]byte)(dst[at:]) = e.text
+			at += int(e.size)
+			bits >>= 16
+		}
+	}
+	return dst[:end]
+}
+
+// shares is a cumulative distribution over ranks.
+type shares []float64
+
+func zipf(n int, exponent float64) shares {
+	weights := make([]float64, n)
+	for i := range weights {
+		weights[i] = math.Pow(float64(i+1), -exponent)
+	}
+	return sharesOf(weights)
+}
+
+func sharesOf(weights []float64) shares {
+	s, sum := make(shares, len(weights)), 0.0
+	for i, w := range weights {
+		sum += w
+		s[i] = sum
+	}
+	for i := range s {
+		s[i] /= sum
+	}
+	return s
+}
+
+// at returns the rank at quantile u, which is in [0, 1).
+func (s shares) at(u float64) int {
+	i, _ := slices.BinarySearch(s, u)
+	return i
+}
+
+// lexiconSize sets how well the prose compresses: see TestProseCompressesLikeText.
+const lexiconSize = 12000
+
+var suffixes = []string{"", "", "", "", "", "es", "ed", "ing", "er"}
+
+const functionWords = `the of and to a in is that for it with as on be this by are not or
+at from you we was have an which can but if they will all their has more when one so there
+would what about how each some than then into only other also should these after because our
+before between under over through while where both most many such any very just could must
+first last new same another every without during against around within often never always`
+
+const contentWords = `account address answer approach arrange balance base block board book
+border bottle branch bridge budget build button call camp capture care center chain challenge
+change charge chart check claim class clean climate close cloud coach code collect color combine
+command comment compare complete compute concern condition connect consider construct contact
+contain contract control convert cook count cover craft create credit cross culture damage date
+deal debate decide deliver demand depend describe design detail develop direct discover display
+distance divide document doubt draft dream drive earn edit effect employ engine engineer escape
+estimate examine example exchange exercise expect experience explain explore export face factor
+farm feature field figure file filter finance finish float flow focus follow force forest form
+frame function fund garden gather govern grade ground group guard guide handle harvest head heat
+help house image import improve include increase index inform insert inspect install interest
+invest invite issue join journey judge label land language launch layer lead learn lecture letter
+level light limit line link list listen load locate machine manage market master match matter
+measure mention message method mind mirror model monitor motion mount move name need network note
+notice number object observe offer open operate order organize outline package paint paper park
+part partner pattern perform phrase picture place plant play point position post power practice
+prepare present press price print process produce profile program project promise protect provide
+publish purchase question quote range rate reach read reason receive record reduce reflect region
+release remain remember remove repair repeat replace report request require research resolve
+respond result return review reward risk rule sample scale schedule school score screen search
+season section select sense serve service shape share shift sign sketch solve sort sound source
+space stage start state station store stream stress structure style subject suggest support
+surface survey switch system table talk target teach test thread time total touch trace track
+trade train transfer translate travel treat trust turn update use value view visit voice volume
+wait walk watch water weather weight window winter wonder word work write`

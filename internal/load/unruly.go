@@ -1,0 +1,80 @@
+package load
+
+import (
+	"bytes"
+	"time"
+)
+
+// dawdle is how long a slow client keeps the server waiting.
+const dawdle = time.Second
+
+// misbehave sends an arrival as a slow, a cancelling or a hostile client would: a third of each.
+// One that hangs up counts as failed, under a reason that says what it did.
+func (c *client) misbehave(a *arrival) error {
+	if err := c.ready(); err != nil {
+		return err
+	}
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	a.stream, c.sample.stream = true, true
+	wire := c.compose(a, s)
+	var err error
+	send := func(b []byte) {
+		if err == nil {
+			_, err = c.conn.Write(b)
+		}
+	}
+	leave := func(reason string) error {
+		c.hangUp()
+		c.sample.outcome, c.sample.reason = failed, reason
+		return err
+	}
+
+	hostile := false
+	switch a.seed % 12 {
+	case 0, 1: // uploads slowly
+		send(wire[:len(wire)/2])
+		c.wait()
+		send(wire[len(wire)/2:])
+	case 2, 3: // reads slowly
+		send(wire)
+		c.wait()
+	case 4, 5:
+		send(wire)
+		return leave("left on purpose, at once")
+	case 6, 7:
+		if send(wire); err == nil {
+			_, err = c.conn.in.Peek(1)
+		}
+		return leave("left on purpose, at the first token")
+	case 8:
+		send(append(c.appendHead(nil, a.tenant, 8<<20), s.body[:len(s.body)-1]...))
+		c.wait()
+		return leave("left on purpose, after stalling a huge upload")
+	case 9: // is found out only at the last byte
+		wire[len(wire)-1], hostile = ']', true
+		send(wire)
+	case 10: // nests deeply, under a harmless field
+		body := append([]byte(`{"metadata":`), bytes.Repeat([]byte("["), len(s.body))...)
+		send(append(c.appendHead(nil, a.tenant, len(body)), body...))
+		hostile = true
+	case 11: // declares a gigabyte
+		send(c.appendHead(nil, a.tenant, 1<<30))
+		defer c.hangUp()
+		hostile = true
+	}
+	if err == nil {
+		err = c.receive()
+	}
+	if err == nil && hostile && c.sample.outcome != refused {
+		return fault("a hostile request was not refused")
+	}
+	return err
+}
+
+func (c *client) wait() {
+	select {
+	case <-time.After(dawdle):
+	case <-c.ctx.Done():
+	}
+}

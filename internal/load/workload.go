@@ -1,0 +1,139 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// The reference load is chat, with the sizes of Azure's public 2023
+// conversation trace. Lengths are log-normal, fitted to a mean and a p99.
+const (
+	bytesPerToken = 4
+	promptMean    = 1155
+	promptSigma   = 0.63 // p99 is about 4,100 tokens
+	answerMean    = 211
+	answerSigma   = 0.504 // p99 is about 600 tokens
+	longPrompt    = 100_000
+
+	tenants     = 1000
+	tenantSkew  = 1.1 // the busiest tenant sends 18% of the requests
+	linkSkew    = 0.7 // the busiest link takes 41% of four, or 11% of 64
+	prefixShare = 0.4 // of requests begin with their tenant's system prompt
+	prefixMax   = 300 // tokens
+
+	// Arrivals are a Poisson process whose rate is drawn again for each burst.
+	burstLength = 50 * time.Millisecond
+	burstSigma  = 0.2
+)
+
+// A Group is a part of the traffic that is counted by itself.
+type Group string
+
+// The groups. Targets are about the ordinary one, whatever the others do.
+const (
+	Ordinary Group = "ordinary"
+	Apart    Group = "first-link" // with Config.Apart or Config.Hot
+	Long     Group = "long"
+	Unruly   Group = "unruly"
+)
+
+// An arrival is one scheduled request. Its text follows from its seed, and is
+// written by the client that sends it.
+type arrival struct {
+	at             time.Duration // since the start of the run
+	seed           uint64
+	link, tenant   int
+	prompt, answer int // tokens
+	prefix, stream bool
+	group          Group
+}
+
+// A schedule yields the arrivals of a run. It depends on the Config alone,
+// never on how the servers respond.
+type schedule struct {
+	config         *Config
+	rand           *rand.Rand
+	links, tenants shares
+	rate           float64 // with the hot link's excess
+
+	now, burstEnd, burstRate float64 // seconds, seconds, requests a second
+}
+
+func newSchedule(c *Config) *schedule {
+	weights := linkWeights(len(c.Links))
+	rate := c.Rate
+	if c.Hot > 0 {
+		hot := c.Hot / float64(len(weights))
+		rate *= 1 - weights[0] + hot
+		weights[0] = hot
+	}
+	return &schedule{
+		config:  c,
+		rand:    rand.New(rand.NewPCG(c.Seed, 0)),
+		links:   sharesOf(weights),
+		tenants: zipf(tenants, tenantSkew),
+		rate:    rate,
+	}
+}
+
+// linkWeights returns each link's part of the traffic.
+func linkWeights(n int) []float64 {
+	weights := zipf(n, linkSkew)
+	for i := n - 1; i > 0; i-- {
+		weights[i] -= weights[i-1]
+	}
+	return weights
+}
+
+func (s *schedule) next() arrival {
+	r, c := s.rand, s.config
+	for {
+		if s.burstRate > 0 {
+			if s.now += r.ExpFloat64() / s.burstRate; s.now < s.burstEnd {
+				break
+			}
+		}
+		s.now = s.burstEnd
+		s.burstEnd += burstLength.Seconds()
+		s.burstRate = s.logNormal(s.rate, burstSigma)
+	}
+	a := arrival{
+		at:     time.Duration(s.now * float64(time.Second)),
+		seed:   r.Uint64(),
+		link:   s.links.at(r.Float64()),
+		tenant: s.tenants.at(r.Float64()),
+		prompt: int(math.Ceil(s.logNormal(promptMean, promptSigma))),
+		answer: int(math.Ceil(s.logNormal(answerMean, answerSigma))),
+		prefix: r.Float64() < prefixShare,
+		stream: r.Float64() >= c.Unstreamed,
+		group:  Ordinary,
+	}
+	switch u := r.Float64(); {
+	case u < c.Unruly:
+		a.group = Unruly
+	case u < c.Unruly+c.Long:
+		a.group, a.prompt = Long, longPrompt
+	case a.link == 0 && (c.Apart || c.Hot > 0):
+		a.group = Apart
+	}
+	return a
+}
+
+func (s *schedule) logNormal(mean, sigma float64) float64 {
+	return mean * math.Exp(sigma*s.rand.NormFloat64()-sigma*sigma/2)
+}
+
+// appendPrompt appends the arrival's prompt to dst. The first prefix bytes of
+// it are the tenant's system prompt, the same throughout a run.
+func (a *arrival) appendPrompt(dst []byte, runSeed uint64) (_ []byte, prefix int) {
+	size := a.prompt * bytesPerToken
+	var source rand.PCG
+	if a.prefix {
+		source.Seed(runSeed, uint64(a.tenant))
+		prefix = min(size/2, int(1+source.Uint64()%prefixMax)*bytesPerToken)
+		dst = english().append(dst, prefix, &source)
+	}
+	source.Seed(runSeed, a.seed)
+	return english().append(dst, size-prefix, &source), prefix
+}
