@@ -76,10 +76,11 @@ const (
 	Disconnected // the connection to the gateway ended
 	ClientGone
 	SlowReader
+	Uncommitted // no majority of replicas took a piece in time
 	OverAge
 )
 
-var endingNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "over-age"}
+var endingNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "uncommitted", "over-age"}
 
 func (e Ending) String() string { return endingNames[e] }
 
@@ -102,7 +103,7 @@ func (e Ending) By() Party {
 	switch e {
 	case ClientGone, SlowReader:
 		return ByClient
-	case OverAge:
+	case Uncommitted, OverAge:
 		return ByTap
 	}
 	return ByOperator

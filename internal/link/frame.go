@@ -3,6 +3,7 @@ package link
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
@@ -46,6 +47,9 @@ type Piece struct {
 	Ending   audit.Ending // Open on all but the last piece
 	State    audit.Hash   // the model's final state, on the last piece only; zero on a refusal
 }
+
+// PieceOverhead is the most that a piece's encoding takes beyond its text and steps.
+const PieceOverhead = 82
 
 // Code describes the piece's encoding on the link.
 func (p *Piece) Code(c *canon.Coder) {
@@ -96,6 +100,9 @@ func (p *Piece) Check() error {
 	}
 	return nil
 }
+
+// Pulse is how often a gateway speaks when it has no frame, so that a tap can tell it from one that hangs.
+const Pulse = 50 * time.Millisecond
 
 // A Frame is what a connection's exchanges produced since its last frame:
 // at least one piece, and at most one for each exchange.
