@@ -1,0 +1,219 @@
+// Package retention puts exchanges into the operator's vaults, and gets them back.
+//
+// A gateway has one [Client], and a [Writer] for each connection from a tap.
+// Each write is compressed, encrypted and erasure-coded once, here, and is
+// confirmed when enough vaults have synced it that it can lose one more and
+// still be read. The other vaults are never waited for; they repair themselves.
+//
+// The guarantee: once a frame is confirmed, [Open] can open every exchange
+// in it, up to that frame, whatever becomes of the gateway. Only confirmed
+// frames are sent to a tap, so nothing else can ever be drawn.
+package retention
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// Time is counted in ticks that the gateway lived through, so that a pause of
+// its own is not held against the vaults.
+const (
+	tick       = 250 * time.Millisecond
+	idleTicks  = 4  // without a write, after which a writer ends its segments
+	stallTicks = 8  // without progress, after which a vault is not counted on
+	failTicks  = 24 // without a quorum, after which a write fails
+)
+
+var (
+	// ErrTooFewVaults means that a write cannot be made safe.
+	ErrTooFewVaults = errors.New("too few vaults are storing writes")
+	// ErrNearlyFull means that the vaults keep their last room for exchanges under way.
+	ErrNearlyFull = errors.New("the vaults are nearly full: add vaults, or find out why epochs are not being revealed")
+)
+
+// Client is a gateway's connection to all vaults. It is safe for concurrent use.
+type Client struct {
+	ctx      context.Context
+	self     *node.Self
+	shapeFor func(vaults int) shard.Shape
+
+	ring    atomic.Pointer[ring]
+	refusal atomic.Pointer[error]
+	review  sync.Mutex // orders the updates of refusal
+	now     atomic.Int64
+
+	unconfirmed, textBytes, shardBytes atomic.Int64
+}
+
+// NewClient starts connecting to the accord's vaults. The client lasts until ctx ends.
+func NewClient(ctx context.Context, self *node.Self) (*Client, error) {
+	return NewClientWithCode(ctx, self, shard.ShapeFor)
+}
+
+// NewClientWithCode is NewClient with another choice of code. Shards name their
+// own shape, so vaults and readers need not be told.
+func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vaults int) shard.Shape) (*Client, error) {
+	if self.Secrets.Retention == (audit.Key{}) {
+		return nil, errors.New("this node's secrets have no retention key")
+	}
+	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor}
+	c.refusal.Store(&ErrTooFewVaults)
+	c.ring.Store(new(ring))
+	c.followAccord()
+	go c.run()
+
+	gauge := func(name, help string, v *atomic.Int64) {
+		self.Gauge("retention_"+name, help, func() float64 { return float64(v.Load()) })
+	}
+	gauge("unconfirmed_blocks", "Blocks sent to vaults that lack a quorum so far.", &c.unconfirmed)
+	gauge("text_bytes", "Prompt and answer text retained since the start.", &c.textBytes)
+	gauge("shard_bytes", "Shards made of that text and its metadata.", &c.shardBytes)
+	self.Gauge("retention_vaults_storing", "Vaults that are connected and keeping up.", func() float64 {
+		return float64(count(c.ring.Load().vaults, nearlyFull))
+	})
+	return c, nil
+}
+
+// Err returns nil if the gateway may admit a request, and otherwise why it must refuse.
+func (c *Client) Err() error { return *c.refusal.Load() }
+
+func (c *Client) run() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		now := c.now.Add(1)
+		for _, v := range c.ring.Load().vaults {
+			v.expire(now)
+		}
+		c.followAccord()
+		c.reviewHealth()
+	}
+}
+
+// ring is the vaults in the accord's order. A segment's shards go to neighbours on it.
+type ring struct {
+	accord *audit.Accord
+	shape  shard.Shape
+	vaults []*vault
+}
+
+// followAccord takes up the vaults that an amendment added or removed.
+func (c *Client) followAccord() {
+	old, accord := c.ring.Load(), c.self.Accord()
+	if old.accord == accord {
+		return
+	}
+	unlisted := map[string]*vault{}
+	for _, v := range old.vaults {
+		unlisted[v.name] = v
+	}
+	r := &ring{accord: accord}
+	for _, name := range accord.Names(audit.Vault) {
+		v := unlisted[name]
+		if delete(unlisted, name); v == nil {
+			v = c.connect(name)
+		}
+		r.vaults = append(r.vaults, v)
+	}
+	r.shape = c.shapeFor(len(r.vaults))
+	c.ring.Store(r)
+	for _, v := range unlisted {
+		v.stop()
+	}
+}
+
+// place is where a segment's stripes go: shard i to vaults[i].
+type place struct {
+	shape  shard.Shape
+	vaults []*vault
+}
+
+func (p place) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
+
+// choose returns a random place that has a vault to spare, or else the best there
+// is. It counts only vaults of at least the given health.
+func (r *ring) choose(least health) (best place, healthy int) {
+	n, width := len(r.vaults), r.shape.Width()
+	twice := append(r.vaults[:n:n], r.vaults...)
+	healthy = -1
+	for i, first := 0, rand.N(max(n, 1)); i < n && healthy < min(r.shape.Quorum()+1, width); i++ {
+		vaults := twice[(first+i)%n:][:width]
+		if found := count(vaults, least); found > healthy {
+			best, healthy = place{r.shape, vaults}, found
+		}
+	}
+	return best, healthy
+}
+
+// place chooses where a new segment goes.
+func (c *Client) place() place {
+	r := c.ring.Load()
+	p, healthy := r.choose(roomy)
+	if healthy < r.shape.Quorum() {
+		p, _ = r.choose(nearlyFull)
+	}
+	return p
+}
+
+func (c *Client) reviewHealth() {
+	c.review.Lock()
+	defer c.review.Unlock()
+	r := c.ring.Load()
+	var refusal error
+	if _, storing := r.choose(nearlyFull); storing < r.shape.Quorum() {
+		refusal = ErrTooFewVaults
+	} else if _, withRoom := r.choose(roomy); withRoom < r.shape.Quorum() {
+		refusal = ErrNearlyFull
+	}
+	if was := *c.refusal.Swap(&refusal); was != refusal && refusal != nil && c.ctx.Err() == nil {
+		c.self.Log.Warn("refusing requests", "reason", refusal)
+	}
+}
+
+// send sends a stripe to its place, and settles conf once it has a quorum or has timed out.
+func (c *Client) send(p place, shards [][]byte, conf *Confirmation) {
+	s := &stripe{client: c, conf: conf, born: c.now.Load()}
+	s.lacking.Store(int32(p.shape.Quorum()))
+	c.unconfirmed.Add(1)
+	c.shardBytes.Add(int64(len(shards) * len(shards[0])))
+	for i, v := range p.vaults {
+		v.enqueue(parcel{shards[i], s})
+	}
+}
+
+// stripe counts the vaults that have synced one block.
+type stripe struct {
+	client  *Client
+	conf    *Confirmation // nil for end marks, which nobody waits for
+	born    int64
+	lacking atomic.Int32
+	settled atomic.Bool
+}
+
+func (s *stripe) synced() {
+	if s.lacking.Add(-1) == 0 {
+		s.settle(nil)
+	}
+}
+
+func (s *stripe) settle(err error) {
+	if s.settled.CompareAndSwap(false, true) {
+		s.client.unconfirmed.Add(-1)
+		if s.conf != nil {
+			s.conf.settle(err)
+		}
+	}
+}

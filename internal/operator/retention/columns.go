@@ -1,0 +1,177 @@
+package retention
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// A frame is retained as columns, each after its length. At a real model's pace
+// a piece is one token, and only like next to like makes its overhead vanish.
+const (
+	headsColumn   = iota // each piece: the step in exchange number, flags, tokens, and its origin if it has one
+	batchesColumn        // runs over the frame's tokens: batch size and count
+	lengthsColumn        // each token's length
+	textColumn
+	hashesColumn // model digests, final states and saved transcripts
+	columnCount
+)
+
+type columns [columnCount][]byte
+
+// A piece's flags. The low four bits are its ending.
+const (
+	hasModel = 1 << (4 + iota)
+	fromRequest
+	fromBulk
+	fromEarlier
+)
+
+// origin goes with an exchange's first piece in each segment, and says where the
+// rest of the exchange is. These links take the place of an index.
+type origin struct {
+	// Kind and Block locate its request or, with Kind Frames, its previous piece.
+	Kind  shard.Kind
+	Block uint64
+	// Transcript goes with Kind Frames: the exchange's hashes before this piece.
+	// With it, a frame's leaves need no earlier frames than its segment's.
+	Transcript []byte
+}
+
+var originFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
+
+// frameEncoder builds one frame's columns.
+type frameEncoder struct {
+	columns
+	exchange   uint64
+	batch, run int
+}
+
+func (e *frameEncoder) reset() {
+	for i := range e.columns {
+		e.columns[i] = e.columns[i][:0]
+	}
+	e.exchange, e.run = 0, 0
+}
+
+// add adds a piece whose steps add up to its text.
+func (e *frameEncoder) add(p *link.Piece, from *origin) {
+	flags, hashes := byte(p.Ending), e.columns[hashesColumn]
+	if p.Model != (audit.Hash{}) {
+		flags, hashes = flags|hasModel, append(hashes, p.Model[:]...)
+	}
+	if p.Ending != audit.Open {
+		hashes = append(hashes, p.State[:]...)
+	}
+	if from != nil {
+		if flags |= originFlags[from.Kind]; from.Kind == shard.Frames {
+			hashes = shard.AppendField(hashes, from.Transcript)
+		}
+	}
+	heads := binary.AppendUvarint(e.columns[headsColumn], zigzag(p.Exchange-e.exchange))
+	heads = binary.AppendUvarint(append(heads, flags), uint64(p.Steps.Len()))
+	if from != nil {
+		heads = binary.AppendUvarint(heads, from.Block)
+	}
+	lengths := e.columns[lengthsColumn]
+	for i := range p.Steps.Len() {
+		batch, length := p.Steps.At(i)
+		if batch != e.batch {
+			e.endRun()
+		}
+		e.batch, e.run, lengths = batch, e.run+1, append(lengths, byte(length))
+	}
+	e.exchange = p.Exchange
+	e.columns[headsColumn], e.columns[lengthsColumn], e.columns[hashesColumn] = heads, lengths, hashes
+	e.columns[textColumn] = append(e.columns[textColumn], p.Text...)
+}
+
+func (e *frameEncoder) endRun() {
+	if e.run > 0 {
+		e.columns[batchesColumn] = binary.AppendUvarint(binary.AppendUvarint(e.columns[batchesColumn], uint64(e.batch)), uint64(e.run))
+	}
+	e.run = 0
+}
+
+func zigzag(d uint64) uint64   { return d<<1 ^ uint64(int64(d)>>63) }
+func unzigzag(z uint64) uint64 { return z>>1 ^ -(z & 1) }
+
+var errMalformed = errors.New("a retained block is malformed")
+
+// splitFrames cuts a segment's bytes into its frames.
+func splitFrames(b []byte) ([]columns, error) {
+	var frames []columns
+	c := shard.Cursor{Rest: b}
+	for len(c.Rest) > 0 {
+		var frame columns
+		for i := range frame {
+			frame[i] = c.Field()
+		}
+		frames = append(frames, frame)
+	}
+	if c.Failed {
+		return nil, errMalformed
+	}
+	return frames, nil
+}
+
+// each visits the frame's pieces whose exchange is wanted. A piece and its origin,
+// which may be nil, are valid only during the call.
+func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece, *origin)) error {
+	var c [columnCount]shard.Cursor
+	for i := range c {
+		c[i].Rest = f[i]
+	}
+	heads, batches, hashes := &c[headsColumn], &c[batchesColumn], &c[hashesColumn]
+	var (
+		exchange, batch, run uint64
+		p                    link.Piece
+		from                 origin
+	)
+	for len(heads.Rest) > 0 {
+		exchange += unzigzag(heads.Number())
+		flags, want := heads.Byte(), wanted(exchange)
+		steps, size := p.Steps[:0], uint64(0)
+		for _, length := range c[lengthsColumn].Take(heads.Number()) {
+			if run == 0 {
+				batch, run = batches.Number(), batches.Number()
+			}
+			if run, size = run-1, size+uint64(length); want {
+				steps = steps.Append(int(batch), int(length))
+			}
+		}
+		text := c[textColumn].Take(size)
+		if !want && flags == 0 {
+			continue // nearly every piece of a paced load
+		}
+
+		p = link.Piece{Exchange: exchange, Text: text, Steps: steps, Ending: audit.Ending(flags & 15)}
+		if flags&hasModel != 0 {
+			copy(p.Model[:], hashes.Take(32))
+		}
+		if p.Ending != audit.Open {
+			copy(p.State[:], hashes.Take(32))
+		}
+		var at *origin
+		for kind, flag := range originFlags {
+			if flags&flag != 0 {
+				from, at = origin{Kind: shard.Kind(kind), Block: heads.Number()}, &from
+			}
+		}
+		if flags&fromEarlier != 0 {
+			from.Transcript = hashes.Field()
+		}
+		if want {
+			visit(&p, at)
+		}
+	}
+	for i := range c {
+		if c[i].Failed || len(c[i].Rest) > 0 {
+			return errMalformed
+		}
+	}
+	return nil
+}

@@ -1,0 +1,254 @@
+package retention
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// Open returns the opening of a sample, given the record that holds it. It reads
+// the segments that the exchange touched, so its cost does not depend on how much
+// else is retained. What it returns has been checked against the record.
+func Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+	r := &reader{ctx: ctx, self: self, conn: link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
+	frames, err := r.frames(record.Frame)
+	if err != nil {
+		return nil, err
+	}
+	o, number := new(link.Opening), record.Number
+	if sample.By == audit.ByByte {
+		var numbers []uint64
+		if o.Leaves, numbers, err = r.leaves(frames); err != nil {
+			return nil, err
+		}
+		i := sample.Piece(record, o.Leaves)
+		if i < 0 {
+			return nil, errNotRecorded
+		}
+		number = numbers[i]
+	}
+	if err := r.follow(o, number, frames, record.Frame); err != nil {
+		return nil, err
+	}
+	if !o.Opens(self.Accord(), sample, record) {
+		return nil, errNotRecorded
+	}
+	return o, nil
+}
+
+var errNotRecorded = errors.New("what was retained is not what the tap recorded")
+
+// reader reads one connection's tracks for one opening.
+type reader struct {
+	ctx  context.Context
+	self *node.Self
+	conn link.ConnID
+
+	// The segment of requests that was read last.
+	kind        shard.Kind
+	first, last uint64
+	requests    []link.Exchange
+}
+
+var decoders = sync.Pool{New: func() any {
+	d, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(segmentSize))
+	if err != nil {
+		panic(err) // only bad options fail here
+	}
+	return d
+}}
+
+// read returns the plaintext of the segment that holds a block, through that block, and where it starts.
+func (r *reader) read(kind shard.Kind, block uint64) (plain []byte, start uint64, err error) {
+	track := shard.Track{Conn: r.conn, Kind: kind}
+	stripes := Gather(r.ctx, r.self, track, block, func(s Stripes) bool { return s.readable(block) })
+	if !stripes.readable(block) {
+		return nil, 0, cmp.Or(r.ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
+	}
+	name := stripes[block][0].Segment
+	coder := shard.NewCoder(r.self.Secrets.Retention[:], name)
+	var compressed []byte
+	for b := name.Start; b <= block; b++ {
+		if compressed, err = coder.Join(compressed, stripes[b]); err != nil {
+			return nil, 0, err
+		}
+	}
+	plain, err = decompress(compressed)
+	return plain, name.Start, err
+}
+
+// lastBlock is an empty zstd block that ends a stream. A segment has none of its
+// own, since it can be read up to any block.
+var lastBlock = []byte{1, 0, 0}
+
+func decompress(compressed []byte) ([]byte, error) {
+	d := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(d)
+	plain, err := d.DecodeAll(append(compressed, lastBlock...), make([]byte, 0, 3*len(compressed)))
+	if err != nil {
+		return nil, errMalformed
+	}
+	return plain, nil
+}
+
+// frames returns a frame, after the earlier ones of its segment.
+func (r *reader) frames(last uint64) ([]columns, error) {
+	plain, start, err := r.read(shard.Frames, last)
+	if err != nil {
+		return nil, err
+	}
+	frames, err := splitFrames(plain)
+	if err != nil || uint64(len(frames)) != last-start+1 {
+		return nil, errMalformed
+	}
+	return frames, nil
+}
+
+// request returns an exchange's request. Asking in falling order of block reads each segment once.
+func (r *reader) request(number uint64, at origin) (*link.Exchange, error) {
+	if at.Kind != r.kind || at.Block < r.first || at.Block > r.last {
+		plain, start, err := r.read(at.Kind, at.Block)
+		if err != nil {
+			return nil, err
+		}
+		if r.requests, err = splitRequests(plain); err != nil {
+			return nil, err
+		}
+		r.kind, r.first, r.last = at.Kind, start, at.Block
+	}
+	for i := range r.requests {
+		if r.requests[i].Number == number {
+			return &r.requests[i], nil
+		}
+	}
+	return nil, errNotRecorded
+}
+
+// splitRequests decodes a segment of requests, each of which follows its length.
+func splitRequests(b []byte) ([]link.Exchange, error) {
+	var requests []link.Exchange
+	for c := (shard.Cursor{Rest: b}); len(c.Rest) > 0; {
+		var x link.Exchange
+		if canon.Decode(c.Field(), x.Code) != nil {
+			return nil, errMalformed
+		}
+		requests = append(requests, x)
+	}
+	return requests, nil
+}
+
+// part is what one segment holds of one exchange.
+type part struct {
+	from   origin
+	pieces link.Piece // as one
+	found  bool
+}
+
+func (p *part) add(piece *link.Piece, from *origin) {
+	if from != nil {
+		p.from, p.found = *from, true
+	}
+	p.pieces.Exchange = piece.Exchange
+	p.pieces.Extend(piece)
+}
+
+// follow fills in an exchange's answer and request, going back from the frames that end with last.
+func (r *reader) follow(o *link.Opening, number uint64, frames []columns, last uint64) error {
+	var parts []*part
+	for {
+		p := new(part)
+		for i := range frames {
+			if err := frames[i].each(func(n uint64) bool { return n == number }, p.add); err != nil {
+				return err
+			}
+		}
+		if !p.found {
+			return errNotRecorded
+		}
+		p.from.Transcript = nil // it would keep the segment in memory
+		if parts = append(parts, p); p.from.Kind != shard.Frames {
+			break
+		}
+		if p.from.Block >= last {
+			return errMalformed
+		}
+		var err error
+		last = p.from.Block
+		if frames, err = r.frames(last); err != nil {
+			return err
+		}
+	}
+	o.Answer.Exchange = number
+	for _, p := range slices.Backward(parts) {
+		o.Answer.Extend(&p.pieces)
+	}
+	x, err := r.request(number, parts[len(parts)-1].from)
+	if err != nil {
+		return err
+	}
+	o.Exchange = *x
+	o.Exchange.Prompt = bytes.Clone(x.Prompt) // so that other users' prompts can leave memory
+	return nil
+}
+
+// leaves returns the leaves of the last of a segment's frames, and each one's exchange.
+func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
+	var (
+		leaves  []audit.Leaf
+		numbers []uint64
+		places  = map[uint64]int{}
+	)
+	err := frames[len(frames)-1].each(func(uint64) bool { return true }, func(p *link.Piece, _ *origin) {
+		places[p.Exchange] = len(leaves)
+		leaves, numbers = append(leaves, audit.Leaf{Size: uint32(len(p.Text))}), append(numbers, p.Exchange)
+	})
+	parts := make([]part, len(leaves))
+	var place int
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = frames[i].each(
+			func(n uint64) (ok bool) { place, ok = places[n]; return ok },
+			func(p *link.Piece, from *origin) { parts[place].add(p, from) })
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+
+	slices.SortFunc(parts, func(a, b part) int {
+		return cmp.Or(cmp.Compare(b.from.Kind, a.from.Kind), cmp.Compare(b.from.Block, a.from.Block))
+	})
+	for i := range parts {
+		p := &parts[i]
+		t, err := r.transcript(p)
+		if err != nil {
+			return nil, nil, err
+		}
+		t.Add(&p.pieces)
+		leaves[places[p.pieces.Exchange]].Digest = t.Digest()
+	}
+	return leaves, numbers, nil
+}
+
+// transcript returns an exchange's hashes as they stood before a part.
+func (r *reader) transcript(p *part) (*link.Transcript, error) {
+	if p.from.Kind == shard.Frames {
+		t := new(link.Transcript)
+		return t, canon.Decode(p.from.Transcript, t.Code)
+	}
+	x, err := r.request(p.pieces.Exchange, p.from)
+	if err != nil {
+		return nil, err
+	}
+	return link.NewTranscript(r.self.Accord(), x), nil
+}

@@ -1,0 +1,326 @@
+package retention
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+const (
+	// blockSize is the uncompressed size at which requests are sent without
+	// waiting for a frame that needs them. It takes about a millisecond to compress.
+	blockSize = 256 << 10
+	// bulkSize is the prompt size from which a request is retained on its own.
+	bulkSize = 64 << 10
+	// headroom is how far above the latest exchange number a new segment's limit lies at least.
+	headroom = 4096
+	// sizePerStream stretches a segment of frames for each open exchange, which
+	// costs it a saved transcript of about a hundred bytes.
+	sizePerStream = 1024
+	// ownTables is the size from which a column is worth its own entropy tables.
+	ownTables = 512
+)
+
+var errClosed = errors.New("the writer is closed")
+
+// Writer retains one connection's requests and frames. Its methods compute, but
+// never wait for a vault. Once a write has failed, all later ones fail, and the
+// gateway must drop the connection.
+type Writer struct {
+	client *Client
+	conn   link.ConnID
+	order  order
+	bound  atomic.Uint64 // above every exchange number so far
+	used   atomic.Int64  // the tick of the last call
+	closed chan struct{}
+
+	// requestsMu guards the next group. It may be taken while framesMu is held.
+	requestsMu   sync.Mutex
+	requests     *segment
+	requestBlock uint64 // the next to be cut
+	bulkBlock    uint64
+	arrived      []*exchange // since the last frame
+	encoded      []byte
+
+	framesMu sync.Mutex
+	frames   *segment
+	open     map[uint64]*exchange
+	encoder  frameEncoder
+	saved    []byte
+}
+
+// exchange is what a writer remembers of an open exchange.
+type exchange struct {
+	number uint64
+	at     origin        // its request, and from its first piece on its latest frame
+	ahead  *Confirmation // of a large request
+
+	once       sync.Once
+	request    *link.Exchange // until it is hashed
+	transcript *link.Transcript
+}
+
+// hashes returns the transcript, which an exchange that ends in its first piece never needs.
+func (x *exchange) hashes(a *audit.Accord) *link.Transcript {
+	x.once.Do(func() { x.transcript, x.request = link.NewTranscript(a, x.request), nil })
+	return x.transcript
+}
+
+// Writer returns the writer for a connection, which must have no other, ever.
+func (c *Client) Writer(conn link.ConnID) *Writer {
+	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, closed: make(chan struct{})}
+	go w.endWhenIdle()
+	return w
+}
+
+// Request retains a request, which must not change afterwards. It must come before
+// any frame with a piece of it, and that frame's confirmation covers it.
+//
+// The result is nil unless the request is large. Then it is retained on the side,
+// and the gateway should start it only once the result is done: its first frame,
+// and so all later ones, would otherwise wait for it.
+func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	if w.isClosed() {
+		return nil
+	}
+	w.used.Store(w.client.now.Load())
+	w.client.textBytes.Add(int64(len(request.Prompt)))
+	if s := w.requests; s != nil && request.Number >= s.header.Limit {
+		w.endRequests()
+	}
+	w.bound.Store(max(w.bound.Load(), request.Number+1))
+	x := &exchange{number: request.Number, request: request}
+	w.arrived = append(w.arrived, x)
+	if len(request.Prompt) >= bulkSize {
+		return w.bulk(x)
+	}
+
+	if w.requests == nil {
+		w.requests = w.client.begin(w.segment(shard.Requests, w.requestBlock), w.bound.Load()+headroom)
+	}
+	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
+	w.encoded = canon.Append(w.encoded[:0], request.Code)
+	if w.requests.field(w.encoded); w.requests.pending >= blockSize {
+		w.cutRequests()
+	}
+	return nil
+}
+
+func (w *Writer) segment(kind shard.Kind, start uint64) shard.Segment {
+	return shard.Segment{Track: shard.Track{Conn: w.conn, Kind: kind}, Start: start}
+}
+
+func (w *Writer) cutRequests() {
+	w.requests.cut(w.order.add())
+	if w.requestBlock++; w.requests.over(0) {
+		w.endRequests()
+	}
+}
+
+func (w *Writer) endRequests() {
+	if w.requests.pending > 0 {
+		w.requests.cut(w.order.add())
+		w.requestBlock++
+	}
+	w.requests.end(w.bound.Load())
+	w.requests = nil
+}
+
+// bulk retains a large request as a segment of its own. It goes out block by
+// block as it is compressed, so other blocks pass between them.
+func (w *Writer) bulk(x *exchange) *Confirmation {
+	request, name, limit := x.request, w.segment(shard.Bulk, w.bulkBlock), w.bound.Load()
+	var own order
+	confs := make([]*Confirmation, (len(request.Prompt)+blockSize-1)/blockSize)
+	for i := range confs {
+		confs[i] = own.add()
+	}
+	w.bulkBlock += uint64(len(confs))
+	x.at, x.ahead = origin{Kind: shard.Bulk, Block: w.bulkBlock - 1}, confs[len(confs)-1]
+	go func() {
+		x.hashes(w.client.self.Accord())
+		s := w.client.begin(name, limit)
+		defer s.release()
+		rest := shard.AppendField(nil, canon.Encode(request.Code))
+		for i, conf := range confs {
+			n := len(rest) / (len(confs) - i)
+			s.write(rest[:n])
+			s.cut(conf)
+			rest = rest[n:]
+		}
+	}()
+	return x.ahead
+}
+
+// Frame retains a frame, and keeps none of its memory. The result succeeds once
+// the frame, those before it and their requests are safe.
+//
+// A frame that only ends exchanges that had no output can never be drawn. It is
+// confirmed at once, so a gateway can refuse requests while it has no vaults.
+func (w *Writer) Frame(f *link.Frame) *Confirmation {
+	w.framesMu.Lock()
+	defer w.framesMu.Unlock()
+	if w.isClosed() {
+		return decided(errClosed)
+	}
+	w.used.Store(w.client.now.Load())
+	w.admitArrived()
+	if !slices.ContainsFunc(f.Pieces, w.hasOutput) {
+		for i := range f.Pieces {
+			delete(w.open, f.Pieces[i].Exchange)
+		}
+		return decided(nil)
+	}
+
+	bound := w.bound.Load()
+	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.header.Limit || s.over(sizePerStream*len(w.open))) {
+		w.endFrames()
+	}
+	start := f.Number
+	if w.frames != nil {
+		start = w.frames.header.Segment.Start
+	}
+	if err := w.encode(f, start); err != nil {
+		conf := w.order.add()
+		conf.settle(err)
+		return conf
+	}
+	if w.frames == nil {
+		w.frames = w.client.begin(w.segment(shard.Frames, start), bound+headroom+8*uint64(len(w.open)))
+	}
+	for i, column := range w.encoder.columns {
+		if len(column) >= ownTables && i > 0 {
+			w.frames.divide()
+		}
+		w.frames.field(column)
+	}
+	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
+	conf := w.order.add()
+	w.frames.cut(conf)
+	return conf
+}
+
+func (w *Writer) admitArrived() {
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	for _, x := range w.arrived {
+		w.open[x.number] = x
+	}
+	w.arrived = slices.Delete(w.arrived, 0, len(w.arrived))
+}
+
+// hasOutput reports whether p's exchange has output, or may yet.
+func (w *Writer) hasOutput(p link.Piece) bool {
+	if len(p.Text) > 0 || p.Ending == audit.Open {
+		return true
+	}
+	x := w.open[p.Exchange]
+	return x != nil && x.at.Kind == shard.Frames
+}
+
+// encode fills the columns with a frame of the segment that begins at start, and
+// sees to it that the requests it refers to are confirmed before it.
+func (w *Writer) encode(f *link.Frame, start uint64) error {
+	accord := w.client.self.Accord()
+	var requestBlocks uint64
+	w.encoder.reset()
+	for i := range f.Pieces {
+		p := &f.Pieces[i]
+		x := w.open[p.Exchange]
+		if x == nil {
+			return errors.New("a frame has a piece of an exchange that is not open")
+		}
+		if err := p.Check(); err != nil {
+			return err
+		}
+		from := &x.at
+		switch {
+		case x.at.Kind == shard.Requests:
+			requestBlocks = max(requestBlocks, x.at.Block+1)
+		case x.at.Kind == shard.Bulk:
+			w.order.after(x.ahead)
+		case x.at.Block < start:
+			w.saved = canon.Append(w.saved[:0], x.hashes(accord).Code)
+			from.Transcript = w.saved
+		default:
+			from = nil
+		}
+		w.encoder.add(p, from)
+		x.at = origin{Kind: shard.Frames, Block: f.Number}
+		if p.Ending == audit.Open {
+			x.hashes(accord).Add(p)
+		} else {
+			delete(w.open, p.Exchange)
+		}
+	}
+	w.encoder.endRun()
+
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	if requestBlocks > w.requestBlock {
+		w.cutRequests()
+	}
+	return nil
+}
+
+func (w *Writer) endFrames() {
+	w.frames.end(w.bound.Load())
+	w.frames = nil
+}
+
+// endWhenIdle lets the vaults drop everything once a connection has gone quiet.
+func (w *Writer) endWhenIdle() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-w.closed:
+			return
+		case <-ticker.C:
+			if w.client.now.Load()-w.used.Load() > idleTicks {
+				w.endSegments(func() {})
+			}
+		}
+	}
+}
+
+func (w *Writer) endSegments(andThen func()) {
+	w.framesMu.Lock()
+	defer w.framesMu.Unlock()
+	w.requestsMu.Lock()
+	defer w.requestsMu.Unlock()
+	if w.requests != nil {
+		w.endRequests()
+	}
+	if w.frames != nil {
+		w.endFrames()
+	}
+	andThen()
+}
+
+// Close ends the writer. Confirmations already given still settle.
+func (w *Writer) Close() {
+	w.endSegments(func() {
+		if !w.isClosed() {
+			close(w.closed)
+		}
+	})
+}
+
+func (w *Writer) isClosed() bool {
+	select {
+	case <-w.closed:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,176 @@
+package shard
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/reedsolomon"
+)
+
+// Shape is a Reed-Solomon code: any Data of a stripe's shards give the block.
+type Shape struct{ Data, Parity int }
+
+// ShapeFor returns the code used over that many vaults. From four vaults on it
+// has three parity shards: one for the loss that a confirmed write must
+// survive, one for a vault that is down, and one so that the slowest of the
+// rest is not waited for.
+func ShapeFor(vaults int) Shape {
+	width := min(vaults, 9)
+	data := max(1, width-3)
+	return Shape{Data: data, Parity: width - data}
+}
+
+// Width is the number of shards in a stripe.
+func (s Shape) Width() int { return s.Data + s.Parity }
+
+// Quorum is how many shards must be on disk before a block is confirmed: enough
+// to lose one more, if the code allows that at all.
+func (s Shape) Quorum() int { return min(s.Data+1, s.Width()) }
+
+// Valid reports whether a shard can carry the shape.
+func (s Shape) Valid() bool { return s.Data >= 1 && s.Parity >= 0 && s.Width() <= 15 }
+
+var codes sync.Map // Shape to reedsolomon.Encoder, which caches its inverted matrices
+
+func (s Shape) code() reedsolomon.Encoder {
+	code, ok := codes.Load(s)
+	if !ok {
+		made, err := reedsolomon.New(s.Data, s.Parity, reedsolomon.WithMaxGoroutines(1))
+		if err != nil {
+			panic(err) // only for a shape that is not Valid
+		}
+		code, _ = codes.LoadOrStore(s, made)
+	}
+	return code.(reedsolomon.Encoder)
+}
+
+// ErrTooFew means that the shards at hand do not suffice for a block.
+var ErrTooFew = errors.New("too few shards")
+
+// Coder turns the blocks of one segment into stripes and back. Each segment has
+// its own AES-256-GCM key and each block a random nonce, so not even a reused
+// name repeats one. A Coder is for one goroutine at a time.
+type Coder struct {
+	aead    cipher.AEAD
+	scratch []byte
+}
+
+// NewCoder derives the segment's key from the operator's retention key.
+func NewCoder(key []byte, segment Segment) *Coder {
+	info := binary.AppendUvarint(segment.Track.Append([]byte("tapseal retention v1\x00")), segment.Start)
+	derived := must(hkdf.Key(sha256.New, key, nil, string(info), 32))
+	return &Coder{aead: must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(derived))))}
+}
+
+// must is for calls that fail only on sizes that are constant here.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func blockLabel(block uint64) []byte { return binary.BigEndian.AppendUint64(nil, block) }
+
+// Split encrypts a block and returns its stripe, encoded. The shards take their
+// Segment, Block, Limit and Shape from s.
+func (c *Coder) Split(s Shard, block []byte) [][]byte {
+	sealed := len(block) + c.aead.Overhead()
+	each := (sealed + s.Shape.Data - 1) / s.Shape.Data
+	s.Padding = each*s.Shape.Data - sealed
+	c.scratch = slices.Grow(c.scratch[:0], each*s.Shape.Width())[:each*s.Shape.Width()]
+	c.aead.Seal(c.scratch[:0], nil, block, blockLabel(s.Block))
+	clear(c.scratch[sealed : sealed+s.Padding])
+	parts := slices.Collect(slices.Chunk(c.scratch, each))
+	if err := s.Shape.code().Encode(parts); err != nil {
+		panic(err) // the parts have the right number and size
+	}
+	return s.stripe(parts)
+}
+
+// EndMarks returns the stripe of end marks for the segment whose last block and
+// exact limit s gives.
+func EndMarks(s Shard) [][]byte { return s.stripe(make([][]byte, s.Shape.Width())) }
+
+// stripe encodes a shard like s around each part, in one allocation.
+func (s Shard) stripe(parts [][]byte) [][]byte {
+	all := make([]byte, 0, len(parts)*(len(parts[0])+40))
+	for i, part := range parts {
+		at := len(all)
+		s.Index, s.Data = i, part
+		all = s.Append(all)
+		parts[i] = all[at:len(all):len(all)]
+	}
+	return parts
+}
+
+// Join appends to dst the block that some shards of one stripe came from.
+func (c *Coder) Join(dst []byte, shards []Shard) ([]byte, error) {
+	parts, err := arrange(shards)
+	if err != nil {
+		return nil, err
+	}
+	s := shards[0]
+	if err := s.Shape.code().ReconstructData(parts); err != nil {
+		return nil, ErrDamaged
+	}
+	c.scratch = c.scratch[:0]
+	for _, part := range parts[:s.Shape.Data] {
+		c.scratch = append(c.scratch, part...)
+	}
+	dst = slices.Grow(dst, len(c.scratch))
+	if dst, err = c.aead.Open(dst, nil, c.scratch[:len(c.scratch)-s.Padding], blockLabel(s.Block)); err != nil {
+		return nil, ErrDamaged
+	}
+	return dst, nil
+}
+
+// Rebuild returns the encoding of a stripe's shard at index, the same bytes
+// that the gateway wrote. It needs no key.
+func Rebuild(shards []Shard, index int) ([]byte, error) {
+	parts, err := arrange(shards)
+	if err != nil {
+		return nil, err
+	}
+	s := shards[0]
+	if index >= len(parts) || s.Shape.code().Reconstruct(parts) != nil {
+		return nil, ErrDamaged
+	}
+	s.Index, s.Data = index, parts[index]
+	return s.Append(nil), nil
+}
+
+// arrange puts shards' data at their places in the stripe.
+func arrange(shards []Shard) ([][]byte, error) {
+	if !Enough(shards) {
+		return nil, ErrTooFew
+	}
+	first := shards[0]
+	parts := make([][]byte, first.Shape.Width())
+	for _, s := range shards {
+		if s.Shape != first.Shape || len(s.Data) != len(first.Data) || len(s.Data) == 0 {
+			return nil, ErrDamaged
+		}
+		parts[s.Index] = s.Data
+	}
+	return parts, nil
+}
+
+// Enough reports whether some shards of one stripe suffice for its block.
+func Enough(shards []Shard) bool {
+	var seen [15]bool
+	distinct := 0
+	for _, s := range shards {
+		if !seen[s.Index] {
+			seen[s.Index] = true
+			distinct++
+		}
+	}
+	return distinct > 0 && distinct >= shards[0].Shape.Data
+}

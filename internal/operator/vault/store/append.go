@@ -1,0 +1,178 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+const (
+	// A file is finished at an eighth of the store's size, within these bounds.
+	// Pruning then wastes little of a small store, and a large one has few files.
+	minFileSize = 256 << 10
+	maxFileSize = 64 << 20
+	// maxFileShards bounds a file's index when shards are tiny.
+	maxFileShards = 1 << 16
+	// maxGroup is the size at which a sync takes no further appends.
+	maxGroup = 4 << 20
+)
+
+// appendRequest with a nil done only asks that the active file be finished.
+type appendRequest struct {
+	encoded [][]byte
+	shards  []shard.Shard
+	done    func(error)
+}
+
+// Append checks encoded shards and queues them. It later calls done, which must
+// not block, with nil once they are synced. Calls to done keep the order of the
+// appends. After an error the shards may or may not be on disk; storing a shard
+// twice does no harm.
+func (s *Store) Append(encoded [][]byte, done func(error)) error {
+	shards := make([]shard.Shard, len(encoded))
+	for i, b := range encoded {
+		var size int
+		var err error
+		if shards[i], size, err = shard.Parse(b); err != nil || size != len(b) {
+			return shard.ErrDamaged
+		}
+	}
+	s.appends <- appendRequest{encoded, shards, done}
+	return nil
+}
+
+// Put is Append, and waits for the outcome.
+func (s *Store) Put(encoded ...[]byte) error {
+	outcome := make(chan error, 1)
+	if err := s.Append(encoded, func(err error) { outcome <- err }); err != nil {
+		return err
+	}
+	return <-outcome
+}
+
+// finishActive returns once the file that was being written no longer is.
+func (s *Store) finishActive() {
+	s.appends <- appendRequest{}
+	_ = s.Put() // nothing to write, so nothing can fail
+}
+
+// commit writes whatever arrived during one sync with the next. It never waits
+// for more: gateways do the batching.
+func (s *Store) commit() {
+	defer close(s.stopped)
+	out := output{Store: s}
+	defer out.finish()
+	var group []appendRequest
+	var buf []byte
+	for first := range s.appends {
+		group, buf = append(group[:0], first), buf[:0]
+		for i := 0; i < len(group); i++ {
+			for _, b := range group[i].encoded {
+				buf = append(buf, b...)
+			}
+			if len(s.appends) > 0 && len(buf) < maxGroup {
+				group = append(group, <-s.appends)
+			}
+		}
+		err := out.write(group, buf)
+		for _, r := range group {
+			if r.done == nil {
+				out.finish()
+			} else {
+				r.done(err)
+			}
+		}
+		clear(group)
+		if out.full {
+			out.finish()
+		}
+	}
+}
+
+// output is the commit goroutine's handle on the active file.
+type output struct {
+	*Store
+	handle *os.File
+	size   int64
+	full   bool
+	rooted bool // the folder's own name is durable
+}
+
+func (o *output) write(group []appendRequest, buf []byte) error {
+	if len(buf) == 0 {
+		return nil
+	}
+	if o.handle == nil {
+		if err := o.create(); err != nil {
+			return err
+		}
+	}
+	_, err := o.handle.WriteAt(buf, o.size)
+	if err == nil {
+		err = syncData(o.handle)
+	}
+	if err != nil {
+		// After a failed sync the kernel may call a later one good: leave this file.
+		_ = o.handle.Truncate(o.size)
+		o.finish()
+		return err
+	}
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f := o.active
+	for _, r := range group {
+		for i := range r.shards {
+			f.spans.add(r.shards[i].Segment.Track, f.index.add(&r.shards[i], o.size, len(r.encoded[i])))
+			o.size += int64(len(r.encoded[i]))
+		}
+	}
+	f.size, f.shards = o.size, f.index.shards
+	o.bytes += int64(len(buf))
+	o.syncs++
+	o.full = f.size >= min(max(o.bytes/8, minFileSize), maxFileSize) || f.shards >= maxFileShards
+	return nil
+}
+
+// create starts a file, and makes its name durable before anything in it is acknowledged.
+func (o *output) create() error {
+	o.mu.Lock()
+	f := &file{number: o.next, spans: spans{}, index: newIndex()}
+	o.next++
+	o.mu.Unlock()
+
+	if err := os.MkdirAll(o.dir, 0o700); err != nil {
+		return err
+	}
+	_ = os.Remove(o.path(f, indexSuffix)) // an old copy of the disk may have left one
+	handle, err := os.OpenFile(o.path(f, shardsSuffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	err = syncPath(o.dir)
+	if err == nil && !o.rooted {
+		err = syncPath(filepath.Dir(o.dir))
+	}
+	if err != nil {
+		return errors.Join(err, handle.Close(), os.Remove(handle.Name()))
+	}
+	o.handle, o.size, o.rooted = handle, 0, true
+
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.files, o.active = append(o.files, f), f
+	return nil
+}
+
+func (o *output) finish() {
+	if o.handle == nil {
+		return
+	}
+	_ = o.handle.Close() // all that was acknowledged is synced
+	o.handle, o.full = nil, false
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.active = nil
+}

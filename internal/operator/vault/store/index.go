@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"os"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// index says where each shard of one file lies. Only the file being written and
+// a few recently used ones have theirs in memory.
+type index struct {
+	size   int64 // where its last shard ends
+	shards int   // end marks included
+	holes  int64 // bytes before that end that a scan had to step over
+	tracks map[shard.Track][]*vaultpb.Holding
+}
+
+func newIndex() *index { return &index{tracks: map[shard.Track][]*vaultpb.Holding{}} }
+
+// add notes a shard, and returns the holding that it joined.
+func (x *index) add(s *shard.Shard, offset int64, size int) *vaultpb.Holding {
+	h := x.holding(s)
+	h.Limit = min(h.Limit, s.Limit)
+	if len(s.Data) == 0 {
+		h.End = s.Block + 1
+	} else {
+		h.Blocks = append(h.Blocks, uint32(s.Block-s.Segment.Start))
+		h.Offsets = append(h.Offsets, uint32(offset))
+		h.Sizes = append(h.Sizes, uint32(size))
+	}
+	x.shards++
+	x.size = offset + int64(size)
+	return h
+}
+
+func (x *index) holding(s *shard.Shard) *vaultpb.Holding {
+	track := s.Segment.Track
+	list := x.tracks[track]
+	for i := len(list) - 1; i >= 0; i-- {
+		if h := list[i]; h.Start == s.Segment.Start && int(h.Index) == s.Index {
+			return h
+		}
+	}
+	h := &vaultpb.Holding{
+		Track: track.Append(nil), Start: s.Segment.Start, Limit: s.Limit,
+		Data: uint32(s.Shape.Data), Parity: uint32(s.Shape.Parity), Index: uint32(s.Index),
+	}
+	x.tracks[track] = append(list, h)
+	return h
+}
+
+// walk visits every intact shard in a file's bytes, stepping over whatever lies between them.
+func walk(b []byte, visit func(s *shard.Shard, offset, size int)) {
+	var s shard.Shard
+	for at := 0; ; {
+		next := bytes.IndexByte(b[at:], shard.Version)
+		if next < 0 {
+			return
+		}
+		at += next
+		var size int
+		var err error
+		if s, size, err = shard.Parse(b[at:]); err == nil {
+			visit(&s, at, size)
+		}
+		at += max(size, 1)
+	}
+}
+
+// scan indexes a file from its bytes.
+func scan(b []byte) *index {
+	x := newIndex()
+	walk(b, func(s *shard.Shard, offset, size int) {
+		x.holes += int64(offset) - x.size
+		x.add(s, int64(offset), size)
+	})
+	return x
+}
+
+const indexMagic = "tapseal vault index 1\n"
+
+var errBadIndex = errors.New("damaged index")
+
+// encode returns the magic line, a vaultpb.Index and a CRC-32 of both.
+func (x *index) encode() ([]byte, error) {
+	m := &vaultpb.Index{Size: x.size, Shards: uint32(x.shards)}
+	for _, list := range x.tracks {
+		m.Holdings = append(m.Holdings, list...)
+	}
+	b, err := proto.MarshalOptions{}.MarshalAppend([]byte(indexMagic), m)
+	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)), err
+}
+
+func decodeIndex(b []byte) (*index, error) {
+	end := len(b) - 4
+	var m vaultpb.Index
+	if end < len(indexMagic) || !bytes.HasPrefix(b, []byte(indexMagic)) ||
+		binary.BigEndian.Uint32(b[end:]) != crc32.ChecksumIEEE(b[:end]) ||
+		proto.Unmarshal(b[len(indexMagic):end], &m) != nil {
+		return nil, errBadIndex
+	}
+	x := newIndex()
+	x.size, x.shards = m.Size, int(m.Shards)
+	for _, h := range m.Holdings {
+		track, err := shard.ParseTrack(h.Track)
+		if err != nil || len(h.Offsets) != len(h.Blocks) || len(h.Sizes) != len(h.Blocks) {
+			return nil, errBadIndex
+		}
+		x.tracks[track] = append(x.tracks[track], h)
+	}
+	return x, nil
+}
+
+func readIndex(path string) (*index, error) {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return decodeIndex(b)
+}
+
+// span is all that memory keeps of one track in one file: the starts of its
+// first and last segments there, and the last one's limit.
+type span struct{ first, last, limit uint64 }
+
+type spans map[shard.Track]span
+
+func (m spans) add(track shard.Track, h *vaultpb.Holding) {
+	s, ok := m[track]
+	switch {
+	case !ok:
+		s = span{h.Start, h.Start, h.Limit}
+	case h.Start > s.last:
+		s.last, s.limit = h.Start, h.Limit
+	case h.Start == s.last:
+		s.limit = min(s.limit, h.Limit)
+	}
+	s.first = min(s.first, h.Start)
+	m[track] = s
+}
+
+func (x *index) spans() spans {
+	m := spans{}
+	for track, list := range x.tracks {
+		for _, h := range list {
+			m.add(track, h)
+		}
+	}
+	return m
+}

@@ -1,0 +1,205 @@
+// Package store keeps one vault's shards on its disk.
+//
+// Shards from all gateways are appended to one file, many to a sync. That sync
+// is the commit point: before it a shard may or may not survive a crash, after
+// it the shard is acknowledged and readable. A finished file never changes, and
+// is removed whole once nothing in it can be drawn any more.
+//
+// Files hold nothing but shards, so whatever is intact in a torn or damaged file
+// is found again by scanning it; the index beside each file only saves that
+// scan. Memory holds a few numbers for each track in each file, and nothing for
+// a segment, block or exchange. The store never claims that a shard does not
+// exist, only that it has one, so an old or empty disk cannot mislead anyone.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+const (
+	shardsSuffix = ".shards"
+	indexSuffix  = ".index"
+)
+
+// Store is safe for concurrent use.
+type Store struct {
+	dir     string
+	appends chan appendRequest
+	stopped chan struct{}
+
+	// upkeep is held while files are scanned, indexed or removed, which must not hold up appends.
+	upkeep sync.Mutex
+
+	mu      sync.Mutex
+	files   []*file // in order of number
+	active  *file   // the one being written, or nil
+	next    uint64  // the next file's number
+	bytes   int64
+	syncs   uint64
+	losses  uint64
+	recent  []*file                // finished files whose index is loaded, least recently used first
+	dropped map[shard.Track]uint64 // segments that start below this are dead
+}
+
+// file is guarded by Store.mu.
+type file struct {
+	number uint64
+	size   int64
+	shards int // as of its last scan or append
+	spans  spans
+	index  *index // nil unless it is unsaved or recently used
+	saved  bool   // the index is on disk
+}
+
+func (s *Store) path(f *file, suffix string) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%012d%s", f.number, suffix))
+}
+
+// Open opens the store in dir, which may be missing, old or damaged. Appends go
+// to a new file, never after a tail that a crash may have torn.
+func Open(dir string) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	numbers, err := listFiles(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{dir: dir, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), dropped: map[shard.Track]uint64{}}
+	for _, number := range numbers {
+		f := &file{number: number}
+		s.next = number + 1
+		x, err := readIndex(s.path(f, indexSuffix))
+		if f.saved = err == nil; !f.saved {
+			x = s.rescan(f)
+			f.index = x
+		}
+		f.size, f.shards, f.spans = x.size, x.shards, x.spans()
+		s.files = append(s.files, f)
+		s.bytes += f.size
+	}
+	go s.commit()
+	return s, nil
+}
+
+func listFiles(dir string) ([]uint64, error) {
+	entries, err := os.ReadDir(dir)
+	var numbers []uint64
+	for _, e := range entries {
+		if name, ok := strings.CutSuffix(e.Name(), shardsSuffix); ok {
+			if number, err := strconv.ParseUint(name, 10, 63); err == nil {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// Close finishes the appends that were accepted. None may follow it.
+func (s *Store) Close() {
+	close(s.appends)
+	<-s.stopped
+	_ = s.SaveIndexes() // without them the next start scans
+}
+
+// rescan indexes what can be read of a file. It syncs first: a process that
+// crashed may have left shards in the page cache, and they are about to count as stored.
+func (s *Store) rescan(f *file) *index {
+	path := s.path(f, shardsSuffix)
+	_ = syncPath(path) // a disk that cannot sync can still be read from
+	b, _ := os.ReadFile(path)
+	return scan(b)
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// SaveIndexes writes the indexes of newly finished files, so that they can leave
+// memory. They are not synced: one that a crash tears fails its checksum.
+func (s *Store) SaveIndexes() error {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+	for _, f := range s.filter(func(f *file) bool { return !f.saved && f != s.active }) {
+		b, err := f.index.encode() // only holders of upkeep replace an unsaved index
+		if err == nil {
+			err = os.WriteFile(s.path(f, indexSuffix), b, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		f.saved = true
+		s.touch(f)
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// filter returns the files for which keep, called under mu, is true.
+func (s *Store) filter(keep func(*file) bool) []*file {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var kept []*file
+	for _, f := range s.files {
+		if keep(f) {
+			kept = append(kept, f)
+		}
+	}
+	return kept
+}
+
+// remove deletes a finished file. The caller holds upkeep. The index goes first,
+// so that a crash cannot leave one behind for a later file of the same number.
+func (s *Store) remove(f *file) error {
+	for _, suffix := range []string{indexSuffix, shardsSuffix} {
+		if err := os.Remove(s.path(f, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, ok := s.find(f.number); ok {
+		s.files = slices.Delete(s.files, i, i+1)
+		s.bytes -= f.size
+	}
+	f.spans = nil
+	return nil
+}
+
+// find returns the place of the first file with at least that number. The caller holds mu.
+func (s *Store) find(number uint64) (int, bool) {
+	return slices.BinarySearchFunc(s.files, number, func(f *file, n uint64) int { return cmp.Compare(f.number, n) })
+}
+
+// Stats describes a store at one moment.
+type Stats struct {
+	Files int
+	Bytes int64
+	Syncs uint64
+	// Losses counts the times that shards once held were found damaged or gone.
+	Losses uint64
+}
+
+// Stats returns the current figures.
+func (s *Store) Stats() Stats {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Stats{Files: len(s.files), Bytes: s.bytes, Syncs: s.syncs, Losses: s.losses}
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// Prune removes the files in which every segment is dead. For each lane, oldest
+// gives the lowest exchange number that may still be drawn, or 0 if it does not know.
+func (s *Store) Prune(oldest func(audit.LaneID) uint64) error {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+
+	// A segment's limit also covers the earlier ones of its track. That matters
+	// because the exact limit, in the end mark, may lie in a later file.
+	s.mu.Lock()
+	dropped := map[shard.Track]uint64{}
+	for _, f := range s.files {
+		for track, span := range f.spans {
+			dropped[track] = max(dropped[track], s.dropped[track])
+			if span.limit <= oldest(track.Conn.Lane) {
+				dropped[track] = max(dropped[track], span.last+1)
+			}
+		}
+	}
+	s.dropped = dropped
+	idle := s.active != nil && s.active.size > 0 && s.dead(s.active)
+	s.mu.Unlock()
+
+	if idle {
+		s.finishActive()
+	}
+	for _, f := range s.filter(func(f *file) bool { return f != s.active && s.dead(f) }) {
+		if err := s.remove(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dead is called under mu.
+func (s *Store) dead(f *file) bool {
+	for track, span := range f.spans {
+		if span.last >= s.dropped[track] {
+			return false
+		}
+	}
+	return true
+}
+
+// Lanes returns the lanes of which the store holds anything.
+func (s *Store) Lanes() map[audit.LaneID]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lanes := map[audit.LaneID]bool{}
+	for _, f := range s.files {
+		for track := range f.spans {
+			lanes[track.Conn.Lane] = true
+		}
+	}
+	return lanes
+}
+
+// Scrub reads the first file numbered from or higher, and forgets any shard in
+// it that is damaged or gone, so that repair replaces it. It returns how many
+// bytes it read and where to go on, which is 0 after the last file.
+func (s *Store) Scrub(from uint64) (read int64, next uint64) {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+	s.mu.Lock()
+	i, _ := s.find(from)
+	if i == len(s.files) {
+		s.mu.Unlock()
+		return 0, 0
+	}
+	f := s.files[i]
+	size, shards := f.size, f.shards
+	s.mu.Unlock()
+
+	if countIntact(s.path(f, shardsSuffix), size) < shards {
+		s.finishActive()
+		x := s.rescan(f)
+		_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start scrubs this file again
+		s.mu.Lock()
+		s.bytes += x.size - f.size
+		f.size, f.shards, f.spans, f.index, f.saved = x.size, x.shards, x.spans(), x, false
+		s.losses++
+		s.mu.Unlock()
+	}
+	return size, f.number + 1
+}
+
+// countIntact counts the intact shards in a file's first size bytes.
+func countIntact(path string, size int64) (shards int) {
+	handle, err := os.Open(path)
+	if err != nil {
+		return 0
+	}
+	defer handle.Close()
+	b := make([]byte, size)
+	n, _ := io.ReadFull(handle, b)
+	walk(b[:n], func(*shard.Shard, int, int) { shards++ })
+	return shards
+}
+
+// Free returns the bytes left on the store's file system, and its size.
+func (s *Store) Free() (free, total int64, err error) {
+	var stat syscall.Statfs_t
+	if err = os.MkdirAll(s.dir, 0o700); err == nil {
+		err = syscall.Statfs(s.dir, &stat)
+	}
+	return int64(stat.Bavail) * int64(stat.Bsize), int64(stat.Blocks) * int64(stat.Bsize), err
+}
+
+// Report is what Check found in a store's folder.
+type Report struct {
+	Files, Shards int
+	Bytes         int64
+	Damage        []string // a line for each damaged file
+}
+
+// Check reads every shard in a store's folder, and changes nothing. The end of a
+// file that has no index yet is not held against it: a crash may have torn it.
+func Check(dir string) (Report, error) {
+	var r Report
+	numbers, err := listFiles(dir)
+	if err != nil {
+		return r, err
+	}
+	s := Store{dir: dir}
+	for _, number := range numbers {
+		f := &file{number: number}
+		path := s.path(f, shardsSuffix)
+		saved, noIndex := readIndex(s.path(f, indexSuffix)) // first, as a running vault writes it last
+		b, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // a running vault pruned it
+		} else if err != nil {
+			return r, err
+		}
+		found := scan(b)
+		r.Files, r.Shards, r.Bytes = r.Files+1, r.Shards+found.shards, r.Bytes+int64(len(b))
+		if noIndex == nil && found.shards < saved.shards {
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))
+		} else if noIndex != nil && found.holes > 0 {
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d bytes between its shards are damaged", path, found.holes))
+		}
+	}
+	return r, nil
+}
