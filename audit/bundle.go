@@ -30,7 +30,12 @@ func (b *Bundle) body(c *canon.Coder) {
 
 // Verify checks the whole bundle, and that every challenge has a verdict.
 // The accord's first terms are enough: the bundle carries the amendments that it needs.
-func (b *Bundle) Verify(a *Accord) (err error) {
+func (b *Bundle) Verify(a *Accord) error { return b.verify(a, true) }
+
+// VerifySoFar is like Verify, but lets challenges lack a verdict.
+func (b *Bundle) VerifySoFar(a *Accord) error { return b.verify(a, false) }
+
+func (b *Bundle) verify(a *Accord, closed bool) (err error) {
 	a = a.At(0)
 	for i := range b.Amendments {
 		if a, err = a.Amend(&b.Amendments[i]); err != nil {
@@ -55,7 +60,7 @@ func (b *Bundle) Verify(a *Accord) (err error) {
 		if err := b.Challenges[i].Verify(a, seal, sample); err != nil {
 			return fmt.Errorf("challenge %d: %w", i, err)
 		}
-		if b.Challenges[i].Verdict() == Undecided {
+		if closed && b.Challenges[i].Verdict() == Undecided {
 			return fmt.Errorf("challenge %d: no two votes agree", i)
 		}
 	}

@@ -168,10 +168,14 @@ func (p *Published) Verify(a *Accord) error {
 	if err := p.Seal.Verify(a); err != nil {
 		return err
 	}
-	root, signers := p.Seal.Root(), map[string]bool{}
-	for _, co := range p.Cosignatures {
-		if co.Epoch != p.Seal.Epoch || co.Root != root {
-			return fmt.Errorf("%s cosigned another root than that of epoch %d", co.Signer, p.Seal.Epoch)
+	return a.checkCosigned(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
+}
+
+func (a *Accord) checkCosigned(epoch uint64, root Hash, cosignatures []Cosignature) error {
+	signers := map[string]bool{}
+	for _, co := range cosignatures {
+		if co.Epoch != epoch || co.Root != root {
+			return fmt.Errorf("%s cosigned another root than that of epoch %d", co.Signer, epoch)
 		}
 		if err := co.Verify(a); err != nil {
 			return err
@@ -179,7 +183,7 @@ func (p *Published) Verify(a *Accord) error {
 		signers[co.Signer] = true
 	}
 	if len(signers) < a.Majority() {
-		return fmt.Errorf("epoch %d is cosigned by %d replicas, and needs %d", p.Seal.Epoch, len(signers), a.Majority())
+		return fmt.Errorf("epoch %d is cosigned by %d replicas, and needs %d", epoch, len(signers), a.Majority())
 	}
 	return nil
 }

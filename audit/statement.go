@@ -41,6 +41,9 @@ var facts = []func() Fact{
 	func() Fact { return new(Cosignature) },
 	func() Fact { return new(Draw) },
 	func() Fact { return new(Amendment) },
+	func() Fact { return new(Probe) },
+	func() Fact { return new(Finding) },
+	func() Fact { return new(Summary) },
 }
 
 // Signed is the last part of every statement.

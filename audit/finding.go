@@ -1,0 +1,260 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A Cause is why a finding was made. It fixes the finding's kind, and which of its fields are set.
+type Cause uint8
+
+const (
+	TapReturned        Cause = iota // Lane ended at Head and Next followed, Length later; Count probes found the link dark
+	TapSilent                       // Lane ended at Head, and nothing explains it yet
+	Bypassed                        // Probes
+	ReceiptMissing                  // Lack
+	LaneForked                      // Fork
+	Dissented                       // Votes, for the first such challenge of Epoch
+	SealOverdue                     // Epoch lasted Length
+	DrawOverdue                     // Epoch had no draw after Length
+	VerdictOverdue                  // Count challenges of Epoch had no verdict, Length after their deadline
+	CheckerAbsent                   // Count challenges of Epoch lacked Subject's vote when it was frozen
+	GapsOverBudget                  // the link's gaps in Epoch lasted Length
+	RestartsOverBudget              // Count of the link's lanes ended in Epoch
+	InputOverBudget                 // Unanswered, in Epoch
+)
+
+var causes = [...]struct{ name, kind string }{
+	{"tap-returned", "outage"},
+	{"tap-silent", "unexplained-gap"},
+	{"bypassed", "concealment"},
+	{"receipt-missing", "concealment"},
+	{"lane-forked", "concealment"},
+	{"dissented", "dissent"},
+	{"seal-overdue", "overdue"},
+	{"draw-overdue", "overdue"},
+	{"verdict-overdue", "overdue"},
+	{"checker-absent", "overdue"},
+	{"gaps-over-budget", "budget"},
+	{"restarts-over-budget", "budget"},
+	{"input-over-budget", "budget"},
+}
+
+func (c Cause) String() string { return causes[c].name }
+
+// A Finding is something that the office should know, signed by the replica that saw it.
+// None is ever rewritten: a later finding about the same lane settles an unexplained gap.
+//
+// Concealment and dissent carry evidence that convinces without the replica's word.
+// Times and counts, which nobody else can sign, rest on it.
+type Finding struct {
+	Cause   Cause
+	Subject string    // a node, or "replicas" or "checkers"
+	Lane    uint64    // the subject's lane, for gaps and concealment
+	Epoch   uint64    // for gaps and concealment, the epoch that was open
+	Time    time.Time // when it began, by a replica's wall clock; it decides nothing
+
+	Length     time.Duration
+	Count      uint64
+	Unanswered [3]uint64 // input bytes, by Party
+
+	Head   *Head
+	Next   *LaneOpening
+	Probes []Probe
+	Lack   *Lack
+	Votes  []Vote
+	Signed
+}
+
+func (*Finding) kind() string { return "finding" }
+
+// Key is also the finding's stable name.
+func (f *Finding) Key() string {
+	number := f.Epoch
+	if f.Cause <= LaneForked {
+		number = f.Lane
+	}
+	return fmt.Sprintf("finding/%s/%s/%010d", f.Cause, f.Subject, number)
+}
+
+func (f *Finding) body(c *canon.Coder) {
+	canon.Enum(c, &f.Cause, InputOverBudget)
+	c.Name(&f.Subject)
+	c.U64(&f.Lane)
+	c.U64(&f.Epoch)
+	codeTime(c, &f.Time)
+	codeDuration(c, &f.Length)
+	c.U64(&f.Count)
+	for i := range f.Unanswered {
+		c.U64(&f.Unanswered[i])
+	}
+	canon.Optional(c, &f.Head, codeSigned)
+	canon.Optional(c, &f.Next, codeSigned)
+	canon.List(c, &f.Probes, codeSigned)
+	canon.Optional(c, &f.Lack, (*Lack).code)
+	canon.List(c, &f.Votes, codeSigned)
+}
+
+// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "overdue" or "budget".
+func (f *Finding) Kind() string { return causes[f.Cause].kind }
+
+// Detail says in a sentence what was found. The finding must verify.
+func (f *Finding) Detail() string {
+	length := f.Length.Round(100 * time.Millisecond)
+	switch f.Cause {
+	case TapReturned:
+		return fmt.Sprintf("lane %d ended and lane %d took over after %v; %d probes found the link dark, and none found a bypass", f.Lane, f.Next.Lane.Number, length, f.Count)
+	case TapSilent:
+		return fmt.Sprintf("lane %d ended after %d records, and nothing yet shows whether traffic went around the tap", f.Lane, f.Head.Size)
+	case Bypassed:
+		return fmt.Sprintf("%s and %s each got model output from the link without a valid receipt", f.Probes[0].Signer, f.Probes[1].Signer)
+	case ReceiptMissing:
+		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.Lack.Release.Index, f.Lane)
+	case LaneForked:
+		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
+	case Dissented:
+		return fmt.Sprintf("voted against the other two checkers in epoch %d, first on challenge %d", f.Epoch, f.Votes[0].Index)
+	case SealOverdue:
+		return fmt.Sprintf("epoch %d was sealed only after %v", f.Epoch, length)
+	case DrawOverdue:
+		return fmt.Sprintf("epoch %d had no draw %v after it could have", f.Epoch, length)
+	case VerdictOverdue:
+		return fmt.Sprintf("%d challenges of epoch %d had no verdict %v after their deadline", f.Count, f.Epoch, length)
+	case CheckerAbsent:
+		return fmt.Sprintf("did not vote on %d challenges of epoch %d", f.Count, f.Epoch)
+	case GapsOverBudget:
+		return fmt.Sprintf("the link's gaps in epoch %d lasted %v", f.Epoch, length)
+	case RestartsOverBudget:
+		return fmt.Sprintf("%d of the link's lanes ended in epoch %d", f.Count, f.Epoch)
+	default:
+		u := f.Unanswered
+		return fmt.Sprintf("input with no output in epoch %d: %d bytes ended by the operator, %d by clients, %d by the tap", f.Epoch, u[ByOperator], u[ByClient], u[ByTap])
+	}
+}
+
+// Verify checks the replica's signature, and that the evidence shows what the cause says.
+func (f *Finding) Verify(a *Accord) error {
+	if err := f.checkEvidence(a); err != nil {
+		return fmt.Errorf("%s: %w", f.Key(), err)
+	}
+	return a.checkSigned(f, f.Epoch, Replica)
+}
+
+func (f *Finding) checkEvidence(a *Accord) error {
+	lane := LaneID{f.Subject, f.Lane}
+	switch f.Cause {
+	case TapReturned:
+		if f.Next == nil || f.Next.Lane != (LaneID{f.Subject, f.Lane + 1}) {
+			return errors.New("an outage needs the opening of the next lane")
+		}
+		if err := f.Next.Verify(a); err != nil {
+			return err
+		}
+		fallthrough
+	case TapSilent:
+		if f.Head == nil || f.Head.Lane != lane {
+			return errors.New("a gap needs the last head of its lane")
+		}
+		return f.Head.Verify(a)
+	case Bypassed:
+		return checkBypass(a, f.Subject, f.Probes)
+	case ReceiptMissing:
+		if f.Lack == nil || f.Lack.Release.Lane != lane {
+			return errors.New("a missing receipt needs a release from its lane")
+		}
+		return f.Lack.Verify(a)
+	case Dissented:
+		return checkDissent(a, f.Subject, f.Epoch, f.Votes)
+	}
+	return nil
+}
+
+func checkBypass(a *Accord, tap string, probes []Probe) error {
+	if len(probes) != 2 || probes[0].Signer == probes[1].Signer {
+		return errors.New("a bypass needs the probes of two checkers")
+	}
+	for _, p := range probes {
+		if p.Lane.Tap != tap || p.Outcome != ProbeBypass {
+			return fmt.Errorf("%s saw no bypass of %s", p.Signer, tap)
+		}
+		if err := p.Verify(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error {
+	at := slices.IndexFunc(votes, func(v Vote) bool { return v.Signer == dissenter })
+	if len(votes) != Checkers || at < 0 {
+		return errors.New("a dissent needs all three votes")
+	}
+	odd, one, other := votes[at], votes[(at+1)%Checkers], votes[(at+2)%Checkers]
+	if one.Signer == other.Signer || one.Signer == dissenter || other.Signer == dissenter {
+		return errors.New("a dissent needs the votes of three checkers")
+	}
+	if one.Reason != other.Reason || odd.Reason == one.Reason {
+		return fmt.Errorf("%s was not outvoted", dissenter)
+	}
+	for _, v := range votes {
+		if v.Epoch != epoch || v.Index != odd.Index {
+			return errors.New("the votes are on different challenges")
+		}
+		if err := v.Verify(a); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A Lack shows that a tap's key signed a release that its lane does not bear out.
+// Either the lane holds another record in that place, or it was closed short of it.
+// With neither proof, it is a replica's word that the lane had not even been opened.
+type Lack struct {
+	Release Release
+
+	Head   *Head // a head of the lane that covers the place,
+	Record Record
+	Path   []Hash // and the proof that Record is there
+
+	Closing *Published // or else the epoch that closed the lane
+}
+
+func (l *Lack) code(c *canon.Coder) {
+	codeSigned(&l.Release, c)
+	if canon.Optional(c, &l.Head, codeSigned); l.Head != nil {
+		l.Record.code(c)
+		canon.List(c, &l.Path, (*Hash).code)
+	}
+	canon.Optional(c, &l.Closing, (*Published).code)
+}
+
+// Verify checks that the release is genuine, and that the lane lacks it.
+func (l *Lack) Verify(a *Accord) error {
+	r := &l.Release
+	if err := r.Verify(a); err != nil {
+		return err
+	}
+	switch {
+	case l.Head != nil && l.Closing == nil:
+		if l.Head.Lane != r.Lane || r.Matches(&l.Record) {
+			return errors.New("the record does not contradict the release")
+		}
+		if err := CheckPath(LeafHash(l.Record.Append(nil)), r.Index, l.Head.Size, l.Path, l.Head.Root); err != nil {
+			return err
+		}
+		return l.Head.Verify(a)
+	case l.Closing != nil && l.Head == nil:
+		if e := l.Closing.Seal.Entry(r.Lane); e == nil || !e.Closed || r.Index < e.Head.Size {
+			return errors.New("the epoch did not close the lane short of the release")
+		}
+		return l.Closing.Verify(a)
+	case l.Closing != nil:
+		return errors.New("a missing receipt has one proof, not two")
+	}
+	return nil
+}

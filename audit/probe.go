@@ -1,0 +1,54 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A ProbeOutcome is what a checker found at a link's public address.
+// An answer with a valid receipt is the normal case, and is not reported.
+type ProbeOutcome uint8
+
+const (
+	ProbeDark   ProbeOutcome = iota // no model output: no connection, no answer, or an error
+	ProbeBypass                     // model output without a valid receipt from the link's tap
+)
+
+// A Probe is a checker's word on one request that it sent to a link.
+type Probe struct {
+	Lane     LaneID // the link's tap, and its latest lane then, or 0 if it had none
+	Outcome  ProbeOutcome
+	Nonce    Hash // random, so that each dark probe counts once
+	Request  Hash // of the body sent
+	Response Hash // of the body received, if any
+	Signed
+}
+
+func (*Probe) kind() string { return "probe" }
+
+// Key admits one bypass from each checker for each lane, and any number of dark probes.
+func (p *Probe) Key() string {
+	if p.Outcome == ProbeBypass {
+		return fmt.Sprintf("bypass/%s/%010d/%s", p.Lane.Tap, p.Lane.Number, p.Signer)
+	}
+	return fmt.Sprintf("dark/%s/%010d/%s/%x", p.Lane.Tap, p.Lane.Number, p.Signer, p.Nonce[:8])
+}
+
+func (p *Probe) body(c *canon.Coder) {
+	p.Lane.code(c)
+	canon.Enum(c, &p.Outcome, ProbeBypass)
+	p.Nonce.code(c)
+	p.Request.code(c)
+	p.Response.code(c)
+}
+
+func (p *Probe) Verify(a *Accord) error {
+	for terms := a; terms != nil; terms = terms.previous {
+		if n, ok := terms.Node(p.Lane.Tap); ok && n.Role == Tap {
+			return a.checkSigned(p, anyEpoch, Checker)
+		}
+	}
+	return errors.New("the probe names no tap of the accord")
+}

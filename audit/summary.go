@@ -1,0 +1,115 @@
+package audit
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// Verdicts counts challenges by how they ended.
+type Verdicts struct {
+	Challenges, Match, Mismatch, Missed uint32
+}
+
+// Pending returns how many challenges have no verdict yet.
+func (v Verdicts) Pending() uint32 { return v.Challenges - v.Match - v.Mismatch - v.Missed }
+
+func (v *Verdicts) code(c *canon.Coder) {
+	c.U32(&v.Challenges)
+	c.U32(&v.Match)
+	c.U32(&v.Mismatch)
+	c.U32(&v.Missed)
+	c.Require(uint64(v.Match)+uint64(v.Mismatch)+uint64(v.Missed) <= uint64(v.Challenges), "more verdicts than challenges")
+}
+
+// A Turnout is one checker's part in an epoch.
+type Turnout struct {
+	Checker  string
+	Votes    uint32
+	Dissents uint32 // votes that differ from the verdict
+}
+
+// A Summary is a published epoch's root, with a replica's count of its verdicts. The root
+// rests on the cosignatures. The counts rest on the replica's word, and the bundle proves them.
+//
+// The ledger holds one for each archived epoch, for ever. For the others, replicas sign one on request.
+type Summary struct {
+	Epoch        uint64
+	Root         Hash
+	Previous     Hash
+	Cosignatures []Cosignature
+	Time         time.Time // of the seal, by a replica's wall clock; it decides nothing
+	Length       time.Duration
+	Totals       Totals
+
+	Drawn     bool
+	Reveals   uint32 // challenges whose reveal is settled, one way or the other
+	ByRequest Verdicts
+	ByByte    Verdicts
+	Turnout   []Turnout // in the accord's order of checkers
+
+	Bundle Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
+	Signed
+}
+
+func (*Summary) kind() string  { return "summary" }
+func (s *Summary) Key() string { return fmt.Sprintf("archive/%010d", s.Epoch) }
+
+func (s *Summary) body(c *canon.Coder) {
+	c.U64(&s.Epoch)
+	s.Root.code(c)
+	s.Previous.code(c)
+	canon.List(c, &s.Cosignatures, codeSigned)
+	codeTime(c, &s.Time)
+	codeDuration(c, &s.Length)
+	s.Totals.code(c)
+	c.Bool(&s.Drawn)
+	c.U32(&s.Reveals)
+	s.ByRequest.code(c)
+	s.ByByte.code(c)
+	canon.List(c, &s.Turnout, func(t *Turnout, c *canon.Coder) {
+		c.Name(&t.Checker)
+		c.U32(&t.Votes)
+		c.U32(&t.Dissents)
+	})
+	s.Bundle.code(c)
+}
+
+// codeTime codes milliseconds since 1970, as a signed number.
+func codeTime(c *canon.Coder, t *time.Time) {
+	ms := uint64(t.UnixMilli())
+	if c.U64(&ms); c.Reading() {
+		*t = time.UnixMilli(int64(ms)).UTC()
+	}
+}
+
+// Verdicts adds up both halves of the draw.
+func (s *Summary) Verdicts() Verdicts {
+	r, b := s.ByRequest, s.ByByte
+	return Verdicts{r.Challenges + b.Challenges, r.Match + b.Match, r.Mismatch + b.Mismatch, r.Missed + b.Missed}
+}
+
+// Closed reports whether every challenge has a verdict.
+func (s *Summary) Closed() bool { return s.Drawn && s.Verdicts().Pending() == 0 }
+
+// Archived reports whether the epoch's facts have left the ledger for its bundle.
+func (s *Summary) Archived() bool { return s.Bundle != Hash{} }
+
+// State returns "sealed", "drawn" or "closed".
+func (s *Summary) State() string {
+	switch {
+	case s.Closed():
+		return "closed"
+	case s.Drawn:
+		return "drawn"
+	}
+	return "sealed"
+}
+
+func (s *Summary) Verify(a *Accord) error {
+	if err := a.checkCosigned(s.Epoch, s.Root, s.Cosignatures); err != nil {
+		return err
+	}
+	return a.checkSigned(s, s.Epoch, Replica)
+}

@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// Status says how far the ledger has come. Epochs pass each stage in order, so each
+// number is the last epoch to have passed it, or 0. No field ever falls.
+type Status struct {
+	Time      time.Duration // ledger time
+	Sealed    uint64
+	Published uint64
+	Drawn     uint64
+	Settled   uint64 // every challenge has its reveal fact
+	Frozen    uint64 // no more votes are taken
+
+	Amendments uint64 // how many there are
+	Findings   uint64
+}
+
+// Status returns the ledger's status.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	p, err := c.progress(ctx, quick, nil)
+	return statusOf(p), err
+}
+
+// Await returns as soon as the status satisfies done. It waits through any outage, until ctx ends.
+// A change of Time alone may take up to PollHold to be noticed.
+func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, error) {
+	var known *replicapb.Progress
+	for {
+		p, err := insist(ctx, func() (*replicapb.Progress, error) { return c.progress(ctx, poll, known) })
+		if err != nil || done(statusOf(p)) {
+			return statusOf(p), err
+		}
+		known = p
+	}
+}
+
+func (c *Client) progress(ctx context.Context, p pace, known *replicapb.Progress) (*replicapb.Progress, error) {
+	return call(ctx, c, p, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Progress, error) {
+		p, err := r.Status(ctx, &replicapb.StatusRequest{Known: known})
+		if err == nil {
+			_, err = c.accord(ctx, r, p.Amendments)
+		}
+		return p, err
+	})
+}
+
+func statusOf(p *replicapb.Progress) Status {
+	if p == nil {
+		return Status{}
+	}
+	return Status{time.Duration(p.Time), p.Sealed, p.Published, p.Drawn, p.Settled, p.Frozen, p.Amendments, p.Findings}
+}
+
+// Seal returns an epoch's published seal, however old, or ErrNotYet.
+func (c *Client) Seal(ctx context.Context, epoch uint64) (*audit.Published, error) {
+	return call(ctx, c, quick, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Published, error) {
+		p, _, err := c.seal(ctx, r, epoch)
+		return p, err
+	})
+}
+
+func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64) (p *audit.Published, d *audit.Draw, err error) {
+	reply, err := r.Seal(ctx, &replicapb.Epoch{Epoch: epoch})
+	if err != nil {
+		return nil, nil, err
+	}
+	a, err := c.accord(ctx, r, reply.Amendments)
+	if err != nil {
+		return nil, nil, err
+	}
+	p = new(audit.Published)
+	for _, data := range reply.Facts {
+		f, err := audit.ParseFact(data)
+		if err != nil {
+			return nil, nil, err
+		}
+		switch f := f.(type) {
+		case *audit.Seal:
+			p.Seal = *f
+		case *audit.Cosignature:
+			p.Cosignatures = append(p.Cosignatures, *f)
+		case *audit.Draw:
+			d = f
+		}
+	}
+	if p.Seal.Epoch != epoch {
+		return nil, nil, fmt.Errorf("the answer lacks the seal of epoch %d", epoch)
+	}
+	return p, d, p.Verify(a)
+}
+
+// Draw submits the result of [audit.NewDraw], and returns the epoch's one draw, whoever wrote it first.
+// It returns ErrNotYet while the previous epoch holds this one back.
+func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
+	request := &replicapb.Data{Data: audit.Marshal(d)}
+	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
+		reply, err := r.Draw(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		draws, err := verified[audit.Draw](ctx, c, r, reply)
+		if err != nil {
+			return nil, err
+		}
+		if len(draws) != 1 || draws[0].Epoch != d.Epoch || draws[0].Root != d.Root {
+			return nil, errors.New("the answer is not this epoch's draw")
+		}
+		return &draws[0], nil
+	})
+}
+
+// Challenges is what was drawn in an epoch. Samples and Proofs go by the challenge's index.
+type Challenges struct {
+	Published *audit.Published
+	Draw      *audit.Draw
+	Samples   []audit.Sample
+	Proofs    []audit.Proof
+}
+
+// Challenges returns an epoch's draw, having checked the root, the office's proof, and that each
+// record is the one drawn. It returns ErrNotYet before the draw, and ErrFrozen after the freeze.
+func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
+	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
+		data, err := gather(r.Proofs(ctx, &replicapb.Epoch{Epoch: epoch}))
+		if err != nil {
+			return nil, err
+		}
+		ch := new(Challenges)
+		if ch.Proofs, err = ParseProofs(data); err != nil {
+			return nil, err
+		}
+		if ch.Published, ch.Draw, err = c.seal(ctx, r, epoch); err != nil {
+			return nil, err
+		}
+		return ch, ch.check(c.self.Accord())
+	})
+}
+
+// check verifies the draw and the proofs against the seal, and fills in the samples.
+func (ch *Challenges) check(a *audit.Accord) (err error) {
+	if ch.Draw == nil {
+		return errors.New("the answer lacks the draw")
+	}
+	if err := ch.Draw.Verify(a); err != nil {
+		return err
+	}
+	if ch.Samples, err = ch.Draw.Samples(a, &ch.Published.Seal); err != nil {
+		return err
+	}
+	if len(ch.Proofs) != len(ch.Samples) {
+		return fmt.Errorf("%d proofs for %d samples", len(ch.Proofs), len(ch.Samples))
+	}
+	for i, sample := range ch.Samples {
+		if err := ch.Proofs[i].Check(&ch.Published.Seal, sample); err != nil {
+			return fmt.Errorf("challenge %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func codeProofs(proofs *[]audit.Proof) func(*canon.Coder) {
+	return func(c *canon.Coder) {
+		canon.List(c, proofs, func(p *audit.Proof, c *canon.Coder) {
+			data := p.Marshal()
+			if c.Bytes(&data); c.Reading() {
+				c.Require(p.Unmarshal(data) == nil, "not a proof")
+			}
+		})
+	}
+}
+
+// MarshalProofs encodes an epoch's proofs, as replicas store and send them.
+func MarshalProofs(proofs []audit.Proof) []byte { return canon.Encode(codeProofs(&proofs)) }
+
+// ParseProofs reverses MarshalProofs.
+func ParseProofs(data []byte) (proofs []audit.Proof, err error) {
+	err = canon.Decode(data, codeProofs(&proofs))
+	return proofs, err
+}
+
+// Epochs returns the summaries of up to limit published epochs, starting at from. A limit of 0 means all.
+// The summary of an archived epoch never changes, so it need be fetched only once.
+func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Summary, error) {
+	const page = 1024
+	var all []audit.Summary
+	for after := max(from, 1) - 1; ; after += page {
+		cursor := &replicapb.Cursor{After: after, Limit: page}
+		if limit > 0 {
+			cursor.Limit = uint32(min(page, limit-len(all)))
+		}
+		some, err := call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Summary, error) {
+			reply, err := r.Epochs(ctx, cursor)
+			if err != nil {
+				return nil, err
+			}
+			some, err := verified[audit.Summary](ctx, c, r, reply)
+			for i := range some {
+				if some[i].Epoch != after+1+uint64(i) {
+					return nil, errors.New("the summaries are out of order")
+				}
+			}
+			return some, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if all = append(all, some...); len(some) < page || len(all) == limit {
+			return all, nil
+		}
+	}
+}
+
+// Bundle returns a drawn epoch's evidence, or ErrNotYet. All that it holds has been verified, but
+// until the epoch is closed some challenges lack a verdict, and [audit.Bundle.Verify] says so.
+func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
+	data, err := call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+		return gather(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
+	})
+	if err != nil {
+		return nil, err
+	}
+	b := new(audit.Bundle)
+	if err := audit.Unmarshal(data, b); err != nil {
+		return nil, err
+	}
+	if b.Published.Seal.Epoch != epoch {
+		return nil, fmt.Errorf("asked for the bundle of epoch %d, and got another", epoch)
+	}
+	if err := b.VerifySoFar(c.self.Accord()); err != nil {
+		return nil, fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
+	}
+	return b, nil
+}

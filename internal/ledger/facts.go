@@ -1,0 +1,181 @@
+package ledger
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// MaxBatch is the most facts or releases that a replica takes or gives in one call.
+// The client splits larger batches itself.
+const MaxBatch = 1024
+
+// maxBatchBytes is where a batch of openings is split. A larger opening goes alone.
+const maxBatchBytes = 8 << 20
+
+// Submit writes signed votes, probes or an amendment. For each fact it returns nil if the ledger
+// has taken it, now or before, or else ErrConflict, ErrFrozen or ErrRejected.
+func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, error) {
+	var results []error
+	for len(results) < len(facts) {
+		batch := new(replicapb.Submission)
+		for _, f := range facts[len(results):min(len(results)+MaxBatch, len(facts))] {
+			batch.Facts = append(batch.Facts, audit.Marshal(f))
+		}
+		some, err := c.submit(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, some...)
+	}
+	return results, nil
+}
+
+func (c *Client) submit(ctx context.Context, batch *replicapb.Submission) ([]error, error) {
+	p := quick
+	if len(batch.Facts) > 64 || len(batch.Blobs) > 0 {
+		p = bulk
+	}
+	return call(ctx, c, p, func(ctx context.Context, r replicapb.ReplicaClient) ([]error, error) {
+		reply, err := r.Submit(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		if len(reply.Results) != len(batch.Facts) {
+			return nil, errors.New("the answer has the wrong number of results")
+		}
+		results := make([]error, len(reply.Results))
+		for i, result := range reply.Results {
+			switch result.Code {
+			case replicapb.Result_STORED:
+			case replicapb.Result_CONFLICT:
+				results[i] = ErrConflict
+			case replicapb.Result_FROZEN:
+				results[i] = ErrFrozen
+			default:
+				results[i] = fmt.Errorf("%w: %s", ErrRejected, result.Reason)
+			}
+		}
+		return results, nil
+	})
+}
+
+// An Opening is a vault's answer to one challenge, encrypted to the checkers.
+type Opening struct {
+	Index uint32
+	Blob  []byte
+}
+
+// Reveal stores each opening on a majority, and then writes its reveal fact, signed as self.
+// The results are as for Submit. ErrConflict means that the challenge is settled
+// without this opening: another came first, or the deadline passed.
+func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) ([]error, error) {
+	var results []error
+	for len(results) < len(openings) {
+		batch, size := new(replicapb.Submission), 0
+		for i, o := range openings[len(results):] {
+			if size += len(o.Blob); i == MaxBatch || i > 0 && size > maxBatchBytes {
+				break
+			}
+			reveal := &audit.Reveal{Epoch: epoch, Index: o.Index, Blob: sha256.Sum256(o.Blob)}
+			c.self.Sign(reveal)
+			batch.Facts, batch.Blobs = append(batch.Facts, audit.Marshal(reveal)), append(batch.Blobs, o.Blob)
+		}
+		some, err := c.submit(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		results = append(results, some...)
+	}
+	return results, nil
+}
+
+// Reveals returns the reveal facts that an epoch has so far, by index, or ErrFrozen.
+func (c *Client) Reveals(ctx context.Context, epoch uint64) ([]audit.Reveal, error) {
+	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
+		reply, err := r.Reveals(ctx, &replicapb.Epoch{Epoch: epoch})
+		if err != nil {
+			return nil, err
+		}
+		return verified[audit.Reveal](ctx, c, r, reply)
+	})
+}
+
+// Opening returns the blob that a reveal names, or ErrFrozen. Only checkers may ask.
+func (c *Client) Opening(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+		reply, err := r.Opening(ctx, &replicapb.OpeningRequest{Epoch: epoch, Hash: hash[:]})
+		if err == nil && sha256.Sum256(reply.Data) != hash {
+			err = errors.New("the blob does not have the hash asked for")
+		}
+		return reply.GetData(), err
+	})
+}
+
+// A Queue is a checker's work: the reveals that lack its vote, over all epochs, in the order
+// in which they were settled. It is only a position in the ledger, and is for one goroutine.
+type Queue struct {
+	client *Client
+	after  uint64
+}
+
+// Unvoted returns a queue that starts from the oldest reveal that lacks self's vote.
+func (c *Client) Unvoted() *Queue { return &Queue{client: c} }
+
+// Next returns from 1 to MaxBatch reveals that it has not returned before.
+// It waits for them, through any outage, until ctx ends.
+func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
+	for {
+		p, err := insist(ctx, func() (page[audit.Reveal], error) {
+			return fetch[audit.Reveal](ctx, q.client, poll, replicapb.ReplicaClient.Unvoted, q.after)
+		})
+		if err != nil {
+			return nil, err
+		}
+		if q.after = p.cursor; len(p.facts) > 0 {
+			return p.facts, nil
+		}
+	}
+}
+
+// Findings returns the findings made after a cursor, oldest first, and the cursor to go on from.
+// The first cursor is 0.
+func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.Finding, cursor uint64, err error) {
+	for {
+		p, err := fetch[audit.Finding](ctx, c, bulk, replicapb.ReplicaClient.Findings, after)
+		if err != nil {
+			return nil, 0, err
+		}
+		if findings, after = append(findings, p.facts...), p.cursor; len(p.facts) == 0 {
+			return findings, after, nil
+		}
+	}
+}
+
+// A page is part of a listing, with the cursor that leads to the next.
+type page[T any] struct {
+	facts  []T
+	cursor uint64
+}
+
+type listing func(replicapb.ReplicaClient, context.Context, *replicapb.Cursor, ...grpc.CallOption) (*replicapb.Facts, error)
+
+func fetch[T any, F interface {
+	*T
+	audit.Fact
+}](ctx context.Context, c *Client, p pace, list listing, after uint64) (page[T], error) {
+	return call(ctx, c, p, func(ctx context.Context, r replicapb.ReplicaClient) (page[T], error) {
+		reply, err := list(r, ctx, &replicapb.Cursor{After: after})
+		if err != nil {
+			return page[T]{}, err
+		}
+		facts, err := verified[T, F](ctx, c, r, reply)
+		return page[T]{facts, reply.Cursor}, err
+	})
+}
