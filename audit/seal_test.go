@@ -1,0 +1,42 @@
+package audit
+
+import "testing"
+
+func TestEveryRecordFallsInExactlyOneEpoch(t *testing.T) {
+	head := func(number, size uint64) Head {
+		return Head{Lane: LaneID{"tap-0", number}, Size: size, Root: Hash{byte(size)}, Tally: Tally{Totals: Totals{size, 10 * size}}}
+	}
+	prev := &Seal{Epoch: 7, Cut: []Entry{{Head: head(1, 3), Closed: true}, {Head: head(2, 5)}}}
+	for name, spoil := range map[string]func(*Seal){
+		"":                          func(*Seal) {},
+		"an epoch is skipped":       func(s *Seal) { s.Epoch++ },
+		"another root is named":     func(s *Seal) { s.Previous[0]++ },
+		"an open lane is left out":  func(s *Seal) { s.Cut = s.Cut[1:] },
+		"a closed lane comes back":  func(s *Seal) { s.Cut = append([]Entry{{Head: head(1, 4), FromSize: 3, From: Totals{3, 30}}}, s.Cut...) },
+		"a record is skipped":       func(s *Seal) { s.Cut[0].FromSize++ },
+		"a byte is drawn twice":     func(s *Seal) { s.Cut[0].From.Bytes-- },
+		"a new lane starts late":    func(s *Seal) { s.Cut[1].From.Exchanges = 1 },
+		"an idle lane changes root": func(s *Seal) { s.Cut[0].Head.Size = 5 },
+	} {
+		s := &Seal{Epoch: 8, Previous: prev.Root(), Cut: []Entry{{Head: head(2, 9), FromSize: 5, From: Totals{5, 50}}, {Head: head(3, 2)}}}
+		spoil(s)
+		if err := s.Follows(prev); (err == nil) != (name == "") {
+			t.Errorf("%q: %v", name, err)
+		}
+	}
+}
+
+// Whatever the three checkers vote, and in whatever order, a verdict needs two and then stands.
+func TestAVerdictNeedsTwoAndNeverChanges(t *testing.T) {
+	for a := Replayed; a <= BadOpening; a++ {
+		for b := Replayed; b <= BadOpening; b++ {
+			for c := Replayed; c <= BadOpening; c++ {
+				votes := []Vote{{Reason: a, Signed: Signed{Signer: "a"}}, {Reason: b, Signed: Signed{Signer: "b"}}, {Reason: c, Signed: Signed{Signer: "c"}}}
+				one, two, three := Verdict([]Vote{votes[0], votes[0]}), Verdict(votes[:2]), Verdict(votes)
+				if one != Undecided || (two != Undecided) != (a == b) || two != Undecided && three != two || (three != Undecided) != (a == b || a == c || b == c) {
+					t.Errorf("votes %v, %v, %v give %q, %q, %q", a, b, c, one, two, three)
+				}
+			}
+		}
+	}
+}

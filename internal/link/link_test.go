@@ -1,0 +1,93 @@
+package link
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func example() (Exchange, []Piece) {
+	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: AppendMessage(nil, User, []byte("hi"))}}
+	return x, []Piece{
+		{Model: audit.Hash{3}, Text: []byte("one"), Steps: Steps(nil).Append(4, 3)},
+		{Text: []byte(" two."), Steps: Steps(nil).Append(300, 4).Append(1, 1), Ending: audit.Stop, State: audit.Hash{5}},
+	}
+}
+
+func exampleOpening() *Opening {
+	x, pieces := example()
+	o := &Opening{Exchange: x}
+	for i := range pieces {
+		o.Answer.Extend(&pieces[i])
+	}
+	return o
+}
+
+func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
+	a := nodetest.New(t, nil).Accord
+	x, pieces := example()
+	transcript, resumed := NewTranscript(a, &x), new(Transcript)
+	transcript.Add(&pieces[0])
+	if err := canon.Decode(canon.Encode(transcript.Code), resumed.Code); err != nil {
+		t.Fatal(err)
+	}
+	resumed.Add(&pieces[1])
+
+	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: resumed.Digest(), Size: 5}}
+	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 7, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 107}}
+	byByte := audit.Sample{By: audit.ByByte, Position: 102}
+	for name, forge := range map[string]func(*Opening){
+		"":       func(*Opening) {},
+		"prompt": func(o *Opening) { o.Exchange.Prompt[5]++ },
+		"seed":   func(o *Opening) { o.Exchange.Seed = new(uint64) },
+		"salt":   func(o *Opening) { o.Exchange.MetaSalt[0]++ },
+		"text":   func(o *Opening) { o.Answer.Text[0]++ },
+		"batch":  func(o *Opening) { o.Answer.Steps[1]++ },
+		"model":  func(o *Opening) { o.Answer.Model[0]++ },
+		"state":  func(o *Opening) { o.Answer.State[0]++ },
+		"ending": func(o *Opening) { o.Answer.Ending = audit.Length },
+		"disguise": func(o *Opening) { // the same bytes are hashed, but the ending poses as steps
+			o.Answer.Steps = append(append(o.Answer.Steps, 0, 0, 0, byte(audit.Stop)), o.Answer.State[:]...)
+			o.Answer.Ending = audit.Open
+		},
+	} {
+		o := exampleOpening()
+		forge(o)
+		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Digest: resumed.Digest()})
+		o.Leaves = leaves
+		if want := name == ""; byRequest != want || o.Opens(a, byByte, frame) != want {
+			t.Errorf("%q: opens by request %t, by byte %t", name, byRequest, o.Opens(a, byByte, frame))
+		}
+	}
+
+	// An honest neighbour in the frame cannot stand in for the sampled piece.
+	o := exampleOpening()
+	byByte.Position = 101
+	for _, o.Leaves = range [][]audit.Leaf{leaves, {leaves[1], leaves[0]}, {{Digest: leaves[0].Digest}, leaves[1]}, nil} {
+		if o.Opens(a, byByte, frame) {
+			t.Errorf("leaves %v open a byte of another exchange", o.Leaves)
+		}
+	}
+}
+
+func TestABlobOpensForOneKeyAndOneChallenge(t *testing.T) {
+	c := nodetest.New(t, nil)
+	o, sample, key := exampleOpening(), audit.Sample{Epoch: 1, Index: 2}, c.Secrets["checker-0"].Opening
+	blob, err := o.Encrypt(c.Accord, sample)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, err := DecryptOpening(c.Accord, key, sample, blob); err != nil || !slices.Equal(canon.Encode(got.Code), canon.Encode(o.Code)) {
+		t.Errorf("the opening did not come back: %v", err)
+	}
+	if _, err := DecryptOpening(c.Accord, key, audit.Sample{Epoch: 1, Index: 3}, blob); !errors.Is(err, ErrBadBlob) {
+		t.Errorf("for another challenge: %v", err)
+	}
+	if _, err := DecryptOpening(c.Accord, c.Secrets["office-0"].Draw, sample, blob); err == nil || errors.Is(err, ErrBadBlob) {
+		t.Errorf("a wrong key must fail, and not as the operator's fault: %v", err)
+	}
+}

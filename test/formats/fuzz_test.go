@@ -1,0 +1,104 @@
+package formats
+
+import (
+	"bytes"
+	"encoding/hex"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+)
+
+// Whatever decodes must encode to the same bytes, and checking it must not panic.
+
+func sameBytes(t *testing.T, in, out []byte) {
+	t.Helper()
+	if !bytes.Equal(in, out) {
+		t.Fatalf("%x has a second encoding, %x", out, in)
+	}
+}
+
+func FuzzStatements(f *testing.F) {
+	e := work()
+	b := &e.bundle
+	amendment := &audit.Amendment{Number: 1, From: 2, Terms: e.accord.Terms}
+	for _, s := range []audit.Statement{b, &b.Published.Seal, &b.Published.Cosignatures[0], &b.Published.Seal.Cut[0].Head,
+		&b.Draw, b.Challenges[0].Reveal, &b.Challenges[0].Votes[0], &e.receipts[0].Release, amendment} {
+		f.Add(audit.Marshal(s))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		check := func(s audit.Statement, err error) {
+			if err == nil {
+				sameBytes(t, data, audit.Marshal(s))
+				_ = s.Verify(e.accord)
+			}
+		}
+		check(audit.ParseFact(data))
+		for _, s := range []audit.Statement{new(audit.Bundle), new(audit.Head), new(audit.Release)} {
+			check(s, audit.Unmarshal(data, s))
+		}
+	})
+}
+
+func FuzzProofsAndRecords(f *testing.F) {
+	e := work()
+	seal := &e.bundle.Published.Seal
+	sample := must(e.bundle.Draw.Samples(e.accord, seal))[0]
+	genuine := &e.bundle.Challenges[0].Proof
+	f.Add(genuine.Marshal())
+	f.Add(genuine.Record.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if r, err := audit.ParseRecord(data); err == nil {
+			sameBytes(t, data, r.Append(nil))
+		}
+		var p audit.Proof
+		if p.Unmarshal(data) != nil {
+			return
+		}
+		if sameBytes(t, data, p.Marshal()); p.Check(seal, sample) == nil && !bytes.Equal(data, genuine.Marshal()) {
+			t.Fatal("a second proof holds the sample")
+		}
+	})
+}
+
+func FuzzReceipts(f *testing.F) {
+	e := work()
+	f.Add(string(e.receipts[0].Append(nil)))
+	f.Fuzz(func(t *testing.T, line string) {
+		if r, err := audit.ParseReceipt(line); err == nil {
+			sameBytes(t, []byte(line), r.Append(nil))
+			_ = r.Covers(e.texts[0])
+		}
+	})
+}
+
+func FuzzLink(f *testing.F) {
+	e := work()
+	samples := must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal))
+	for _, x := range e.vectors["exchanges"].([]object) {
+		var o link.Opening
+		data := must(hex.DecodeString(x["opening"].(string)))
+		must(0, canon.Decode(data, o.Code))
+		f.Add(data)
+		f.Add(canon.Encode((&link.Frame{Number: 1, Pieces: []link.Piece{o.Answer}}).Code))
+		f.Add(canon.Encode((&link.Orders{Start: []*link.Exchange{&o.Exchange}, Cancel: []uint64{1}}).Code))
+		f.Add(canon.Encode(link.NewTranscript(e.accord, &o.Exchange).Code))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, code := range []func(*canon.Coder){new(link.ConnID).Code, new(link.Orders).Code, new(link.Frame).Code} {
+			if canon.Decode(data, code) == nil {
+				sameBytes(t, data, canon.Encode(code))
+			}
+		}
+		if transcript := new(link.Transcript); canon.Decode(data, transcript.Code) == nil {
+			transcript.Digest()
+		}
+		if o := new(link.Opening); canon.Decode(data, o.Code) == nil {
+			sameBytes(t, data, canon.Encode(o.Code))
+			for i, s := range samples {
+				o.Opens(e.accord, s, &e.bundle.Challenges[i].Proof.Record)
+			}
+		}
+	})
+}
