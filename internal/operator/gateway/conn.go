@@ -1,0 +1,228 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/proto/linkpb"
+)
+
+const (
+	// frameInterval is the least time between frames. It is the only wait for a batch to fill
+	// on a request's whole path; vaults and replicas batch just what has piled up.
+	frameInterval = 2 * time.Millisecond
+
+	maxRetaining = 64       // frames in the pipeline; beyond it, the next frame grows instead
+	maxFrame     = 16 << 20 // bytes of pieces, after which the rest wait for the next frame
+)
+
+// A conn is one connection from a tap. Three goroutines form its pipeline:
+// receive starts exchanges, cut makes frames of their pieces, and send passes on those that are retained.
+type conn struct {
+	*gateway
+	stream linkpb.Link_ConnectServer
+	writer *retention.Writer
+	filled chan struct{} // the next frame has a piece
+	frames chan frame
+
+	mu     sync.Mutex
+	open   map[uint64]*exchange
+	next   []link.Piece // of the next frame; spare capacity keeps old buffers for reuse
+	closed bool
+}
+
+type exchange struct {
+	slot      int    // of its piece in conn.next, if it has one there
+	cancel    func() // nil until the engine has it
+	cancelled bool
+}
+
+type frame struct {
+	data     []byte
+	retained *retention.Confirmation
+}
+
+func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
+	return &conn{
+		gateway: g, stream: stream, writer: w,
+		filled: make(chan struct{}, 1), frames: make(chan frame, maxRetaining), open: map[uint64]*exchange{},
+	}
+}
+
+func (c *conn) receive(ctx context.Context) error {
+	for last := uint64(0); ; {
+		msg, err := c.stream.Recv()
+		if err != nil {
+			return err
+		}
+		var orders link.Orders
+		if err := canon.Decode(msg.Data, orders.Code); err != nil {
+			return err
+		}
+		for _, x := range orders.Start {
+			if x.Number <= last {
+				return errors.New("the tap repeated an exchange number")
+			}
+			last = x.Number
+			c.admit(ctx, x)
+		}
+		for _, number := range orders.Cancel {
+			c.cancel(number)
+		}
+	}
+}
+
+// admit retains a request and starts it. A large one starts only once it is
+// retained, so that the frames it shares with others never wait for it.
+func (c *conn) admit(ctx context.Context, x *link.Exchange) {
+	e := new(exchange)
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return
+	}
+	c.open[x.Number] = e
+	c.running.Add(1)
+	c.mu.Unlock()
+
+	if retained := c.writer.Request(x); retained != nil {
+		go func() { c.start(x, e, retained.Wait(ctx)) }()
+	} else {
+		c.start(x, e, c.retention.Err())
+	}
+}
+
+func (c *conn) start(x *link.Exchange, e *exchange, unretained error) {
+	if unretained != nil {
+		c.add(e, &link.Piece{Exchange: x.Number, Ending: audit.Unavailable})
+		return
+	}
+	cancel := c.engine.Start(x, func(p *link.Piece) { c.add(e, p) })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.cancel = cancel; e.cancelled {
+		cancel()
+	}
+}
+
+func (c *conn) cancel(number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.open[number]; e != nil {
+		if e.cancelled = true; e.cancel != nil {
+			e.cancel()
+		}
+	}
+}
+
+// add puts what an exchange produced into the next frame.
+func (c *conn) add(e *exchange, p *link.Piece) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.Ending != audit.Open {
+		delete(c.open, p.Exchange)
+		c.running.Add(-1)
+	}
+	if c.closed {
+		return
+	}
+	if e.slot >= len(c.next) || c.next[e.slot].Exchange != p.Exchange {
+		e.slot = len(c.next)
+		c.next = slices.Grow(c.next, 1)[:e.slot+1]
+		old := &c.next[e.slot]
+		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Steps: old.Steps[:0]}
+	}
+	c.next[e.slot].Extend(p)
+	if len(c.next) == 1 {
+		select {
+		case c.filled <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *conn) cut(ctx context.Context) {
+	var spare []link.Piece
+	for number := uint64(0); ; {
+		select {
+		case <-c.filled:
+		case <-ctx.Done():
+			return
+		}
+		start := time.Now()
+		c.mu.Lock()
+		pieces := c.next
+		c.next, spare = spare[:0], pieces
+		c.mu.Unlock()
+
+		for len(pieces) > 0 {
+			n, size := 0, 0
+			for ; n < len(pieces) && size < maxFrame; n++ {
+				size += len(pieces[n].Text) + len(pieces[n].Steps) + link.PieceOverhead
+			}
+			number++
+			f := link.Frame{Number: number, Pieces: pieces[:n]}
+			pieces = pieces[n:]
+			retained := c.writer.Frame(&f)
+			select {
+			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), retained}:
+				c.retaining.Add(1)
+			case <-ctx.Done():
+				return
+			}
+		}
+		time.Sleep(frameInterval - time.Since(start))
+	}
+}
+
+// send is the commit point for the operator: a frame that was never sent can never be drawn,
+// and one that was sent is in the vaults, with every frame before it.
+func (c *conn) send(ctx context.Context) error {
+	pulse := time.NewTicker(link.Pulse)
+	defer pulse.Stop()
+	for data := []byte(nil); ; {
+		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: c.ready() != nil}); err != nil {
+			return err
+		}
+		select {
+		case f := <-c.frames:
+			err := f.retained.Wait(ctx)
+			if c.retaining.Add(-1); err != nil {
+				return err
+			}
+			data = f.data
+		case <-pulse.C:
+			data = nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// close cancels what is still running. It follows the end of cut.
+func (c *conn) close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = true
+	for _, e := range c.open {
+		if e.cancelled = true; e.cancel != nil {
+			e.cancel()
+		}
+	}
+	for {
+		select {
+		case <-c.frames:
+			c.retaining.Add(-1)
+		default:
+			c.writer.Close()
+			return
+		}
+	}
+}
