@@ -18,6 +18,8 @@ import (
 )
 
 type commands struct {
+	Load    loadCmd    `cmd:"" help:"Send the reference load, check every answer, and report latency."`
+	Bench   benchCmd   `cmd:"" help:"Measure the audit's cost against a bare server."`
 	Version versionCmd `cmd:"" help:"Print the version of this binary."`
 }
 

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 )
 
 // A Dir is the folder of a cluster, or of one host's share of it.
@@ -39,6 +40,11 @@ type Manifest struct {
 	Links   []string `json:"links"` // Links[N] is the URL of tap-N
 	Console string   `json:"console"`
 	Nodes   []Node   `json:"nodes"`
+}
+
+// Bare reports whether the links are bare servers, which give no receipts.
+func (m Manifest) Bare() bool {
+	return len(m.Nodes) > 0 && slices.Contains(m.Nodes[0].Argv, "--bare")
 }
 
 // A Node says how one node runs, and how to run it again.

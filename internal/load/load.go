@@ -21,12 +21,9 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
-// ReferenceUnstreamed is the share of the reference load that is not streamed.
-const ReferenceUnstreamed = 0.2
-
 // A Config describes a run.
 type Config struct {
-	Links  []string      // base URLs
+	Links  []string      // base URLs; the default is those of the accord's taps
 	Accord *audit.Accord // against which receipts are checked; nil for a bare server
 	TLS    *tls.Config   // for https links; nil trusts the system's roots
 
@@ -37,7 +34,7 @@ type Config struct {
 	Seed     uint64
 
 	Model        string  // default nano
-	Unstreamed   float64 // share of requests
+	Unstreamed   float64 // share of requests; 0.2 in the reference load
 	EveryRelease bool    // ask for a receipt with every release, and check each
 	// Pace is the servers' tokens a second, if they are paced. Total latency then leaves out the
 	// time that the pace imposes, beside which a few milliseconds could not be seen.
@@ -81,6 +78,13 @@ type generator struct {
 // Run sends the load, and waits for the last answers. If ctx ends first, it
 // returns what it has measured, leaving out requests that were under way.
 func Run(ctx context.Context, c Config) (*Result, error) {
+	if c.Links == nil && c.Accord != nil {
+		for _, n := range c.Accord.Nodes {
+			if n.Role == audit.Tap {
+				c.Links = append(c.Links, n.Public)
+			}
+		}
+	}
 	switch {
 	case len(c.Links) == 0:
 		return nil, errors.New("there are no links to send load to")

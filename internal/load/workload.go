@@ -12,7 +12,6 @@ const (
 	bytesPerToken = 4
 	promptMean    = 1155
 	promptSigma   = 0.63 // p99 is about 4,100 tokens
-	answerMean    = 211
 	answerSigma   = 0.504 // p99 is about 600 tokens
 	longPrompt    = 100_000
 
@@ -26,6 +25,9 @@ const (
 	burstLength = 50 * time.Millisecond
 	burstSigma  = 0.2
 )
+
+// AnswerMean is the mean length of an answer, in tokens.
+const AnswerMean = 211
 
 // A Group is a part of the traffic that is counted by itself.
 type Group string
@@ -104,7 +106,7 @@ func (s *schedule) next() arrival {
 		link:   s.links.at(r.Float64()),
 		tenant: s.tenants.at(r.Float64()),
 		prompt: int(math.Ceil(s.logNormal(promptMean, promptSigma))),
-		answer: int(math.Ceil(s.logNormal(answerMean, answerSigma))),
+		answer: int(math.Ceil(s.logNormal(AnswerMean, answerSigma))),
 		prefix: r.Float64() < prefixShare,
 		stream: r.Float64() >= c.Unstreamed,
 		group:  Ordinary,

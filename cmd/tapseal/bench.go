@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/bench"
+)
+
+type benchCmd struct {
+	Rate     float64       `help:"Compare at this many requests a second, and report CPU. The default is to find the highest rate."`
+	Duration time.Duration `default:"9s" help:"Length of the reported trial. Those of the search take a third of it."`
+	Taps     int           `default:"4" help:"Number of links."`
+	Pace     float64       `help:"Hold each stream to this many tokens a second."`
+	Dir      string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
+	Up       []string      `arg:"" optional:"" help:"Further flags for up, after --."`
+}
+
+func (c *benchCmd) Run(ctx context.Context) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	setup := bench.Setup{Binary: binary, Dir: c.Dir, Flags: append([]string{fmt.Sprint("--taps=", c.Taps)}, c.Up...)}
+	b, err := bench.New(ctx, setup, c.Pace, c.Duration, os.Stdout)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	if err = b.Report(ctx, c.Rate); errors.Is(err, bench.ErrUnsound) {
+		return verificationError{err}
+	}
+	return err
+}

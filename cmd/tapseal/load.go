@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/load"
+)
+
+type loadCmd struct {
+	Dir    string   `help:"The folder of a running cluster, which gives the links and the accord." type:"path" group:"Target"`
+	Accord string   `help:"The accord that receipts must verify under. Its taps are the default links." type:"path" group:"Target"`
+	Links  []string `help:"The URLs to send to. Without an accord, no receipts are expected." group:"Target"`
+
+	Rate     float64       `default:"200" help:"Requests a second, on average."`
+	Duration time.Duration `default:"10s" help:"How long to measure."`
+	Warmup   time.Duration `help:"How long to send before measuring."`
+	Start    time.Time     `help:"When to begin (RFC 3339), so that several generators can be merged."`
+	Seed     *uint64       `help:"Fixes the schedule and the text. The default is random."`
+
+	Model        string  `default:"nano" help:"The model to ask for." group:"Traffic"`
+	Unstreamed   float64 `default:"0.2" help:"Share of answers that are not streamed." group:"Traffic"`
+	EveryRelease bool    `help:"Ask for a receipt with every release, and check each." group:"Traffic"`
+	Pace         float64 `help:"The servers' tokens a second, if they are paced: total latency leaves that time out." group:"Traffic"`
+	Apart        bool    `help:"Report the first link by itself." group:"Traffic"`
+	Hot          float64 `help:"Send the first link this many times an even share, and report it by itself." group:"Traffic"`
+	Long         float64 `help:"Share of prompts with 100,000 tokens, reported by themselves." group:"Traffic"`
+	Unruly       float64 `help:"Share of slow, cancelling and hostile clients, reported by themselves." group:"Traffic"`
+
+	Connections int           `help:"The most to open. The default follows the limit on open files."`
+	Timeout     time.Duration `default:"30s" help:"How long a server may be silent."`
+	History     string        `help:"Write each request, response and receipt to this file, for receipt verify." type:"path"`
+	Merge       bool          `help:"Send nothing: add up the results of --json on standard input."`
+	Quiet       bool          `help:"Show no progress."`
+	outputFlags
+}
+
+func (c *loadCmd) Run(ctx context.Context) error {
+	result, err := c.result(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(result)
+	} else {
+		err = result.Print(os.Stdout)
+	}
+	if wrong := result.Counts().Wrong; wrong > 0 {
+		return verificationError{fmt.Errorf("%d answers were wrong", wrong)}
+	}
+	return err
+}
+
+func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
+	if c.Merge {
+		return load.Merged(os.Stdin)
+	}
+	config := load.Config{
+		Links: c.Links, Rate: c.Rate, Start: c.Start, Warmup: c.Warmup, Duration: c.Duration, Seed: rand.Uint64(),
+		Model: c.Model, Unstreamed: c.Unstreamed, EveryRelease: c.EveryRelease, Pace: c.Pace,
+		Apart: c.Apart, Hot: c.Hot, Long: c.Long, Unruly: c.Unruly, Connections: c.Connections, Timeout: c.Timeout,
+	}
+	if c.Seed != nil {
+		config.Seed = *c.Seed
+	}
+	if err := c.target(&config); err != nil {
+		return nil, err
+	}
+	if !c.Quiet {
+		config.Progress = func(n load.Counts) {
+			fmt.Fprintf(os.Stderr, "%d answered, %d refused, %d failed, %d wrong\n", n.Answered, n.Refused, n.Failed, n.Wrong)
+		}
+	}
+	if c.History != "" {
+		file, createErr := os.OpenFile(c.History, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+		if createErr != nil {
+			return nil, createErr
+		}
+		defer func() { err = errors.Join(err, file.Close()) }()
+		config.History = file
+	}
+	debug.SetGCPercent(800) // its live heap is small, and its collections would count as latency
+	return load.Run(ctx, config)
+}
+
+func (c *loadCmd) target(config *load.Config) (err error) {
+	if dir := cluster.Dir(c.Dir); dir != "" {
+		manifest, err := dir.ReadManifest()
+		if err != nil {
+			return fmt.Errorf("%w; is tapseal up running there?", err)
+		}
+		if config.Links == nil {
+			config.Links = manifest.Links
+		}
+		if c.Accord == "" && !manifest.Bare() {
+			c.Accord = dir.Accord()
+		}
+	}
+	if c.Accord != "" {
+		config.Accord, err = accord.Load(c.Accord)
+	} else if config.Links == nil {
+		err = errors.New("say where to send the load, with --dir, --accord or --links")
+	}
+	return err
+}
