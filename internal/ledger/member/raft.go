@@ -19,6 +19,7 @@ const (
 	heartbeat     = 50 * time.Millisecond
 	electionTicks = 10 // so a dead leader is replaced after 0.5 to 1 s
 	scrubEvery    = 5 * time.Second
+	scrubPerByte  = 100 * time.Nanosecond // so scrubbing reads at most 10 MB a second
 	diskRetry     = 250 * time.Millisecond
 	// The file is rewritten when it is this much more than twice what the ledger holds.
 	compactionSlack = 2 << 20
@@ -138,7 +139,7 @@ func (m *Member) consent(ctx context.Context) error {
 			generation, want := m.disk.generation, m.disk.w.mark
 			helpers.Go(func() { scrubs <- scrubbed{generation, scrub(m.disk.path(fileName), want)} })
 		case s := <-scrubs:
-			scrubDue = time.After(scrubEvery)
+			scrubDue = time.After(scrubEvery + time.Duration(m.disk.w.size)*scrubPerByte)
 			if s.err != nil && s.generation == m.disk.generation {
 				m.foundDamage(s.err)
 				l.repair(ctx)
