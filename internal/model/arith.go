@@ -1,0 +1,72 @@
+package model
+
+import "math"
+
+// Every product in this package is wrapped in float32(...). The conversion
+// forbids the compiler to fuse it with the addition that follows, which it
+// would do on arm64 and under GOAMD64=v3 but not under v1.
+
+// tileWidth is how many columns of a matrix one tile holds.
+const tileWidth = 16
+
+// depth is how many products are summed in float32 before the partial sum is
+// rounded to bfloat16. A GPU library splits a sum more ways the fewer rows it
+// has to keep its cores busy with, and so does this. It is the only way in
+// which a batch affects its rows.
+func depth(batch int) int {
+	switch {
+	case batch <= 1:
+		return 4
+	case batch <= 8:
+		return 8
+	default:
+		return 16
+	}
+}
+
+// multiply adds w·x to out. The matrix is stored by tiles: the first tileWidth
+// columns of every row, then the next tileWidth, and so on.
+func multiply(out, w, x []float32, depth int) {
+	for ; len(x) >= tileWidth; x = x[tileWidth:] {
+		v := (*[tileWidth]float32)(x)
+		for row := range out {
+			r := (*[tileWidth]float32)(w)
+			w = w[tileWidth:]
+			a := float32(r[0]*v[0]) + float32(r[1]*v[1]) + float32(r[2]*v[2]) + float32(r[3]*v[3])
+			b := float32(r[4]*v[4]) + float32(r[5]*v[5]) + float32(r[6]*v[6]) + float32(r[7]*v[7])
+			c := float32(r[8]*v[8]) + float32(r[9]*v[9]) + float32(r[10]*v[10]) + float32(r[11]*v[11])
+			d := float32(r[12]*v[12]) + float32(r[13]*v[13]) + float32(r[14]*v[14]) + float32(r[15]*v[15])
+			switch depth {
+			case 4:
+				out[row] += bfloat16(a) + bfloat16(b) + bfloat16(c) + bfloat16(d)
+			case 8:
+				out[row] += bfloat16(a+b) + bfloat16(c+d)
+			default:
+				out[row] += bfloat16(a + b + c + d)
+			}
+		}
+	}
+}
+
+// bfloat16 rounds x to 8 significant bits, ties away from zero.
+func bfloat16(x float32) float32 {
+	return math.Float32frombits((math.Float32bits(x) + 0x8000) &^ 0xffff)
+}
+
+// softsign squashes x into (-1, 1).
+func softsign(x float32) float32 {
+	return x / (1 + math.Float32frombits(math.Float32bits(x)&^(1<<31)))
+}
+
+// exp returns e**x for x ≤ 0, within 0.02%. math.Exp is of no use here: its
+// last bits depend on whether the processor has fused multiply-add.
+func exp(x float32) float32 {
+	if x < -60 {
+		return 0
+	}
+	y := float32(x*math.Log2E) + 127
+	n := int32(y)
+	f := y - float32(n)
+	p := 1 + float32(f*(0.695502+float32(f*(0.226270+float32(f*0.078024)))))
+	return float32(p * math.Float32frombits(uint32(n)<<23))
+}

@@ -1,0 +1,182 @@
+package model
+
+import (
+	"cmp"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+)
+
+const (
+	// MaxBatch is the most rows that step together.
+	MaxBatch = 256
+
+	// A prompt longer than this is read on the side, so that it holds up no batch.
+	longPrompt = 32 << 10
+
+	// maxUnread bounds the bytes of long prompts that wait to be read.
+	maxUnread = 512 << 20
+)
+
+// Options configure an Engine. The zero value serves the declared models flat out.
+type Options struct {
+	Models     []*Model // default: Declared()
+	Pace       float64  // tokens a second for each stream; 0 for no limit
+	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
+	Workers    int      // for each model; default GOMAXPROCS
+	Metrics    prometheus.Registerer
+}
+
+// An Engine is a link.Engine that serves models with continuous batching:
+// between any two steps, exchanges join and leave the batch.
+//
+// A streamed answer's first token is emitted at once, and the rest in runs. An
+// unstreamed answer is one piece. Every exchange gets a last piece, and Replay
+// reproduces any prefix of its pieces.
+type Engine struct {
+	pools      map[string][]*worker // by model name
+	maxStreams int64
+	fill       int64 // a worker takes this many streams before the next is woken
+
+	streams atomic.Int64  // admitted and not yet ended
+	unread  atomic.Int64  // bytes of long prompts not yet read
+	readers chan struct{} // a place for each long prompt that is being read
+	refused prometheus.Counter
+
+	closing sync.RWMutex // held for writing only to set closed
+	closed  atomic.Bool
+	open    sync.WaitGroup // counts streams
+	stop    chan struct{}
+}
+
+// NewEngine starts an engine's workers. Close stops them.
+func NewEngine(o Options) *Engine {
+	workers := cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
+	e := &Engine{
+		pools:      map[string][]*worker{},
+		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
+		fill:       4,
+		readers:    make(chan struct{}, (workers+1)/2),
+		stop:       make(chan struct{}),
+	}
+	if o.Pace > 0 {
+		// 40,000 tokens a second keep a worker about a tenth busy.
+		e.maxStreams, e.fill = int64(cmp.Or(o.MaxStreams, 1<<19)), max(e.fill, int64(40_000/o.Pace))
+	}
+	metrics := promauto.With(o.Metrics)
+	e.refused = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tapseal_model_refused_total", Help: "Exchanges refused because the model had no room."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tapseal_model_streams", Help: "Exchanges that the model is answering."},
+		func() float64 { return float64(e.streams.Load()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tapseal_model_unread_bytes", Help: "Bytes of long prompts waiting to be read."},
+		func() float64 { return float64(e.unread.Load()) })
+
+	if o.Models == nil {
+		o.Models = Declared()
+	}
+	origin := time.Now()
+	for _, m := range o.Models {
+		for range workers {
+			w := &worker{engine: e, model: m, wake: make(chan struct{}, 1)}
+			e.pools[m.name] = append(e.pools[m.name], w)
+			if o.Pace > 0 {
+				go w.runPaced(newRota(o.Pace, origin))
+			} else {
+				go w.run()
+			}
+		}
+	}
+	return e
+}
+
+// Start implements link.Engine. The exchange must not change afterwards.
+func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	pool := e.pools[x.Model]
+	refusal := audit.Unavailable
+	if pool != nil {
+		refusal = e.admit(len(x.Prompt))
+	}
+	if refusal != audit.Open {
+		emit(&link.Piece{Exchange: x.Number, Ending: refusal})
+		return func() {}
+	}
+
+	w := e.choose(pool)
+	w.load.Add(1)
+	s := &stream{exchange: x, emit: emit, streamed: x.Stream, piece: link.Piece{Exchange: x.Number, Model: w.model.digest}}
+	if len(x.Prompt) <= longPrompt {
+		w.enqueue(s)
+	} else {
+		go func() {
+			e.readers <- struct{}{}
+			s.begin(w.model)
+			<-e.readers
+			e.unread.Add(-int64(len(x.Prompt)))
+			w.enqueue(s)
+		}()
+	}
+	return func() { s.cancelled.Store(true) }
+}
+
+// admit reserves room for an exchange, and returns Open or the reason to refuse it.
+func (e *Engine) admit(prompt int) audit.Ending {
+	e.closing.RLock()
+	defer e.closing.RUnlock()
+	if e.closed.Load() {
+		return audit.Unavailable
+	}
+	if reserve(&e.streams, 1, e.maxStreams) {
+		if prompt <= longPrompt || reserve(&e.unread, int64(prompt), maxUnread) {
+			e.open.Add(1)
+			return audit.Open
+		}
+		e.streams.Add(-1)
+	}
+	e.refused.Inc()
+	return audit.Overloaded
+}
+
+func reserve(used *atomic.Int64, n, limit int64) bool {
+	if used.Add(n) > limit {
+		used.Add(-n)
+		return false
+	}
+	return true
+}
+
+// choose packs streams onto the first workers, so that they form batches and
+// few workers have to wake. Once all are filled, it takes the least loaded.
+func (e *Engine) choose(pool []*worker) *worker {
+	best, least := pool[0], e.maxStreams
+	for _, w := range pool {
+		load := w.load.Load()
+		if load < e.fill {
+			return w
+		}
+		if load < least {
+			best, least = w, load
+		}
+	}
+	return best
+}
+
+// Close ends every open exchange as Aborted, and refuses later ones.
+// When it returns, no worker will call emit again.
+func (e *Engine) Close() {
+	e.closing.Lock()
+	first := !e.closed.Swap(true)
+	e.closing.Unlock()
+	e.open.Wait()
+	if first {
+		close(e.stop)
+	}
+}

@@ -1,0 +1,151 @@
+// Package model is the stand-in for a language model, with the continuous
+// batching that serves it and the replay that checks it.
+//
+// The network is a gated recurrent cell, a residual layer and a two-level
+// softmax, with seeded float32 weights. It guarantees what the audit needs of a real one:
+//
+//   - An answer is a function of the weights, the request, the first salt and
+//     the batch size at each step, and of nothing else. In particular it does
+//     not depend on what the other rows of a batch hold.
+//   - That function gives the same bits on every processor. SelfCheck tests so.
+//   - The batch size matters, as it does on a GPU: a replay with other sizes
+//     soon gives other tokens.
+package model
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+const (
+	maxWidth = 64
+
+	// positions is the period of the position embedding. It keeps greedy
+	// decoding out of short loops.
+	positions = 61
+)
+
+// A Model is an immutable set of weights under a name.
+type Model struct {
+	name    string
+	width   int
+	digest  audit.Hash
+	weights []float32
+
+	// Views of weights. The cell has a gate and a candidate for each unit, so
+	// its input is twice the width.
+	embedding []float32 // an input for each token
+	position  []float32 // an input for each position
+	cell      []float32 // 2·width rows
+	mixer     []float32 // width rows: a residual layer between the cell and the heads
+	heads     []float32 // Choices rows for the class, then as many for each class's words
+}
+
+// Declared returns the models that an operator declares: nano, which is cheap
+// enough for load tests, and small, for drills.
+func Declared() []*Model { return slices.Clone(declared()) }
+
+// The seeds are ones whose answers end by themselves after some 200 tokens.
+var declared = sync.OnceValue(func() []*Model {
+	return []*Model{seeded("nano", 16, 11), seeded("small", 64, 3)}
+})
+
+// Named returns the declared model of that name, or nil.
+func Named(name string) *Model {
+	for _, m := range declared() {
+		if m.name == name {
+			return m
+		}
+	}
+	return nil
+}
+
+// Name returns the name by which requests ask for the model.
+func (m *Model) Name() string { return m.name }
+
+// Digest identifies the model's architecture, vocabulary and weights.
+func (m *Model) Digest() audit.Hash { return m.digest }
+
+// Reseeded returns a model of the same name and size with unrelated weights.
+func (m *Model) Reseeded(seed uint64) *Model { return seeded(m.name, m.width, seed) }
+
+// Edited returns a model of the same name whose weights are m's after edit.
+func (m *Model) Edited(edit func(weights []float32)) *Model {
+	e := blank(m.name, m.width)
+	copy(e.weights, m.weights)
+	edit(e.weights)
+	e.digest = e.hash()
+	return e
+}
+
+func blank(name string, width int) *Model {
+	m := &Model{name: name, width: width}
+	layers := []struct {
+		view *[]float32
+		size int
+	}{
+		{&m.embedding, len(vocabulary) * 2 * width},
+		{&m.position, positions * 2 * width},
+		{&m.cell, 2 * width * width},
+		{&m.mixer, width * width},
+		{&m.heads, (1 + Choices) * Choices * width},
+	}
+	total := 0
+	for _, l := range layers {
+		total += l.size
+	}
+	m.weights = make([]float32, total)
+	rest := m.weights
+	for _, l := range layers {
+		*l.view, rest = rest[:l.size], rest[l.size:]
+	}
+	return m
+}
+
+// head returns the i-th output layer within heads: 0 chooses the class, and
+// 1+c a word of class c.
+func (m *Model) head(heads []float32, i int) []float32 {
+	return heads[i*Choices*m.width:][:Choices*m.width]
+}
+
+func seeded(name string, width int, seed uint64) *Model {
+	m := blank(name, width)
+	random := rand.NewPCG(seed, uint64(width))
+	fill := func(layer []float32, bound float32) {
+		for i := range layer {
+			layer[i] = float32(bound * float32(float32(int16(random.Uint64()))/(1<<15)))
+		}
+	}
+	// The bounds give text of about 7.7 bits a token at temperature 1, and a
+	// cell that remembers a rounding difference instead of damping it.
+	fanIn := float32(math.Sqrt(float64(width)))
+	fill(m.embedding, 2)
+	fill(m.position, 1)
+	fill(m.cell, 8/fanIn)
+	fill(m.mixer, 4/fanIn)
+	fill(m.heads, 3/fanIn)
+	m.digest = m.hash()
+	return m
+}
+
+func (m *Model) hash() audit.Hash {
+	b := []byte("tapseal/model/v1\x00")
+	b = binary.BigEndian.AppendUint32(b, uint32(m.width))
+	for _, word := range vocabulary {
+		b = append(append(b, byte(len(word))), word...)
+	}
+	return sha256.Sum256(appendFloats(b, m.weights))
+}
+
+func appendFloats(b []byte, v []float32) []byte {
+	for _, x := range v {
+		b = binary.BigEndian.AppendUint32(b, math.Float32bits(x))
+	}
+	return b
+}

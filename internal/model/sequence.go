@@ -1,0 +1,182 @@
+package model
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+)
+
+const (
+	// promptBlock is how many bytes of a prompt the cell reads in one step.
+	promptBlock = 1024
+
+	// greedyBelow is the temperature under which the likeliest word is taken.
+	greedyBelow = 1e-4
+
+	// shortestAnswer is how many tokens come before endOfText can end an answer.
+	shortestAnswer = 8
+)
+
+// A Sequence is one row of a batch: the model's state part way through one
+// answer. It is not safe for concurrent use.
+type Sequence struct {
+	model   *Model
+	hidden  []float32
+	mixed   []float32 // what the heads read
+	context []float32 // the prompt's last input, added to every later one
+	random  rand.PCG
+	cold    float32 // the inverse of the temperature; 0 for greedy decoding
+	last    Token
+	steps   uint32
+	trace   uint64 // a checksum of every logit so far
+
+	maxTokens uint32
+	ignoreEOS bool
+}
+
+// Begin reads an exchange's prompt, and returns the sequence that answers it.
+func (m *Model) Begin(x *link.Exchange) *Sequence {
+	s := m.read(x.Prompt)
+	s.random.Seed(x.SamplingSeed(), 0)
+	s.maxTokens, s.ignoreEOS = x.MaxTokens, x.IgnoreEOS
+	if x.Temperature >= greedyBelow {
+		s.cold = 1 / x.Temperature
+	}
+	return s
+}
+
+// read returns m's state after a prompt. Each block of the prompt is embedded
+// by a chained hash, so that the last input depends on every byte.
+func (m *Model) read(prompt []byte) *Sequence {
+	state := make([]float32, 4*m.width)
+	s := &Sequence{model: m, hidden: state[:m.width], mixed: state[m.width:][:m.width], context: state[2*m.width:], last: endOfText}
+	var (
+		chain [2 * sha256.Size]byte // the chain so far, then the next block's hash
+		input [2 * maxWidth]float32
+	)
+	for more := true; more; more = len(prompt) > 0 {
+		n := min(len(prompt), promptBlock)
+		*(*[32]byte)(chain[32:]) = sha256.Sum256(prompt[:n])
+		*(*[32]byte)(chain[:32]) = sha256.Sum256(chain[:])
+		prompt = prompt[n:]
+		for i := range s.context {
+			s.context[i] = float32(float32(int8(chain[i%32])) / 128)
+		}
+		s.advance(input[:copy(input[:], s.context)], depth(MaxBatch))
+	}
+	return s
+}
+
+// Next generates a token, as one of batch rows that step together.
+func (s *Sequence) Next(batch int) Token {
+	depth := depth(batch)
+	s.consume(depth)
+	u := s.random.Uint64()
+	class := s.choose(0, depth, uint32(u))
+	word := s.choose(1+class, depth, uint32(u>>32))
+	s.last = Token(class*Choices + word)
+	return s.last
+}
+
+// Force makes the sequence go on as if Next had just returned t.
+func (s *Sequence) Force(t Token) { s.last = t }
+
+// Ending says why the answer is complete, or is Open if it is not.
+func (s *Sequence) Ending() audit.Ending {
+	switch {
+	case s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer:
+		return audit.Stop
+	case s.steps >= s.maxTokens:
+		return audit.Length
+	}
+	return audit.Open
+}
+
+// State returns a hash of the hidden state and of all the logits that led to
+// it. It shows a change of weights that is too small to change a token.
+func (s *Sequence) State() audit.Hash {
+	b := make([]byte, 0, 32+4*maxWidth)
+	b = append(b, "tapseal/model-state/v1\x00"...)
+	b = binary.BigEndian.AppendUint64(b, s.trace)
+	return sha256.Sum256(appendFloats(b, s.hidden))
+}
+
+// consume runs the last token through the layers below the heads.
+func (s *Sequence) consume(depth int) {
+	var buffer [2 * maxWidth]float32
+	n := len(s.context)
+	input := buffer[:n]
+	token := s.model.embedding[int(s.last)*n:][:n]
+	position := s.model.position[int(s.steps%positions)*n:][:n]
+	for i, c := range s.context {
+		input[i] = c + token[i] + position[i]
+	}
+	s.steps++
+	s.advance(input, depth)
+
+	clear(s.mixed)
+	multiply(s.mixed, s.model.mixer, s.hidden, depth)
+	for i, h := range s.hidden {
+		s.mixed[i] = h + softsign(s.mixed[i])
+	}
+}
+
+// advance runs the cell once, overwriting input. Hidden units stay in (-1, 1).
+func (s *Sequence) advance(input []float32, depth int) {
+	multiply(input, s.model.cell, s.hidden, depth)
+	n := len(s.hidden)
+	gates, candidates := input[:n], input[n:][:n]
+	for i, h := range s.hidden {
+		gate := 0.5 + float32(0.5*softsign(gates[i]))
+		s.hidden[i] = h + float32(gate*(softsign(candidates[i])-h))
+	}
+}
+
+// choose samples from one head's softmax, by the uniform variate u.
+func (s *Sequence) choose(head, depth int, u uint32) int {
+	var logits [Choices]float32
+	multiply(logits[:], s.model.head(s.model.heads, head), s.mixed, depth)
+
+	// Maxima and searches go by integer comparison, which compiles without
+	// branches: these ones could not be predicted.
+	top, sum := int32(math.MinInt32), float32(0)
+	for _, l := range &logits {
+		top = max(top, ordered(l))
+		sum += l
+	}
+	s.trace = (s.trace ^ uint64(math.Float32bits(sum))) * 0x9e3779b97f4a7c15
+	best := 0
+	for i, l := range &logits {
+		if ordered(l) == top {
+			best = i
+		}
+	}
+	if s.cold == 0 {
+		return best
+	}
+
+	var cumulative [Choices]float32
+	total, highest := float32(0), logits[best]
+	for i, l := range &logits {
+		total += exp(float32((l - highest) * s.cold))
+		cumulative[i] = total
+	}
+	target := math.Float32bits(float32(total * float32(float32(u>>8)/(1<<24))))
+	choice := 0
+	for _, c := range cumulative[:Choices-1] {
+		if math.Float32bits(c) <= target {
+			choice++
+		}
+	}
+	return choice
+}
+
+// ordered maps floats to integers of the same order.
+func ordered(x float32) int32 {
+	b := int32(math.Float32bits(x))
+	return b ^ int32(uint32(b>>31)>>1)
+}

@@ -1,0 +1,204 @@
+package model
+
+import (
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+)
+
+const (
+	// emitEvery is about how often a worker emits what it has generated.
+	emitEvery = 2 * time.Millisecond
+
+	// shortestRun is the fewest steps between an unpaced worker's emissions.
+	// Without it, pieces would shrink, and cost more, just when load is highest.
+	shortestRun = 16
+)
+
+// A stream is an exchange in progress. It belongs to one worker, but for cancelled.
+type stream struct {
+	exchange  *link.Exchange // until its prompt is read
+	sequence  *Sequence      // from then on
+	piece     link.Piece     // generated, and not yet emitted
+	emit      func(*link.Piece)
+	streamed  bool
+	cancelled atomic.Bool
+}
+
+func (s *stream) begin(m *Model) {
+	s.sequence, s.exchange = m.Begin(s.exchange), nil
+}
+
+func (s *stream) flush() {
+	s.emit(&s.piece)
+	s.piece = link.Piece{Exchange: s.piece.Exchange, Text: s.piece.Text[:0], Steps: s.piece.Steps[:0]}
+}
+
+// A worker stands for one accelerator: a goroutine that steps one model's batches.
+type worker struct {
+	engine *Engine
+	model  *Model
+	load   atomic.Int64 // streams assigned to it and not yet ended
+
+	mu    sync.Mutex
+	inbox []*stream
+	wake  chan struct{} // signalled after inbox grows
+}
+
+func (w *worker) enqueue(s *stream) {
+	w.mu.Lock()
+	w.inbox = append(w.inbox, s)
+	w.mu.Unlock()
+	select {
+	case w.wake <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for a stream, and reports false if the engine has stopped instead.
+func (w *worker) sleep() bool {
+	select {
+	case <-w.wake:
+		return true
+	case <-w.engine.stop:
+		return false
+	}
+}
+
+// join adds the waiting streams to rows, with room in their pieces for a run of tokens.
+func (w *worker) join(rows []*stream, run int) []*stream {
+	n := len(rows)
+	w.mu.Lock()
+	rows = append(rows, w.inbox...)
+	clear(w.inbox)
+	w.inbox = w.inbox[:0]
+	w.mu.Unlock()
+	for _, s := range rows[n:] {
+		if s.sequence == nil {
+			s.begin(w.model)
+		}
+		run := min(run, int(s.sequence.maxTokens))
+		buffer := make([]byte, 8*run)
+		s.piece.Steps, s.piece.Text = buffer[:0:link.StepSize*run], buffer[link.StepSize*run:][:0]
+	}
+	return rows
+}
+
+// step generates one token for each row, and returns the rows that go on.
+func (w *worker) step(rows []*stream) []*stream {
+	closed, kept := w.engine.closed.Load(), rows[:0]
+	for batch := range slices.Chunk(rows, MaxBatch) {
+		for _, s := range batch {
+			switch ending := s.sequence.Ending(); {
+			case ending != audit.Open: // it asked for no tokens
+				s.piece.Ending = ending
+			case s.cancelled.Load():
+				s.piece.Ending = audit.Cancelled
+			case closed:
+				s.piece.Ending = audit.Aborted
+			default:
+				s.sequence.Next(len(batch)).AppendTo(&s.piece, len(batch))
+				s.piece.Ending = s.sequence.Ending()
+			}
+			if s.piece.Ending != audit.Open {
+				w.end(s)
+				continue
+			}
+			if s.streamed && s.sequence.steps == 1 {
+				s.flush()
+			}
+			kept = append(kept, s)
+		}
+	}
+	clear(rows[len(kept):])
+	return kept
+}
+
+// end gives up the stream's place first, so that whoever sees its last piece can have it.
+func (w *worker) end(s *stream) {
+	w.load.Add(-1)
+	w.engine.streams.Add(-1)
+	s.piece.State = s.sequence.State()
+	s.flush()
+	w.engine.open.Done()
+}
+
+func emitRuns(rows []*stream) {
+	for _, s := range rows {
+		if s.streamed && len(s.piece.Text) > 0 {
+			s.flush()
+		}
+	}
+}
+
+// run steps one batch flat out.
+func (w *worker) run() {
+	var rows []*stream
+	for w.sleep() {
+		emitted := time.Now()
+		for steps := 1; ; steps++ {
+			if steps == 1 || len(w.wake) > 0 {
+				select {
+				case <-w.wake:
+				default:
+				}
+				rows = w.join(rows, 256)
+			}
+			if rows = w.step(rows); len(rows) == 0 {
+				break
+			}
+			if steps%shortestRun == 0 && time.Since(emitted) >= emitEvery/2 {
+				emitRuns(rows)
+				runtime.Gosched() // whoever emit woke may be waiting for this processor
+				emitted = time.Now()
+			}
+		}
+	}
+}
+
+// A rota holds streams to a pace. Were they all to step at once, 100,000 streams
+// would emit in bursts and wait up to a whole period for their first token. So
+// they are divided into cohorts that take turns, about emitEvery apart, and a new
+// stream joins whichever is next. All workers' turns fall at the same instants.
+type rota struct {
+	origin  time.Time
+	turn    time.Duration // from one cohort's turn to the next one's
+	cohorts int64
+	run     int // tokens for each stream in a turn
+}
+
+func newRota(pace float64, origin time.Time) rota {
+	pace = min(max(pace, 0.01), 1e6)
+	run := math.Ceil(emitEvery.Seconds() * pace)
+	cycle := time.Duration(run / pace * float64(time.Second))
+	cohorts := max(1, cycle/emitEvery)
+	return rota{origin, cycle / cohorts, int64(cohorts), int(run)}
+}
+
+// runPaced steps each cohort in its turn. A worker that falls behind hurries
+// for at most one cycle: beyond that its streams are slower than the pace.
+func (w *worker) runPaced(r rota) {
+	cohorts := make([][]*stream, r.cohorts)
+	for w.sleep() {
+		for turn := int64(time.Since(r.origin)/r.turn) + 1; w.load.Load() > 0; turn++ {
+			now := time.Since(r.origin)
+			if late := int64(now/r.turn) - turn; late > 0 {
+				turn += late / r.cohorts * r.cohorts
+			}
+			time.Sleep(time.Duration(turn)*r.turn - now)
+
+			rows := w.join(cohorts[turn%r.cohorts], r.run)
+			for range r.run {
+				rows = w.step(rows)
+			}
+			emitRuns(rows)
+			cohorts[turn%r.cohorts] = rows
+		}
+	}
+}
