@@ -51,7 +51,6 @@ type Model struct {
 // enough for load tests, and small, for drills.
 func Declared() []*Model { return slices.Clone(declared()) }
 
-// The seeds are ones whose answers end by themselves after some 200 tokens.
 var declared = sync.OnceValue(func() []*Model {
 	return []*Model{seeded("nano", 16, 11), seeded("small", 64, 3)}
 })
@@ -71,6 +70,9 @@ func (m *Model) Name() string { return m.name }
 
 // Digest identifies the model's architecture, vocabulary and weights.
 func (m *Model) Digest() audit.Hash { return m.digest }
+
+// Weights returns the weights, four bytes each.
+func (m *Model) Weights() []byte { return appendFloats(nil, m.weights) }
 
 // Reseeded returns a model of the same name and size with unrelated weights.
 func (m *Model) Reseeded(seed uint64) *Model { return seeded(m.name, m.width, seed) }

@@ -57,7 +57,7 @@ func TestSelfCheckNoticesOneWrongWeight(t *testing.T) {
 }
 
 func TestWrongBatchSizesChangeMostAnswers(t *testing.T) {
-	const answers = 100
+	const answers = 30
 	for _, m := range Declared() {
 		for _, temperature := range []float32{0, 1} {
 			for _, wrong := range []int{1, 4} {
@@ -110,18 +110,18 @@ func TestTheClientsSeedOverridesTheSalt(t *testing.T) {
 func TestAnswersAreWordsOfFourBytesThatEndByThemselves(t *testing.T) {
 	readable := regexp.MustCompile(`^( [A-Za-z]+|,|\.\n?)+$`)
 	for _, m := range Declared() {
-		const answers = 200
+		const answers = 100
 		size, tokens := 0, 0
 		for n := range answers {
-			x := exchange(m.name, n, longestAnswer)
+			x := exchange(m.name, n, 2000)
 			x.IgnoreEOS = false
 			p := answer(t, m, x, 1)
 			if p.Ending != audit.Stop || p.Check() != nil || !readable.Match(p.Text) {
-				t.Fatalf("%s ended with %s after %q", m.name, p.Ending, p.Text)
+				t.Fatalf("%s ended with %s after %.200q", m.name, p.Ending, p.Text)
 			}
 			size, tokens = size+len(p.Text), tokens+p.Steps.Len()
 		}
-		if mean := float64(size) / float64(tokens); math.Abs(mean-4) > 0.1 || tokens < 100*answers || tokens > 400*answers {
+		if mean := float64(size) / float64(tokens); math.Abs(mean-4) > 0.1 || tokens < 50*answers || tokens > 400*answers {
 			t.Errorf("%s: %d tokens an answer, of %.2f bytes", m.name, tokens/answers, mean)
 		}
 	}

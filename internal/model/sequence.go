@@ -19,6 +19,10 @@ const (
 
 	// shortestAnswer is how many tokens come before endOfText can end an answer.
 	shortestAnswer = 8
+
+	// lengthPenalty is what each step adds to the logits that lead to endOfText.
+	// Untrained weights would otherwise ramble for ever on some prompts.
+	lengthPenalty = 1.0 / 256
 )
 
 // A Sequence is one row of a batch: the model's state part way through one
@@ -52,8 +56,8 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 // read returns m's state after a prompt. Each block of the prompt is embedded
 // by a chained hash, so that the last input depends on every byte.
 func (m *Model) read(prompt []byte) *Sequence {
-	state := make([]float32, 4*m.width)
-	s := &Sequence{model: m, hidden: state[:m.width], mixed: state[m.width:][:m.width], context: state[2*m.width:], last: endOfText}
+	s := &Sequence{model: m, last: endOfText}
+	s.allocate()
 	var (
 		chain [2 * sha256.Size]byte // the chain so far, then the next block's hash
 		input [2 * maxWidth]float32
@@ -69,6 +73,21 @@ func (m *Model) read(prompt []byte) *Sequence {
 		s.advance(input[:copy(input[:], s.context)], depth(MaxBatch))
 	}
 	return s
+}
+
+func (s *Sequence) allocate() {
+	n := s.model.width
+	state := make([]float32, 4*n)
+	s.hidden, s.mixed, s.context = state[:n], state[n:2*n], state[2*n:]
+}
+
+// Clone returns a sequence that goes on from the same point, independently.
+func (s *Sequence) Clone() *Sequence {
+	c := *s
+	c.allocate()
+	copy(c.hidden, s.hidden)
+	copy(c.context, s.context)
+	return &c
 }
 
 // Next generates a token, as one of batch rows that step together.
@@ -140,6 +159,9 @@ func (s *Sequence) advance(input []float32, depth int) {
 func (s *Sequence) choose(head, depth int, u uint32) int {
 	var logits [Choices]float32
 	multiply(logits[:], s.model.head(s.model.heads, head), s.mixed, depth)
+	if !s.ignoreEOS && (head == 0 || head == Choices) {
+		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
+	}
 
 	// Maxima and searches go by integer comparison, which compiles without
 	// branches: these ones could not be predicted.
