@@ -1,0 +1,215 @@
+package checker
+
+import (
+	"bytes"
+	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+const (
+	gapHaste     = 8 // how many times more often a link is probed during a gap
+	probeTimeout = 10 * time.Second
+	probeTokens  = 16
+	probeBytes   = 1 << 20 // of a response
+)
+
+// A prober asks each link for an answer at random times, as any client might, to see
+// whether output can be had around the tap.
+type prober struct {
+	self   *node.Self
+	ledger *ledger.Client
+	client *http.Client
+	sent   *prometheus.CounterVec
+	links  atomic.Pointer[[]ledger.Link] // as last heard
+	heard  atomic.Bool                   // the ledger answered when last asked
+}
+
+func newProber(self *node.Self, l *ledger.Client) *prober {
+	p := &prober{
+		self: self, ledger: l,
+		// A kept connection would go on reaching the tap after something else took its address.
+		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}},
+		sent:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
+	}
+	self.Metrics.MustRegister(p.sent)
+	p.links.Store(new([]ledger.Link))
+	return p
+}
+
+func (p *prober) err() error {
+	if !p.heard.Load() {
+		return ledger.ErrUnavailable
+	}
+	return nil
+}
+
+// run probes each link as a Poisson process, so that past probes say nothing about the next.
+// It goes on while the ledger is away, when a bypass would pay best.
+func (p *prober) run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() { p.watch(ctx) })
+	for ctx.Err() == nil {
+		// Pick among all links at the rate of a gap, and thin out the picks of healthy ones.
+		a := p.self.Accord()
+		mean := float64(a.Policy.Probe.Duration) / gapHaste / float64(len(a.Names(audit.Tap)))
+		sleep(ctx, time.Duration(rand.ExpFloat64()*mean))
+		if links := *p.links.Load(); len(links) > 0 {
+			if link := links[rand.N(len(links))]; link.Gap || rand.N(gapHaste) == 0 {
+				wg.Go(func() { p.probe(ctx, link) })
+			}
+		}
+	}
+}
+
+func (p *prober) watch(ctx context.Context) {
+	for ctx.Err() == nil {
+		links, err := p.ledger.Links(ctx)
+		if p.heard.Store(err == nil); err == nil {
+			p.links.Store(&links)
+		}
+		sleep(ctx, 500*time.Millisecond)
+	}
+}
+
+func (p *prober) probe(ctx context.Context, link ledger.Link) {
+	a := p.self.Accord()
+	tap, ok := a.Node(link.Tap)
+	if !ok {
+		return
+	}
+	x := send(ctx, p.client, tap.Public, probeRequest(a))
+	found, release := x.examine(a, link.Tap)
+	if found == unreceipted {
+		// The tap may have been given a key or an address that this checker has yet to hear of.
+		if !p.insist(ctx, func() error { _, err := p.ledger.Amendments(ctx); return err }) {
+			return
+		}
+		a = p.self.Accord()
+		if now, _ := a.Node(link.Tap); now.Public != tap.Public {
+			return
+		}
+		found, release = x.examine(a, link.Tap)
+	}
+	p.sent.WithLabelValues(string(found)).Inc()
+
+	fact := &audit.Probe{Lane: audit.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
+	cryptorand.Read(fact.Nonce[:])
+	report := func() error {
+		p.self.Sign(fact)
+		_, err := p.ledger.Submit(ctx, fact)
+		return err
+	}
+	switch {
+	case found == receipted:
+		// A copy of the tap's key would sign as well, so ask whether the lane bears the receipt out.
+		p.insist(ctx, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
+	case found == unreceipted:
+		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
+		fact.Outcome = audit.ProbeBypass
+		p.insist(ctx, report)
+	case link.Gap:
+		fact.Outcome = audit.ProbeDark
+		report() // only ever counted, so not worth keeping through an outage
+	}
+}
+
+// insist keeps evidence until the ledger has taken it, and reports whether it did.
+func (p *prober) insist(ctx context.Context, do func() error) bool {
+	for ctx.Err() == nil {
+		if err := do(); !errors.Is(err, ledger.ErrUnavailable) {
+			return err == nil
+		}
+		sleep(ctx, time.Second)
+	}
+	return false
+}
+
+var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple
+	water river city bread train letter garden winter music history price plan recipe meeting question answer`)
+
+// probeRequest returns a small request that differs every time, so that no old receipt fits it.
+func probeRequest(a *audit.Accord) []byte {
+	words := make([]string, 16+rand.N(16))
+	for i := range words {
+		words[i] = probeWords[rand.N(len(probeWords))]
+	}
+	body, _ := json.Marshal(map[string]any{ // cannot fail
+		"model":      a.Models[rand.N(len(a.Models))].Name,
+		"messages":   []map[string]string{{"role": "user", "content": strings.Join(words, " ")}},
+		"max_tokens": 1 + rand.N(min(probeTokens, a.Policy.MaxTokens)),
+	})
+	return body
+}
+
+// A probing is a request to a link, and the whole response if one came.
+type probing struct {
+	request, response []byte
+	receipt           string
+}
+
+func send(ctx context.Context, client *http.Client, link string, request []byte) probing {
+	nothing := probing{request: request}
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+"/v1/chat/completions", bytes.NewReader(request))
+	if err != nil {
+		return nothing
+	}
+	r.Header.Set("Content-Type", "application/json")
+	r.Header.Set("Authorization", "Bearer "+cryptorand.Text())
+	response, err := client.Do(r)
+	if err != nil {
+		return nothing
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, probeBytes))
+	if err != nil {
+		return nothing
+	}
+	return probing{request, body, response.Header.Get(openai.ReceiptHeader)}
+}
+
+// A sighting is what a probe found.
+type sighting string
+
+const (
+	dark        sighting = "dark" // no model output, which is all that an honest tap in trouble can show
+	receipted   sighting = "receipt"
+	unreceipted sighting = "bypass"
+)
+
+// examine says what the probing found, and returns the release if the link's own tap signed for the answer.
+func (x probing) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
+	// Only the text counts, read as loosely as a client would: a bypass cannot hide behind a status or an odd field.
+	var answer struct {
+		Choices []struct{ Message struct{ Content string } }
+	}
+	if json.Unmarshal(x.response, &answer) != nil || len(answer.Choices) == 0 || answer.Choices[0].Message.Content == "" {
+		return dark, nil
+	}
+	request, _, err := openai.ParseRequest(x.request, openai.MaxTokens)
+	if err != nil {
+		return dark, nil // the checker's own fault
+	}
+	receipt, err := openai.NewVerifier(a).Check(&request, []byte(answer.Choices[0].Message.Content), x.receipt)
+	if err != nil || receipt.Release.Lane.Tap != tap {
+		return unreceipted, nil
+	}
+	return receipted, &receipt.Release
+}

@@ -1,0 +1,137 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/checkerpb"
+)
+
+// slotsPerCore keeps a core busy while a job is in transit, and lets short replays pass long ones.
+const slotsPerCore = 4
+
+// RunReplayer replays jobs for the checker whose key self holds, until ctx ends. It keeps no
+// state and listens on no port: any number may be started or killed at any time.
+func RunReplayer(ctx context.Context, self *node.Self) error {
+	r := &replayer{self: self, selfCheck: model.SelfCheck, replay: replay}
+	return r.run(ctx, slotsPerCore*runtime.GOMAXPROCS(0))
+}
+
+type replayer struct {
+	self      *node.Self
+	selfCheck func() error
+	replay    func(context.Context, *audit.Accord, *job) (result, error)
+
+	connected, busy atomic.Int64
+}
+
+func (r *replayer) run(ctx context.Context, slots int) error {
+	if err := r.selfCheck(); err != nil {
+		return fmt.Errorf("this machine does not compute the model exactly, and would accuse an honest operator: %w", err)
+	}
+	r.self.Gauge("replayer_slots", "Slots that are connected to the checker.", load(&r.connected))
+	r.self.Gauge("replayer_replaying", "Replays under way.", load(&r.busy))
+	r.self.SetReady(func() error {
+		if r.connected.Load() == 0 {
+			return fmt.Errorf("not connected to %s", r.self.Name)
+		}
+		return nil
+	})
+	checker := checkerpb.NewCheckerClient(r.self.Dial(r.self.Name))
+	var wg sync.WaitGroup
+	for range slots {
+		wg.Go(func() {
+			for ctx.Err() == nil {
+				err := r.serveSlot(ctx, checker)
+				r.self.Log.Debug("a slot ended", "error", err)
+				sleep(ctx, 100*time.Millisecond)
+			}
+		})
+	}
+	wg.Wait()
+	return nil
+}
+
+func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := checker.Replay(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	if _, err := stream.Header(); err != nil {
+		return err
+	}
+	r.connected.Add(1)
+	defer r.connected.Add(-1)
+	for {
+		next, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		last := make(chan *checkerpb.Report, 1)
+		go func() { last <- r.report(ctx, next.Data) }()
+		for working := true; working; {
+			report := &checkerpb.Report{State: checkerpb.Report_WORKING}
+			select {
+			case report = <-last:
+				working = false
+			case <-time.After(pulse):
+			}
+			if err := stream.Send(report); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
+	r.busy.Add(1)
+	defer r.busy.Add(-1)
+	var j job
+	var res result
+	err := canon.Decode(data, j.code)
+	if err == nil {
+		res, err = r.replay(ctx, r.self.Accord(), &j)
+	}
+	switch {
+	case err != nil:
+		if ctx.Err() == nil {
+			r.self.Log.Error("cannot run a job", "error", err)
+		}
+		return &checkerpb.Report{State: checkerpb.Report_FAILED}
+	case res.impossible:
+		return &checkerpb.Report{State: checkerpb.Report_IMPOSSIBLE}
+	}
+	return &checkerpb.Report{State: checkerpb.Report_REPLAYED, TextHash: res.text[:], MetadataHash: res.metadata[:]}
+}
+
+// replay hashes the answer that the declared model gives under the job's metadata.
+func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
+	m := model.Named(j.exchange.Model)
+	if m == nil || m.Digest() != j.model {
+		return result{}, fmt.Errorf("this replayer lacks the declared weights %s", j.model)
+	}
+	answer, err := m.Replay(ctx, &j.exchange, j.steps, j.ending)
+	if errors.Is(err, model.ErrImpossible) {
+		return result{impossible: true}, nil
+	} else if err != nil {
+		return result{}, err
+	}
+	transcript := link.NewTranscript(a, &j.exchange)
+	transcript.Add(answer)
+	text, metadata := transcript.Hashes()
+	return result{text: text, metadata: metadata}, nil
+}

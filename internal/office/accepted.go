@@ -1,0 +1,65 @@
+package office
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// The file of the last accepted seal holds a header, the seal, and the SHA-256 of both.
+// The header names the format's version and the accord.
+const acceptedFile = "accepted"
+
+func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accepted") }
+
+// loadAccepted returns the last accepted seal, or nil if there is none. A damaged file
+// is set aside, and costs what an empty disk does: the chain is checked from its start.
+func loadAccepted(self *node.Self) (*audit.Seal, error) {
+	path := filepath.Join(self.Dir, acceptedFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if end := len(data) - sha256.Size; end > 0 && sha256.Sum256(data[:end]) == audit.Hash(data[end:]) {
+		seal := new(audit.Seal)
+		if body, ok := bytes.CutPrefix(data[:end], acceptedHeader(self)); ok && audit.Unmarshal(body, seal) == nil {
+			return seal, nil
+		}
+	}
+	self.Log.Warn("the last accepted seal is damaged or of another accord; checking every epoch again", "file", path)
+	return nil, os.Rename(path, path+".damaged")
+}
+
+// saveAccepted commits at its rename. A crash before that leaves the previous seal.
+func saveAccepted(self *node.Self, seal *audit.Seal) error {
+	data := append(acceptedHeader(self), audit.Marshal(seal)...)
+	sum := sha256.Sum256(data)
+	if err := os.MkdirAll(self.Dir, 0o700); err != nil {
+		return err
+	}
+	path := filepath.Join(self.Dir, acceptedFile)
+	f, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(append(data, sum[:]...))
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(self.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,47 @@
+// Keeps the page current. The office renders every page whole; this fetches the
+// same address again and changes only the nodes that differ, so that keyboard
+// focus, selection and scrolling stay where the reader left them.
+"use strict";
+
+const interval = 2000;
+const patience = 10000;
+
+function patch(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  if (old.nodeType !== Node.ELEMENT_NODE || old.nodeName !== fresh.nodeName) {
+    old.replaceWith(fresh);
+    return;
+  }
+  for (const name of old.getAttributeNames()) {
+    if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) old.setAttribute(name, value);
+  const olds = [...old.childNodes], freshes = [...fresh.childNodes];
+  freshes.forEach((node, i) => (i < olds.length ? patch(olds[i], node) : old.append(node)));
+  olds.slice(freshes.length).forEach((node) => node.remove());
+}
+
+async function refresh() {
+  const response = await fetch(location.href, { signal: AbortSignal.timeout(patience) });
+  if (response.status === 401) location.reload();
+  if (!response.ok) throw new Error(response.statusText);
+  const page = new DOMParser().parseFromString(await response.text(), "text/html");
+  // New rows push old ones down, so focus follows the link and not its place.
+  const href = document.activeElement.closest("main a")?.getAttribute("href");
+  for (const id of ["live", "main"]) patch(document.getElementById(id), page.getElementById(id));
+  if (href && document.activeElement.getAttribute("href") !== href) {
+    document.querySelector(`main a[href="${CSS.escape(href)}"]`)?.focus({ preventScroll: true });
+  }
+}
+
+async function follow() {
+  if (!document.hidden) {
+    document.getElementById("lost").hidden = await refresh().then(() => true, () => false);
+  }
+  setTimeout(follow, interval);
+}
+
+if ("live" in document.body.dataset) setTimeout(follow, interval);
+document.addEventListener("click", (event) => {
+  if (event.target.id === "print") print();
+});

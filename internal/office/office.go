@@ -1,0 +1,162 @@
+// Package office is the verifier: it accepts each published root, and draws that epoch's samples.
+//
+// It draws only for a root that a majority of replicas cosigned, and that extends the last one it
+// accepted. An epoch has one possible draw, so neither a crash nor a lost disk can change it.
+// The office handles hashes, counts and verdicts, and holds no key that opens anything else.
+package office
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/console"
+)
+
+// errRewritten means that the replicas contradict what the office has accepted. Honest ones cannot.
+var errRewritten = errors.New("the replicas' history contradicts the last root that the office accepted")
+
+type office struct {
+	self   *node.Self
+	ledger *ledger.Client
+	last   *audit.Seal // the last accepted, or nil; only the drawing goroutine uses it
+
+	accepted, published, drawn atomic.Uint64
+	trouble                    atomic.Pointer[error] // why the last step failed
+}
+
+// Run is the office, until ctx ends. It serves the console, if the accord gives it an address.
+func Run(ctx context.Context, self *node.Self, options console.Options) error {
+	last, err := loadAccepted(self)
+	if err != nil {
+		return err
+	}
+	o := &office{self: self, ledger: ledger.New(self), last: last}
+	o.report(errors.New("waiting for the replicas"))
+	self.SetReady(func() error { return *o.trouble.Load() })
+	for name, epoch := range map[string]*atomic.Uint64{"published": &o.published, "accepted": &o.accepted, "drawn": &o.drawn} {
+		self.Gauge("office_"+name+"_epoch", "The last epoch that the office knows to be "+name+".", func() float64 { return float64(epoch.Load()) })
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { o.follow(ctx); return nil })
+	if self.Node().Public != "" {
+		g.Go(func() error { return console.Serve(ctx, self, options, o.alarm) })
+	}
+	return g.Wait()
+}
+
+func (o *office) report(err error) { o.trouble.Store(&err) }
+
+// alarm returns an error while the office refuses to draw because history was rewritten.
+func (o *office) alarm() error {
+	if err := *o.trouble.Load(); errors.Is(err, errRewritten) {
+		return err
+	}
+	return nil
+}
+
+// follow takes one epoch after another, from the last accepted. With an empty disk
+// that is from the first, so every start checks an unbroken chain by the same code.
+func (o *office) follow(ctx context.Context) {
+	next := uint64(1)
+	if o.last != nil {
+		next = o.last.Epoch // it may lack its draw
+		o.accepted.Store(next)
+	}
+	for ctx.Err() == nil {
+		if err := o.step(ctx, next); err == nil {
+			next++
+		} else if ctx.Err() == nil {
+			o.self.Log.Error("cannot draw", "epoch", next, "error", err)
+			o.report(err)
+			sleep(ctx, time.Second)
+		}
+	}
+}
+
+// step accepts an epoch's root, and sees that the epoch has its draw. It may be repeated.
+func (o *office) step(ctx context.Context, epoch uint64) error {
+	status, err := o.ledger.Status(ctx)
+	if err != nil {
+		return err
+	}
+	if o.last != nil && status.Published < o.last.Epoch {
+		return fmt.Errorf("%w: it accepted epoch %d, and they have published only %d", errRewritten, o.last.Epoch, status.Published)
+	}
+	if o.alarm() == nil {
+		o.report(nil)
+	}
+	if status, err = o.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published != epoch-1 }); err != nil {
+		return err
+	}
+	o.published.Store(status.Published)
+	published, err := o.ledger.Seal(ctx, epoch) // checks the taps' signatures and the cosignatures
+	if err != nil {
+		return err
+	}
+	seal := &published.Seal
+	if err := extends(seal, o.last); err != nil {
+		return fmt.Errorf("%w: %v", errRewritten, err)
+	}
+	// The seal is stored before the draw is made, so no root is drawn for and then forgotten.
+	// Catching up on old epochs needs no record of each.
+	if epoch >= status.Drawn {
+		if err := saveAccepted(o.self, seal); err != nil {
+			return err
+		}
+	}
+	o.last = seal
+	o.accepted.Store(epoch)
+	o.report(nil)
+	if epoch > status.Drawn {
+		if err := o.draw(ctx, seal); err != nil {
+			return err
+		}
+	}
+	o.drawn.Store(epoch)
+	return nil
+}
+
+// extends checks that seal is the last accepted one over again, or the one that follows it.
+func extends(seal, last *audit.Seal) error {
+	if last == nil || seal.Epoch != last.Epoch {
+		return seal.Follows(last)
+	}
+	if seal.Root() != last.Root() {
+		return fmt.Errorf("epoch %d had the root %s, and now has %s", seal.Epoch, last.Root(), seal.Root())
+	}
+	return nil
+}
+
+// draw commits when the ledger takes the proof. Making it again gives the same one.
+func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
+	draw, err := audit.NewDraw(o.self.Accord(), seal, o.self.Secrets.Draw)
+	if err != nil {
+		return err
+	}
+	for {
+		_, err := o.ledger.Draw(ctx, draw)
+		switch {
+		case err == nil || errors.Is(err, ledger.ErrFrozen):
+			o.self.Log.Info("drew", "epoch", seal.Epoch, "root", draw.Root, "samples", seal.SampleCount(o.self.Accord()))
+			return nil
+		case !errors.Is(err, ledger.ErrNotYet):
+			return err
+		}
+		sleep(ctx, 50*time.Millisecond) // the vault is still answering the epoch before
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
