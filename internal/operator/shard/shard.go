@@ -12,6 +12,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -39,6 +40,12 @@ type Track struct {
 type Segment struct {
 	Track Track
 	Start uint64
+}
+
+// Compare orders segments by track, and within a track by start.
+func (s Segment) Compare(other Segment) int {
+	a, b := s.Track, other.Track
+	return cmp.Or(a.Conn.Lane.Compare(b.Conn.Lane), cmp.Compare(a.Conn.Conn, b.Conn.Conn), cmp.Compare(a.Kind, b.Kind), cmp.Compare(s.Start, other.Start))
 }
 
 // Shard is one vault's part of one block. With no Data it is an end mark: it

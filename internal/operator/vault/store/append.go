@@ -39,7 +39,16 @@ func (s *Store) Append(encoded [][]byte, done func(error)) error {
 			return shard.ErrDamaged
 		}
 	}
-	s.appends <- appendRequest{encoded, shards, done}
+	return s.submit(appendRequest{encoded, shards, done})
+}
+
+func (s *Store) submit(r appendRequest) error {
+	s.gate.RLock()
+	defer s.gate.RUnlock()
+	if s.closed {
+		return os.ErrClosed
+	}
+	s.appends <- r
 	return nil
 }
 
@@ -54,8 +63,8 @@ func (s *Store) Put(encoded ...[]byte) error {
 
 // finishActive returns once the file that was being written no longer is.
 func (s *Store) finishActive() {
-	s.appends <- appendRequest{}
-	_ = s.Put() // nothing to write, so nothing can fail
+	_ = s.submit(appendRequest{}) // if the store is closed, the file is finished already
+	_ = s.Put()
 }
 
 // commit writes whatever arrived during one sync with the next. It never waits

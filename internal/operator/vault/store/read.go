@@ -35,7 +35,7 @@ func (s *Store) withIndex(f *file, use func(*index)) {
 		}
 		s.mu.Lock()
 		if f.index == nil {
-			f.index = x
+			f.index, f.saved = x, err == nil
 		}
 	}
 	if f.saved {

@@ -37,6 +37,8 @@ type Store struct {
 	dir     string
 	appends chan appendRequest
 	stopped chan struct{}
+	gate    sync.RWMutex // held to send on appends, or exclusively to close it
+	closed  bool
 
 	// upkeep is held while files are scanned, indexed or removed, which must not hold up appends.
 	upkeep sync.Mutex
@@ -107,9 +109,12 @@ func listFiles(dir string) ([]uint64, error) {
 	return numbers, err
 }
 
-// Close finishes the appends that were accepted. None may follow it.
+// Close finishes the appends that were accepted, and refuses later ones.
 func (s *Store) Close() {
+	s.gate.Lock()
+	s.closed = true
 	close(s.appends)
+	s.gate.Unlock()
 	<-s.stopped
 	_ = s.SaveIndexes() // without them the next start scans
 }

@@ -1,0 +1,235 @@
+package vault
+
+import (
+	"context"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+const (
+	// inFlight is the wait between seeing a shard at a peer and missing its
+	// sibling here, which is most likely on its way.
+	inFlight = 500 * time.Millisecond
+	// peerPatience bounds the wait for a peer in one step.
+	peerPatience = 2 * time.Second
+	// roundSize bounds the holdings taken from one peer in one round.
+	roundSize = 4096
+	// maxOwed bounds the segments remembered as not yet repairable, and
+	// retryEvery is how many rounds pass between attempts at them.
+	maxOwed    = 4096
+	retryEvery = 8
+)
+
+// repair follows what each peer stores, and rebuilds the siblings that belong
+// here and are missing. It is the same loop whether one shard is missing or all
+// are, and it always runs: after a start, or a loss, it just begins at the beginning.
+type repair struct {
+	*Vault
+	cursors map[string]*vaultpb.Cursor
+	losses  uint64
+	// owed has the segments of which too few shards could be found. Some never
+	// will be, since a gateway died before they were confirmed; they go when pruned.
+	owed map[shard.Segment]*due
+
+	rebuilt, backlog, caughtUp atomic.Int64
+}
+
+// due is what this vault should hold of a segment, judging by its peers.
+type due struct {
+	header shard.Shard // with the index that belongs here, and the lowest limit seen
+	blocks []uint32    // less the segment's start
+	end    uint64
+}
+
+func newRepair(v *Vault) *repair {
+	r := &repair{Vault: v, cursors: map[string]*vaultpb.Cursor{}, owed: map[shard.Segment]*due{}}
+	gauge := func(name, help string, n *atomic.Int64) {
+		v.self.Gauge("vault_repair_"+name, help, func() float64 { return float64(n.Load()) })
+	}
+	gauge("shards", "Shards rebuilt since the start.", &r.rebuilt)
+	gauge("backlog", "Segments known to lack shards here.", &r.backlog)
+	gauge("rounds", "Rounds that compared all that the answering peers had, and rebuilt what could be.", &r.caughtUp)
+	return r
+}
+
+func (r *repair) run(ctx context.Context) {
+	for round := 1; ; round++ {
+		if losses := r.store.Stats().Losses; losses != r.losses {
+			r.losses = losses
+			clear(r.cursors)
+		}
+		dues := map[shard.Segment]*due{}
+		if round%retryEvery == 0 {
+			dues, r.owed = r.owed, dues
+		}
+		cursors, more := r.survey(ctx, dues)
+		if !sleep(ctx, inFlight) {
+			return
+		}
+		r.mend(ctx, dues)
+		if len(r.owed) > maxOwed { // most peers are away, or the disk is full: come this way again
+			clear(r.owed)
+			clear(r.cursors)
+			sleep(ctx, retryEvery*inFlight)
+			continue
+		}
+		if maps.Copy(r.cursors, cursors); !more && len(cursors) > 0 {
+			r.caughtUp.Add(1)
+		}
+	}
+}
+
+// survey adds to dues what the peers have stored since their cursors.
+func (r *repair) survey(ctx context.Context, dues map[shard.Segment]*due) (cursors map[string]*vaultpb.Cursor, more bool) {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	ring := r.self.Accord().Names(audit.Vault)
+	here := slices.Index(ring, r.self.Name)
+	cursors = map[string]*vaultpb.Cursor{}
+	var mu sync.Mutex
+	var peers sync.WaitGroup
+	for there, name := range ring {
+		if there == here || here < 0 {
+			continue
+		}
+		peers.Go(func() {
+			peer := vaultpb.NewVaultClient(r.self.Dial(name))
+			page := &vaultpb.InventoryPage{Next: r.cursors[name], More: true}
+			for taken := 0; page.More && taken < roundSize; taken += len(page.Holdings) {
+				next, err := peer.Inventory(ctx, &vaultpb.InventoryRequest{From: page.Next})
+				if err != nil {
+					break
+				}
+				page = next
+				mu.Lock()
+				for _, h := range page.Holdings {
+					note(dues, h, (int(h.Index)+here-there+len(ring))%len(ring))
+				}
+				cursors[name] = page.Next
+				mu.Unlock()
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			more = more || page.More && cursors[name] != nil
+		})
+	}
+	peers.Wait()
+	return cursors, more
+}
+
+// note adds a peer's holding to dues, if its stripes reach this vault. They lie
+// on neighbours in the ring, so a peer's index gives this vault's.
+func note(dues map[shard.Segment]*due, h *vaultpb.Holding, index int) {
+	track, err := shard.ParseTrack(h.Track)
+	shape := shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}
+	if err != nil || !shape.Valid() || index >= shape.Width() {
+		return
+	}
+	segment := shard.Segment{Track: track, Start: h.Start}
+	add(dues, &due{shard.Shard{Segment: segment, Limit: h.Limit, Shape: shape, Index: index}, h.Blocks, h.End})
+}
+
+// add merges d into dues.
+func add(dues map[shard.Segment]*due, d *due) {
+	sum := dues[d.header.Segment]
+	if sum == nil {
+		dues[d.header.Segment] = d
+		return
+	}
+	sum.header.Limit, sum.end = min(sum.header.Limit, d.header.Limit), max(sum.end, d.end)
+	if !slices.Equal(sum.blocks, d.blocks) {
+		sum.blocks = append(sum.blocks, d.blocks...)
+		slices.Sort(sum.blocks)
+		sum.blocks = slices.Compact(sum.blocks)
+	}
+}
+
+// mend rebuilds what is missing of dues. It works on few segments at a time, each
+// one small append, so that gateways' writes never queue behind much of it.
+func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
+	var lacking []*due // in order, so that the store loads each of its indexes few times
+	for _, segment := range slices.SortedFunc(maps.Keys(dues), shard.Segment.Compare) {
+		if d := dues[segment]; !r.dead(d) && r.subtractHeld(d) {
+			lacking = append(lacking, d)
+		}
+	}
+	r.backlog.Store(int64(len(lacking) + len(r.owed)))
+	var mu sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(min(1+runtime.GOMAXPROCS(0)/4, 3))
+	for _, d := range lacking {
+		workers.Go(func() error {
+			if r.dead(d) || r.rebuild(ctx, d) {
+				r.backlog.Add(-1)
+				return nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			add(r.owed, d)
+			return nil
+		})
+	}
+	_ = workers.Wait() // they return no errors
+	r.backlog.Store(int64(len(r.owed)))
+}
+
+func (r *repair) dead(d *due) bool {
+	return d.header.Limit <= r.horizon.oldest(d.header.Segment.Track.Conn.Lane)
+}
+
+// subtractHeld takes from d what is here already, and reports whether anything is left.
+func (r *repair) subtractHeld(d *due) bool {
+	held, ended := r.store.Held(d.header.Segment)
+	d.blocks = slices.DeleteFunc(d.blocks, func(b uint32) bool {
+		_, ok := slices.BinarySearch(held, b)
+		return ok
+	})
+	if ended {
+		d.end = 0
+	}
+	return len(d.blocks) > 0 || d.end != 0
+}
+
+// rebuild stores as much of d as it can, and reports whether that was all.
+func (r *repair) rebuild(ctx context.Context, d *due) bool {
+	if room(r.room.Load()) == full || ctx.Err() != nil {
+		return false
+	}
+	var shards [][]byte
+	segment := d.header.Segment
+	if len(d.blocks) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, peerPatience)
+		defer cancel()
+		stripes := retention.Gather(ctx, r.self, segment.Track, segment.Start+uint64(slices.Max(d.blocks)), func(s retention.Stripes) bool {
+			return !slices.ContainsFunc(d.blocks, func(b uint32) bool { return !shard.Enough(s[segment.Start+uint64(b)]) })
+		})
+		for _, b := range d.blocks {
+			if s, err := shard.Rebuild(stripes[segment.Start+uint64(b)], d.header.Index); err == nil {
+				shards = append(shards, s)
+			}
+		}
+	}
+	rebuilt := len(shards)
+	if d.end != 0 {
+		mark := d.header
+		mark.Block = d.end - 1
+		shards = append(shards, mark.Append(nil))
+	}
+	if err := r.store.Put(shards...); err != nil {
+		r.writeFailed(err)
+		return false
+	}
+	r.rebuilt.Add(int64(rebuilt))
+	return rebuilt == len(d.blocks)
+}

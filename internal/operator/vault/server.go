@@ -1,0 +1,114 @@
+package vault
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// Gateways write and never read. Nobody but another vault reads, and then only ciphertext.
+var access = node.Access{
+	vaultpb.Vault_Write_FullMethodName:     {audit.Gateway},
+	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
+	vaultpb.Vault_Inventory_FullMethodName: {audit.Vault},
+}
+
+// readMessage is the size at which an answer to Read goes on in another message.
+const readMessage = 1 << 20
+
+type server struct {
+	vaultpb.UnimplementedVaultServer
+	*Vault
+}
+
+var errFull = status.Error(codes.ResourceExhausted, "the vault is out of space")
+
+func (s server) Write(stream vaultpb.Vault_WriteServer) error {
+	ctx, fail := context.WithCancelCause(stream.Context())
+	defer fail(nil)
+	var synced atomic.Uint64
+	wake := make(chan struct{}, 1)
+	// stored runs on the store's goroutine, in order. A count covers every shard
+	// before it, so none may be added after a failure.
+	stored := func(shards int, err error) {
+		if err != nil {
+			s.writeFailed(err)
+			fail(status.Error(codes.Unavailable, "the vault's disk refused a write"))
+		} else if ctx.Err() == nil {
+			synced.Add(uint64(shards))
+			select {
+			case wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+	go func() {
+		for ctx.Err() == nil {
+			m, err := stream.Recv()
+			if err == nil {
+				err = s.store.Append(m.Shards, func(err error) { stored(len(m.Shards), err) })
+			}
+			if err != nil {
+				fail(err)
+			}
+		}
+	}()
+
+	ticker := time.NewTicker(upkeepEvery)
+	defer ticker.Stop()
+	var last *vaultpb.Ack
+	for {
+		room := room(s.room.Load())
+		if room == full {
+			return errFull
+		}
+		ack := &vaultpb.Ack{Synced: synced.Load(), NearlyFull: room == nearlyFull}
+		if last == nil || ack.Synced != last.Synced || ack.NearlyFull != last.NearlyFull {
+			if err := stream.Send(ack); err != nil {
+				return err
+			}
+			last = ack
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-wake:
+		case <-ticker.C:
+		}
+	}
+}
+
+func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) error {
+	track, err := shard.ParseTrack(request.Track)
+	if err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	for shards := s.store.Read(track, request.Block); len(shards) > 0; {
+		n := 0
+		for size := 0; n < len(shards) && size < readMessage; n++ {
+			size += len(shards[n])
+		}
+		if err := stream.Send(&vaultpb.Shards{Shards: shards[:n]}); err != nil {
+			return err
+		}
+		shards = shards[n:]
+	}
+	return nil
+}
+
+func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
+	var from uint64
+	if request.From.GetBoot() == s.boot {
+		from = request.From.GetFile()
+	}
+	holdings, next, more := s.store.Inventory(from)
+	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Boot: s.boot, File: next}, More: more}, nil
+}

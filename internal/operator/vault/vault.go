@@ -1,0 +1,170 @@
+// Package vault is the operator's store of exchanges, and its side of the audit.
+//
+// A vault syncs the shards that gateways send it, rebuilds from its peers those
+// that it should have and lacks, reveals what is drawn, and drops what can no
+// longer be drawn. It guarantees that
+//
+//   - a shard is acknowledged only once it is on disk;
+//   - nothing is opened but the samples of a draw that the vault has verified,
+//     and an opening leaves it only encrypted to the checkers;
+//   - nothing is dropped before every draw that could need it has been settled.
+//     No clock has a say in that.
+//
+// Vaults need no agreement, and no catching up before they serve: one with an
+// old or empty disk has fewer shards to offer, never wrong ones, and every
+// opening is checked against the tap's record before it is posted.
+package vault
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+const (
+	upkeepEvery = 250 * time.Millisecond
+	// scrubRate is how many bytes a second a vault reads back, to find damage before a reveal does.
+	scrubRate = 8 << 20
+	// scrubRest is the pause between two rounds of that.
+	scrubRest = 2 * time.Second
+)
+
+// Vault stores and repairs shards. It knows the audit only through its horizon.
+type Vault struct {
+	self     *node.Self
+	store    *store.Store
+	capacity int64
+	boot     uint64
+	horizon  horizon
+
+	room    atomic.Int32
+	refused atomic.Bool // a write has failed since room was last reviewed
+}
+
+// Folder returns where in a node's data folder a vault keeps its shards.
+func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
+
+// Open opens the node's store, which may be missing, old or damaged. If capacity
+// is not 0, the vault uses no more than about that many bytes.
+func Open(self *node.Self, capacity int64) (*Vault, error) {
+	if self.Secrets.Retention == (audit.Key{}) {
+		return nil, errors.New("this node's secrets have no retention key")
+	}
+	s, err := store.Open(Folder(self.Dir))
+	if err != nil {
+		return nil, err
+	}
+	v := &Vault{self: self, store: s, capacity: capacity, boot: rand.Uint64()}
+	v.reviewRoom()
+	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
+	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
+	self.Gauge("vault_syncs", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
+	self.Gauge("vault_damaged_files", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
+	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.room.Load()) })
+	return v, nil
+}
+
+// Serve stores, repairs and prunes until ctx ends, and then closes the store.
+func (v *Vault) Serve(ctx context.Context) error {
+	defer v.store.Close()
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repair := newRepair(v)
+	background.Go(func() { repair.run(ctx) })
+	background.Go(func() { v.upkeep(ctx) })
+	background.Go(func() { v.scrub(ctx) })
+
+	v.self.SetReady(func() error {
+		if room(v.room.Load()) == full {
+			return errors.New("out of space, or the disk refuses writes")
+		}
+		return nil
+	})
+	srv := v.self.Server(access)
+	vaultpb.RegisterVaultServer(srv, server{Vault: v})
+	return v.self.Serve(ctx, srv)
+}
+
+func (v *Vault) upkeep(ctx context.Context) {
+	var failing bool
+	for sleep(ctx, upkeepEvery) {
+		err := errors.Join(v.store.Prune(v.horizon.oldest), v.store.SaveIndexes())
+		if err != nil && !failing {
+			v.self.Log.Warn("cannot tidy the store; trying on", "err", err)
+		}
+		failing = err != nil
+		v.reviewRoom()
+	}
+}
+
+func (v *Vault) scrub(ctx context.Context) {
+	var next uint64
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		losses := v.store.Stats().Losses
+		var read int64
+		read, next = v.store.Scrub(next)
+		pause = time.Duration(read) * time.Second / scrubRate
+		if next == 0 {
+			pause = scrubRest
+		} else if v.store.Stats().Losses > losses {
+			v.self.Log.Warn("a file is damaged or gone; its shards will be rebuilt", "file", next-1)
+			pause = 0 // damage seldom comes alone
+		}
+	}
+}
+
+type room int32
+
+const (
+	roomy room = iota
+	nearlyFull
+	full
+)
+
+// reviewRoom leaves some of the disk unused, and before that some for exchanges under way.
+func (v *Vault) reviewRoom() {
+	free, total, err := v.store.Free()
+	if v.capacity > 0 {
+		free, total = min(free, v.capacity-v.store.Stats().Bytes), min(total, v.capacity)
+	}
+	now := roomy
+	switch refused := v.refused.Swap(false); {
+	case refused || err != nil || free < min(total/20, 256<<20):
+		now = full
+	case free < min(total/5, 2<<30):
+		now = nearlyFull
+	}
+	if was := room(v.room.Swap(int32(now))); now == nearlyFull && was == roomy {
+		v.self.Log.Warn("nearly full", "free_bytes", free)
+	}
+}
+
+// writeFailed keeps gateways away for a moment, after which they try again.
+func (v *Vault) writeFailed(err error) {
+	v.refused.Store(true)
+	if room(v.room.Swap(int32(full))) != full {
+		v.self.Log.Error("the disk refused a write", "err", err)
+	}
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-ctx.Done():
+	case <-timer.C:
+	}
+	return ctx.Err() == nil
+}
