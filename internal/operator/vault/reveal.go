@@ -1,0 +1,203 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+)
+
+// openers is how many openings a vault builds at once. A draw comes as a burst,
+// and must not take the processors that writes need.
+const openers = 2
+
+// revealer answers draws. It keeps nothing on disk: its work is the challenges
+// that have no reveal in the ledger.
+type revealer struct {
+	self    *node.Self
+	ledger  *ledger.Client
+	options Options
+	slots   chan struct{}
+
+	pending, posted, failed atomic.Int64
+}
+
+func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
+	r := &revealer{self: self, ledger: client, options: options, slots: make(chan struct{}, openers)}
+	gauge := func(name, help string, n *atomic.Int64) {
+		self.Gauge("vault_"+name, help, func() float64 { return float64(n.Load()) })
+	}
+	gauge("openings_pending", "Challenges that this vault is opening or waiting to.", &r.pending)
+	gauge("openings_failed", "Attempts at an opening that failed, since the start.", &r.failed)
+	gauge("reveals", "Reveals by this vault that the ledger took, since the start.", &r.posted)
+	return r
+}
+
+// run works on each epoch from its draw until it is settled.
+func (r *revealer) run(ctx context.Context) {
+	var epochs sync.WaitGroup
+	defer epochs.Wait()
+	var known ledger.Status
+	stops := map[uint64]context.CancelFunc{}
+	for {
+		status, ok := await(ctx, r.ledger, func(s ledger.Status) bool { return s.Drawn > known.Drawn || s.Settled > known.Settled })
+		if !ok {
+			return
+		}
+		for epoch := max(known.Drawn, status.Settled) + 1; epoch <= status.Drawn; epoch++ {
+			ctx, stop := context.WithCancel(ctx)
+			stops[epoch] = stop
+			epochs.Go(func() { r.answer(ctx, epoch, status.Time) })
+		}
+		for epoch, stop := range stops {
+			if epoch <= status.Settled {
+				stop()
+				delete(stops, epoch)
+			}
+		}
+		known = status
+	}
+}
+
+// task is the state of one challenge in this vault.
+type task struct {
+	Challenge
+	settled atomic.Bool // the ledger has a reveal for it
+	taken   bool
+}
+
+// answer reveals this vault's share of an epoch, and what others leave undone,
+// until ctx ends. now is the ledger's time.
+func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) {
+	began := time.Now()
+	drawn, err := r.ledger.Challenges(ctx, epoch)
+	for err != nil {
+		if errors.Is(err, ledger.ErrFrozen) || !sleep(ctx, ledgerRetry) {
+			return
+		}
+		r.self.Log.Warn("cannot read a draw; trying on", "epoch", epoch, "err", err)
+		drawn, err = r.ledger.Challenges(ctx, epoch)
+	}
+	tasks := make([]task, len(drawn.Samples))
+	for i := range tasks {
+		tasks[i].Challenge = Challenge{drawn.Samples[i], drawn.Proofs[i].Record}
+	}
+	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
+
+	var work sync.WaitGroup
+	defer work.Wait()
+	ready := make(chan ledger.Opening, len(tasks))
+	work.Go(func() { r.post(ctx, epoch, ready) })
+	for look := 0; ; look++ {
+		active := r.look(ctx, epoch, tasks)
+		quiet := func(vault string) bool { return look > 0 && !active[vault] }
+		elapsed := now - drawn.Draw.At + time.Since(began)
+		for i := range tasks {
+			if t := &tasks[i]; !t.taken && !t.settled.Load() && turns.mine(t.Sample, elapsed, quiet) {
+				t.taken = true
+				work.Go(func() { r.open(ctx, t, turns.step(), ready) })
+			}
+		}
+		if !sleep(ctx, turns.step()) {
+			return
+		}
+	}
+}
+
+// look marks the tasks that have been settled since the last look, and returns who
+// settled them. If the ledger does not answer, nobody seems to have.
+func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) map[string]bool {
+	reveals, _ := r.ledger.Reveals(ctx, epoch)
+	active := map[string]bool{}
+	for _, reveal := range reveals {
+		if reveal.Epoch == epoch && int(reveal.Index) < len(tasks) && !tasks[reveal.Index].settled.Swap(true) {
+			active[reveal.Signer] = true
+		}
+	}
+	return active
+}
+
+// open builds and encrypts one opening. It tries until the challenge is settled,
+// since missing shards may come back, and is more patient each time.
+func (r *revealer) open(ctx context.Context, t *task, step time.Duration, ready chan<- ledger.Opening) {
+	r.pending.Add(1)
+	defer r.pending.Add(-1)
+	for attempt := 0; ; attempt++ {
+		o, err := r.read(ctx, t, 2*step<<min(attempt, 10))
+		if t.settled.Load() || ctx.Err() != nil {
+			return
+		}
+		if err == nil && r.options.Reveal != nil {
+			if o = r.options.Reveal(ctx, t.Challenge, o); o == nil {
+				return
+			}
+		}
+		var blob []byte
+		if err == nil {
+			blob, err = o.Encrypt(r.self.Accord(), t.Sample)
+		}
+		if err == nil {
+			ready <- ledger.Opening{Index: t.Index, Blob: blob}
+			return
+		}
+		if r.failed.Add(1); attempt == 0 {
+			r.self.Log.Warn("cannot open a sample; trying on", "epoch", t.Epoch, "index", t.Index, "err", err)
+		}
+		sleep(ctx, step/2)
+	}
+}
+
+// read waits for a slot, and returns nothing if the task is settled meanwhile.
+func (r *revealer) read(ctx context.Context, t *task, patience time.Duration) (*link.Opening, error) {
+	r.slots <- struct{}{}
+	defer func() { <-r.slots }()
+	if t.settled.Load() || ctx.Err() != nil {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return retention.Open(ctx, r.self, t.Sample, &t.Record)
+}
+
+// post sends what became ready during one call to the ledger with the next.
+func (r *revealer) post(ctx context.Context, epoch uint64, ready <-chan ledger.Opening) {
+	var batch []ledger.Opening
+	for {
+		if len(batch) == 0 {
+			select {
+			case <-ctx.Done():
+				return
+			case o := <-ready:
+				batch = append(batch, o)
+			}
+		}
+		for len(ready) > 0 {
+			batch = append(batch, <-ready)
+		}
+		results, err := r.ledger.Reveal(ctx, epoch, batch...)
+		var again []ledger.Opening
+		for i, o := range batch {
+			switch {
+			case results == nil:
+				again = append(again, o)
+			case results[i] == nil:
+				r.posted.Add(1)
+			case errors.Is(results[i], ledger.ErrRejected): // perhaps by a replica that lags
+				again, err = append(again, o), results[i]
+			}
+		}
+		if batch = again; err != nil {
+			if !sleep(ctx, ledgerRetry) {
+				return
+			}
+			r.self.Log.Warn("cannot post openings; trying on", "epoch", epoch, "err", err)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package vault
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// ledgerRetry is the wait before asking the ledger again.
+const ledgerRetry = 200 * time.Millisecond
+
+// A Challenge is a sample of a verified draw, with the record that holds it.
+type Challenge struct {
+	audit.Sample
+	Record audit.Record
+}
+
+// Options are a vault's settings. The zero value is ready to use.
+type Options struct {
+	// Capacity is about the most bytes that the vault may use, or 0 for its whole file system.
+	Capacity int64
+	// Reveal, if set, sees each opening before it is encrypted, on a goroutine of its
+	// own, and returns what to post: nil for nothing. ctx ends when the epoch is settled.
+	Reveal func(ctx context.Context, c Challenge, o *link.Opening) *link.Opening
+}
+
+// Run runs a vault until ctx ends. Storing does not depend on the ledger:
+// while that is away, nothing is revealed and nothing dropped.
+func Run(ctx context.Context, self *node.Self, options Options) error {
+	v, err := Open(self, options.Capacity)
+	if err != nil {
+		return err
+	}
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client := ledger.New(self)
+	revealer := newRevealer(self, client, options)
+	following.Go(func() { revealer.run(ctx) })
+	following.Go(func() { v.followSeals(ctx, client) })
+	return v.Serve(ctx)
+}
+
+// Settled tells the vault that the reveals of a seal's epoch, and of all before it,
+// are settled, so that it may drop what the cut covers.
+func (v *Vault) Settled(seal *audit.Seal) { v.horizon.pass(seal) }
+
+// followSeals passes every seal from the last settled one on. A closed lane is in
+// no later seal, so it also goes back, for as long as the store has a lane that it has not met.
+func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
+	var last atomic.Uint64
+	v.self.Gauge("vault_settled_epoch", "The last epoch that the vault may drop.", func() float64 { return float64(last.Load()) })
+	pass := func(epoch uint64) {
+		for {
+			p, err := client.Seal(ctx, epoch)
+			if err == nil {
+				v.Settled(&p.Seal)
+			}
+			if err == nil || !sleep(ctx, ledgerRetry) {
+				return
+			}
+		}
+	}
+	var first uint64 // the earliest epoch passed
+	for {
+		status, ok := await(ctx, client, func(s ledger.Status) bool { return s.Settled > last.Load() })
+		if !ok {
+			return
+		}
+		if first == 0 {
+			first = status.Settled
+			last.Store(first - 1)
+		}
+		for ; last.Load() < status.Settled && ctx.Err() == nil; last.Add(1) {
+			pass(last.Load() + 1)
+		}
+		for n := 0; n < lookBack && first > 1 && !v.horizon.knows(v.store.Lanes()); n++ {
+			first--
+			pass(first)
+		}
+	}
+}
+
+// lookBack bounds the old seals read for each new one. A lane that is newer than
+// the last settled seal looks just like a long-closed one, until the next.
+const lookBack = 256
+
+// await returns false only if ctx ends.
+func await(ctx context.Context, client *ledger.Client, done func(ledger.Status) bool) (ledger.Status, bool) {
+	for {
+		status, err := client.Await(ctx, done)
+		if err == nil || !sleep(ctx, ledgerRetry) {
+			return status, ctx.Err() == nil
+		}
+	}
+}
