@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -73,6 +74,26 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 	}
 	next.id, next.amendment, next.previous = a.id, m, a
 	return next, nil
+}
+
+// Merge returns the accord with those of the amendments, oldest first, that it lacks.
+// It fails if any is invalid, or differs from the one that a has under its number.
+func (a *Accord) Merge(amendments []Amendment) (*Accord, error) {
+	known := a.Amendments()
+	for i := range amendments {
+		m := &amendments[i]
+		if n := m.Number; n >= 1 && n <= uint64(len(known)) {
+			if !bytes.Equal(Marshal(m), Marshal(&known[n-1])) {
+				return nil, fmt.Errorf("there are two different amendments numbered %d", n)
+			}
+			continue
+		}
+		var err error
+		if a, err = a.Amend(m); err != nil {
+			return nil, fmt.Errorf("amendment %d: %w", m.Number, err)
+		}
+	}
+	return a, nil
 }
 
 // At returns the accord as it stands for the given epoch.

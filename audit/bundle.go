@@ -20,7 +20,13 @@ type Bundle struct {
 
 func (*Bundle) kind() string { return "bundle" }
 
+// bundleVersion is the version of a bundle's encoding. Bundles are kept for ever.
+const bundleVersion = 1
+
 func (b *Bundle) body(c *canon.Coder) {
+	version := uint8(bundleVersion)
+	c.U8(&version)
+	c.Require(version == bundleVersion, "a bundle of another version")
 	canon.List(c, &b.Amendments, codeSigned)
 	canon.Optional(c, &b.Previous, (*Published).code)
 	b.Published.code(c)
@@ -30,17 +36,16 @@ func (b *Bundle) body(c *canon.Coder) {
 
 // Verify checks the whole bundle, and that every challenge has a verdict.
 // The accord's first terms are enough: the bundle carries the amendments that it needs.
+// But only an accord that includes an amendment can refuse the keys that it retired.
 func (b *Bundle) Verify(a *Accord) error { return b.verify(a, true) }
 
 // VerifySoFar is like Verify, but lets challenges lack a verdict.
 func (b *Bundle) VerifySoFar(a *Accord) error { return b.verify(a, false) }
 
-func (b *Bundle) verify(a *Accord, closed bool) (err error) {
-	a = a.At(0)
-	for i := range b.Amendments {
-		if a, err = a.Amend(&b.Amendments[i]); err != nil {
-			return fmt.Errorf("amendment %d: %w", i+1, err)
-		}
+func (b *Bundle) verify(a *Accord, closed bool) error {
+	a, err := a.Merge(b.Amendments)
+	if err != nil {
+		return err
 	}
 	seal := &b.Published.Seal
 	if err := b.Published.Verify(a); err != nil {

@@ -4,9 +4,12 @@ package accord
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -35,17 +38,66 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 	}
 }
 
-// Load reads and validates an accord's first terms.
+// A file is accord.toml: the first terms, which fix the accord's identity, and then any amendments.
+type file struct {
+	audit.Terms
+	Amendments []signedAmendment `toml:"amendment,omitempty"`
+}
+
+type signedAmendment struct {
+	Signed string `toml:"signed"` // its canonical encoding, in base64
+}
+
+// Load reads and validates an accord, with the amendments that its file holds.
 func Load(path string) (*audit.Accord, error) {
-	var t audit.Terms
-	if err := read(path, &t); err != nil {
+	var f file
+	if err := read(path, &f); err != nil {
 		return nil, err
 	}
-	a, err := audit.NewAccord(t)
+	a, err := audit.NewAccord(f.Terms)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	for i, text := range f.Amendments {
+		m, err := DecodeAmendment(text.Signed)
+		if err == nil {
+			a, err = a.Amend(m)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: amendment %d: %w", path, i+1, err)
+		}
+	}
 	return a, nil
+}
+
+// Update writes an accord with its amendments, in place of any file at path.
+func Update(path string, a *audit.Accord) error {
+	f := file{Terms: a.At(0).Terms}
+	for _, m := range a.Amendments() {
+		f.Amendments = append(f.Amendments, signedAmendment{EncodeAmendment(&m)})
+	}
+	return replace(path, f, 0o644)
+}
+
+// EncodeAmendment returns an amendment as one line of text.
+func EncodeAmendment(m *audit.Amendment) string {
+	return base64.StdEncoding.EncodeToString(audit.Marshal(m))
+}
+
+// DecodeAmendment reverses EncodeAmendment. It does not verify the amendment.
+func DecodeAmendment(text string) (*audit.Amendment, error) {
+	data, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return nil, err
+	}
+	m := new(audit.Amendment)
+	return m, audit.Unmarshal(data, m)
+}
+
+// LoadTerms reads terms, which it does not validate.
+func LoadTerms(path string) (t audit.Terms, err error) {
+	err = read(path, &t)
+	return t, err
 }
 
 // Save writes terms to a file that must not exist yet.
@@ -72,4 +124,25 @@ func create(path string, v any, mode os.FileMode) error {
 		return err
 	}
 	return errors.Join(toml.NewEncoder(f).Encode(v), f.Sync(), f.Close())
+}
+
+// replace writes a file so that a crash leaves either the old one or the new.
+func replace(path string, v any, mode os.FileMode) error {
+	os.Remove(path + ".new")
+	if err := create(path+".new", v, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// SetPolicy changes one line of a policy, given as in "grace=5s".
+func SetPolicy(p *audit.Policy, setting string) error {
+	key, value, _ := strings.Cut(setting, "=")
+	if _, err := strconv.ParseUint(value, 10, 64); err != nil {
+		value = strconv.Quote(value)
+	}
+	if err := toml.NewDecoder(strings.NewReader(key + "=" + value)).DisallowUnknownFields().Decode(p); err != nil {
+		return fmt.Errorf("policy %s: %w", setting, err)
+	}
+	return nil
 }

@@ -64,7 +64,7 @@ func Rehearse(t *audit.Terms) map[string]Secrets {
 	var draw, opening audit.Key
 	draw, t.DrawKey = NewDrawKey()
 	opening, t.OpeningKey = NewOpeningKey()
-	retention, operator := NewSecret(), Secrets{Signing: NewSecret()}
+	operator := Secrets{Signing: NewSecret(), Retention: NewSecret()}
 	t.Nonce, t.Operator = audit.Hash(NewSecret()), operator.Public()
 
 	all := map[string]Secrets{OperatorName: operator}
@@ -76,7 +76,7 @@ func Rehearse(t *audit.Terms) map[string]Secrets {
 		case audit.Checker:
 			s.Opening = opening
 		case audit.Gateway, audit.Vault:
-			s.Retention = retention
+			s.Retention = operator.Retention
 		}
 		t.Nodes[i].Key, all[n.Name] = s.Public(), s
 	}

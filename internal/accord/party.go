@@ -1,0 +1,159 @@
+package accord
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ecdh"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"filippo.io/age"
+	"filippo.io/age/agessh"
+	vrf "filippo.io/mostly-harmless/vrf-r255"
+	"golang.org/x/crypto/ssh"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A Public is what a party hands over for one of its keys, as NAME.pub.
+type Public struct {
+	Key  audit.Key `toml:"key"`
+	Draw audit.Key `toml:"draw,omitempty"` // the office's
+}
+
+// openingName names the files of the checkers' opening key: opening.pub and opening.age.
+const openingName = "opening"
+
+// Keygen writes the keys of a node, or of the operator, to dir: NAME.key, which
+// never leaves the party, and NAME.pub. Gateways and vaults share the key that
+// encrypts at rest, which they take from the operator.key in the same folder.
+func Keygen(dir, name string) error {
+	s, public := Secrets{Signing: NewSecret()}, Public{}
+	role, _, _ := strings.Cut(name, "-")
+	switch audit.Role(role) {
+	case OperatorName:
+		s.Retention = NewSecret()
+	case audit.Gateway, audit.Vault:
+		operator, err := LoadSecrets(filepath.Join(dir, OperatorName+".key"))
+		if err != nil {
+			return fmt.Errorf("%s needs the operator's key to be made first: %w", name, err)
+		}
+		s.Retention = operator.Retention
+	case audit.Office:
+		s.Draw, public.Draw = NewDrawKey()
+	case audit.Tap, audit.Replica, audit.Checker:
+	default:
+		return fmt.Errorf("%q is neither %s nor ROLE-N with one of the roles %v", name, OperatorName, audit.Roles)
+	}
+	public.Key = s.Public()
+	if err := s.Save(filepath.Join(dir, name+".key")); err != nil {
+		return err
+	}
+	return create(filepath.Join(dir, name+".pub"), public, 0o644)
+}
+
+// ShareOpeningKey makes the checkers' opening key, and writes two files to dir:
+// opening.pub, and opening.age, which is the secret half encrypted to the
+// checkers whose .pub files are given.
+func ShareOpeningKey(dir string, checkers []string) error {
+	var recipients []age.Recipient
+	for _, path := range checkers {
+		var public Public
+		if err := read(path, &public); err != nil {
+			return err
+		}
+		key, err := ssh.NewPublicKey(ed25519.PublicKey(public.Key[:]))
+		if err != nil {
+			return err
+		}
+		recipient, err := agessh.NewEd25519Recipient(key)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		recipients = append(recipients, recipient)
+	}
+	secret, public := NewOpeningKey()
+	var sealed bytes.Buffer
+	w, err := age.Encrypt(&sealed, recipients...)
+	if err != nil {
+		return err
+	}
+	if _, err := w.Write(secret[:]); err != nil {
+		return err
+	}
+	if err := errors.Join(w.Close(), create(filepath.Join(dir, openingName+".pub"), Public{Key: public}, 0o644)); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, openingName+".age"), sealed.Bytes(), 0o644)
+}
+
+// AcceptOpeningKey decrypts an opening.age, and adds the key to a checker's key
+// file. Anybody could have encrypted it; [Secrets.Fit] shows it to be the accord's.
+func AcceptOpeningKey(keyFile, sealedFile string) error {
+	s, err := LoadSecrets(keyFile)
+	if err != nil {
+		return err
+	}
+	identity, err := agessh.NewEd25519Identity(s.SigningKey())
+	if err != nil {
+		return err
+	}
+	sealed, err := os.Open(sealedFile)
+	if err != nil {
+		return err
+	}
+	defer sealed.Close()
+	plain, err := age.Decrypt(sealed, identity)
+	if err == nil {
+		_, err = io.ReadFull(plain, s.Opening[:])
+	}
+	if err != nil {
+		return fmt.Errorf("%s holds no opening key for %s: %w", sealedFile, keyFile, err)
+	}
+	return replace(keyFile, s, 0o600)
+}
+
+// Assemble completes terms with a nonce and the public keys in dir, and reports
+// every one that is missing.
+func Assemble(t *audit.Terms, dir string) error {
+	var errs []error
+	load := func(name string) (public Public) {
+		errs = append(errs, read(filepath.Join(dir, name+".pub"), &public))
+		return public
+	}
+	t.Nonce, t.Operator, t.OpeningKey = audit.Hash(NewSecret()), load(OperatorName).Key, load(openingName).Key
+	for i, n := range t.Nodes {
+		public := load(n.Name)
+		t.Nodes[i].Key, t.DrawKey = public.Key, cmp.Or(t.DrawKey, public.Draw)
+	}
+	return errors.Join(errs...)
+}
+
+// Fit returns the node of the accord that s belongs to, having checked that s
+// holds every secret that its role needs.
+func (s Secrets) Fit(a *audit.Accord) (audit.Node, error) {
+	n, ok := a.NodeWithKey(s.Public())
+	if !ok {
+		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)
+	}
+	switch n.Role {
+	case audit.Gateway, audit.Vault:
+		if s.Retention == (audit.Key{}) {
+			return n, fmt.Errorf("%s lacks the operator's retention key", n.Name)
+		}
+	case audit.Office:
+		if key, err := vrf.NewPrivateKey(s.Draw[:]); err != nil || audit.Key(key.PublicKey().Bytes()) != a.DrawKey {
+			return n, fmt.Errorf("%s lacks the accord's draw key", n.Name)
+		}
+	case audit.Checker:
+		if key, err := ecdh.X25519().NewPrivateKey(s.Opening[:]); err != nil || audit.Key(key.PublicKey().Bytes()) != a.OpeningKey {
+			return n, fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept"`, n.Name)
+		}
+	}
+	return n, nil
+}
