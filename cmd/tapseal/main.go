@@ -18,8 +18,25 @@ import (
 )
 
 type commands struct {
-	Load    loadCmd    `cmd:"" help:"Send the reference load, check every answer, and report latency."`
-	Bench   benchCmd   `cmd:"" help:"Measure the audit's cost against a bare server."`
+	Demo  demoCmd  `cmd:"" group:"Trying it" help:"Watch an honest operator pass and a cheating one get caught."`
+	Up    upCmd    `cmd:"" group:"Trying it" help:"Run a whole cluster on this machine, or one host's share of a rehearsal."`
+	Load  loadCmd  `cmd:"" group:"Trying it" help:"Send the reference load, check every answer, and report latency."`
+	Bench benchCmd `cmd:"" group:"Trying it" help:"Measure the audit's cost against a bare server."`
+
+	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
+	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
+	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List gaps, concealment, dissent, and what is overdue or over budget."`
+	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
+
+	Export exportCmd `cmd:"" group:"Evidence" help:"Write the evidence bundle of a closed epoch."`
+	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check an evidence bundle, with no network."`
+
+	Keys     keysCmd     `cmd:"" group:"Deploying" help:"Make one party's keys."`
+	Accord   accordCmd   `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
+	Genesis  genesisCmd  `cmd:"" group:"Deploying" help:"Write a replica's first state, once in the life of an accord."`
+	Node     nodeCmd     `cmd:"" group:"Deploying" help:"Run one node."`
+	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"Make the accord, every key and the genesis for a list of hosts."`
+
 	Version versionCmd `cmd:"" help:"Print the version of this binary."`
 }
 

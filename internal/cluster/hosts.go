@@ -9,11 +9,14 @@ import (
 
 const loopback = "127.0.0.1"
 
+// replayer is a role for hosts, though not in the accord.
+const replayer = "replayer"
+
 // maxNodeNumber bounds the N of ROLE-N, so that a slip cannot ask for a billion.
 const maxNodeNumber = 9999
 
 // roles lists what a host can run, with those that others depend on first.
-var roles = []string{"replica", "vault", "gateway", "office", "checker", "replayer", "tap"}
+var roles = []string{"replica", "vault", "gateway", "office", "checker", replayer, "tap"}
 
 // A Host is a machine or a network namespace, and the nodes that run on it.
 type Host struct {

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"slices"
 	"strings"
@@ -20,11 +19,9 @@ const (
 
 // A supervisor keeps the processes of one folder's nodes running.
 type supervisor struct {
-	dir     Dir
-	restart bool
-	bypass  bool
-	log     *slog.Logger
-	fail    context.CancelCauseFunc // ends the whole cluster
+	dir  Dir
+	opts Options
+	fail context.CancelCauseFunc // ends the whole cluster
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -33,7 +30,7 @@ type supervisor struct {
 
 // run starts every node, publishes the manifest once all are ready, and returns
 // when ctx has ended and every process is gone.
-func (s *supervisor) run(ctx context.Context, onServing func(Manifest)) error {
+func (s *supervisor) run(ctx context.Context) error {
 	running, fail := context.WithCancelCause(ctx)
 	s.fail = fail
 	nodes := slices.Clone(s.manifest.Nodes)
@@ -55,7 +52,7 @@ func (s *supervisor) run(ctx context.Context, onServing func(Manifest)) error {
 			serving = s.manifest
 			serving.Nodes = slices.Clone(serving.Nodes)
 		})
-		onServing(serving)
+		s.opts.Serving(serving)
 	}
 	<-running.Done()
 	taps.Wait()
@@ -77,19 +74,19 @@ func (s *supervisor) keep(ctx context.Context, i int, node Node) {
 		if state == nil {
 			return
 		}
-		s.log.Warn("node ended", "node", node.Name, "how", state.String(), "log", node.Log)
-		if !s.isServing() && (state.ExitCode() > 0 || !s.restart) {
+		s.opts.Log.Warn("node ended", "node", node.Name, "how", state.String(), "log", node.Log)
+		if !s.isServing() && (state.ExitCode() > 0 || !s.opts.Restart) {
 			s.fail(fmt.Errorf("%s failed to start: %s (from %s)", node.Name, LogTail(node.Log, 1), node.Log))
 			return
 		}
-		if s.bypass && node.Role == "tap" {
+		if s.opts.Bypass && node.Role == "tap" {
 			bare := append(slices.Clip(node.Argv), "--bare")
 			if s.runProcess(ctx, bare, s.dir.Log(node.Name+"-bypass"), &entry.BypassPID) == nil {
 				return
 			}
 			s.update(func() { entry.BypassPID = 0 })
 		}
-		if !s.restart {
+		if !s.opts.Restart {
 			return
 		}
 		if time.Since(began) > maxRestartDelay {
@@ -130,7 +127,7 @@ func (s *supervisor) update(change func()) {
 		return
 	}
 	if err := writeJSON(s.dir.manifest(), s.manifest); err != nil {
-		s.log.Error("cluster.json is out of date", "error", err)
+		s.opts.Log.Error("cluster.json is out of date", "error", err)
 	}
 }
 
@@ -150,7 +147,7 @@ func (s *supervisor) awaitReady(ctx context.Context, nodes []Node) bool {
 			case <-ctx.Done():
 				return false
 			case <-remind:
-				s.log.Info("still waiting", "node", node.Name, "why", err, "log", node.Log)
+				s.opts.Log.Info("still waiting", "node", node.Name, "why", err, "log", node.Log)
 			case <-time.After(20 * time.Millisecond):
 			}
 		}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+)
+
+type accordCmd struct {
+	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
+	Check    accordCheckCmd    `cmd:"" help:"Check an accord, and print its identity for the parties to compare."`
+}
+
+type accordAssembleCmd struct {
+	Keys string `required:"" type:"existingdir" placeholder:"DIR" help:"The folder of every party's .pub files."`
+	Out  string `default:"accord.toml" type:"path" placeholder:"FILE" help:"Where to write the accord."`
+	deploymentFlags
+}
+
+func (c accordAssembleCmd) Run() error {
+	plan, err := c.plan()
+	if err != nil {
+		return err
+	}
+	terms, err := plan.Terms()
+	if err != nil {
+		return err
+	}
+	if err := accord.Assemble(&terms, c.Keys); err != nil {
+		return err
+	}
+	a, err := audit.NewAccord(terms)
+	if err != nil {
+		return err
+	}
+	if err := accord.Save(c.Out, terms); err != nil {
+		return err
+	}
+	describe(a)
+	return nil
+}
+
+type accordCheckCmd struct {
+	File string   `arg:"" type:"path" help:"The accord."`
+	Key  []string `type:"existingfile" placeholder:"FILE" help:"Also check that this secret key fits it."`
+}
+
+func (c accordCheckCmd) Run() error {
+	a, err := accord.Load(c.File)
+	if errors.As(err, new(*fs.PathError)) {
+		return err
+	} else if err != nil {
+		return verificationError{err}
+	}
+	describe(a)
+	for _, path := range c.Key {
+		secrets, err := accord.LoadSecrets(path)
+		if err != nil {
+			return err
+		}
+		n, err := secrets.Fit(a)
+		if err != nil {
+			return verificationError{fmt.Errorf("%s: %w", path, err)}
+		}
+		fmt.Printf("%s is the key of %s\n", path, n.Name)
+	}
+	return nil
+}
+
+func describe(a *audit.Accord) {
+	fmt.Printf("accord    %s\nidentity  %s\n", a.Name, a.ID())
+	fmt.Printf("policy    %d samples every %v, revealed within %v\nnodes    ", a.Policy.Samples, a.Policy.Epoch, a.Policy.Deadline)
+	for _, role := range audit.Roles {
+		fmt.Printf(" %s:%d", role, len(a.Names(role)))
+	}
+	fmt.Println()
+	for _, m := range a.Models {
+		fmt.Printf("model     %s %s\n", m.Name, m.Digest)
+	}
+	for _, m := range a.Amendments() {
+		fmt.Printf("amended   number %d, from epoch %d\n", m.Number, m.From)
+	}
+}
+
+type genesisCmd struct{ nodeFiles }
+
+func (c genesisCmd) Run() error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	secrets, err := accord.LoadSecrets(c.Key)
+	if err != nil {
+		return err
+	}
+	return cluster.Genesis(a, secrets, c.Data)
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+type challengesCmd struct {
+	askFlags
+	Epoch uint64 `required:"" placeholder:"N" help:"The epoch."`
+	outputFlags
+}
+
+type challengeRow struct {
+	Epoch   uint64            `json:"epoch"`
+	Index   int               `json:"index"`
+	By      string            `json:"by"`
+	Verdict string            `json:"verdict"`
+	Reason  string            `json:"reason"`
+	Votes   map[string]string `json:"votes"`
+}
+
+func (c challengesCmd) Run(ctx context.Context) error {
+	client, err := c.ledger()
+	if err != nil {
+		return err
+	}
+	bundle, err := client.Bundle(ctx, c.Epoch)
+	if errors.Is(err, ledger.ErrNotYet) { // an epoch that is published but not drawn has no challenges yet
+		bundle = new(audit.Bundle)
+		_, err = client.Seal(ctx, c.Epoch)
+	}
+	if err != nil {
+		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
+	}
+	var rows []challengeRow
+	for i, challenge := range bundle.Challenges {
+		by, verdict := audit.ByRequest, challenge.Verdict()
+		if challenge.Proof.Record.Kind == audit.FrameRecord {
+			by = audit.ByByte
+		}
+		row := challengeRow{c.Epoch, i, by.String(), verdict.Outcome().String(), verdict.String(), map[string]string{}}
+		for _, vote := range challenge.Votes {
+			row.Votes[vote.Signer] = vote.Reason.Outcome().String()
+		}
+		rows = append(rows, row)
+	}
+	return printRows(c.outputFlags, rows, "INDEX\tBY\tVERDICT\tREASON\tVOTES", func(r challengeRow) string {
+		var votes []string
+		for _, checker := range slices.Sorted(maps.Keys(r.Votes)) {
+			votes = append(votes, checker+": "+r.Votes[checker])
+		}
+		return fmt.Sprintf("%d\t%s\t%s\t%s\t%s", r.Index, r.By, r.Verdict, r.Reason, strings.Join(votes, ", "))
+	})
+}

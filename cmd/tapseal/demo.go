@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+type demoCmd struct {
+	Stay bool `help:"Afterwards keep the cluster and its console up, until Ctrl-C."`
+}
+
+const (
+	demoRate    = 150 // requests a second
+	demoTraffic = 5 * time.Second
+)
+
+// Run audits one operator twice: while it is honest, and after it has restarted
+// its gateways to cheat.
+func (c demoCmd) Run(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "tapseal-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	d := &demo{up: upCmd{Dir: dir, Restart: true, New: shapeFlags{
+		Taps: 2, Replicas: 3, Vaults: 9, Replayers: 1,
+		planFlags: planFlags{
+			Name: "demo", Models: []string{"nano", "small"},
+			Epoch: 3 * time.Second, Samples: 100, Deadline: 10 * time.Second, ReceiptWindow: time.Hour,
+		},
+	}}}
+
+	fmt.Println("1. The operator is honest: it serves the model that it declared.")
+	err = d.whileUp(ctx, func(ctx context.Context) error {
+		verdicts, err := d.audit(ctx)
+		if err != nil {
+			return err
+		}
+		if verdicts.Match == 0 || verdicts.Match != verdicts.Challenges {
+			return verificationError{errors.New("the honest operator did not pass")}
+		}
+		fmt.Printf("   PASSED: all %d samples were replayed bit for bit.\n\n", verdicts.Match)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+
+	fmt.Println("2. The operator cheats: one answer in five comes from another model, under the same name.")
+	d.up.Cheat = []string{"other-model=0.2"}
+	return d.whileUp(ctx, func(ctx context.Context) error {
+		verdicts, err := d.audit(ctx)
+		if err != nil {
+			return err
+		}
+		if verdicts.Mismatch == 0 {
+			return verificationError{errors.New("the cheating operator was not caught")}
+		}
+		fmt.Printf("   CAUGHT: %d of %d samples did not replay. The office saw only hashes and verdicts.\n\n", verdicts.Mismatch, verdicts.Challenges)
+		if !c.Stay {
+			fmt.Println("Stopping and cleaning up. With --stay, the cluster and its console stay up.")
+			return nil
+		}
+		fmt.Printf("The console is at %s. Ctrl-C stops the cluster and cleans up. Meanwhile, try:\n", d.manifest.Console)
+		fmt.Printf("  %s epochs --dir %s\n", filepath.Base(os.Args[0]), dir)
+		fmt.Printf(`  curl -i %s/v1/chat/completions -d '{"model":"nano","messages":[{"role":"user","content":"Hello"}]}'`+"\n", d.manifest.Links[0])
+		<-ctx.Done()
+		return nil
+	})
+}
+
+type demo struct {
+	up       upCmd
+	manifest cluster.Manifest
+	self     *node.Self
+	reported uint64 // the last epoch that was shown
+}
+
+// whileUp starts or resumes the cluster, calls do, and stops the cluster.
+func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	outcome := errors.New("interrupted")
+	err := d.up.up(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)), func(m cluster.Manifest) {
+		defer stop()
+		fmt.Printf("   %d processes are serving; the console is at %s\n", len(m.Nodes), m.Console)
+		d.manifest = m
+		if d.self, outcome = (askFlags{Dir: d.up.Dir}).self(); outcome == nil {
+			defer d.self.Close()
+			outcome = do(ctx)
+		}
+	})
+	return errors.Join(err, outcome)
+}
+
+// audit sends traffic, and shows each epoch as it closes, up to the one that
+// holds the last answer. It returns their verdicts.
+func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
+	result, err := load.Run(ctx, load.Config{
+		Links: d.manifest.Links, Accord: d.self.Accord(), Rate: demoRate, Duration: demoTraffic,
+		Seed: rand.Uint64(), Unstreamed: 0.2,
+		Progress: func(n load.Counts) { fmt.Printf("   %5d answers released, each with a valid receipt\n", n.Answered) },
+	})
+	if err != nil {
+		return sum, err
+	}
+	if n := result.Counts(); n.Wrong > 0 {
+		return sum, verificationError{fmt.Errorf("%d answers were wrong", n.Wrong)}
+	}
+	client := ledger.New(d.self)
+	status, err := client.Status(ctx)
+	for err == nil && d.reported <= status.Sealed {
+		var next []audit.Summary
+		if next, err = client.Epochs(ctx, d.reported+1, 1); len(next) == 0 || !next[0].Closed() {
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		s, v := next[0], next[0].Verdicts()
+		fmt.Printf("   epoch %d: %4d exchanges sealed under root %.12s, %3d drawn: %3d match, %2d mismatch, %d not revealed\n",
+			s.Epoch, s.Totals.Exchanges, s.Root, v.Challenges, v.Match, v.Mismatch, v.Missed)
+		sum = audit.Verdicts{Challenges: sum.Challenges + v.Challenges, Match: sum.Match + v.Match, Mismatch: sum.Mismatch + v.Mismatch}
+		d.reported++
+	}
+	return sum, err
+}

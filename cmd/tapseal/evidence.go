@@ -1,0 +1,89 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+type exportCmd struct {
+	askFlags
+	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
+	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write it."`
+	Checkpoint bool   `help:"Write only the epoch's root, as a signed note for transparency tools. The epoch need only be published."`
+}
+
+func (c exportCmd) Run(ctx context.Context) error {
+	data, err := c.evidence(ctx)
+	if err != nil {
+		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
+	}
+	return os.WriteFile(c.Out, data, 0o644)
+}
+
+func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
+	self, err := c.self()
+	if err != nil {
+		return nil, err
+	}
+	if c.Checkpoint {
+		published, err := ledger.New(self).Seal(ctx, c.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		return published.Checkpoint(self.Accord())
+	}
+	bundle, err := ledger.New(self).Bundle(ctx, c.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if pending := outcomes(bundle)[audit.Pending]; pending > 0 {
+		return nil, fmt.Errorf("not closed yet: %d challenges have no verdict", pending)
+	}
+	return audit.Marshal(bundle), nil
+}
+
+func outcomes(b *audit.Bundle) map[audit.Outcome]int {
+	counts := map[audit.Outcome]int{}
+	for _, challenge := range b.Challenges {
+		counts[challenge.Verdict().Outcome()]++
+	}
+	return counts
+}
+
+type verifyCmd struct {
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord that the bundle must verify under."`
+	File   string `arg:"" type:"path" help:"The bundle."`
+}
+
+// Run succeeds for sound evidence, whatever its verdicts are.
+func (c verifyCmd) Run() error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	data, err := os.ReadFile(c.File)
+	if err != nil {
+		return err
+	}
+	var bundle audit.Bundle
+	if err = audit.Unmarshal(data, &bundle); err == nil {
+		err = bundle.Verify(a)
+	}
+	if err != nil {
+		return verificationError{fmt.Errorf("%s is not sound evidence: %w", c.File, err)}
+	}
+	seal, counts := &bundle.Published.Seal, outcomes(&bundle)
+	fmt.Printf("The evidence for epoch %d of %q is sound.\n", seal.Epoch, a.Name)
+	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
+	fmt.Printf("follows   %s\n", seal.Previous)
+	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
+	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
+	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
+		counts[audit.Match], counts[audit.Mismatch], counts[audit.RevealMissed])
+	return nil
+}

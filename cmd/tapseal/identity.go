@@ -1,0 +1,60 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// askFlags say which cluster a command asks, and as whom.
+type askFlags struct {
+	Dir string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
+	As  string `placeholder:"NAME" help:"The node whose key to ask with (default: the office, or else any in keys/)."`
+}
+
+// ledger returns a client of the cluster's replicas.
+func (f askFlags) ledger() (*ledger.Client, error) {
+	self, err := f.self()
+	if err != nil {
+		return nil, err
+	}
+	return ledger.New(self), nil
+}
+
+// self returns an identity that the replicas will answer.
+func (f askFlags) self() (*node.Self, error) {
+	dir := cluster.Dir(f.Dir)
+	a, err := accord.Load(dir.Accord())
+	if err != nil {
+		return nil, err
+	}
+	names := []string{f.As}
+	if f.As == "" {
+		names = append(a.Names(audit.Office), dir.KeyNames()...)
+	}
+	for _, name := range names {
+		var self *node.Self
+		if self, err = identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler)); err == nil {
+			return self, nil
+		}
+	}
+	return nil, fmt.Errorf("no key to ask with: %w", err)
+}
+
+// identify returns the node of the accord whose key is in the given file.
+func identify(a *audit.Accord, keyFile, data string, log *slog.Logger) (*node.Self, error) {
+	secrets, err := accord.LoadSecrets(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	n, err := secrets.Fit(a)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	return node.New(a, n.Name, secrets, data, log.With("node", n.Name))
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+type keysCmd struct {
+	New     keysNewCmd     `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`
+	Opening keysOpeningCmd `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`
+	Accept  keysAcceptCmd  `cmd:"" help:"As a checker, add the opening key to your own key file."`
+}
+
+type keysNewCmd struct {
+	Dir   string   `required:"" type:"path" placeholder:"DIR" help:"Where to write them."`
+	Names []string `arg:"" help:"Nodes, such as replica-0, or \"operator\", which must come before its gateways and vaults."`
+}
+
+func (c keysNewCmd) Run() error {
+	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	for _, name := range c.Names {
+		if err := accord.Keygen(c.Dir, name); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("Hand over the .pub files in %s, and never the .key files.\n", c.Dir)
+	return nil
+}
+
+type keysOpeningCmd struct {
+	Dir      string   `required:"" type:"existingdir" placeholder:"DIR" help:"Where to write opening.pub and opening.age."`
+	Checkers []string `arg:"" type:"existingfile" help:"The three checkers' .pub files."`
+}
+
+func (c keysOpeningCmd) Run() error {
+	if err := accord.ShareOpeningKey(c.Dir, c.Checkers); err != nil {
+		return err
+	}
+	fmt.Println(`Hand over opening.pub. Each checker, you too, then runs "tapseal keys accept" on opening.age.`)
+	return nil
+}
+
+type keysAcceptCmd struct {
+	Key    string `required:"" type:"existingfile" placeholder:"FILE" help:"Your checker's .key file."`
+	Sealed string `arg:"" type:"existingfile" help:"The opening.age that you were sent."`
+}
+
+func (c keysAcceptCmd) Run() error { return accord.AcceptOpeningKey(c.Key, c.Sealed) }

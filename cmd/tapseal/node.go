@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // served only under --profile
+	"os"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// nodeFiles are all that a node needs.
+type nodeFiles struct {
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord."`
+	Key    string `required:"" type:"path" placeholder:"FILE" help:"The node's secret key, by which the accord gives its name and role."`
+	Data   string `required:"" type:"path" placeholder:"DIR" help:"The folder for all of the node's state."`
+}
+
+type nodeCmd struct {
+	nodeFiles
+	Monitor  string     `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
+	Profile  bool       `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
+	LogLevel slog.Level `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	roleFlags
+}
+
+func (c nodeCmd) Run(ctx context.Context) error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	self, err := identify(a, c.Key, c.Data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	if c.Monitor != "" {
+		monitor, err := c.serveMonitor(self)
+		if err != nil {
+			return err
+		}
+		defer monitor.Close()
+	}
+	self.Log.Info("starting", "pid", os.Getpid(), "accord", a.ID())
+	if err := c.runRole(ctx, self); ctx.Err() == nil {
+		return err
+	}
+	self.Log.Info("stopped")
+	return nil
+}
+
+func (c nodeCmd) serveMonitor(self *node.Self) (*http.Server, error) {
+	listener, err := net.Listen("tcp", c.Monitor)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", self.Monitor())
+	if c.Profile {
+		mux.Handle("/debug/pprof/", http.DefaultServeMux)
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go server.Serve(listener)
+	return server, nil
+}

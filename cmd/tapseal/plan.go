@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/model"
+)
+
+// planFlags are what the parties agree on in a new accord.
+type planFlags struct {
+	Name          string        `default:"rehearsal" help:"The accord's name."`
+	Epoch         time.Duration `default:"10s" help:"Time between seals."`
+	Samples       uint32        `default:"200" help:"Challenges for an epoch of that length."`
+	Deadline      time.Duration `default:"10s" help:"Time allowed for revealing them."`
+	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
+	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
+	Models        []string      `default:"nano,small" help:"The models to declare."`
+	HTTPS         bool          `name:"https" help:"Give the links https addresses. Each tap then needs --tls-cert and --tls-key."`
+}
+
+func (f planFlags) plan(hosts []cluster.Host) (cluster.Plan, error) {
+	plan := cluster.Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
+	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
+	for _, setting := range f.Policy {
+		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
+			return plan, err
+		}
+	}
+	for _, name := range f.Models {
+		declared, err := declare(name)
+		if err != nil {
+			return plan, err
+		}
+		plan.Models = append(plan.Models, declared)
+	}
+	return plan, nil
+}
+
+// declare returns the declaration of one of this binary's models.
+func declare(name string) (audit.Model, error) {
+	for _, m := range model.Declared() {
+		if m.Name() == name {
+			return audit.Model{Name: name, Digest: m.Digest()}, nil
+		}
+	}
+	return audit.Model{}, fmt.Errorf("this binary has no model named %q", name)
+}
+
+// deploymentFlags describe a new cluster on several hosts.
+type deploymentFlags struct {
+	Hosts     string `required:"" type:"existingfile" placeholder:"FILE" help:"One host a line: its address, then its nodes, as in \"10.0.0.1 replica-0 tap-0..15\"."`
+	FirstPort uint16 `default:"7000" help:"Where each host's ports start. A node takes two: its service, then its monitor."`
+	planFlags
+}
+
+func (f deploymentFlags) plan() (cluster.Plan, error) {
+	hosts, err := readHosts(f.Hosts)
+	if err != nil {
+		return cluster.Plan{}, err
+	}
+	plan, err := f.planFlags.plan(hosts)
+	plan.FirstPort = int(f.FirstPort)
+	return plan, err
+}
+
+func readHosts(path string) ([]cluster.Host, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	hosts, err := cluster.ParseHosts(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return hosts, nil
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+type receiptCmd struct {
+	Verify receiptVerifyCmd `cmd:"" help:"Check that each receipt covers its exchange, and that the replicas hold it. No text leaves this machine."`
+}
+
+type receiptVerifyCmd struct {
+	askFlags
+	File *os.File `arg:"" help:"One JSON object a line: request and response in base64, and receipt. \"-\" is standard input."`
+	outputFlags
+}
+
+type receiptRow struct {
+	Line   int    `json:"line"`
+	Status string `json:"status"`
+	Epoch  uint64 `json:"epoch"`            // 0 unless it is sealed
+	Detail string `json:"detail,omitempty"` // why it is invalid
+
+	release int // the index of its release, unless it is invalid
+}
+
+// maxHistoryLine is well above the largest request and answer, in base64.
+const maxHistoryLine = 256 << 20
+
+func (c receiptVerifyCmd) Run(ctx context.Context) error {
+	self, err := c.self()
+	if err != nil {
+		return err
+	}
+	client := ledger.New(self)
+	if _, err := client.Amendments(ctx); err != nil { // a tap's key may be newer than the accord's file
+		return err
+	}
+	rows, releases, err := c.readHistory(openai.NewVerifier(self.Accord()))
+	if err != nil {
+		return err
+	}
+	standings, err := client.Releases(ctx, releases)
+	if err != nil {
+		return err
+	}
+	bad := 0
+	for i := range rows {
+		row := &rows[i]
+		if row.Status == "" {
+			row.Status, row.Epoch = standings[row.release].State.String(), standings[row.release].Epoch
+		}
+		if row.Status == "invalid" || row.Status == ledger.Missing.String() {
+			bad++
+		}
+	}
+	err = printRows(c.outputFlags, rows, "LINE\tSTATUS\tEPOCH\tDETAIL", func(r receiptRow) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%s", r.Line, r.Status, r.Epoch, r.Detail)
+	})
+	if err == nil && bad > 0 {
+		err = verificationError{fmt.Errorf("%d of %d receipts are missing or invalid", bad, len(rows))}
+	}
+	return err
+}
+
+// readHistory checks each line by itself, and returns the distinct releases
+// that the valid ones rest on.
+func (c receiptVerifyCmd) readHistory(verifier *openai.Verifier) (rows []receiptRow, releases []audit.Release, _ error) {
+	seen := map[audit.Release]int{}
+	lines := bufio.NewScanner(c.File)
+	lines.Buffer(nil, maxHistoryLine)
+	for line := 1; lines.Scan(); line++ {
+		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+			continue
+		}
+		var entry load.Entry
+		var receipt *audit.Receipt
+		err := json.Unmarshal(lines.Bytes(), &entry)
+		if err == nil {
+			receipt, err = verifier.CheckBodies(entry.Request, entry.Response, entry.Receipt)
+		}
+		if err != nil {
+			rows = append(rows, receiptRow{Line: line, Status: "invalid", Detail: err.Error()})
+			continue
+		}
+		if _, ok := seen[receipt.Release]; !ok {
+			seen[receipt.Release], releases = len(releases), append(releases, receipt.Release)
+		}
+		rows = append(rows, receiptRow{Line: line, release: seen[receipt.Release]})
+	}
+	return rows, releases, lines.Err()
+}

@@ -1,0 +1,24 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/tapseal/tapseal/internal/cluster"
+)
+
+type rehearseCmd struct {
+	Dir string `required:"" type:"path" placeholder:"D" help:"Where to make a folder for each host."`
+	deploymentFlags
+}
+
+func (c rehearseCmd) Run() error {
+	plan, err := c.plan()
+	if err != nil {
+		return err
+	}
+	if err := cluster.Rehearse(c.Dir, plan); err != nil {
+		return err
+	}
+	fmt.Printf("%s has a folder for each host. Copy each to its host, and there run: tapseal up --dir FOLDER\n", c.Dir)
+	return nil
+}

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster"
+)
+
+type upCmd struct {
+	Dir      string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder. If it holds a cluster already, that one is resumed."`
+	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: flat out)."`
+	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator or a checker misbehave."`
+	Restart  bool     `default:"true" negatable:"" help:"Restart nodes that die (the default)."`
+	Bare     bool     `help:"Run only the model behind the same HTTP server, with no audit."`
+	NodeFlag []string `sep:"none" placeholder:"WHO=FLAG" help:"Give a flag of \"tapseal node\" to a role or to one node."`
+
+	New shapeFlags `embed:"" group:"For a new cluster"`
+}
+
+// shapeFlags describe a new cluster on this machine.
+type shapeFlags struct {
+	Taps      int    `default:"4" help:"Links, each with its tap."`
+	Replicas  int    `default:"3" help:"Replicas: 3 or 5."`
+	Vaults    int    `default:"9" help:"Vaults."`
+	Gateways  int    `help:"Gateways (default: one for each tap, and at least two)."`
+	Replayers int    `default:"1" help:"Replayers for each checker."`
+	Hosts     string `type:"existingfile" placeholder:"FILE" help:"Instead of those counts, give each node an address and a command prefix, as in \"10.0.0.1 tap-0..3 -- ip netns exec a\"."`
+	planFlags
+}
+
+func (f shapeFlags) plan() (cluster.Plan, error) {
+	if f.Hosts != "" {
+		return deploymentFlags{Hosts: f.Hosts, planFlags: f.planFlags}.plan()
+	}
+	return f.planFlags.plan(cluster.OneHost(map[string]int{
+		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, f.Taps)), "vault": f.Vaults, "replica": f.Replicas,
+		"office": 1, "checker": audit.Checkers, "replayer": audit.Checkers * f.Replayers,
+	}))
+}
+
+func (c upCmd) Run(ctx context.Context) error {
+	return c.up(ctx, slog.New(slog.NewTextHandler(os.Stderr, nil)), func(m cluster.Manifest) {
+		fmt.Printf("%d nodes are serving. Ctrl-C stops them.\n  links    %s\n", len(m.Nodes), strings.Join(m.Links, " "))
+		if m.Console != "" {
+			fmt.Printf("  console  %s\n", m.Console)
+		}
+	})
+}
+
+func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Manifest)) error {
+	plan, err := c.New.plan()
+	if err != nil {
+		return err
+	}
+	opts := cluster.Options{Flags: map[string][]string{}, Restart: c.Restart, Bare: c.Bare, Log: log, Serving: serving}
+	give := func(flag string, to ...string) {
+		for _, who := range to {
+			opts.Flags[who] = append(opts.Flags[who], flag)
+		}
+	}
+	if c.Pace != 0 {
+		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // a tap's flags are also a bare server's
+	}
+	for _, cheat := range c.Cheat {
+		// Only the party that misbehaves is told.
+		switch kind, _, _ := strings.Cut(cheat, "="); kind {
+		case "bypass":
+			opts.Bypass = true
+		case "lying-checker":
+			give("--cheat="+cheat, "checker-2")
+		default:
+			give("--cheat="+cheat, "gateway", "vault")
+		}
+	}
+	for _, nodeFlag := range c.NodeFlag {
+		who, flag, ok := strings.Cut(nodeFlag, "=")
+		if !ok {
+			return fmt.Errorf("--node-flag %q should be like gateway-0=--pace=20", nodeFlag)
+		}
+		give(flag, who)
+	}
+	return cluster.Up(ctx, c.Dir, plan, opts)
+}

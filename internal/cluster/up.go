@@ -1,0 +1,126 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// Options say how one run of a cluster goes. None of them is remembered.
+type Options struct {
+	Flags   map[string][]string // further flags of "tapseal node", by role or by name
+	Restart bool                // start a node again when it dies
+	Bare    bool                // run only a bare server at each tap's address
+	Bypass  bool                // put a bare server at the address of a tap that dies
+	Log     *slog.Logger
+
+	// Serving is called once every node is ready and cluster.json is written.
+	Serving func(Manifest)
+}
+
+// Up runs the nodes of the cluster in dir until ctx ends, and returns once all
+// are gone. If dir holds no cluster yet, Up first creates one from the plan.
+func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	d := Dir(dir)
+	lock, err := d.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := os.RemoveAll(d.manifest()); err != nil { // a killed supervisor leaves it behind
+		return err
+	}
+	if _, err := os.Stat(d.placements()); errors.Is(err, fs.ErrNotExist) {
+		if err := create(plan, func(string) Dir { return d }); err != nil {
+			return err
+		}
+	}
+	manifest, err := d.plannedManifest(opts)
+	if err != nil {
+		return err
+	}
+	s := &supervisor{dir: d, opts: opts, manifest: manifest}
+	return s.run(ctx)
+}
+
+// lock keeps a second supervisor out of the folder until the file is closed.
+func (d Dir) lock() (*os.File, error) {
+	if err := os.MkdirAll(d.path("logs"), 0o755); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		folder.Close()
+		return nil, fmt.Errorf("the cluster in %s is already up", d)
+	}
+	return folder, nil
+}
+
+// plannedManifest returns the folder's manifest, with no pids yet.
+func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
+	a, err := accord.Load(d.Accord())
+	if err != nil {
+		return m, err
+	}
+	for _, n := range a.Nodes {
+		if n.Role == audit.Tap {
+			m.Links = append(m.Links, n.Public)
+		} else if n.Role == audit.Office && !opts.Bare {
+			m.Console = n.Public
+		}
+	}
+	var placed []placement
+	if err := readJSON(d.placements(), &placed); err != nil {
+		return m, err
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return m, err
+	}
+	for _, at := range placed {
+		role, _ := splitName(at.Name)
+		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: d.Log(at.Name), Monitor: "http://" + at.Monitor}
+		n.Argv = slices.Concat(at.Prefix,
+			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},
+			opts.Flags[role], opts.Flags[n.Name])
+		switch {
+		case opts.Bare && role != "tap":
+			continue
+		case opts.Bare:
+			n.Argv = append(n.Argv, "--bare")
+		case role == replayer:
+			n.Argv = append(n.Argv, "--replayer")
+		}
+		m.Nodes = append(m.Nodes, n)
+	}
+	return m, nil
+}
+
+// KeyNames returns the names of the keys in the folder.
+func (d Dir) KeyNames() []string {
+	entries, _ := os.ReadDir(d.path("keys"))
+	var names []string
+	for _, entry := range entries {
+		if name, ok := strings.CutSuffix(entry.Name(), ".key"); ok {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Monitor returns the handler for those who run the node: /metrics for
+// Prometheus, /healthz, which succeeds while the process is alive, and /readyz,
+// which says why if the node cannot do its work. Call it once.
+func (s *Self) Monitor() http.Handler {
+	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.Gauge("ready", "1 if the node can do its work, and 0 if not.", func() float64 {
+		if s.Ready() != nil {
+			return 0
+		}
+		return 1
+	})
+	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
+		return float64(len(s.Accord().Amendments()))
+	})
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := s.Ready(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	return mux
+}
