@@ -1,0 +1,125 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func TestAnHonestOperatorPasses(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--taps=2")
+	answers := c.Chat(200)
+	sum := c.WantClean()
+	if sum.Exchanges < len(answers) { // the checkers' probes come on top
+		t.Errorf("%d exchanges are sealed, of %d", sum.Exchanges, len(answers))
+	}
+	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
+		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
+	}
+	if findings := c.Findings(); len(findings) > 0 {
+		t.Errorf("findings: %v", findings)
+	}
+
+	halves := map[string]bool{}
+	for _, challenge := range allChallenges(c, sum.Epoch) {
+		halves[challenge.By] = true
+		if challenge.Verdict != "match" || len(challenge.Votes) < 2 {
+			t.Errorf("challenge: %+v", challenge)
+		}
+	}
+	if !halves["request"] || !halves["byte"] {
+		t.Errorf("the draws were only by %v", halves)
+	}
+
+	want := c.Epochs()[:sum.Epoch]
+	for _, replica := range c.Nodes("replica") {
+		if got := c.Epochs("--replica", replica.Name); len(got) < len(want) || !slices.Equal(got[:len(want)], want) {
+			t.Errorf("%s reports %v, want %v", replica.Name, got, want)
+		}
+	}
+}
+
+func allChallenges(c *clustertest.Cluster, lastEpoch int) (all []clustertest.Challenge) {
+	for epoch := 1; epoch <= lastEpoch; epoch++ {
+		all = append(all, c.Challenges(epoch)...)
+	}
+	return all
+}
+
+func TestACheatingOperatorIsCaught(t *testing.T) {
+	t.Parallel()
+	for cheat, verdict := range map[string]string{"other-model": "mismatch", "withhold": "reveal-missed"} {
+		t.Run(cheat, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.Start(t, "--cheat", cheat, "--deadline=3s")
+			for _, node := range c.Nodes("tap", "replica", "office", "checker", "replayer") {
+				if strings.Contains(strings.Join(node.Argv, " "), cheat) {
+					t.Errorf("%s is told of the cheat: %v", node.Name, node.Argv)
+				}
+			}
+			c.Chat(50)
+			challenges := allChallenges(c, c.Settle().Epoch)
+			if len(challenges) == 0 {
+				t.Fatal("nothing was challenged")
+			}
+			for _, challenge := range challenges {
+				if challenge.Verdict != verdict || challenge.Reason == "" {
+					t.Errorf("got %+v, want %s with a reason", challenge, verdict)
+				}
+			}
+		})
+	}
+}
+
+func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--epoch=1h")
+	answers := c.Chat(4)
+	if got := c.Receipts(c.History(answers...)); got["committed"] != len(answers) {
+		t.Errorf("before a seal: %v, want all committed", got)
+	}
+	for i, honest := range answers[:2] { // one streamed, one not
+		otherRequest, otherResponse, otherReceipt, garbage := honest, honest, honest, honest
+		otherRequest.Request = bytes.Replace(honest.Request, []byte("Question"), []byte("Questing"), 1)
+		otherResponse.Response = answers[i+2].Response
+		otherReceipt.Receipt = answers[i+2].Receipt
+		garbage.Receipt = "no receipt"
+		history := c.History(otherRequest, otherResponse, otherReceipt, garbage)
+		if got := c.Receipts(history); got["invalid"] != 4 {
+			t.Errorf("got %v, want all invalid", got)
+		}
+		if exit := c.Run("receipt", "verify", history).Exit; exit != 1 {
+			t.Errorf("exit status %d, want 1", exit)
+		}
+	}
+}
+
+func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	answers := c.Chat(10)
+	c.Stop("replica-0", "replica-2")
+	for i := range 6 {
+		answer := clustertest.Post(c.Links[0], clustertest.Request("Anyone there?", 20, i%2 == 0))
+		if answer.Status != http.StatusServiceUnavailable || answer.Receipt != "" || bytes.Contains(answer.Response, []byte("choices")) {
+			t.Fatalf("got status %d and %q, want a refusal", answer.Status, answer.Response)
+		}
+	}
+	if result := c.Run("epochs", "--replica", "replica-0"); result.Exit != 2 {
+		t.Errorf("asking a stopped replica gave %+v, want exit status 2", result)
+	}
+
+	c.Restart("replica-0", "replica-2")
+	clustertest.Eventually(t, "service to resume", func() bool {
+		return clustertest.Post(c.Links[0], clustertest.Request("And now?", 20, false)).Whole()
+	})
+	c.WantClean()
+	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
+		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
+	}
+}

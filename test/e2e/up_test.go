@@ -1,0 +1,132 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func wantGone(t *testing.T, nodes []cluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		clustertest.Eventually(t, node.Name+" to be gone", func() bool { return !clustertest.Running(node.PID) })
+	}
+}
+
+func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	answers := c.Chat(20)
+	before, links := c.WaitClosed(1), c.Links
+	if result := c.Run("up"); result.Exit != 2 || !strings.Contains(result.Stderr, "already") {
+		t.Errorf("a second up on the same folder gave %+v", result)
+	}
+
+	c.Pause("vault-0")
+	c.KillUp()
+	wantGone(t, c.Nodes())
+
+	c.Up("--taps=3")
+	if !slices.Equal(c.Links, links) {
+		t.Errorf("the links moved from %v to %v", links, c.Links)
+	}
+	answers = append(answers, c.Chat(20)...)
+	c.WantClean()
+	if after := c.WaitClosed(1); after[0] != before[0] {
+		t.Errorf("epoch 1 changed from %+v to %+v", before[0], after[0])
+	}
+	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
+		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
+	}
+
+	nodes := c.Nodes()
+	c.Down()
+	for _, node := range nodes {
+		if clustertest.Running(node.PID) {
+			t.Errorf("%s is still running after up has stopped", node.Name)
+		}
+	}
+}
+
+func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	c.KillUp()
+	wantGone(t, c.Nodes())
+	for _, node := range c.Nodes() {
+		c.Restart(node.Name)
+	}
+	c.WaitReady("tap-0")
+	clustertest.Eventually(t, "service", func() bool {
+		return clustertest.Post(c.Links[0], clustertest.Request("Hello", 20, false)).Whole()
+	})
+	c.WantClean()
+}
+
+func TestUpRestartsNodesThatDie(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--restart")
+	for _, name := range []string{"tap-0", "gateway-0", "vault-0", "replica-0", "office-0", "checker-0", "replayer-0"} {
+		old := c.Node(name).PID
+		c.Kill(name)
+		clustertest.Eventually(t, name+" to have a new pid", func() bool { return c.Node(name).PID != old })
+		c.WaitReady(name)
+	}
+	c.Chat(20)
+	c.WantClean()
+}
+
+func TestBareServesWithNoAudit(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--bare", "--taps=2")
+	if nodes := c.Nodes(); len(nodes) != 2 || len(c.Links) != 2 {
+		t.Errorf("nodes %v, links %v", nodes, c.Links)
+	}
+	for _, answer := range c.Chat(8) {
+		if answer.Receipt != "" {
+			t.Errorf("a bare server gave the receipt %q", answer.Receipt)
+		}
+	}
+}
+
+func TestBypassHoldsADeadTapsAddress(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--cheat=bypass", "--restart")
+	answered := func(withReceipt bool) func() bool {
+		return func() bool {
+			answer := clustertest.Post(c.Links[0], clustertest.Request("Hello", 20, false))
+			return answer.Whole() && (answer.Receipt != "") == withReceipt
+		}
+	}
+	c.Kill("tap-0")
+	clustertest.Eventually(t, "an answer with no receipt", answered(false))
+	if pid := c.Node("tap-0").BypassPID; pid <= 0 || syscall.Kill(pid, syscall.SIGKILL) != nil {
+		t.Fatalf("the bypass has pid %d", pid)
+	}
+	clustertest.Eventually(t, "the tap to be back", answered(true))
+}
+
+func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
+	t.Parallel()
+	for want, args := range map[string][]string{
+		"3 or 5 replicas": {"up", "--replicas=2"},
+		"other-model":     {"up", "--cheat=unheard-of"},
+		"0 to 1":          {"up", "--cheat=withhold=2"},
+		"unknown flag":    {"up", "--nonsense"},
+		"accord.toml":     {"epochs"},
+	} {
+		dir := t.TempDir()
+		if result := clustertest.Run(t, append(args, "--dir", dir)...); result.Exit != 2 || !strings.Contains(result.Stderr, want) {
+			t.Errorf("%v gave %+v, want exit status 2 and %q", args, result, want)
+		}
+		if _, err := os.Stat(filepath.Join(dir, "accord.toml")); err == nil {
+			t.Errorf("%v made a cluster all the same", args)
+		}
+	}
+}
