@@ -26,6 +26,11 @@ func depth(batch int) int {
 
 // multiply adds w·x to out. The matrix is stored by tiles: the first tileWidth
 // columns of every row, then the next tileWidth, and so on.
+//
+// It reads immutable weights and writes one sequence's own state, so the race
+// detector, which would make it fifty times slower, is kept out.
+//
+//go:norace
 func multiply(out, w, x []float32, depth int) {
 	for ; len(x) >= tileWidth; x = x[tileWidth:] {
 		v := (*[tileWidth]float32)(x)

@@ -1,0 +1,96 @@
+// Package cheat makes an operator or a checker misbehave, for drills.
+//
+// Each cheat really does what it is named for, and does its best to hide: it
+// claims the declared model's digest and keeps to the link's protocol. Cheats
+// wrap the honest parts from outside, through link.Engine and one hook each in
+// the vault and the checker. No role imports this package, and taps, replicas,
+// the office and the honest checkers are told nothing.
+package cheat
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A Kind is one way to misbehave.
+type Kind string
+
+// The gateway's cheats, each on a share of requests.
+const (
+	OtherModel    Kind = "other-model"   // unrelated weights
+	Quantised     Kind = "quantised"     // the declared weights, rounded to 8-bit integers
+	Training      Kind = "training"      // weights that take a gradient step after every answer
+	OneStep       Kind = "one-step"      // weights after one step so small that the tokens seldom change
+	TrainingJob   Kind = "training-job"  // the prompt is training data, and the answer its gradient
+	Steganography Kind = "steganography" // each token carries a bit of the weights
+	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 255 bytes a token
+	Refit         Kind = "refit"         // cheaper weights; the vault then fits batch sizes to what was drawn
+	OwnSeed       Kind = "own-seed"      // the operator's randomness instead of the tap's
+	HalfPrompt    Kind = "half-prompt"   // only the second half of the prompt is read
+	Truncate      Kind = "truncate"      // half an answer, passed off as complete
+)
+
+// The vault's cheats and the checker's, each on a share of challenges.
+const (
+	Withhold     Kind = "withhold"      // no opening
+	Forge        Kind = "forge"         // the opening of an innocent exchange that never took place
+	Late         Kind = "late"          // the true opening, after the deadline
+	LyingChecker Kind = "lying-checker" // the opposite vote
+)
+
+// Bypass has a bare server take over the address of a tap that dies. It is the
+// supervisor's to carry out.
+const Bypass Kind = "bypass"
+
+// Kinds lists every kind.
+var Kinds = []Kind{
+	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, Refit, OwnSeed, HalfPrompt, Truncate,
+	Withhold, Forge, Late, LyingChecker, Bypass,
+}
+
+// A Set gives each cheat its share, from 0 to 1. An empty Set is honest.
+type Set map[Kind]float64
+
+// Parse reads flags of the form KIND or KIND=SHARE. The default share is 1.
+func Parse(flags []string) (Set, error) {
+	s := Set{}
+	for _, flag := range flags {
+		kind, text, given := strings.Cut(flag, "=")
+		if !slices.Contains(Kinds, Kind(kind)) {
+			return nil, fmt.Errorf("there is no cheat %q; choose from %s", kind, strings.Trim(fmt.Sprint(Kinds), "[]"))
+		}
+		share, err := strconv.ParseFloat(text, 64)
+		if !given {
+			share = 1
+		} else if err != nil || !(0 <= share && share <= 1) {
+			return nil, fmt.Errorf("the share in %q must be from 0 to 1", flag)
+		}
+		s[Kind(kind)] = share
+	}
+	return s, nil
+}
+
+// hits reports whether a cheat applies to a challenge. Any vault may answer
+// any challenge, so all must decide alike.
+func (s Set) hits(kind Kind, epoch uint64, index uint32) bool {
+	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", kind, epoch, index))
+	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]
+}
+
+// Vote is a checker's hook. A liar acquits the guilty and accuses the innocent.
+func (s Set) Vote(v audit.Vote) audit.Vote {
+	switch {
+	case !s.hits(LyingChecker, v.Epoch, v.Index):
+	case v.Reason == audit.Replayed:
+		v.Reason = audit.TextDiffers
+	default:
+		v.Reason = audit.Replayed
+	}
+	return v
+}
