@@ -123,7 +123,7 @@ func (s shares) at(u float64) int {
 }
 
 // lexiconSize sets how well the prose compresses: see TestProseCompressesLikeText.
-const lexiconSize = 12000
+const lexiconSize = 30000
 
 var suffixes = []string{"", "", "", "", "", "es", "ed", "ing", "er"}
 

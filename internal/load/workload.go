@@ -11,7 +11,7 @@ import (
 const (
 	bytesPerToken = 4
 	promptMean    = 1155
-	promptSigma   = 0.63 // p99 is about 4,100 tokens
+	promptSigma   = 0.63  // p99 is about 4,100 tokens
 	answerSigma   = 0.504 // p99 is about 600 tokens
 	longPrompt    = 100_000
 

@@ -15,6 +15,10 @@ import (
 // minUploadRate, in bytes a second, is what a client must keep up once the server's patience is spent.
 const minUploadRate = 32 << 10
 
+// maxDrain is how much of a refused body is read and dropped. Many clients read
+// nothing until they have sent it all, and would see only a broken connection.
+const maxDrain = 8 * MaxBody
+
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.Patience)) // net/http drains bodies that we do not read
@@ -23,7 +27,14 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case chat && r.Method == http.MethodPost:
 		if e := s.complete(w, r, control); e != nil {
 			_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
+			_ = control.EnableFullDuplex()
+			if e == errStalled || e == errBody || e == errTooLarge {
+				w.Header().Set("Connection", "close")
+			}
 			s.reject(w, e)
+			if r.ProtoMajor == 1 && e != errStalled && r.Header.Get("Expect") == "" && control.Flush() == nil {
+				_, _ = io.CopyN(io.Discard, r.Body, maxDrain)
+			}
 		}
 	case !chat && !oneModel && r.URL.Path != "/v1/models":
 		s.reject(w, errNotFound)

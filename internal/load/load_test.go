@@ -1,0 +1,232 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
+)
+
+// A release is what a stand-in tap is about to send. A test may spoil it.
+type release struct {
+	text, receipt []byte
+	tokens        int
+	ending        audit.Ending
+	delay         time.Duration
+}
+
+// serve starts a stand-in tap that answers in two releases, and returns a load for it.
+func serve(t *testing.T, spoil func(*release)) Config {
+	c := nodetest.New(t, nil)
+	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.Ending), error) {
+		go func() {
+			var text []byte
+			for i, ending := range []audit.Ending{audit.Open, audit.Length} {
+				r := release{tokens: (int(call.Request.MaxTokens) + i) / 2, ending: ending}
+				r.text = bytes.Repeat([]byte("é\n"), r.tokens)
+				text = append(text, r.text...)
+				r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, text)
+				spoil(&r)
+				time.Sleep(r.delay)
+				call.Release(r.text, r.tokens, r.ending, r.receipt)
+			}
+		}()
+		return func(audit.Ending) {}, nil
+	}, openai.Options{})
+	return Config{Links: []string{"http://" + address}, Accord: c.Accord, Rate: 200, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
+}
+
+func run(t *testing.T, c Config) *Result {
+	t.Helper()
+	r, err := Run(t.Context(), c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Counts().Sent == 0 {
+		t.Fatal("nothing was sent")
+	}
+	return r
+}
+
+func honest(*release) {}
+
+func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
+	for _, every := range []bool{false, true} {
+		var history bytes.Buffer
+		c := serve(t, honest)
+		c.History, c.EveryRelease, c.Long = &history, every, 0.05
+		r := run(t, c)
+		if n := r.Counts(); n.Answered != n.Sent || r.Group(Long).Answered == 0 || int64(bytes.Count(history.Bytes(), []byte("\n"))) != n.Sent {
+			t.Fatalf("%+v: %v", n, r.Group(Ordinary).Reasons)
+		}
+		for line := range bytes.Lines(history.Bytes()) {
+			var e Entry
+			if err := json.Unmarshal(line, &e); err != nil || bytes.Contains(e.Response, []byte("tapseal-receipt")) {
+				t.Fatalf("%v in %s", err, e.Response)
+			}
+			if _, err := openai.CheckReceipt(c.Accord, e.Request, e.Response, e.Receipt); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestNoSpoiledAnswerCounts(t *testing.T) {
+	last := func(spoil func(*release)) func(*release) {
+		return func(r *release) {
+			if r.ending != audit.Open {
+				spoil(r)
+			}
+		}
+	}
+	for reason, spoil := range map[string]func(*release){
+		"an invalid receipt":             last(func(r *release) { r.text[len(r.text)-1] = '!' }),
+		"text without a receipt":         last(func(r *release) { r.receipt = nil }),
+		"an answer of the wrong length":  last(func(r *release) { r.tokens-- }),
+		"a malformed event":              last(func(r *release) { r.text[0] = 0xff }),
+		"stream cut with an error event": last(func(r *release) { r.ending = audit.Aborted }),
+		"status 429":                     func(r *release) { *r = release{ending: audit.Overloaded} },
+	} {
+		if got := run(t, serve(t, spoil)).Group(Ordinary); got.Answered > 0 || got.Reasons[reason] == 0 {
+			t.Errorf("want %q, got %+v: %v", reason, got.Counts, got.Reasons)
+		}
+	}
+
+	c := serve(t, func(r *release) {
+		if r.ending == audit.Open {
+			r.receipt = nil
+		}
+	})
+	c.EveryRelease, c.Unstreamed = true, 0
+	if n := run(t, c).Counts(); n.Wrong != n.Sent {
+		t.Errorf("with a release that lacks its receipt: %+v", n)
+	}
+}
+
+func TestWaitingForAConnectionIsLatency(t *testing.T) {
+	c := serve(t, func(r *release) { r.delay = 10 * time.Millisecond })
+	c.Connections, c.Unstreamed = 1, 0
+	got := run(t, c).Group(Ordinary)
+	if least := time.Duration(got.Sent)*20*time.Millisecond - c.Duration; got.Answered != got.Sent || got.Total.At(100) < least || got.WorstSecond() < least {
+		t.Errorf("%+v, the slowest in %v; want at least %v", got.Counts, got.Total.At(100), least)
+	}
+	if got.Gap.At(50) < 5*time.Millisecond || got.FirstToken.At(50) >= got.Total.At(50) {
+		t.Errorf("the medians are: gap %v, first token %v, total %v", got.Gap.At(50), got.FirstToken.At(50), got.Total.At(50))
+	}
+}
+
+func TestUnrulyClientsDoEverythingAndAreCountedApart(t *testing.T) {
+	c := serve(t, honest)
+	c.Unruly, c.Rate = 0.7, 500
+	r := run(t, c)
+	ordinary, unruly := r.Group(Ordinary), r.Group(Unruly)
+	if ordinary.Answered != ordinary.Sent || unruly.Wrong > 0 || unruly.Answered == 0 || len(unruly.Reasons) != 5 {
+		t.Errorf("ordinary %+v; unruly %+v: %v", ordinary.Counts, unruly.Counts, unruly.Reasons)
+	}
+}
+
+func TestSilenceTimesOutAndARunCanBeStopped(t *testing.T) {
+	var heard atomic.Int32
+	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		heard.Add(1)
+		<-r.Context().Done()
+	}))
+	defer silent.Close()
+	c := Config{Links: []string{silent.URL}, Rate: 100, Duration: 100 * time.Millisecond, Timeout: 200 * time.Millisecond}
+	if n := run(t, c).Counts(); n.Failed != n.Sent {
+		t.Errorf("%+v", n)
+	}
+
+	ctx, stop := context.WithCancel(t.Context())
+	c.Duration, c.Timeout, c.Progress = time.Hour, time.Hour, func(Counts) { stop() }
+	if r, err := Run(ctx, c); err != nil || r.Counts().Sent > 0 || r.Seconds > 100 || heard.Load() == 0 {
+		t.Errorf("%+v, %v", r, err)
+	}
+}
+
+func TestResultsMergeAsIfFromOneGenerator(t *testing.T) {
+	start := time.Now()
+	whole, parts := newResult(start), []*Result{newResult(start), newResult(start)}
+	for i := range 1000 {
+		s := &sample{outcome: outcome(i % 7 / 5), reason: "r", tokens: i, stream: true, first: 1e6, gap: 2e6, total: time.Duration(i*i) * 1e3}
+		whole.Group(Ordinary).record(i%3, s)
+		parts[i/900].Group(Ordinary).record(i%3, s)
+	}
+	encode := func(results ...*Result) *bytes.Buffer {
+		var b bytes.Buffer
+		for _, r := range results {
+			json.NewEncoder(&b).Encode(r)
+		}
+		return &b
+	}
+	merged, err := Merged(encode(parts...))
+	if err != nil || encode(merged).String() != encode(whole).String() {
+		t.Errorf("%v; got %s, want %s", err, encode(merged), encode(whole))
+	}
+	if _, err := Merged(encode(whole, newResult(start.Add(time.Minute)))); err == nil {
+		t.Error("runs at different times were merged")
+	}
+}
+
+func TestALargePoolDialsFromSeveralAddresses(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux answers on all of 127/8")
+	}
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	address := l.Addr().String()
+	p := &pool{generator: &generator{ctx: t.Context(), Config: Config{Timeout: time.Minute}}, url: &url.URL{Host: address}, address: address, limit: 50_000}
+	sources := map[string]bool{}
+	for range 8 {
+		conn, _, err := p.dial()
+		if err != nil {
+			t.Fatal(err)
+		}
+		sources[conn.LocalAddr().(*net.TCPAddr).IP.String()] = true
+		conn.Close()
+	}
+	if len(sources) != 4 {
+		t.Error(sources)
+	}
+}
+
+// FuzzReadResponse holds that a body is read as net/http reads it, whenever both read one.
+func FuzzReadResponse(f *testing.F) {
+	f.Add("HTTP/1.1 200 OK\r\nContent-Length: 2\r\nTapseal-Receipt: r\r\n\r\nhi")
+	f.Add(fmt.Sprintf("HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n1000\r\n%4096s\r\n0\r\n\r\n", ""))
+	f.Fuzz(func(t *testing.T, response string) {
+		in := bufio.NewReader(strings.NewReader(response))
+		h, err := readHead(in)
+		if err != nil {
+			return
+		}
+		got, err := readBody(in, h, nil, nil)
+		twin, twinErr := http.ReadResponse(bufio.NewReader(strings.NewReader(response)), nil)
+		if err != nil || twinErr != nil || twin.StatusCode != 200 {
+			return
+		}
+		if want, err := io.ReadAll(twin.Body); err == nil && !bytes.Equal(got, want) {
+			t.Fatalf("read %q, not %q", got, want)
+		}
+	})
+}

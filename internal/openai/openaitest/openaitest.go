@@ -1,0 +1,48 @@
+// Package openaitest runs a link's HTTP server for a test, on a backend that the test writes.
+package openaitest
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+// A Backend is the Start of a backend that has the model nano.
+type Backend func(*openai.Call) (func(audit.Ending), error)
+
+func (Backend) Models() []string                                   { return []string{"nano"} }
+func (b Backend) Start(c *openai.Call) (func(audit.Ending), error) { return b(c) }
+
+// Serve serves a backend until the test ends, and returns its address.
+func Serve(t testing.TB, b Backend, o openai.Options) string {
+	t.Helper()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- openai.Serve(ctx, l, b, o) }()
+	t.Cleanup(func() {
+		if stop(); <-done != nil {
+			t.Error("the server failed")
+		}
+	})
+	return l.Addr().String()
+}
+
+// Receipt returns the named tap's receipt for a request and the text so far.
+func Receipt(c *nodetest.Cluster, tap string, q *link.Request, text []byte) []byte {
+	r := audit.Receipt{Piece: 1, Size: 1, Salt: audit.Salt{1}, Metadata: audit.Hash{2}}
+	digest := audit.Digest(link.TextHash(c.Accord, r.Salt, q, text), r.Metadata)
+	frame := audit.FrameTree([]audit.Leaf{{Size: 7}, {Digest: digest, Size: r.Size}, {Size: 9}})
+	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 3, Root: frame.Root()}
+	r.Path = frame.AppendPath(nil, int(r.Piece))
+	c.Sign(&r.Release, tap)
+	return r.Append(nil)
+}

@@ -1,0 +1,399 @@
+package openai_test
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	sdk "github.com/openai/openai-go/v3"
+	"github.com/openai/openai-go/v3/option"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
+)
+
+const (
+	unstreamed = `{"model":"nano","messages":[{"role":"user","content":"hi"}]}`
+	streamed   = `{"model":"nano","messages":[{"role":"user","content":"hi"}],"stream":true}`
+	path       = "/v1/chat/completions"
+)
+
+// A stage is a server whose backend the test plays by hand.
+type stage struct {
+	*testing.T
+	address, url string
+	client       *http.Client
+	calls        chan *openai.Call
+	cancels      chan audit.Ending
+}
+
+func newStage(t *testing.T, o openai.Options) *stage {
+	s := &stage{T: t, calls: make(chan *openai.Call, 100), cancels: make(chan audit.Ending, 100)}
+	s.address = openaitest.Serve(t, func(c *openai.Call) (func(audit.Ending), error) {
+		s.calls <- c
+		return func(why audit.Ending) { s.cancels <- why }, nil
+	}, o)
+	s.url, s.client = "http://"+s.address, &http.Client{Transport: new(http.Transport)}
+	return s
+}
+
+// overEachProtocol runs a test over HTTP/1.1, with and without TLS, and over HTTP/2.
+func overEachProtocol(t *testing.T, o openai.Options, test func(*stage)) {
+	donor := httptest.NewTLSServer(nil) // of a certificate
+	defer donor.Close()
+	for _, name := range []string{"http1", "http1+tls", "http2+tls"} {
+		t.Run(name, func(t *testing.T) {
+			if name == "http1" {
+				test(newStage(t, o))
+				return
+			}
+			o := o
+			o.TLS = &tls.Config{Certificates: donor.TLS.Certificates}
+			s := newStage(t, o)
+			transport := donor.Client().Transport.(*http.Transport).Clone()
+			transport.Protocols = new(http.Protocols)
+			transport.Protocols.SetHTTP1(name == "http1+tls")
+			transport.Protocols.SetHTTP2(name == "http2+tls")
+			s.url, s.client.Transport = "https://"+s.address, transport
+			test(s)
+		})
+	}
+}
+
+func await[T any](t *testing.T, c <-chan T) (v T) {
+	t.Helper()
+	select {
+	case v = <-c:
+	case <-time.After(30 * time.Second):
+		t.Fatalf("no %T came", v)
+	}
+	return v
+}
+
+// post sends a request in the background, with pairs of header names and values.
+func (s *stage) post(body string, header ...string) <-chan *http.Response {
+	done := make(chan *http.Response, 1)
+	request, _ := http.NewRequestWithContext(s.Context(), "POST", s.url+path, strings.NewReader(body))
+	for ; len(header) > 0; header = header[2:] {
+		request.Header.Set(header[0], header[1])
+	}
+	go func() {
+		if response, err := s.client.Do(request); err == nil {
+			done <- response
+		}
+	}()
+	return done
+}
+
+// dial sends raw bytes.
+func (s *stage) dial(request string) (*net.TCPConn, *bufio.Reader) {
+	conn, err := net.Dial("tcp", s.address)
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(30 * time.Second))
+	io.WriteString(conn, request)
+	return conn.(*net.TCPConn), bufio.NewReader(conn)
+}
+
+func head(length int) string {
+	return fmt.Sprintf("POST %s HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n", path, length)
+}
+
+func (s *stage) read(in *bufio.Reader) *http.Response {
+	s.Helper()
+	response, err := http.ReadResponse(in, nil)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return response
+}
+
+func (s *stage) body(r *http.Response) string {
+	s.Helper()
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return string(body)
+}
+
+func (s *stage) wantError(r *http.Response, status int, code string) {
+	s.Helper()
+	var e struct {
+		Error struct{ Message, Type, Code string }
+	}
+	body := s.body(r)
+	if json.Unmarshal([]byte(body), &e) != nil || r.StatusCode != status || e.Error.Code != code || e.Error.Message == "" ||
+		e.Error.Type == "" || r.Header.Get("Content-Type") != "application/json" || strings.Contains(body, "Secret") {
+		s.Errorf("got %d %s, want %d %s", r.StatusCode, body, status, code)
+	}
+}
+
+func (s *stage) sdk() sdk.Client {
+	return sdk.NewClient(option.WithBaseURL(s.url+"/v1"), option.WithAPIKey("key"), option.WithHTTPClient(s.client), option.WithMaxRetries(0))
+}
+
+var params = sdk.ChatCompletionNewParams{Model: "nano", Messages: []sdk.ChatCompletionMessageParamUnion{sdk.UserMessage("hi")}}
+
+func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
+	overEachProtocol(t, openai.Options{}, func(s *stage) {
+		go func() {
+			call := <-s.calls
+			call.Release([]byte("\"é\"\n"), 2, audit.Open, nil)
+			call.Release([]byte(call.Authorization), 3, audit.Stop, []byte("R"))
+		}()
+		var raw *http.Response
+		client := s.sdk()
+		got, err := client.Chat.Completions.New(s.Context(), params, option.WithResponseInto(&raw))
+		if err != nil {
+			s.Fatal(err)
+		}
+		if c := got.Choices[0]; c.Message.Content != "\"é\"\nBearer key" || c.FinishReason != "stop" || got.Model != "nano" ||
+			got.Usage.CompletionTokens != 5 || got.Usage.TotalTokens != 7 || raw.Header.Get(openai.ReceiptHeader) != "R" {
+			s.Errorf("got %s with %v", got.RawJSON(), raw.Header)
+		}
+		if list, err := client.Models.List(s.Context()); err != nil || len(list.Data) != 1 || list.Data[0].ID != "nano" {
+			s.Errorf("the models are %v, %v", list, err)
+		}
+	})
+}
+
+func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
+	overEachProtocol(t, openai.Options{}, func(s *stage) {
+		words, seen := []string{"one", " two", " three"}, make(chan bool, 10)
+		go func() {
+			call := <-s.calls
+			for _, word := range words {
+				call.Release([]byte(word), 1, audit.Open, []byte("R"))
+				<-seen
+			}
+			call.Release(nil, 0, audit.Length, []byte("R"))
+		}()
+		p, client := params, s.sdk()
+		p.StreamOptions.IncludeUsage = sdk.Bool(true)
+		stream := client.Chat.Completions.NewStreaming(s.Context(), p, option.WithHeader(openai.ReceiptsHeader, openai.EveryRelease))
+		var all sdk.ChatCompletionAccumulator
+		for stream.Next() {
+			all.AddChunk(stream.Current())
+			seen <- true
+		}
+		if stream.Err() != nil {
+			s.Fatal(stream.Err())
+		}
+		if c := all.Choices[0]; c.Message.Content != "one two three" || c.Message.Role != "assistant" || c.FinishReason != "length" || all.Usage.CompletionTokens != 3 {
+			s.Errorf("got %+v", all.ChatCompletion)
+		}
+	})
+}
+
+func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
+	for _, c := range []struct {
+		receipts string
+		ending   audit.Ending
+		want     string
+	}{
+		{"", audit.Stop, "a|b|R2|[DONE]|"},
+		{openai.EveryRelease, audit.Stop, "a|R1|b|R2|[DONE]|"},
+		{"", audit.Aborted, "a|b|R2|unavailable|"},
+	} {
+		overEachProtocol(t, openai.Options{}, func(s *stage) {
+			response := s.post(streamed, openai.ReceiptsHeader, c.receipts)
+			call := await(s.T, s.calls)
+			call.Release([]byte("a"), 1, audit.Open, []byte("R1"))
+			call.Release([]byte("b"), 1, c.ending, []byte("R2"))
+			call.Release([]byte("late"), 1, audit.Open, nil)
+			got := ""
+			for event := range strings.SplitSeq(strings.TrimSuffix(s.body(await(s.T, response)), "\n\n"), "\n\n") {
+				if a, err := openai.ReadAnswer([]byte(event)); err == nil {
+					event = string(a.Text) + a.Receipt + a.Cut
+				}
+				got += strings.TrimPrefix(event, "data: ") + "|"
+			}
+			if got != c.want || len(s.cancels) > 0 {
+				s.Errorf("got %s and %d cancellations, want %s", got, len(s.cancels), c.want)
+			}
+		})
+	}
+}
+
+func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
+	overEachProtocol(t, openai.Options{}, func(s *stage) {
+		response := s.post(streamed)
+		await(s.T, s.calls).Release(nil, 0, audit.Overloaded, []byte("R"))
+		s.wantError(await(s.T, response), 429, "overloaded")
+
+		response = s.post(unstreamed)
+		call := await(s.T, s.calls)
+		call.Release([]byte("Secret"), 1, audit.Open, nil)
+		call.Fail(errors.New("Secret"))
+		s.wantError(await(s.T, response), 503, "unavailable")
+
+		go func() {
+			call := <-s.calls
+			call.Release([]byte("a"), 1, audit.Open, nil)
+			call.Fail(openai.ErrUnavailable)
+		}()
+		client := s.sdk()
+		stream := client.Chat.Completions.NewStreaming(s.Context(), params)
+		if !stream.Next() || stream.Next() || stream.Err() == nil {
+			s.Errorf("a cut stream ended with %v", stream.Err())
+		}
+	})
+}
+
+func TestBadInputNeverReachesTheBackend(t *testing.T) {
+	overEachProtocol(t, openai.Options{MaxBody: 1000, MaxTokens: 10}, func(s *stage) {
+		s.wantError(await(s.T, s.post(`{"Secret`)), 400, "invalid_json")
+		s.wantError(await(s.T, s.post("")), 400, "invalid_json")
+		s.wantError(await(s.T, s.post(strings.Replace(streamed, "nano", "Secret", 1))), 404, "model_not_found")
+		s.wantError(await(s.T, s.post(strings.Replace(streamed, "{", `{"max_tokens":11,`, 1))), 400, "invalid_value")
+		s.wantError(await(s.T, s.post(streamed, openai.ReceiptsHeader, "Secret")), 400, "invalid_header")
+		s.wantError(await(s.T, s.post(streamed+strings.Repeat(" ", 1000))), 413, "request_too_large")
+		must := func(r *http.Response, err error) *http.Response {
+			if err != nil {
+				s.Fatal(err)
+			}
+			return r
+		}
+		undeclared := io.MultiReader(strings.NewReader(streamed + strings.Repeat(" ", 1000)))
+		s.wantError(must(s.client.Post(s.url+path, "", undeclared)), 413, "request_too_large")
+		s.wantError(must(s.client.Get(s.url+"/Secret")), 404, "unknown_url")
+		s.wantError(must(s.client.Get(s.url+path)), 405, "method_not_allowed")
+		if len(s.calls) > 0 {
+			s.Error("the backend was called")
+		}
+	})
+}
+
+func TestTheLargestBodyIsServedAndOneByteMoreIsNot(t *testing.T) {
+	s := newStage(t, openai.Options{})
+	body := strings.Replace(unstreamed, "hi", strings.Repeat("x", openai.MaxBody-len(unstreamed)+2), 1)
+	response := s.post(body)
+	await(t, s.calls).Release([]byte("a"), 1, audit.Stop, nil)
+	if r := await(t, response); r.StatusCode != 200 {
+		t.Error(r.Status)
+	}
+	s.wantError(await(t, s.post(body+" ")), 413, "request_too_large")
+
+	// Many clients read nothing until they have sent everything.
+	conn, in := s.dial(head(len(body) + 1))
+	if _, err := io.WriteString(conn, body+" "); err != nil {
+		t.Fatal(err)
+	}
+	s.wantError(s.read(in), 413, "request_too_large")
+}
+
+func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
+	s := newStage(t, openai.Options{Patience: 500 * time.Millisecond})
+	_, waiting := s.dial(head(len(streamed)) + streamed)
+	call := await(t, s.calls)
+	call.Release([]byte("a"), 1, audit.Open, nil)
+
+	_, in := s.dial(head(len(streamed)) + streamed[:10])
+	s.wantError(s.read(in), 408, "request_timeout")
+	_, in = s.dial(head(1)[:20])
+	if _, err := io.ReadAll(in); err != nil {
+		t.Errorf("a stalled head was not hung up on: %v", err)
+	}
+
+	call.Release([]byte("b"), 1, audit.Stop, nil)
+	if body := s.body(s.read(waiting)); !strings.HasSuffix(body, "[DONE]\n\n") {
+		t.Errorf("got %s", body)
+	}
+}
+
+func TestAClientThatLeavesIsCancelled(t *testing.T) {
+	overEachProtocol(t, openai.Options{}, func(s *stage) {
+		response := s.post(streamed)
+		await(s.T, s.calls).Release([]byte("a"), 1, audit.Open, nil)
+		await(s.T, response).Body.Close()
+		if why := await(s.T, s.cancels); why != audit.ClientGone {
+			s.Error(why)
+		}
+	})
+	s := newStage(t, openai.Options{})
+	conn, _ := s.dial(head(len(unstreamed)) + unstreamed)
+	await(t, s.calls)
+	conn.Close()
+	if why := await(t, s.cancels); why != audit.ClientGone {
+		t.Error(why)
+	}
+}
+
+func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
+	overEachProtocol(t, openai.Options{Patience: time.Second}, func(s *stage) {
+		s.post(streamed)
+		call, text := await(s.T, s.calls), []byte(strings.Repeat("x", 32<<10))
+		for tick, limit := time.Tick(time.Millisecond), time.After(30*time.Second); len(s.cancels) == 0; {
+			select {
+			case <-tick:
+				call.Release(text, 1, audit.Open, nil)
+			case <-limit:
+				s.Fatal("it was never cancelled")
+			}
+		}
+		if why := <-s.cancels; why != audit.SlowReader {
+			s.Error(why)
+		}
+	})
+}
+
+func TestExcessIsRefusedAtOnceAndRoomComesBack(t *testing.T) {
+	overEachProtocol(t, openai.Options{MaxCalls: 2, MaxBytes: 100 << 10}, func(s *stage) {
+		large := unstreamed + strings.Repeat(" ", 100<<10)
+		first := s.post(large)
+		held := await(s.T, s.calls)
+		s.wantError(await(s.T, s.post(large)), 429, "overloaded")
+		admit := func(body string) { // once the server has let go of the last call
+			for limit := time.After(30 * time.Second); ; {
+				select {
+				case <-s.post(body):
+				case <-s.calls:
+					return
+				case <-limit:
+					s.Fatal("there was never room")
+				}
+			}
+		}
+		admit(unstreamed)
+		s.wantError(await(s.T, s.post(unstreamed)), 429, "overloaded")
+		held.Fail(openai.ErrUnavailable)
+		await(s.T, first)
+		admit(large)
+	})
+}
+
+func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
+	s := newStage(t, openai.Options{})
+	go func() {
+		for i := range 5 {
+			(<-s.calls).Release(fmt.Append(nil, "answer ", i), 1, audit.Stop, nil)
+		}
+	}()
+	// All are sent before any is answered.
+	_, in := s.dial(head(len(streamed)) + streamed + head(1) + "{" + head(len(unstreamed)) + unstreamed +
+		"POST " + path + " HTTP/1.1\r\nHost: x\r\nTransfer-Encoding: chunked\r\n\r\n" + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed) +
+		"GET /v1/models/nano HTTP/1.1\r\nHost: x\r\n\r\n" +
+		strings.Replace(head(len(streamed)), "Host:", "Expect: 100-continue\r\nHost:", 1) + streamed +
+		strings.Replace(head(len(streamed)), "Host:", "Connection: close\r\nHost:", 1) + streamed)
+	for _, want := range []string{"answer 0", "invalid_json", "answer 1", "answer 2", `"id":"nano"`, "", "answer 3", "answer 4"} {
+		if body := s.body(s.read(in)); !strings.Contains(body, want) {
+			t.Fatalf("got %s, want %s", body, want)
+		}
+	}
+	if _, err := in.ReadByte(); err != io.EOF {
+		t.Errorf("the connection stayed open: %v", err)
+	}
+}
