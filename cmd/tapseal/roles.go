@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/operator/cheat"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 )
@@ -37,6 +38,10 @@ func (f roleFlags) runRole(ctx context.Context, self *node.Self) error {
 	if err != nil {
 		return err
 	}
+	cheats, err := cheat.Parse(f.Cheat)
+	if err != nil {
+		return err
+	}
 	engineOptions := model.Options{Pace: f.Pace, Metrics: self.Metrics}
 	switch role := self.Node().Role; {
 	case f.Bare && role == audit.Tap:
@@ -48,11 +53,11 @@ func (f roleFlags) runRole(ctx context.Context, self *node.Self) error {
 	case role == audit.Gateway:
 		engine := model.NewEngine(engineOptions)
 		defer engine.Close()
-		return gateway.Run(ctx, self, engine)
+		return gateway.Run(ctx, self, cheats.Engine(engine, f.Pace))
 	case role == audit.Vault:
-		return vault.Run(ctx, self, vault.Options{Capacity: f.Capacity})
+		return vault.Run(ctx, self, vault.Options{Capacity: f.Capacity, Reveal: cheats.Reveal(self)})
 	case role == audit.Checker:
-		return checker.Run(ctx, self, checker.Options{})
+		return checker.Run(ctx, self, checker.Options{Vote: cheats.Vote})
 	case role == audit.Office:
 		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, TLS: publicTLS})
 	default:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/operator/cheat"
 )
 
 type upCmd struct {
@@ -67,15 +68,19 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 	if c.Pace != 0 {
 		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // a tap's flags are also a bare server's
 	}
-	for _, cheat := range c.Cheat {
+	cheats, err := cheat.Parse(c.Cheat)
+	if err != nil {
+		return err
+	}
+	for kind, share := range cheats {
 		// Only the party that misbehaves is told.
-		switch kind, _, _ := strings.Cut(cheat, "="); kind {
-		case "bypass":
-			opts.Bypass = true
-		case "lying-checker":
-			give("--cheat="+cheat, "checker-2")
+		switch flag := fmt.Sprintf("--cheat=%s=%v", kind, share); kind {
+		case cheat.Bypass:
+			opts.Bypass = share > 0
+		case cheat.LyingChecker:
+			give(flag, "checker-2")
 		default:
-			give("--cheat="+cheat, "gateway", "vault")
+			give(flag, "gateway", "vault")
 		}
 	}
 	for _, nodeFlag := range c.NodeFlag {

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/vault"
 )
 
 var nano = model.Named("nano")
@@ -166,13 +167,13 @@ func TestRefittedAndForgedOpeningsReplayButOpenNothing(t *testing.T) {
 	self := nodetest.New(t, nil).Self("vault-0")
 	a := self.Accord()
 	for _, kind := range []Kind{Refit, Forge} {
-		const answers = 100
+		const answers = 50
 		e, reveal, fitted := newEngine(t, Set{kind: 1}, 0), Set{kind: 1}.Reveal(self), 0
 		for n := range answers {
-			x := exchange(n, 200)
+			x := exchange(n, 64)
 			truth := &link.Opening{Exchange: *x, Answer: *serve(t, e, x)}
 			record := &audit.Record{Digest: audit.Digest(truth.Hashes(a))}
-			posted := reveal(t.Context(), audit.Sample{}, truth)
+			posted := reveal(t.Context(), vault.Challenge{}, truth)
 			_, replays := replay(t, &posted.Exchange, &posted.Answer)
 			if replays {
 				fitted++

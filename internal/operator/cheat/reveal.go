@@ -11,14 +11,19 @@ import (
 	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/vault"
 )
 
 // Reveal returns the hook of the vault self: given the true opening of a sample,
 // it returns what to post, or nil. Its context ends when the epoch is settled.
-func (s Set) Reveal(self *node.Self) func(context.Context, audit.Sample, *link.Opening) *link.Opening {
+// An honest vault gets no hook.
+func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *link.Opening) *link.Opening {
+	if len(s) == 0 {
+		return nil
+	}
 	client := ledger.New(self)
-	return func(settled context.Context, sample audit.Sample, o *link.Opening) *link.Opening {
-		m := model.Named(o.Exchange.Model)
+	return func(settled context.Context, c vault.Challenge, o *link.Opening) *link.Opening {
+		sample, m := c.Sample, model.Named(o.Exchange.Model)
 		switch {
 		case s.hits(Withhold, sample.Epoch, sample.Index):
 			return nil
