@@ -43,6 +43,9 @@ func Decode(src []byte, fields func(*Coder)) error {
 // Reading reports whether c fills fields.
 func (c *Coder) Reading() bool { return c.reading }
 
+// More reports whether a decoding has input left, and has not failed.
+func (c *Coder) More() bool { return c.reading && len(c.buf) > 0 }
+
 // Require fails a decoding unless ok. It does nothing while encoding.
 func (c *Coder) Require(ok bool, otherwise string) {
 	if !ok && c.reading && c.err == nil {

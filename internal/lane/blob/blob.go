@@ -1,0 +1,271 @@
+// Package blob is one replica's durable copy of the blobs. It knows nothing of other replicas.
+//
+// A blob is named by its SHA-256 and belongs to an epoch, with which it is deleted. The blobs of
+// one Put share an immutable file, a pack, so thousands cost one sync. Every read is checked
+// against the name; a blob that fails is forgotten, so that it will be copied again.
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane/disk"
+)
+
+// Permanent is the epoch of blobs that are never deleted.
+const Permanent = 0
+
+// ErrDropped reports a blob for an epoch whose blobs are deleted.
+var ErrDropped = errors.New("the epoch is finished, and its blobs are deleted")
+
+// A Store is safe for concurrent use.
+type Store struct {
+	disk disk.Disk
+
+	changing sync.Mutex // held while files are made or removed
+
+	mu      sync.Mutex
+	epochs  map[uint64]*epochBlobs
+	dropped uint64
+}
+
+type epochBlobs struct {
+	packs  map[string][]item
+	byHash map[audit.Hash]item
+	sum    audit.Hash // of the names, by exclusive or
+}
+
+// A Summary tells cheaply whether two replicas hold the same blobs of an epoch.
+type Summary struct {
+	Epoch uint64
+	Sum   audit.Hash
+}
+
+// Open reads the index of every pack, deletes the packs that have none, and says what it found wrong.
+func Open(d disk.Disk) (s *Store, problems []error, err error) {
+	files, err := d.List()
+	if err != nil {
+		return nil, nil, err
+	}
+	s = &Store{disk: d, epochs: map[uint64]*epochBlobs{}}
+	for _, file := range files {
+		if !strings.HasSuffix(strings.TrimSuffix(file, disk.Draft), suffix) {
+			continue
+		}
+		if !strings.HasSuffix(file, disk.Draft) {
+			epoch, items, err := readIndex(d, file)
+			if err == nil {
+				s.index(epoch, file, items)
+				continue
+			}
+			if errors.Is(err, errVersion) {
+				return nil, nil, err
+			}
+			problems = append(problems, err)
+		}
+		if err := d.Remove(file); err != nil {
+			return nil, nil, err
+		}
+	}
+	return s, problems, d.SyncNames() // the last process may have died before its own sync
+}
+
+func (s *Store) index(epoch uint64, pack string, items []item) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.epochs[epoch]
+	if e == nil {
+		e = &epochBlobs{packs: map[string][]item{}, byHash: map[audit.Hash]item{}}
+		s.epochs[epoch] = e
+	}
+	e.packs[pack] = items
+	for _, it := range items {
+		if _, known := e.byHash[it.hash]; !known {
+			subtle.XORBytes(e.sum[:], e.sum[:], it.hash[:])
+		}
+		e.byHash[it.hash] = it
+	}
+}
+
+func (s *Store) find(epoch uint64, hash audit.Hash) (it item, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.epochs[epoch]; e != nil {
+		it, ok = e.byHash[hash]
+	}
+	return it, ok
+}
+
+// Has reports whether the store lists a blob.
+func (s *Store) Has(epoch uint64, hash audit.Hash) bool {
+	_, ok := s.find(epoch, hash)
+	return ok
+}
+
+// Put returns once the blobs are durable.
+func (s *Store) Put(epoch uint64, blobs [][]byte) error {
+	hashes := make([]audit.Hash, len(blobs))
+	for i, b := range blobs {
+		hashes[i] = sha256.Sum256(b)
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if epoch != Permanent && epoch <= s.dropped {
+		return ErrDropped
+	}
+	var p pack
+	for i, hash := range hashes {
+		if !s.Has(epoch, hash) {
+			p.add(hash, blobs[i])
+		}
+	}
+	return s.store(epoch, &p)
+}
+
+func (s *Store) store(epoch uint64, p *pack) error {
+	if len(p.items) == 0 {
+		return nil
+	}
+	file, err := p.write(s.disk, epoch)
+	if err == nil {
+		s.index(epoch, file, p.items)
+	}
+	return err
+}
+
+// Get returns a blob, if the store has it whole.
+func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
+	for range 2 { // a scrub may move it to another pack
+		it, ok := s.find(epoch, hash)
+		if !ok {
+			break
+		}
+		if data, ok := it.read(s.disk); ok {
+			return data, true
+		}
+		s.Scrub(Pack{epoch, it.pack}) // if this fails, the next scrub tries again
+	}
+	return nil, false
+}
+
+// Summaries returns one summary for each epoch that has blobs, in order.
+func (s *Store) Summaries() (all []Summary) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, epoch := range slices.Sorted(maps.Keys(s.epochs)) {
+		all = append(all, Summary{epoch, s.epochs[epoch].sum})
+	}
+	return all
+}
+
+// List returns the names of an epoch's blobs, in order.
+func (s *Store) List(epoch uint64) (hashes []audit.Hash) {
+	s.mu.Lock()
+	if e := s.epochs[epoch]; e != nil {
+		hashes = slices.Collect(maps.Keys(e.byHash))
+	}
+	s.mu.Unlock()
+	slices.SortFunc(hashes, func(a, b audit.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return hashes
+}
+
+// Drop deletes the blobs of every epoch up to the given one, and refuses more of them.
+func (s *Store) Drop(through uint64) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if through <= s.dropped {
+		return nil
+	}
+	var files []string
+	s.mu.Lock()
+	s.dropped = through
+	for epoch, e := range s.epochs {
+		if epoch != Permanent && epoch <= through {
+			files = slices.AppendSeq(files, maps.Keys(e.packs))
+			delete(s.epochs, epoch)
+		}
+	}
+	s.mu.Unlock()
+	slices.Sort(files)
+	for _, file := range files {
+		if err := s.disk.Remove(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A Pack names one file of blobs.
+type Pack struct {
+	Epoch uint64
+	File  string
+}
+
+// Packs lists the packs, with the permanent ones last.
+func (s *Store) Packs() (packs []Pack) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for epoch, e := range s.epochs {
+		for file := range e.packs {
+			packs = append(packs, Pack{epoch, file})
+		}
+	}
+	slices.SortFunc(packs, func(a, b Pack) int { return strings.Compare(b.File, a.File) })
+	return packs
+}
+
+// Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its
+// whole blobs move to a new one and the others are forgotten.
+func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
+	if read, err = check(s.disk, p.File); err == nil {
+		return read, false, nil
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	s.mu.Lock()
+	e := s.epochs[p.Epoch]
+	var items []item
+	if e != nil {
+		items = e.packs[p.File]
+	}
+	s.mu.Unlock()
+	if items == nil {
+		return 0, false, nil // deleted meanwhile
+	}
+	var whole pack
+	var lost []audit.Hash
+	for _, it := range items {
+		if data, ok := it.read(s.disk); ok {
+			whole.add(it.hash, data)
+		} else {
+			lost = append(lost, it.hash)
+		}
+	}
+	if err := s.store(p.Epoch, &whole); err != nil {
+		return read, true, fmt.Errorf("saving what is left of %s: %w", p.File, err)
+	}
+	s.mu.Lock()
+	for _, hash := range lost {
+		if e.byHash[hash].pack == p.File {
+			subtle.XORBytes(e.sum[:], e.sum[:], hash[:])
+			delete(e.byHash, hash)
+		}
+	}
+	rewritten := len(lost) == 0 && whole.items[0].pack == p.File // only its index was damaged
+	if !rewritten {
+		delete(e.packs, p.File)
+	}
+	s.mu.Unlock()
+	if rewritten {
+		return read, true, nil
+	}
+	return read, true, s.disk.Remove(p.File)
+}

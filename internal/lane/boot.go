@@ -1,0 +1,238 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane/blob"
+	"github.com/tapseal/tapseal/internal/lane/disk"
+	"github.com/tapseal/tapseal/internal/lane/shelf"
+	"github.com/tapseal/tapseal/internal/lane/tile"
+)
+
+const (
+	// reserve is the space that lanes and blobs leave to the ledger, or an eighth of a smaller disk.
+	reserve = 1 << 30
+	// startCheck bounds the permanent blobs that a start rehashes. The scrubber takes the years before.
+	startCheck = 256 << 20
+	// journalPerLane spaces out checkpoints, each of which costs a sync for every busy lane.
+	journalPerLane = 256 << 10
+)
+
+var errFull = errors.New("the disk is full but for the ledger's reserve: make room")
+
+// A setting is what a replica is given from outside, and keeps from one boot to the next.
+type setting struct {
+	limits
+	Hooks
+	me, replicas int // its place among the accord's replicas, and their number
+	accord       func() *audit.Accord
+	disk         disk.Disk
+	net          network
+	log          *slog.Logger
+	behind       chan struct{} // signalled when there is something to copy from the others
+	counts       counts
+}
+
+type counts struct{ batches, records, copied, mended atomic.Uint64 }
+
+// A boot is one life of a replica's lanes: from opening the disk until a crash, or until
+// something happens after which the disk cannot be vouched for. It is safe for concurrent use.
+type boot struct {
+	*setting
+	shelf *shelf.Shelf
+	blobs *blob.Store
+	life  uint64
+
+	id   atomic.Uint64 // its boot id; zero until it has caught up
+	full atomic.Bool
+
+	mu      sync.Mutex
+	awake   time.Duration                  // time for which it has been running and caught up
+	heard   map[audit.LaneID]time.Duration // when, by awake, each writer last spoke
+	damaged map[tile.Damage]bool
+}
+
+// open starts a boot: it recovers what the disk holds, and checks it.
+func (s *setting) open() (*boot, error) {
+	b := &boot{setting: s, life: rand.Uint64(), heard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
+	var inLanes, inBlobs []error
+	var err error
+	if b.shelf, inLanes, err = shelf.Open(s.disk, s.accord().ID(), s.journal); err != nil {
+		return nil, err
+	}
+	if b.blobs, inBlobs, err = blob.Open(s.disk); err != nil {
+		return nil, err
+	}
+	for _, problem := range append(inLanes, inBlobs...) {
+		s.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
+	}
+	b.shelf.Raise(shelf.Notes{Boots: make([]uint64, s.replicas)})
+	if err := b.blobs.Drop(b.shelf.Notes().Dropped); err != nil {
+		return nil, err
+	}
+	for _, damage := range b.shelf.Scan() {
+		b.note(damage)
+	}
+	budget := int64(startCheck)
+	for _, pack := range b.blobs.Packs() {
+		if pack.Epoch == Permanent && budget < 0 {
+			break
+		}
+		if read := b.scrubPack(pack); pack.Epoch == Permanent {
+			budget -= read
+		}
+	}
+	return b, b.measure()
+}
+
+func (b *boot) ready() bool { return b.id.Load() != 0 }
+
+// end ends the boot: it sends no more replies.
+func (b *boot) end(why error) error {
+	b.shelf.Stop(why)
+	return why
+}
+
+// note remembers the damage that err reports, if it does, and returns err.
+func (b *boot) note(err error) error {
+	if damage, ok := errors.AsType[tile.Damage](err); ok {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if !b.damaged[damage] {
+			b.damaged[damage] = true
+			b.log.Warn("a tile will be copied from another replica", "problem", damage)
+			signal(b.behind)
+		}
+	}
+	return err
+}
+
+// damage lists the damaged tiles, each lane's last first, since a copy is checked against the tile after it.
+func (b *boot) damage() []tile.Damage {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(b.damaged), func(x, y tile.Damage) int {
+		if x.Lane != y.Lane {
+			return x.Lane.Compare(y.Lane)
+		}
+		return int(y.Tile - x.Tile)
+	})
+}
+
+// age counts time towards silence. The caller leaves out time for which the process did not run.
+func (b *boot) age(d time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ready() {
+		b.awake += d
+	}
+}
+
+func (b *boot) hear(id audit.LaneID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.heard[id] = b.awake
+}
+
+// silence returns for how long a writer has not spoken. Of one that never has, it counts from the first call.
+func (b *boot) silence(id audit.LaneID) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, ok := b.heard[id]; !ok {
+		b.heard[id] = b.awake
+	}
+	return b.awake - b.heard[id]
+}
+
+// measure finds out whether the disk is full.
+func (b *boot) measure() error {
+	free, total, err := b.disk.Space()
+	if err != nil {
+		return err
+	}
+	if full := free < min(reserve, total/8); b.full.Swap(full) != full && full {
+		b.log.Error("taking no more records or blobs", "problem", errFull, "free", free)
+	}
+	return nil
+}
+
+// checkpoint makes one if the journal has nearly used its space.
+func (b *boot) checkpoint() error {
+	if bytes, lanes := b.shelf.Journalled(); bytes < max(b.journal*3/4, min(int64(lanes)*journalPerLane, 8*b.journal)) {
+		return b.shelf.Err()
+	}
+	return b.shelf.Checkpoint()
+}
+
+// mark durably sets marks on the lanes of some heads.
+func (b *boot) mark(heads []audit.Head, marks func(*audit.Head) shelf.Marks) error {
+	expired := false
+	for _, head := range heads {
+		was, _ := b.shelf.Lane(head.Lane)
+		now := b.shelf.Mark(head.Lane, marks(&head))
+		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
+	}
+	if expired {
+		return b.sweep()
+	}
+	return b.shelf.Sync()
+}
+
+// sweep gives back the disk and memory that expired lanes took.
+func (b *boot) sweep() error {
+	err := b.shelf.Sweep()
+	lanes := b.shelf.Lanes()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	maps.DeleteFunc(b.heard, func(id audit.LaneID, _ time.Duration) bool {
+		_, kept := slices.BinarySearchFunc(lanes, id, audit.LaneID.Compare)
+		return !kept
+	})
+	return err
+}
+
+// drop deletes the blobs of every epoch up to the given one.
+func (b *boot) drop(through uint64) error {
+	b.shelf.Raise(shelf.Notes{Dropped: through})
+	if err := b.shelf.Sync(); err != nil {
+		return err
+	}
+	return b.blobs.Drop(through)
+}
+
+// scrub rehashes everything once. It reports the bytes of each step to pace, and stops if that returns false.
+func (b *boot) scrub(pace func(bytes int64) bool) {
+	for _, id := range b.shelf.Lanes() {
+		_, tree := b.shelf.Lane(id)
+		for n, end := tree.Full(); n < end; n++ {
+			_, tree := b.shelf.Lane(id) // afresh, or pruning would look like damage
+			if b.note(tree.Verify(n)); !pace(int64(tile.Bytes)) {
+				return
+			}
+		}
+	}
+	for _, pack := range b.blobs.Packs() {
+		if !pace(b.scrubPack(pack)) {
+			return
+		}
+	}
+}
+
+func (b *boot) scrubPack(pack blob.Pack) (read int64) {
+	read, damaged, err := b.blobs.Scrub(pack)
+	if damaged {
+		b.counts.mended.Add(1)
+		b.log.Warn("blobs will be copied from another replica", "problem", errors.Join(fmt.Errorf("%s is damaged", pack.File), err))
+		signal(b.behind)
+	}
+	return read
+}

@@ -1,0 +1,135 @@
+package lane
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tapseal/tapseal/internal/lane/shelf"
+	"github.com/tapseal/tapseal/internal/lane/tile"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+var (
+	errTooFew    = errors.New("waiting for all other replicas, or for a majority that has caught up")
+	errNoGenesis = errors.New("no replica has the cluster's genesis: restore one of their folders, since starting afresh would rewrite history")
+)
+
+// join makes one attempt to catch up, after which the boot is ready. It trusts nothing on this disk
+// to be recent. What it copies is kept even if it fails, so attempts add up.
+//
+// It puts three questions to the same sources: which boot ids they know, whether they will register
+// a new one, and what they hold. No source may restart in between. So there is one moment at which
+// all of them know the new id, and all that they held at that moment is copied. Every majority
+// includes a source: what it acknowledged earlier is copied, and what it acknowledges later voids
+// this replica's old acks.
+func (b *boot) join(ctx context.Context) error {
+	sources, err := b.findSources(ctx)
+	if err != nil {
+		return err
+	}
+	for _, r := range sources {
+		b.learn(r.Boots)
+	}
+	boots := slices.Clone(b.shelf.Notes().Boots)
+	boots[b.me]++
+	b.learn(boots)
+	id := boots[b.me]
+
+	if sources, err = b.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Boots: boots}}}); err != nil {
+		return err
+	}
+	for _, r := range sources {
+		if b.learn(r.Boots); len(r.Prior) != b.replicas || r.Prior[b.me] >= id {
+			return fmt.Errorf("boot id %d is taken", id)
+		}
+	}
+
+	if sources, err = b.askAgain(ctx, sources, inventory); err != nil {
+		return err
+	}
+	if !b.shelf.Notes().Genesis && !slices.ContainsFunc(sources, func(r reply) bool { return r.Genesis }) {
+		return errNoGenesis
+	}
+	if err := b.copyAll(ctx, sources); err != nil {
+		return err
+	}
+	b.shelf.Raise(shelf.Notes{Genesis: true})
+	if err := b.shelf.Sync(); err != nil {
+		return err
+	}
+	if b.shelf.Notes().Boots[b.me] != id {
+		return fmt.Errorf("boot id %d is taken", id)
+	}
+	b.id.Store(id)
+	return nil
+}
+
+var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{}}}
+
+// findSources returns a majority of the cluster that has caught up, or else all the other replicas.
+// Fewer would not do: those that have not caught up may have lost anything, but not all can have.
+func (b *boot) findSources(ctx context.Context) ([]reply, error) {
+	var all, verified []reply
+	for r := range b.ask(ctx, b.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, briefly) {
+		if all = append(all, r); r.Verified {
+			verified = append(verified, r)
+		}
+		if b.isMajority(len(verified)) {
+			return verified, nil
+		}
+	}
+	if len(all) < b.replicas-1 {
+		return nil, errTooFew
+	}
+	return all, nil
+}
+
+// askAgain returns every source's answer to q, from the same life as its last.
+func (b *boot) askAgain(ctx context.Context, sources []reply, q *pb.Question) (again []reply, err error) {
+	lives := map[int]uint64{}
+	var to []int
+	for _, r := range sources {
+		to, lives[r.from] = append(to, r.from), r.Life
+	}
+	for r := range b.ask(ctx, to, q, briefly) {
+		if r.Life == lives[r.from] {
+			again = append(again, r)
+		}
+	}
+	if len(again) < len(sources) {
+		return nil, errors.New("a replica went silent or restarted while this one was catching up")
+	}
+	return again, nil
+}
+
+// copyAll copies everything that the sources' inventories list.
+func (b *boot) copyAll(ctx context.Context, sources []reply) error {
+	lists := make([][]shelf.State, len(sources))
+	for i, r := range sources {
+		var err error
+		if lists[i], err = b.adopt(r); err != nil {
+			return err
+		}
+	}
+	for _, damage := range b.damage() {
+		held := func(s shelf.State) bool { return s.Head.Lane == damage.Lane && s.Head.Size/tile.Records > damage.Tile }
+		if mended, _ := b.mend(ctx, damage); !mended && !slices.ContainsFunc(slices.Concat(lists...), held) {
+			// The sources have all that was ever confirmed, and the tile is not part of that.
+			b.shelf.Forget(damage.Lane)
+		}
+	}
+	// A source with a damaged tile cannot give all that it lists, but another can fill in.
+	var errs []error
+	for range 2 {
+		errs = nil
+		for i, r := range sources {
+			errs = append(errs, b.fill(ctx, r, lists[i]))
+		}
+		if errors.Join(errs...) == nil {
+			break
+		}
+	}
+	return errors.Join(errs...)
+}

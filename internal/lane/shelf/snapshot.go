@@ -1,0 +1,215 @@
+package shelf
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/lane/disk"
+	"github.com/tapseal/tapseal/internal/lane/tile"
+)
+
+const (
+	snapshotFile = "snapshot"
+	format       = "tapseal lanes 1" // of the snapshot, the journal and the tiles
+)
+
+// A snapshot is the shelf less its full tiles, and names the journal generation that follows it.
+type snapshot struct {
+	format     string
+	accord     audit.Hash
+	generation uint64
+	entries    []byte
+}
+
+func (s *snapshot) code(c *canon.Coder) {
+	c.Name(&s.format)
+	c.Require(s.format == format, "written by another version")
+	c.Fixed(s.accord[:])
+	c.U64(&s.generation)
+	c.Bytes(&s.entries)
+}
+
+// Create writes the genesis on a disk that holds nothing.
+func Create(d disk.Disk, accord audit.Hash) error {
+	if names, err := d.List(); err != nil || len(names) > 0 {
+		return errors.Join(err, errors.New("the folder for lanes must be empty: a cluster is created only once"))
+	}
+	s := &Shelf{disk: d, accord: accord, notes: Notes{Genesis: true}, journal: newJournal(d, 0)}
+	if err := s.journal.reserve(1); err != nil {
+		return err
+	}
+	return s.snapshot(0)
+}
+
+// Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
+// reading gives an empty shelf with no genesis. Open does not read the tiles: see Scan.
+// It reserves journalSize bytes for each of the journal's two files.
+func Open(d disk.Disk, accord audit.Hash, journalSize int64) (s *Shelf, problems []error, err error) {
+	if s, problems, err = load(d); err != nil {
+		return nil, nil, err
+	}
+	if s.accord != accord && s.accord != (audit.Hash{}) {
+		return nil, nil, fmt.Errorf("these lanes belong to accord %s: move them away", s.accord)
+	}
+	// A random generation keeps apart the frames of every start, even on a disk pieced together from backups.
+	generation := rand.Uint64() >> 1
+	s.accord, s.journal = accord, newJournal(d, generation)
+	if err = s.journal.reserve(journalSize); err == nil {
+		err = s.snapshot(generation)
+	}
+	if err == nil {
+		err = s.Sweep()
+	}
+	return s, problems, err
+}
+
+// load reads the snapshot and replays the journal, which writes again the tiles that were not synced.
+func load(d disk.Disk) (s *Shelf, problems []error, err error) {
+	s = &Shelf{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}, dirty: map[string]bool{}}
+	data, err := disk.ReadFile(d, snapshotFile)
+	if end := len(data) - 4; err == nil && (end < 0 || binary.BigEndian.Uint32(data[end:]) != disk.Checksum(0, data[:end])) {
+		err = errors.New("its checksum is wrong")
+	}
+	if err != nil {
+		return s, []error{fmt.Errorf("the lanes' snapshot cannot be read: %w", err)}, nil
+	}
+	var snap snapshot
+	if err := canon.Decode(data[:len(data)-4], snap.code); err != nil {
+		return nil, nil, fmt.Errorf("the lanes' snapshot: %w", err)
+	}
+	s.accord = snap.accord
+	frames := [][]byte{snap.entries}
+	for _, generation := range []uint64{snap.generation, snap.generation + 1} {
+		more, damaged := readJournal(d, generation)
+		if frames = append(frames, more...); damaged {
+			problems = append(problems, fmt.Errorf("%s is damaged after %d frames", journalFile(generation), len(more)))
+		}
+	}
+	for _, frame := range frames {
+		entries, err := parseEntries(frame)
+		if err != nil {
+			problems = append(problems, fmt.Errorf("the lanes' journal: %w", err))
+			break
+		}
+		for i := range entries {
+			if err := s.replay(&entries[i]); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	for _, id := range s.Lanes() {
+		l := s.lanes[id]
+		if l.Gone() || l.Head.Size < l.tree.Base {
+			continue
+		}
+		if root, err := l.tree.RootAt(l.Head.Size); root != l.Head.Root && !errors.As(err, new(tile.Damage)) {
+			problems = append(problems, fmt.Errorf("the records of lane %s do not lead to its head", id))
+			l.Head, l.tree = audit.Head{Lane: id}, tile.New(d, id)
+		}
+	}
+	return s, problems, nil
+}
+
+func (s *Shelf) replay(e *entry) error {
+	switch e.kind {
+	case notesEntry:
+		s.notes = e.notes
+	case retireEntry:
+		s.Retire(e.lane)
+	default:
+		l := s.lock(e.lane)
+		defer l.mu.Unlock()
+		return s.apply(l, e)
+	}
+	return nil
+}
+
+// Journalled returns the bytes written since the last checkpoint, and how many lanes the next must visit.
+func (s *Shelf) Journalled() (bytes int64, lanes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.journal.length(), len(s.lanes)
+}
+
+// Checkpoint frees the journal for reuse. Appends go on meanwhile, into its other file.
+// A crash before the new snapshot is in place leaves the old one, which replays both files.
+func (s *Shelf) Checkpoint() error {
+	s.checkpointing.Lock()
+	defer s.checkpointing.Unlock()
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.journal.fail(s.snapshot(s.journal.rotate()))
+}
+
+// snapshot stores everything that came before a generation, and perhaps some of what came in it.
+func (s *Shelf) snapshot(generation uint64) error {
+	snap := snapshot{format: format, accord: s.accord, generation: generation}
+	add := func(e entry) { snap.entries = canon.Append(snap.entries, e.code) }
+	for _, id := range s.Lanes() {
+		state, tree := s.Lane(id)
+		add(entry{kind: marksEntry, lane: id, marks: state.Marks})
+		add(entry{kind: tailEntry, lane: id, at: tree.Size() / tile.Records, data: tree.Tail(), head: &state.Head})
+	}
+	for _, last := range s.Retired() {
+		add(entry{kind: retireEntry, lane: last})
+	}
+	s.mu.Lock()
+	add(entry{kind: notesEntry, notes: s.notes})
+	dirty := s.dirty
+	s.dirty = map[string]bool{}
+	s.mu.Unlock()
+
+	for _, file := range slices.Sorted(maps.Keys(dirty)) {
+		if err := s.disk.Sync(file); err != nil && !errors.Is(err, fs.ErrNotExist) { // swept since
+			return err
+		}
+	}
+	if err := errors.Join(s.disk.SyncNames(), s.Sync()); err != nil {
+		return err
+	}
+	data := canon.Encode(snap.code)
+	return disk.Replace(s.disk, snapshotFile, binary.BigEndian.AppendUint32(data, disk.Checksum(0, data)))
+}
+
+// Sweep retires the lanes that it can, and deletes the files that hold only expired records.
+func (s *Shelf) Sweep() error {
+	files, err := s.disk.List() // first, so that a file made from now on is not taken for a stray
+	if err != nil {
+		return s.journal.fail(err)
+	}
+	next := map[string]uint64{}
+	for _, last := range s.Retired() {
+		next[last.Tap] = last.Number
+	}
+	needed := map[string]bool{}
+	for _, id := range s.Lanes() {
+		state, tree := s.Lane(id)
+		if state.Gone() && id.Number == next[id.Tap]+1 {
+			next[id.Tap]++
+			s.Retire(id)
+		}
+		for _, file := range tree.Files() {
+			needed[file] = true
+		}
+	}
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	for _, file := range files {
+		if strings.HasSuffix(file, tile.Suffix) && !needed[file] {
+			if err := s.disk.Remove(file); err != nil {
+				return s.journal.fail(err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,302 @@
+package lane
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane/blob"
+	"github.com/tapseal/tapseal/internal/lane/disk"
+	"github.com/tapseal/tapseal/internal/lane/shelf"
+	"github.com/tapseal/tapseal/internal/node"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+const (
+	tendEvery  = time.Second
+	scrubRate  = 16 << 20        // bytes a second: the full load's receipt window in a quarter of an hour
+	scrubEvery = 5 * time.Second // between passes
+)
+
+// folder returns where a replica with the given data folder keeps its lanes and blobs.
+func folder(dir string) disk.Folder { return disk.Folder(filepath.Join(dir, "lanes")) }
+
+// Create writes a replica's genesis. It is run once for each, when the cluster is made, and never at a start.
+func Create(self *node.Self) error {
+	if err := folder(self.Dir).Make(); err != nil {
+		return err
+	}
+	return shelf.Create(folder(self.Dir), self.Accord().ID())
+}
+
+// A Store is one replica's part in keeping lanes and blobs. It is safe for concurrent use.
+// Until it has caught up, its methods fail with ErrCatchingUp.
+type Store struct {
+	setting
+	self    *node.Self
+	boot    atomic.Pointer[boot]
+	trouble atomic.Pointer[error] // why it has not caught up
+	syncing prometheus.Histogram
+}
+
+// NewStore returns a store that does nothing until it is run.
+func NewStore(self *node.Self, hooks Hooks) *Store {
+	names := self.Accord().Names(audit.Replica)
+	s := &Store{self: self, setting: setting{
+		limits: usualLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
+		accord: self.Accord, disk: folder(self.Dir), log: self.Log, behind: make(chan struct{}, 1),
+	}}
+	s.trouble.Store(new(errors.New("checking its disk")))
+	s.registerMetrics()
+	return s
+}
+
+// Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk it
+// starts over, just as a new process would.
+func (s *Store) Run(ctx context.Context) error {
+	net := make(peers, s.replicas)
+	for i, name := range s.accord().Names(audit.Replica) {
+		if net[i] = (service{store: s}).Ask; i != s.me {
+			conn := s.self.DialNew(name) // so that copying never holds up the ledger's heartbeats
+			defer conn.Close()
+			client := pb.NewLanesClient(conn)
+			net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) { return client.Ask(ctx, q) }
+		}
+	}
+	s.net = net
+	for ctx.Err() == nil {
+		if err := s.live(ctx); ctx.Err() == nil {
+			s.report(err)
+			sleep(ctx, time.Second)
+		}
+	}
+	return nil
+}
+
+// report logs why the store is not ready, once for each reason in a row.
+func (s *Store) report(err error) {
+	if was := *s.trouble.Swap(&err); was.Error() != err.Error() {
+		s.log.Warn("lanes are not being served", "reason", err)
+	}
+}
+
+// live runs one boot until it ends.
+func (s *Store) live(ctx context.Context) error {
+	if err := folder(s.self.Dir).Make(); err != nil {
+		return err
+	}
+	b, err := s.open()
+	if err != nil {
+		return err
+	}
+	s.boot.Store(b)
+	ctx, cancel := context.WithCancelCause(ctx)
+	var workers sync.WaitGroup
+	repeat := func(pause time.Duration, work func() error) {
+		workers.Go(func() {
+			for ; ctx.Err() == nil; sleep(ctx, pause) {
+				if err := work(); err != nil {
+					cancel(err)
+				}
+			}
+		})
+	}
+	last := time.Now()
+	repeat(tick, func() error {
+		now := time.Now()
+		b.age(min(now.Sub(last), 4*tick)) // a longer wait was our own pause, and no writer's silence
+		last = now
+		return b.measure()
+	})
+	repeat(tick, b.checkpoint)
+	repeat(tick, func() error { s.follow(ctx, b); return nil })
+	repeat(scrubEvery, func() error { b.scrub(pace(ctx, scrubRate)); return nil })
+	workers.Wait()
+	s.boot.Store(nil)
+	return b.end(context.Cause(ctx))
+}
+
+// follow takes one step in keeping up with the other replicas.
+func (s *Store) follow(ctx context.Context, b *boot) {
+	if !b.ready() {
+		if err := b.join(ctx); err == nil {
+			s.log.Info("lanes have caught up", "boot", b.id.Load())
+			s.trouble.Store(new(errors.New("checking its disk")))
+		} else if ctx.Err() == nil {
+			s.report(err)
+		}
+		return
+	}
+	select {
+	case <-ctx.Done():
+		return
+	case <-s.behind:
+	case <-time.After(tendEvery):
+	}
+	if err := b.tend(ctx); err != nil {
+		s.log.Debug("could not copy from another replica", "err", err)
+	}
+}
+
+// pace returns a function that holds its caller to some bytes a second, and reports whether to go on.
+func pace(ctx context.Context, rate int64) func(bytes int64) bool {
+	var owed time.Duration
+	return func(bytes int64) bool {
+		if owed += time.Duration(bytes) * time.Second / time.Duration(rate); owed > tick/5 {
+			sleep(ctx, owed)
+			owed = 0
+		}
+		return ctx.Err() == nil
+	}
+}
+
+// ready returns the boot, if it has caught up.
+func (s *Store) ready() (*boot, error) {
+	if b := s.boot.Load(); b != nil && b.ready() && b.shelf.Err() == nil {
+		return b, nil
+	}
+	return nil, fmt.Errorf("%w: %v", ErrCatchingUp, *s.trouble.Load())
+}
+
+// Err returns nil if the store has caught up, and otherwise says what it waits for.
+func (s *Store) Err() error {
+	_, err := s.ready()
+	return err
+}
+
+// Cut returns a head for each lane, which a majority holds. It is not below Previous, and covers
+// every record committed before the call; if the lane was to be fenced, every record that ever will be.
+// It fails with ErrFenced if one of the lanes is already closed: the caller has missed a seal.
+func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
+	b, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	return b.cut(ctx, edges)
+}
+
+// Silence returns, for each lane, a time for which every one of a majority has not heard from its writer.
+// A replica counts only time for which it was running and caught up, and since it first heard of the lane.
+func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
+	b, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	return b.silences(ctx, lanes)
+}
+
+// Close ends each lane at the head where a seal closed it. Records beyond are never served again.
+// Like Prune and DropBlobs, it acts on this replica, may be repeated, and spreads to the others by itself.
+func (s *Store) Close(heads ...audit.Head) error {
+	b, err := s.ready()
+	if err != nil {
+		return err
+	}
+	return b.mark(heads, closing)
+}
+
+// Prune lets each lane's records expire, up to a sealed head. A lane that is closed and wholly
+// pruned is forgotten, once its tap's earlier lanes are.
+func (s *Store) Prune(heads ...audit.Head) error {
+	b, err := s.ready()
+	if err != nil {
+		return err
+	}
+	return b.mark(heads, pruning)
+}
+
+func closing(h *audit.Head) shelf.Marks { return shelf.Marks{End: h} }
+func pruning(h *audit.Head) shelf.Marks { return shelf.Marks{Pruned: h.Size} }
+
+// Record returns the record at an index, proved against head. If this replica lags or is damaged,
+// it comes from another. An expired record gives ErrPruned.
+func (s *Store) Record(ctx context.Context, head audit.Head, index uint64) (Proof, error) {
+	return s.prove(ctx, query{&head, pb.Prove_INDEX, index})
+}
+
+// FindExchange is like Record, for the lane's k-th exchange with output, counted from 0.
+func (s *Store) FindExchange(ctx context.Context, head audit.Head, k uint64) (Proof, error) {
+	return s.prove(ctx, query{&head, pb.Prove_EXCHANGE, k})
+}
+
+// FindByte is like Record, for the frame that holds the lane's k-th byte of output, counted from 0.
+func (s *Store) FindByte(ctx context.Context, head audit.Head, k uint64) (Proof, error) {
+	return s.prove(ctx, query{&head, pb.Prove_BYTE, k})
+}
+
+func (s *Store) prove(ctx context.Context, q query) (Proof, error) {
+	b, err := s.ready()
+	if err != nil {
+		return Proof{}, err
+	}
+	return b.prove(ctx, q)
+}
+
+// PutBlobs stores blobs of an epoch on a majority, and returns their SHA-256 hashes.
+// The caller must not change them afterwards, since the slowest replicas may still be receiving them.
+func (s *Store) PutBlobs(ctx context.Context, epoch uint64, blobs ...[]byte) ([]audit.Hash, error) {
+	b, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	if err := b.putBlobs(ctx, epoch, blobs); err != nil {
+		return nil, err
+	}
+	hashes := make([]audit.Hash, len(blobs))
+	for i, data := range blobs {
+		hashes[i] = sha256.Sum256(data)
+	}
+	return hashes, nil
+}
+
+// Writable returns nil if a majority has room for blobs, and has just synced a write.
+func (s *Store) Writable(ctx context.Context) error {
+	_, err := s.PutBlobs(ctx, Permanent)
+	return err
+}
+
+// Blob returns a blob from any replica that has it, or ErrDropped, or ErrNoBlob.
+func (s *Store) Blob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+	b, err := s.ready()
+	if err != nil {
+		return nil, err
+	}
+	return b.getBlob(ctx, epoch, hash)
+}
+
+// DropBlobs deletes the blobs of every epoch up to the given one.
+func (s *Store) DropBlobs(through uint64) error {
+	b, err := s.ready()
+	if err != nil {
+		return err
+	}
+	return b.drop(through)
+}
+
+// A Report is the result of Check.
+type Report struct {
+	Lanes     int
+	Records   uint64
+	BlobBytes int64
+	Problems  []error
+}
+
+// Check rehashes all the records and blobs in the data folder of a replica that is not running.
+// It changes nothing. A replica repairs whatever it finds by itself, from the others.
+func Check(dir string, a *audit.Accord) (Report, error) {
+	bytes, inBlobs, err := blob.Check(folder(dir))
+	if err != nil {
+		return Report{}, err
+	}
+	r, err := shelf.Check(folder(dir), a)
+	return Report{r.Lanes, r.Records, bytes, append(r.Problems, inBlobs...)}, err
+}

@@ -1,0 +1,116 @@
+package tile
+
+import (
+	"fmt"
+	"sort"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// hashes serves tlog from a tree, reading each tile once.
+type hashes struct {
+	*Tree
+	tiles map[uint64][]byte
+}
+
+func (t *Tree) hashes() hashes { return hashes{t, map[uint64][]byte{}} }
+
+func (h hashes) tile(n uint64) (tile []byte, err error) {
+	if h.tiles[n] == nil {
+		h.tiles[n], err = h.read(n)
+	}
+	return h.tiles[n], err
+}
+
+func (h hashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	out := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		level, n := tlog.SplitStoredHashIndex(index)
+		hash, err := h.subtree(level, uint64(n))
+		if err != nil {
+			return nil, err
+		}
+		out[i] = tlog.Hash(hash)
+	}
+	return out, nil
+}
+
+// subtree returns the hash of the n-th complete subtree at a level.
+func (h hashes) subtree(level int, n uint64) (audit.Hash, error) {
+	start, end := n<<level, (n+1)<<level
+	switch {
+	case end > h.Size():
+		return audit.Hash{}, fmt.Errorf("lane %s has only %d records", h.lane, h.Size())
+	case h.Size()>>level == n+1:
+		return h.spine.last[level], nil
+	case level < height:
+		tile, err := h.tile(start / Records)
+		if err != nil {
+			return audit.Hash{}, err
+		}
+		var s Spine
+		s.Add(tile[spineBytes:][start%Records*audit.RecordSize:][:audit.RecordSize<<level])
+		return s.Root(), nil
+	}
+	// It is in every spine from its own end until the next subtree at its level is complete.
+	at := max(end, h.Base)
+	if at>>level != n+1 {
+		return audit.Hash{}, ErrPruned
+	}
+	tile, err := h.tile(at / Records)
+	if err != nil {
+		return audit.Hash{}, err
+	}
+	return spineHash(tile, level), nil
+}
+
+// RootAt returns the root at a size from Base to Size.
+func (t *Tree) RootAt(size uint64) (audit.Hash, error) {
+	switch size {
+	case 0:
+		return audit.Hash{}, nil
+	case t.Size():
+		return t.Root(), nil
+	}
+	root, err := tlog.TreeHash(int64(size), t.hashes())
+	return audit.Hash(root), err
+}
+
+// Path returns the inclusion path of a record at a size, which is at most Size.
+func (t *Tree) Path(index, size uint64) ([]audit.Hash, error) {
+	return converted(tlog.ProveRecord(int64(size), int64(index), t.hashes()))
+}
+
+// Consistency proves that the tree at one size is a prefix of that at another, at most Size.
+func (t *Tree) Consistency(short, long uint64) ([]audit.Hash, error) {
+	return converted(tlog.ProveTree(int64(long), int64(short), t.hashes()))
+}
+
+func converted[Proof ~[]tlog.Hash](proof Proof, err error) ([]audit.Hash, error) {
+	out := make([]audit.Hash, len(proof))
+	for i, hash := range proof {
+		out[i] = audit.Hash(hash)
+	}
+	return out, err
+}
+
+// Search returns the first record from Base up to size of which past is true, or size if there is none.
+// Once true, past must stay true for the rest of the lane.
+func (t *Tree) Search(size uint64, past func(*audit.Record) bool) (index uint64, err error) {
+	h := t.hashes()
+	found := sort.Search(int(size-t.Base), func(i int) bool {
+		at := t.Base + uint64(i)
+		var tile []byte
+		var record audit.Record
+		if err == nil {
+			tile, err = h.tile(at / Records)
+		}
+		if err == nil {
+			record, err = audit.ParseRecord(tile[spineBytes:][at%Records*audit.RecordSize:][:audit.RecordSize])
+		}
+		return err != nil || past(&record)
+	})
+	return t.Base + uint64(found), err
+}
