@@ -156,7 +156,7 @@ type Record struct {
 }
 
 // RecordSize is the length of every encoded record.
-const RecordSize = 82
+const RecordSize = 83
 
 func (r *Record) code(c *canon.Coder) {
 	canon.Enum(c, &r.Kind, DisconnectRecord)
