@@ -72,6 +72,15 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)
 		}
 	}
+	replaced := 0
+	for _, name := range a.Names(Replica) {
+		if was, is := a.byName[name], next.byName[name]; was.Key != is.Key || was.Addr != is.Addr {
+			replaced++
+		}
+	}
+	if replaced > 1 {
+		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it")
+	}
 	next.id, next.amendment, next.previous = a.id, m, a
 	return next, nil
 }
@@ -102,6 +111,29 @@ func (a *Accord) At(epoch uint64) *Accord {
 		a = a.previous
 	}
 	return a
+}
+
+// Earliest returns the first epoch from which new terms may apply, given the last one sealed.
+// That is never the open epoch. If they withdraw a model, it is late enough for every
+// exchange that is running on that model to have ended.
+func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
+	for _, m := range a.Models {
+		if !slices.Contains(t.Models, m) {
+			return sealed + 3 + uint64(a.Policy.MaxAge.Duration/min(a.Policy.Epoch.Duration, a.At(sealed+1).Policy.Epoch.Duration))
+		}
+	}
+	return sealed + 2
+}
+
+// Serves reports whether the name stands for one declared model in the given epoch and in all
+// later ones. Only then can an honest answer not be a mismatch, whichever epoch it falls in.
+func (a *Accord) Serves(name string, epoch uint64) bool {
+	digest, ok := a.Model(name)
+	for oldest := a.At(epoch); ok && a != oldest; {
+		a = a.previous
+		ok = slices.Contains(a.Models, Model{name, digest})
+	}
+	return ok
 }
 
 // Amendments returns the amendments that a includes, oldest first.

@@ -13,6 +13,10 @@ import (
 type accordCmd struct {
 	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
 	Check    accordCheckCmd    `cmd:"" help:"Check an accord, and print its identity for the parties to compare."`
+	Terms    accordTermsCmd    `cmd:"" help:"Write the terms as they now stand, to be edited into an amendment."`
+	Propose  accordProposeCmd  `cmd:"" help:"As the operator, agree to new terms from a stated epoch."`
+	Enact    accordEnactCmd    `cmd:"" help:"As the office, sign the operator's proposal and put it in the ledger."`
+	Fetch    accordFetchCmd    `cmd:"" help:"Add the ledger's amendments to your accord.toml."`
 }
 
 type accordAssembleCmd struct {

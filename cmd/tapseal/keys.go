@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/tapseal/tapseal/internal/accord"
 )
@@ -14,8 +15,9 @@ type keysCmd struct {
 }
 
 type keysNewCmd struct {
-	Dir   string   `required:"" type:"path" placeholder:"DIR" help:"Where to write them."`
-	Names []string `arg:"" help:"Nodes, such as replica-0, or \"operator\", which must come before its gateways and vaults."`
+	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write them."`
+	Replacing string   `type:"existingdir" placeholder:"DIR" help:"The folder of the keys that these replace, whose shared and older secrets they carry over."`
+	Names     []string `arg:"" help:"Nodes, such as replica-0, or \"operator\", which must come before its gateways and vaults."`
 }
 
 func (c keysNewCmd) Run() error {
@@ -23,7 +25,14 @@ func (c keysNewCmd) Run() error {
 		return err
 	}
 	for _, name := range c.Names {
-		if err := accord.Keygen(c.Dir, name); err != nil {
+		var previous accord.Secrets
+		if c.Replacing != "" {
+			var err error
+			if previous, err = accord.LoadSecrets(filepath.Join(c.Replacing, name+".key")); err != nil {
+				return err
+			}
+		}
+		if err := accord.Keygen(c.Dir, name, previous); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
@@ -33,7 +35,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := identify(a, c.Key, c.Data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	self, err := identify(ledger.Remembered(a, c.Data), c.Key, c.Data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
 	if err != nil {
 		return err
 	}
@@ -46,8 +48,13 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		defer monitor.Close()
 	}
 	self.Log.Info("starting", "pid", os.Getpid(), "accord", a.ID())
-	if err := c.runRole(ctx, self); ctx.Err() == nil {
-		return err
+	running, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	if !c.Bare {
+		go func() { end(ledger.Follow(running, self)) }()
+	}
+	if err := c.runRole(running, self); ctx.Err() == nil {
+		return cmp.Or(context.Cause(running), err)
 	}
 	self.Log.Info("stopped")
 	return nil

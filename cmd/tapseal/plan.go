@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -19,7 +20,7 @@ type planFlags struct {
 	Deadline      time.Duration `default:"10s" help:"Time allowed for revealing them."`
 	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
-	Models        []string      `default:"nano,small" help:"The models to declare."`
+	Models        []string      `default:"nano,small" help:"The models to declare: each one of this binary's, or NAME=DIGEST."`
 	HTTPS         bool          `name:"https" help:"Give the links https addresses. Each tap then needs --tls-cert and --tls-key."`
 }
 
@@ -41,8 +42,14 @@ func (f planFlags) plan(hosts []cluster.Host) (cluster.Plan, error) {
 	return plan, nil
 }
 
-// declare returns the declaration of one of this binary's models.
-func declare(name string) (audit.Model, error) {
+// declare reads NAME=DIGEST, or the name of one of this binary's models.
+func declare(text string) (audit.Model, error) {
+	name, digest, given := strings.Cut(text, "=")
+	if given {
+		m := audit.Model{Name: name}
+		err := m.Digest.UnmarshalText([]byte(digest))
+		return m, err
+	}
 	for _, m := range model.Declared() {
 		if m.Name() == name {
 			return audit.Model{Name: name, Digest: m.Digest()}, nil

@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
@@ -72,11 +74,11 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 	if err != nil {
 		return err
 	}
-	for kind, share := range cheats {
+	for _, kind := range slices.Sorted(maps.Keys(cheats)) {
 		// Only the party that misbehaves is told.
-		switch flag := fmt.Sprintf("--cheat=%s=%v", kind, share); kind {
+		switch flag := fmt.Sprintf("--cheat=%s=%v", kind, cheats[kind]); kind {
 		case cheat.Bypass:
-			opts.Bypass = share > 0
+			opts.Bypass = cheats[kind] > 0
 		case cheat.LyingChecker:
 			give(flag, "checker-2")
 		default:

@@ -3,7 +3,6 @@ package accord
 import (
 	"bytes"
 	"cmp"
-	"crypto/ecdh"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -14,7 +13,6 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/agessh"
-	vrf "filippo.io/mostly-harmless/vrf-r255"
 	"golang.org/x/crypto/ssh"
 
 	"github.com/tapseal/tapseal/audit"
@@ -32,19 +30,26 @@ const openingName = "opening"
 // Keygen writes the keys of a node, or of the operator, to dir: NAME.key, which
 // never leaves the party, and NAME.pub. Gateways and vaults share the key that
 // encrypts at rest, which they take from the operator.key in the same folder.
-func Keygen(dir, name string) error {
-	s, public := Secrets{Signing: NewSecret()}, Public{}
+//
+// If the keys replace previous ones, they carry over what older epochs need.
+func Keygen(dir, name string, previous Secrets) error {
+	s, public := previous, Public{}
+	s.Signing = NewSecret()
 	role, _, _ := strings.Cut(name, "-")
 	switch audit.Role(role) {
 	case OperatorName:
-		s.Retention = NewSecret()
+		s.Retention = cmp.Or(s.Retention, NewSecret())
 	case audit.Gateway, audit.Vault:
+		if s.Retention != (audit.Key{}) {
+			break
+		}
 		operator, err := LoadSecrets(filepath.Join(dir, OperatorName+".key"))
 		if err != nil {
 			return fmt.Errorf("%s needs the operator's key to be made first: %w", name, err)
 		}
 		s.Retention = operator.Retention
 	case audit.Office:
+		s.retire(s.Draw)
 		s.Draw, public.Draw = NewDrawKey()
 	case audit.Tap, audit.Replica, audit.Checker:
 	default:
@@ -108,6 +113,7 @@ func AcceptOpeningKey(keyFile, sealedFile string) error {
 		return err
 	}
 	defer sealed.Close()
+	s.retire(s.Opening)
 	plain, err := age.Decrypt(sealed, identity)
 	if err == nil {
 		_, err = io.ReadFull(plain, s.Opening[:])
@@ -147,11 +153,11 @@ func (s Secrets) Fit(a *audit.Accord) (audit.Node, error) {
 			return n, fmt.Errorf("%s lacks the operator's retention key", n.Name)
 		}
 	case audit.Office:
-		if key, err := vrf.NewPrivateKey(s.Draw[:]); err != nil || audit.Key(key.PublicKey().Bytes()) != a.DrawKey {
+		if publicDrawKey(s.For(a).Draw) != a.DrawKey {
 			return n, fmt.Errorf("%s lacks the accord's draw key", n.Name)
 		}
 	case audit.Checker:
-		if key, err := ecdh.X25519().NewPrivateKey(s.Opening[:]); err != nil || audit.Key(key.PublicKey().Bytes()) != a.OpeningKey {
+		if publicOpeningKey(s.For(a).Opening) != a.OpeningKey {
 			return n, fmt.Errorf(`%s lacks the accord's opening key; run "tapseal keys accept"`, n.Name)
 		}
 	}

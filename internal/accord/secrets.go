@@ -16,6 +16,28 @@ type Secrets struct {
 	Draw      audit.Key `toml:"draw,omitempty"`      // the office's VRF key
 	Opening   audit.Key `toml:"opening,omitempty"`   // X25519, shared by the checkers
 	Retention audit.Key `toml:"retention,omitempty"` // encrypts at rest; shared by gateways and vaults
+
+	// Retired are earlier draw or opening keys, for the epochs before an amendment replaced them.
+	Retired []audit.Key `toml:"retired,omitempty"`
+}
+
+// For returns s with the draw and opening keys that go with the given terms, if it has them.
+func (s Secrets) For(a *audit.Accord) Secrets {
+	for _, secret := range s.Retired {
+		if publicDrawKey(secret) == a.DrawKey {
+			s.Draw = secret
+		} else if publicOpeningKey(secret) == a.OpeningKey {
+			s.Opening = secret
+		}
+	}
+	return s
+}
+
+// retire keeps a key that is being replaced.
+func (s *Secrets) retire(secret audit.Key) {
+	if secret != (audit.Key{}) {
+		s.Retired = append(s.Retired, secret)
+	}
 }
 
 // LoadSecrets reads a node's key file.
@@ -45,14 +67,27 @@ func NewDrawKey() (secret, public audit.Key) {
 	return audit.Key(k.Bytes()), audit.Key(k.PublicKey().Bytes())
 }
 
+// publicDrawKey returns zero if secret is not a VRF key.
+func publicDrawKey(secret audit.Key) audit.Key {
+	k, err := vrf.NewPrivateKey(secret[:])
+	if err != nil {
+		return audit.Key{}
+	}
+	return audit.Key(k.PublicKey().Bytes())
+}
+
 // NewOpeningKey makes the key to which openings are encrypted.
 func NewOpeningKey() (secret, public audit.Key) {
 	secret = NewSecret()
+	return secret, publicOpeningKey(secret)
+}
+
+func publicOpeningKey(secret audit.Key) audit.Key {
 	k, err := ecdh.X25519().NewPrivateKey(secret[:])
 	if err != nil {
 		panic(err) // any 32 bytes are a key
 	}
-	return secret, audit.Key(k.PublicKey().Bytes())
+	return audit.Key(k.PublicKey().Bytes())
 }
 
 // OperatorName stands for the operator's amendment key among the results of [Rehearse].

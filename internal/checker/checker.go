@@ -169,7 +169,8 @@ func (c *checker) decide(ctx context.Context, ch challenge) (audit.Reason, error
 		return audit.Undecided, err
 	}
 	defer release()
-	return judge(c.self.Accord(), c.self.Secrets.Opening, ch.sample, &ch.record, blob, func(j *job) (result, error) {
+	a := c.self.Accord()
+	return judge(a, c.self.Secrets.For(a.At(ch.sample.Epoch)).Opening, ch.sample, &ch.record, blob, func(j *job) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
 		return c.pool.replay(ctx, j)

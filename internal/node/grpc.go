@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -87,6 +88,7 @@ func Caller(ctx context.Context) audit.Node {
 
 // Server returns a gRPC server that admits only the calls that one of the tables allows.
 func (s *Self) Server(tables ...Access) *grpc.Server {
+	tables = append(slices.Clip(tables), readinessAccess)
 	admit := func(ctx context.Context, method string) (context.Context, error) {
 		p, _ := peer.FromContext(ctx)
 		n, err := s.Peer(p.AuthInfo.(credentials.TLSInfo).State)
@@ -98,7 +100,7 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 		}
 		return context.WithValue(ctx, callerKey{}, n), nil
 	}
-	return grpc.NewServer(
+	srv := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(s.TLS(""))),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -120,6 +122,8 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 			return handle(srv, admitted{stream, ctx})
 		}),
 	)
+	grpc_health_v1.RegisterHealthServer(srv, readiness{self: s})
+	return srv
 }
 
 // admitted is a stream whose context names its caller.

@@ -1,11 +1,15 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // Monitor returns the handler for those who run the node: /metrics for
@@ -34,4 +38,20 @@ func (s *Self) Monitor() http.Handler {
 		fmt.Fprintln(w, "ready")
 	})
 	return mux
+}
+
+// readiness tells any node of the accord whether this one is ready. It does not
+// say why not: the reason is text, and belongs to the party that runs the node.
+type readiness struct {
+	grpc_health_v1.UnimplementedHealthServer
+	self *Self
+}
+
+var readinessAccess = Access{grpc_health_v1.Health_Check_FullMethodName: audit.Roles}
+
+func (r readiness) Check(context.Context, *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	if r.self.Ready() != nil {
+		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
 }

@@ -30,6 +30,7 @@ type Self struct {
 	Metrics *prometheus.Registry
 
 	accord atomic.Pointer[audit.Accord]
+	sealed atomic.Uint64
 	ready  atomic.Pointer[func() error]
 	cert   tls.Certificate
 
@@ -59,6 +60,12 @@ func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
 
 // SetAccord replaces the accord with an amended one.
 func (s *Self) SetAccord(a *audit.Accord) { s.accord.Store(a) }
+
+// Epoch returns the open epoch, or an earlier one if the node has not heard of the last seals.
+func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
+
+// SetSealed tells the node of the last seal.
+func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
 
 // Node returns the node's own entry in the accord.
 func (s *Self) Node() audit.Node {

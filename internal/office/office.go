@@ -137,7 +137,8 @@ func extends(seal, last *audit.Seal) error {
 
 // draw commits when the ledger takes the proof. Making it again gives the same one.
 func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
-	draw, err := audit.NewDraw(o.self.Accord(), seal, o.self.Secrets.Draw)
+	a := o.self.Accord()
+	draw, err := audit.NewDraw(a, seal, o.self.Secrets.For(a.At(seal.Epoch)).Draw)
 	if err != nil {
 		return err
 	}
@@ -145,7 +146,7 @@ func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 		_, err := o.ledger.Draw(ctx, draw)
 		switch {
 		case err == nil || errors.Is(err, ledger.ErrFrozen):
-			o.self.Log.Info("drew", "epoch", seal.Epoch, "root", draw.Root, "samples", seal.SampleCount(o.self.Accord()))
+			o.self.Log.Info("drew", "epoch", seal.Epoch, "root", draw.Root, "samples", seal.SampleCount(a))
 			return nil
 		case !errors.Is(err, ledger.ErrNotYet):
 			return err

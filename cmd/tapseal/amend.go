@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// current returns an identity whose accord has every amendment, and the ledger's status.
+func (f askFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
+	self, err := f.self()
+	if err != nil {
+		return nil, ledger.Status{}, err
+	}
+	status, err := ledger.New(self).Status(ctx)
+	return self, status, err
+}
+
+type accordFetchCmd struct{ askFlags }
+
+func (c accordFetchCmd) Run(ctx context.Context) error {
+	self, _, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	describe(self.Accord())
+	return accord.Update(cluster.Dir(c.Dir).Accord(), self.Accord())
+}
+
+type accordTermsCmd struct {
+	askFlags
+	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write them."`
+}
+
+func (c accordTermsCmd) Run(ctx context.Context) error {
+	self, _, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	return accord.Save(c.Out, self.Accord().Terms)
+}
+
+type accordProposeCmd struct {
+	askFlags
+	Terms string `arg:"" type:"existingfile" help:"The new terms, whole."`
+	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under them. Leave the office time to sign."`
+	Out   string `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
+}
+
+func (c accordProposeCmd) Run(ctx context.Context) error {
+	self, status, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	a := self.Accord()
+	keyFile := cluster.Dir(c.Dir).Key(accord.OperatorName)
+	operator, err := accord.LoadSecrets(keyFile)
+	if err != nil {
+		return err
+	}
+	if operator.Public() != a.Operator {
+		return fmt.Errorf("%s is not the operator's key in the accord", keyFile)
+	}
+	m := &audit.Amendment{Number: status.Amendments + 1, From: c.From}
+	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
+		return err
+	}
+	if _, err := audit.NewAccord(m.Terms); err != nil {
+		return fmt.Errorf("%s: %w", c.Terms, err)
+	}
+	if err := review(a, m, status); err != nil {
+		return err
+	}
+	m.Agree(a, operator.SigningKey())
+	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
+}
+
+// review shows what an amendment changes, and checks that it comes in time.
+func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
+	if earliest := a.Earliest(&m.Terms, status.Sealed); m.From < earliest {
+		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", status.Sealed, earliest, m.From)
+	}
+	fmt.Printf("Amendment %d, from epoch %d:\n%s\n", m.Number, m.From, strings.Join(accord.Changes(a.Terms, m.Terms), "\n"))
+	return nil
+}
+
+type accordEnactCmd struct {
+	askFlags
+	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
+	Sign     bool   `help:"Sign it. Without this, only show what it changes."`
+}
+
+func (c accordEnactCmd) Run(ctx context.Context) error {
+	self, status, err := c.current(ctx)
+	if err != nil {
+		return err
+	}
+	text, err := os.ReadFile(c.Proposal)
+	if err != nil {
+		return err
+	}
+	m, err := accord.DecodeAmendment(string(text))
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Proposal, err)
+	}
+	a := self.Accord()
+	self.Sign(m)
+	amended, err := a.Merge([]audit.Amendment{*m})
+	if err != nil {
+		return err
+	}
+	if amended != a { // or else an earlier try got through
+		if err := review(a, m, status); err != nil {
+			return err
+		}
+		if !c.Sign {
+			fmt.Println("Nothing was signed. To agree, run this again with --sign.")
+			return nil
+		}
+		results, err := ledger.New(self).Submit(ctx, m)
+		if err := errors.Join(append(results, err)...); err != nil {
+			return err
+		}
+	}
+	path := cluster.Dir(c.Dir).Accord()
+	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
+	return accord.Update(path, amended)
+}

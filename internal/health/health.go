@@ -1,0 +1,176 @@
+// Package health says what in a cluster is down or behind, and what to do.
+//
+// It needs only the accord and any one node's key. From other nodes it takes
+// one bit, ready or not, so no party's text reaches another this way.
+package health
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// patience is how long a node has to answer before it counts as down.
+const patience = 3 * time.Second
+
+// A State is how a node, or the ledger, is doing.
+type State string
+
+const (
+	OK       State = "ok"
+	Down     State = "down"      // it does not answer
+	NotReady State = "not-ready" // it answers that it cannot do its work
+	Behind   State = "behind"    // it works, but its stage of the audit lags
+)
+
+// A Line is the health of one node, or of the ledger.
+type Line struct {
+	Name   string `json:"name"`
+	State  State  `json:"state"`
+	Detail string `json:"detail,omitempty"`
+	Advice string `json:"advice,omitempty"`
+}
+
+// advice says what is at stake when a role's node is not well, and what helps.
+// docs/runbook.md has an entry for each.
+var advice = map[audit.Role]map[State]string{
+	audit.Replica: {
+		Down:     "start it, with an empty data folder if its disk is lost, before any other replica restarts",
+		NotReady: "it catches up by itself once the other replicas run; never run genesis again",
+	},
+	audit.Vault: {
+		Down:     "start it, with an empty data folder if its disk is lost, and let repair finish before another stops",
+		NotReady: "check that its disk is writable and not full",
+		Behind:   "check that the vaults reach each other and the replicas, or reveals will be missed",
+	},
+	audit.Gateway: {
+		Down:     "start it; meanwhile its links use their other gateways",
+		NotReady: "too few vaults can take writes: start them, or give them space",
+	},
+	audit.Checker: {
+		Down:     "start it; verdicts go on while two checkers work",
+		NotReady: "start a replayer for it",
+		Behind:   "add replayers, and look for errors in its log",
+	},
+	audit.Office: {
+		Down:   "start it; draws wait for it",
+		Behind: "check that it reaches the replicas, and look for a refused root in its log",
+	},
+	audit.Tap: {
+		Down:     "start it; its link serves nothing, and the gap counts against its budget",
+		NotReady: "check its network to the replicas; it refuses requests meanwhile",
+	},
+}
+
+// Survey returns a line for the ledger, and then one for each node of the accord.
+func Survey(ctx context.Context, self *node.Self) []Line {
+	progress, err := readProgress(ctx, ledger.New(self)) // first, since it brings in amendments
+	nodes := self.Accord().Nodes
+	lines := make([]Line, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() {
+			line := Line{Name: n.Name, State: reach(ctx, self, n)}
+			if line.State == OK && err == nil {
+				line.State, line.Detail = progress.of(n)
+			}
+			line.Advice = advice[n.Role][line.State]
+			lines[i] = line
+		})
+	}
+	wg.Wait()
+
+	s := progress.Status
+	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d archived; %d findings",
+		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen, s.Findings)}
+	if err != nil {
+		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}
+	}
+	return slices.Insert(lines, 0, first)
+}
+
+// reach asks a node whether it is ready. Of a tap or the office, which serve no
+// other node, it can only see that their public address is open.
+func reach(ctx context.Context, self *node.Self, n audit.Node) State {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if public, err := url.Parse(n.Public); err == nil && n.Addr == "" {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", public.Host)
+		if err != nil {
+			return Down
+		}
+		conn.Close()
+		return OK
+	}
+	reply, err := grpc_health_v1.NewHealthClient(self.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	switch {
+	case err != nil:
+		return Down
+	case reply.Status != grpc_health_v1.HealthCheckResponse_SERVING:
+		return NotReady
+	}
+	return OK
+}
+
+// progress is how far the audit has come, by the replicas' account.
+type progress struct {
+	ledger.Status
+	links []ledger.Link
+	open  []audit.Summary // published epochs that are not archived
+}
+
+func readProgress(ctx context.Context, client *ledger.Client) (p progress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	if p.Status, err = client.Status(ctx); err != nil {
+		return p, err
+	}
+	if p.links, err = client.Links(ctx); err != nil {
+		return p, err
+	}
+	p.open, err = client.Epochs(ctx, p.Frozen+1, 0)
+	return p, err
+}
+
+// of judges a node that answers by its work. Work on the newest epoch, or the
+// one before, is still in good time.
+func (p progress) of(n audit.Node) (State, string) {
+	const slack = 2 // epochs
+	switch n.Role {
+	case audit.Tap:
+		if slices.ContainsFunc(p.links, func(l ledger.Link) bool { return l.Tap == n.Name && (l.Gap || l.Lane == 0) }) {
+			return NotReady, "its address is open, but the replicas do not hear it"
+		}
+	case audit.Office:
+		if p.Published > p.Drawn+slack {
+			return Behind, fmt.Sprintf("%d epochs wait for their draw", p.Published-p.Drawn)
+		}
+	case audit.Vault:
+		if p.Drawn > p.Settled+slack {
+			return Behind, fmt.Sprintf("%d epochs wait for reveals", p.Drawn-p.Settled)
+		}
+	case audit.Checker:
+		var owed uint32
+		for _, epoch := range p.open {
+			for _, turnout := range epoch.Turnout {
+				if turnout.Checker == n.Name && epoch.Epoch+slack <= p.Settled {
+					owed += epoch.Reveals - turnout.Votes
+				}
+			}
+		}
+		if owed > 0 {
+			return Behind, fmt.Sprintf("%d challenges of earlier epochs lack its vote", owed)
+		}
+	}
+	return OK, ""
+}
