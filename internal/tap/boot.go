@@ -1,0 +1,181 @@
+package tap
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+const (
+	heartbeat = 250 * time.Millisecond
+	maxOpen   = 1 << 17 // exchanges, cancelled ones included
+
+	// A gateway that misses this many pulses gets new exchanges only as a last resort, and then none.
+	quietAfter = 4 * link.Pulse
+	deadAfter  = 40 * link.Pulse
+
+	// cancelTime is how long a gateway has to end an over-age exchange before it is disconnected.
+	cancelTime = 30 * time.Second
+)
+
+// A boot is one lane, with the connections and exchanges that it records. None outlives it.
+type boot struct {
+	self        *node.Self
+	id          audit.LaneID
+	writer      *lane.Writer
+	started     time.Time
+	connections sync.WaitGroup
+
+	// mu orders admissions and appends, so that each tally is true of the records before it.
+	mu       sync.Mutex
+	tally    audit.Tally
+	open     list.List // of *exchange, oldest first
+	conns    []*conn   // in the accord's order of preference
+	lastConn uint32
+	appended bool // since the last heartbeat
+}
+
+// An exchange lives from its admission until its record is in the lane, whatever its client does.
+type exchange struct {
+	call     *openai.Call
+	number   uint64
+	conn     *conn
+	salt     audit.Salt
+	input    int
+	stream   bool
+	admitted time.Time
+
+	// Guarded by boot.mu.
+	inOpen    *list.Element // nil once it has its record
+	cancelled audit.Ending
+
+	// Owned by the connection's receiver.
+	transcript  *link.Transcript
+	tokensLeft  int
+	size        uint32
+	first, last uint64 // frames
+	checked     uint64 // the last frame found to name it
+
+	// Owned by the connection's releaser.
+	failed bool // a piece was held back, so no later one may be released
+}
+
+func newBoot(ctx context.Context, self *node.Self, id audit.LaneID) *boot {
+	b := &boot{self: self, id: id, writer: lane.NewWriter(ctx, self, id), started: time.Now()}
+	for rank, gateway := range self.Node().Gateways {
+		b.connections.Go(func() {
+			for ctx.Err() == nil {
+				b.connect(ctx, gateway, rank)
+			}
+		})
+	}
+	return b
+}
+
+// admit numbers an exchange and queues its request for a gateway.
+func (b *boot) admit(x *exchange, order *link.Exchange) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	c := b.pick()
+	if c == nil {
+		return openai.ErrUnavailable
+	}
+	if b.open.Len() >= maxOpen || c.queued > maxQueued {
+		return openai.ErrOverloaded
+	}
+	b.tally.Admitted++
+	b.tally.AdmittedBytes += uint64(x.input)
+	x.number, x.conn, x.inOpen = b.tally.Admitted, c, b.open.PushBack(x)
+	order.Number = x.number
+	c.open[x.number] = x
+	c.orders.Start = append(c.orders.Start, order)
+	c.queued += x.input + len(order.Authorization)
+	c.wake()
+	return nil
+}
+
+// pick returns the connection for a new exchange, or nil. Staying with one gateway
+// while it is well makes frames, and so every batch after them, as large as they can be.
+func (b *boot) pick() *conn {
+	var fallback *conn
+	now := time.Since(b.started)
+	for _, c := range b.conns {
+		quiet := now - time.Duration(c.heard.Load())
+		if quiet < quietAfter && !c.refusing.Load() {
+			return c
+		}
+		if quiet < deadAfter && (fallback == nil || fallback.refusing.Load()) {
+			fallback = c
+		}
+	}
+	return fallback
+}
+
+// cancel asks the gateway to end the exchange, and notes why for its record.
+func (x *exchange) cancel(why audit.Ending) {
+	x.conn.boot.mu.Lock()
+	defer x.conn.boot.mu.Unlock()
+	x.cancelLocked(why)
+}
+
+func (x *exchange) cancelLocked(why audit.Ending) {
+	if x.inOpen != nil && x.cancelled == audit.Open {
+		x.cancelled = why
+		x.conn.orders.Cancel = append(x.conn.orders.Cancel, x.number)
+		x.conn.wake()
+	}
+}
+
+// beat shows that the tap is alive, and ends over-age exchanges, until the lane is fenced or ctx ends.
+func (b *boot) beat(ctx context.Context) error {
+	tick := time.NewTicker(heartbeat)
+	defer tick.Stop()
+	for first := true; ; first = false {
+		err := b.writer.Err()
+		if errors.Is(err, lane.ErrFenced) {
+			return err
+		}
+		b.mu.Lock()
+		if first || err == nil && !b.appended { // without a majority, the writer has enough to resend
+			b.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
+		}
+		b.appended = false
+		b.expire()
+		b.mu.Unlock()
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *boot) expire() {
+	limit := b.self.Accord().Policy.MaxAge.Duration
+	for e := b.open.Front(); e != nil; e = e.Next() {
+		x := e.Value.(*exchange)
+		age := time.Since(x.admitted)
+		if age < limit {
+			return
+		}
+		if x.cancelLocked(audit.OverAge); age > limit+cancelTime {
+			x.conn.drop(errors.New("the gateway did not end an over-age exchange"))
+		}
+	}
+}
+
+func (b *boot) add(c *conn) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.conns = append(b.conns, c)
+	slices.SortFunc(b.conns, func(x, y *conn) int { return x.rank - y.rank })
+}

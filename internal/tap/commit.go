@@ -1,0 +1,145 @@
+package tap
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+)
+
+var errGone = errors.New("the gateway is gone")
+
+// A commit is a frame, or a connection's end, whose records are on their way to the replicas.
+type commit struct {
+	index, end uint64 // of its records in the lane; the first is the frame's
+	pieces     []link.Piece
+	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
+	metadata   []audit.Hash // one for each piece
+	tree       audit.Tree
+}
+
+// commit checks and hashes a frame, and appends its records. If it fails, nothing has changed.
+func (c *conn) commit(data []byte) (*commit, error) {
+	var f link.Frame
+	if err := canon.Decode(data, f.Code); err != nil {
+		return nil, err
+	}
+	exchanges, err := c.check(&f)
+	if err != nil {
+		return nil, err
+	}
+	c.frames = f.Number
+
+	m := &commit{pieces: f.Pieces, exchanges: exchanges, metadata: make([]audit.Hash, len(exchanges))}
+	leaves, size := make([]audit.Leaf, len(exchanges)), uint32(0)
+	for i, x := range exchanges {
+		p := &f.Pieces[i]
+		x.transcript.Add(p)
+		text, metadata := x.transcript.Hashes()
+		leaves[i], m.metadata[i] = audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}, metadata
+		size += leaves[i].Size
+		x.size += leaves[i].Size
+		x.tokensLeft -= p.Steps.Len()
+		if x.last = f.Number; x.first == 0 {
+			x.first = f.Number
+		}
+	}
+	m.tree = audit.FrameTree(leaves)
+
+	records := []audit.Record{{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Digest: m.tree.Root()}}
+	c.boot.mu.Lock()
+	defer c.boot.mu.Unlock()
+	for i, x := range exchanges {
+		if ending := f.Pieces[i].Ending; ending != audit.Open {
+			records = append(records, c.end(x, ending, leaves[i].Digest))
+		}
+	}
+	m.index, m.end = c.boot.append(records)
+	return m, nil
+}
+
+// check returns the exchange of each piece, or how the frame breaks the protocol.
+func (c *conn) check(f *link.Frame) ([]*exchange, error) {
+	if f.Number != c.frames+1 {
+		return nil, errors.New("a frame is out of order")
+	}
+	exchanges := make([]*exchange, len(f.Pieces))
+	c.boot.mu.Lock()
+	for i := range f.Pieces {
+		exchanges[i] = c.open[f.Pieces[i].Exchange]
+	}
+	c.boot.mu.Unlock()
+
+	for i, x := range exchanges {
+		p := &f.Pieces[i]
+		if err := p.Check(); err != nil {
+			return nil, err
+		}
+		switch {
+		case x == nil:
+			return nil, errors.New("a piece is for no open exchange")
+		case x.checked == f.Number:
+			return nil, errors.New("a frame has two pieces of one exchange")
+		case p.Steps.Len() > x.tokensLeft:
+			return nil, errors.New("an answer is longer than max_tokens")
+		case !x.stream && p.Ending == audit.Open:
+			return nil, errors.New("an unstreamed answer comes in pieces")
+		case x.first != 0 && (p.Model != audit.Hash{} || p.Ending.Refusal()):
+			return nil, errors.New("a later piece names a model or refuses")
+		}
+		x.checked = f.Number
+	}
+	return exchanges, nil
+}
+
+// disconnect records the end of the connection, and of every exchange still open on it.
+func (c *conn) disconnect() *commit {
+	b := c.boot
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.conns = slices.DeleteFunc(b.conns, func(other *conn) bool { return other == c })
+	m := new(commit)
+	var records []audit.Record
+	for _, number := range slices.Sorted(maps.Keys(c.open)) {
+		x := c.open[number]
+		m.exchanges = append(m.exchanges, x)
+		records = append(records, c.end(x, audit.Disconnected, x.transcript.Digest()))
+	}
+	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
+		m.index, m.end = b.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
+	}
+	return m
+}
+
+// end closes an exchange and returns its record, which the caller appends before it unlocks boot.mu.
+func (c *conn) end(x *exchange, ending audit.Ending, digest audit.Hash) audit.Record {
+	if x.cancelled != audit.Open && (ending == audit.Cancelled || ending == audit.Disconnected) {
+		ending = x.cancelled
+	}
+	if x.size == 0 {
+		c.boot.tally.Unanswered[ending.By()] += uint64(x.input)
+	}
+	c.boot.open.Remove(x.inOpen)
+	x.inOpen = nil
+	delete(c.open, x.number)
+	return audit.Record{Kind: audit.ExchangeRecord, Ending: ending, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
+}
+
+// append fills in the records' totals and hands them to the lane as one, so that no cut
+// falls between them. It returns the range that they take. The caller holds b.mu.
+func (b *boot) append(records []audit.Record) (first, end uint64) {
+	for i := range records {
+		b.tally.Totals = b.tally.After(&records[i])
+		records[i].Totals = b.tally.Totals
+	}
+	b.tally.Oldest = b.tally.Admitted + 1
+	if e := b.open.Front(); e != nil {
+		b.tally.Oldest = e.Value.(*exchange).number
+	}
+	b.appended = true
+	first = b.writer.Append(records, b.tally)
+	return first, first + uint64(len(records))
+}

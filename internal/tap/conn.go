@@ -1,0 +1,120 @@
+package tap
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/proto/linkpb"
+)
+
+const (
+	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
+	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
+)
+
+// A conn is one connection to a gateway. Three goroutines form its pipeline:
+// send passes on orders, receive commits frames, and release hands them to clients.
+type conn struct {
+	boot       *boot
+	number     uint32
+	rank       int
+	stream     linkpb.Link_ConnectClient
+	drop       context.CancelCauseFunc
+	ordered    chan struct{}
+	committing chan *commit
+
+	heard    atomic.Int64 // when the gateway last spoke, as time since the boot started
+	refusing atomic.Bool
+
+	// Guarded by boot.mu.
+	open   map[uint64]*exchange
+	orders link.Orders
+	queued int // bytes in orders
+
+	// Owned by receive.
+	frames uint64 // how many were accepted
+}
+
+// connect runs one connection to a gateway, from waiting for it to recording its end.
+func (b *boot) connect(ctx context.Context, gateway string, rank int) {
+	defer time.Sleep(link.Pulse) // so that a gateway which hangs up at once cannot make the tap spin
+	live, drop := context.WithCancelCause(ctx)
+	defer drop(nil)
+	stream, err := linkpb.NewLinkClient(b.self.Dial(gateway)).Connect(live, grpc.WaitForReady(true))
+	if err != nil {
+		return
+	}
+	c := &conn{
+		boot: b, rank: rank, stream: stream, drop: drop, open: map[uint64]*exchange{},
+		ordered: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
+	}
+	b.mu.Lock()
+	b.lastConn++
+	c.number = b.lastConn
+	b.mu.Unlock()
+
+	go func() { drop(c.send(live)) }()
+	go func() {
+		drop(c.receive())
+		c.committing <- c.disconnect()
+		close(c.committing)
+	}()
+	for m := range c.committing {
+		c.release(ctx, m)
+	}
+	b.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+}
+
+func (c *conn) wake() {
+	select {
+	case c.ordered <- struct{}{}:
+	default:
+	}
+}
+
+func (c *conn) send(ctx context.Context) error {
+	id := link.ConnID{Lane: c.boot.id, Conn: c.number}
+	for data := canon.Encode(id.Code); ; {
+		if err := c.stream.Send(&linkpb.Message{Data: data}); err != nil {
+			return err
+		}
+		select {
+		case <-c.ordered:
+		case <-ctx.Done():
+			return nil
+		}
+		c.boot.mu.Lock()
+		orders, size := c.orders, c.queued
+		c.orders, c.queued = link.Orders{}, 0
+		c.boot.mu.Unlock()
+		data = canon.Append(make([]byte, 0, size+256*len(orders.Start)), orders.Code)
+	}
+}
+
+// receive commits frames until the connection breaks or one breaks the protocol.
+func (c *conn) receive() error {
+	for first := true; ; first = false {
+		msg, err := c.stream.Recv()
+		if err != nil {
+			return errGone // what the operator says of it is not for the tap's log
+		}
+		c.heard.Store(int64(time.Since(c.boot.started)))
+		c.refusing.Store(msg.Refusing)
+		if first {
+			c.boot.add(c)
+		}
+		if len(msg.Data) == 0 {
+			continue
+		}
+		m, err := c.commit(msg.Data)
+		if err != nil {
+			return err
+		}
+		c.committing <- m
+	}
+}

@@ -1,0 +1,144 @@
+// Package tap is the sealed box on one link. It passes each request to the operator, hashes
+// what comes back, and releases no byte of it until a majority of replicas has synced the hash.
+//
+// A tap keeps nothing on disk and never reads a wall clock. Each start opens a new lane,
+// and so does a tap that finds its lane fenced. To follow a request, read tap.go (admission),
+// conn.go (down the link and back), commit.go (into the lane) and release.go (out to the client).
+package tap
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+// Options are a tap's own settings. All else is in the accord.
+type Options struct {
+	TLS *tls.Config // for clients; nil serves plain HTTP
+}
+
+type tap struct {
+	self *node.Self
+	boot atomic.Pointer[boot] // nil between lanes
+}
+
+// Run serves the tap's link until ctx ends.
+func Run(ctx context.Context, self *node.Self, opts Options) error {
+	public, err := url.Parse(self.Node().Public)
+	if err != nil {
+		return err
+	}
+	listener, err := node.Listen(public.Host)
+	if err != nil {
+		return err
+	}
+	t := &tap{self: self}
+	self.SetReady(t.ready)
+	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(b *boot) int { return b.open.Len() })
+	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(b *boot) (n int) {
+		for _, c := range b.conns {
+			n += len(c.committing)
+		}
+		return n
+	})
+
+	// The lane outlives the server, so that answers in flight can finish.
+	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
+	stopped := make(chan struct{})
+	go func() { t.openLanes(lanes); close(stopped) }()
+	defer func() { stop(); <-stopped }()
+	policy := self.Accord().Policy
+	return openai.Serve(ctx, listener, t, openai.Options{
+		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
+	})
+}
+
+func (t *tap) openLanes(ctx context.Context) {
+	client := ledger.New(t.self)
+	for ctx.Err() == nil {
+		id, err := client.OpenLane(ctx)
+		if err != nil {
+			t.self.Log.Warn("no lane yet; refusing requests", "err", err)
+			time.Sleep(250 * time.Millisecond)
+			continue
+		}
+		t.self.Log.Info("lane opened", "lane", id)
+		lane, drop := context.WithCancel(ctx)
+		b := newBoot(lane, t.self, id)
+		t.boot.Store(b)
+		err = b.beat(lane)
+		t.boot.Store(nil)
+		drop()
+		b.connections.Wait()
+		t.self.Log.Info("lane ended", "lane", id, "why", err)
+	}
+}
+
+func (t *tap) gauge(name, help string, read func(*boot) int) {
+	t.self.Gauge("tap_"+name, help, func() float64 {
+		b := t.boot.Load()
+		if b == nil {
+			return 0
+		}
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return float64(read(b))
+	})
+}
+
+func (t *tap) ready() error {
+	b := t.boot.Load()
+	if b == nil {
+		return errors.New("no lane is open: the replicas' ledger cannot be reached")
+	}
+	if err := b.writer.Err(); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c := b.pick(); c == nil || c.refusing.Load() {
+		return errors.New("no gateway is serving")
+	}
+	return nil
+}
+
+// Models lists the declared models.
+func (t *tap) Models() (names []string) {
+	for _, m := range t.self.Accord().Models {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// Start admits a call, if what it leads to can be committed.
+func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
+	a := t.self.Accord()
+	if _, ok := a.Model(call.Request.Model); !ok {
+		return nil, openai.ErrUnknownModel
+	}
+	b := t.boot.Load()
+	if b == nil || b.writer.Err() != nil {
+		return nil, openai.ErrUnavailable
+	}
+	order := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
+	rand.Read(order.TextSalt[:])
+	rand.Read(order.MetaSalt[:])
+	x := &exchange{
+		call: call, salt: order.TextSalt, transcript: link.NewTranscript(a, order), admitted: time.Now(),
+		input: len(order.Prompt), tokensLeft: int(order.MaxTokens), stream: order.Stream,
+	}
+	if err := b.admit(x, order); err != nil {
+		return nil, err
+	}
+	return x.cancel, nil
+}
