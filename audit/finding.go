@@ -66,6 +66,7 @@ type Finding struct {
 	Next   *LaneOpening
 	Probes []Probe
 	Lack   *Lack
+	Fork   *Fork
 	Votes  []Vote
 	Signed
 }
@@ -96,6 +97,7 @@ func (f *Finding) body(c *canon.Coder) {
 	canon.Optional(c, &f.Next, codeSigned)
 	canon.List(c, &f.Probes, codeSigned)
 	canon.Optional(c, &f.Lack, (*Lack).code)
+	canon.Optional(c, &f.Fork, (*Fork).code)
 	canon.List(c, &f.Votes, codeSigned)
 }
 
@@ -167,6 +169,11 @@ func (f *Finding) checkEvidence(a *Accord) error {
 			return errors.New("a missing receipt needs a release from its lane")
 		}
 		return f.Lack.Verify(a)
+	case LaneForked:
+		if f.Fork == nil || f.Fork.Short.Lane != lane {
+			return errors.New("a fork needs two heads of its lane")
+		}
+		return f.Fork.Verify(a)
 	case Dissented:
 		return checkDissent(a, f.Subject, f.Epoch, f.Votes)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/cheat"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/replica"
 )
 
 // roleFlags are the flags of "tapseal node" that only some roles use.
@@ -56,6 +57,8 @@ func (f roleFlags) runRole(ctx context.Context, self *node.Self) error {
 		return gateway.Run(ctx, self, cheats.Engine(engine, f.Pace))
 	case role == audit.Vault:
 		return vault.Run(ctx, self, vault.Options{Capacity: f.Capacity, Reveal: cheats.Reveal(self)})
+	case role == audit.Replica:
+		return replica.Run(ctx, self)
 	case role == audit.Checker:
 		return checker.Run(ctx, self, checker.Options{Vote: cheats.Vote})
 	case role == audit.Office:

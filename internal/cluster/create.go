@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica"
 )
 
 // Rehearse makes the accord, every party's keys and the genesis at once, and
@@ -81,5 +82,5 @@ func Genesis(a *audit.Accord, secrets accord.Secrets, data string) error {
 		return err
 	}
 	defer self.Close()
-	return nil // GENESIS
+	return replica.Create(self)
 }

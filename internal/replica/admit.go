@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+)
+
+// maxDark is how many of a checker's dark probes are counted in one gap.
+const maxDark = 100
+
+// An offer is a fact that somebody other than a replica wants written.
+type offer struct {
+	caller string
+	data   []byte
+	blob   []byte // the opening, with a reveal
+}
+
+// admit decides an offer. It returns the transaction that writes it, or nil if there is nothing
+// to write, or else ledger.ErrFrozen, ledger.ErrConflict or the reason for rejecting it.
+func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
+	f, err := audit.ParseFact(o.data)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := f.Verify(b.accord); err != nil {
+		return nil, nil, err
+	}
+	var signer string
+	var t *member.Txn
+	switch f := f.(type) {
+	case *audit.LaneOpening:
+		signer = f.Signer
+		t, err = b.admitOpening(f)
+	case *audit.Reveal:
+		signer = f.Signer
+		t, err = b.admitReveal(f, o.blob)
+	case *audit.Vote:
+		signer = f.Signer
+		t, err = b.admitVote(f)
+	case *audit.Probe:
+		signer = f.Signer
+		t, err = b.admitProbe(f, h)
+	case *audit.Amendment:
+		signer = f.Signer
+		t, err = b.admitAmendment(f)
+	default:
+		return nil, nil, errors.New("only replicas make facts of this kind")
+	}
+	if signer != o.caller {
+		return nil, nil, fmt.Errorf("%s may not submit what %s signed", o.caller, signer)
+	}
+	if held, ok := b.Get(f.Key()); ok {
+		return f, nil, collision(f, held)
+	}
+	return f, t, err
+}
+
+// collision says what it means that a fact's transaction failed on the given entry.
+func collision(f audit.Fact, held member.Entry) error {
+	switch {
+	case held.Key != f.Key():
+		if _, ok := f.(*audit.Amendment); ok {
+			return errors.New("it is too late for the amendment's first epoch")
+		}
+		return ledger.ErrFrozen
+	case string(held.Value) != string(audit.Marshal(f)):
+		return ledger.ErrConflict
+	}
+	return nil
+}
+
+func (b book) admitOpening(o *audit.LaneOpening) (*member.Txn, error) {
+	if next := b.latestLane(o.Lane.Tap) + 1; o.Lane.Number != next {
+		return nil, fmt.Errorf("the next lane of %s is %d", o.Lane.Tap, next)
+	}
+	t := create(factEntry(o), noteEntry(laneKey("open", o.Lane), &stamp{b.now()}))
+	return &t, nil
+}
+
+// challenged checks that a challenge was drawn and still takes facts.
+func (b book) challenged(epoch uint64, index uint32) error {
+	if epoch > 0 && epoch <= b.frozen() {
+		return ledger.ErrFrozen
+	}
+	if index >= b.samples(epoch).count {
+		return fmt.Errorf("epoch %d has no challenge %d", epoch, index)
+	}
+	return nil
+}
+
+func (b book) admitReveal(r *audit.Reveal, blob []byte) (*member.Txn, error) {
+	if err := b.challenged(r.Epoch, r.Index); err != nil {
+		return nil, err
+	}
+	if sha256.Sum256(blob) != r.Blob {
+		return nil, errors.New("the reveal does not name the blob that came with it")
+	}
+	if b.now() > b.draw(r.Epoch).Due {
+		return nil, ledger.ErrConflict // the steward is about to say so
+	}
+	t := unfrozen(r.Epoch, create(factEntry(r)))
+	return &t, nil
+}
+
+// admitVote takes any reason at all: a wrong one is for the other two checkers to outvote.
+func (b book) admitVote(v *audit.Vote) (*member.Txn, error) {
+	if err := b.challenged(v.Epoch, v.Index); err != nil {
+		return nil, err
+	}
+	if r := b.reveal(v.Epoch, v.Index); r == nil || r.Blob != v.Blob {
+		return nil, errors.New("the vote is not on the challenge's reveal")
+	}
+	t := unfrozen(v.Epoch, create(factEntry(v)))
+	return &t, nil
+}
+
+// admitProbe keeps a dark probe only while it can count towards a gap.
+func (b book) admitProbe(p *audit.Probe, h hearing) (*member.Txn, error) {
+	if p.Lane.Number > b.latestLane(p.Lane.Tap) {
+		return nil, fmt.Errorf("lane %s was never opened", p.Lane)
+	}
+	if p.Outcome == audit.ProbeDark {
+		inGap := b.silent(h, p.Lane) || b.has(laneKey("gap", p.Lane))
+		if !inGap || b.Count(laneKey("dark", p.Lane)+"/"+p.Signer+"/") >= maxDark {
+			return nil, nil
+		}
+	}
+	t := create(factEntry(p))
+	return &t, nil
+}
+
+// admitAmendment lets terms change only for epochs that have not begun,
+// so that a model cannot be declared after it was used.
+func (b book) admitAmendment(m *audit.Amendment) (*member.Txn, error) {
+	if next := uint64(b.Count("amendment/")) + 1; m.Number != next {
+		return nil, fmt.Errorf("the next amendment is number %d", next)
+	}
+	earliest := b.accord.Earliest(&m.Terms, b.sealed())
+	if m.From < earliest {
+		return nil, fmt.Errorf("these terms can start at epoch %d or later", earliest)
+	}
+	t, tooLate := create(factEntry(m)), b.sealed()+1+m.From-earliest
+	t.Absent = []string{epochKey("sealed", tooLate), epochKey("archive", tooLate)}
+	return &t, nil
+}

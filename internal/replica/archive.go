@@ -1,0 +1,221 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+)
+
+// An epoch leaves the ledger in three steps, each one transaction, each in the order of epochs.
+// A steward that dies between two leaves the next for its successor.
+//
+//  1. Freeze: a marker shuts out every later fact.
+//  2. Archive: with its bundle on a majority, its facts give way to its summary. Its openings go.
+//  3. Forget: after the receipt window its records expire, and its seal is left to the bundle.
+
+// linger is how long a seal outlasts its records, so that every running replica reads what to prune.
+const linger = 5 * time.Second
+
+// finished reports whether an epoch may be frozen, given how long it has had all its verdicts.
+func (b book) finished(epoch uint64, c *count, closedFor time.Duration) bool {
+	absent := slices.ContainsFunc(c.turnout, func(t audit.Turnout) bool { return t.Votes < c.challenges })
+	return c.pending() == 0 && (!absent || closedFor >= b.accord.At(epoch).Policy.Grace.Duration)
+}
+
+func freeze(epoch uint64) member.Txn {
+	return unfrozen(epoch, create(member.Entry{Key: epochKey("frozen", epoch)}))
+}
+
+// bundle assembles and signs the evidence that a drawn, unarchived epoch has so far.
+func (b book) bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
+	bundle := &audit.Bundle{
+		Amendments: b.accord.Amendments(), Previous: b.cosigned(epoch - 1),
+		Published: *b.cosigned(epoch), Draw: *b.draw(epoch),
+	}
+	for index, votes := range b.votes(epoch) {
+		bundle.Challenges = append(bundle.Challenges, audit.Challenge{Proof: proofs[index], Reveal: b.reveal(epoch, uint32(index)), Votes: votes})
+	}
+	b.sign(bundle)
+	return bundle
+}
+
+// archiving is what replicas note about an archived epoch, beside its summary.
+type archiving struct {
+	drawn  stamp
+	bundle chunks
+}
+
+func (a *archiving) code(c *canon.Coder) {
+	a.drawn.code(c)
+	a.bundle.code(c)
+}
+
+// archive replaces a frozen epoch's facts with its summary, after making its last findings.
+func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []member.Txn {
+	c := b.count(epoch)
+	txns := b.judged(epoch, c)
+	for _, t := range c.turnout {
+		if t.Votes < c.challenges {
+			txns = append(txns, b.find(&audit.Finding{Cause: audit.CheckerAbsent, Subject: t.Checker, Epoch: epoch, Count: uint64(c.challenges - t.Votes)})...)
+		}
+	}
+	summary := b.summary(epoch, c)
+	summary.Bundle = hash
+	t := create(b.signed(summary), noteEntry(epochKey("bundle", epoch), &archiving{stamp{b.draw(epoch).At}, stored}))
+	t.DeletePrefix = []string{audit.EpochPrefix(epoch), epochKey("frozen", epoch)}
+	return append(txns, t)
+}
+
+// expired returns the last epoch whose receipt window ended at least that long ago.
+// The last archived epoch never has, since the next bundle needs its seal.
+func (b book) expired(ago time.Duration) uint64 {
+	epoch, archived, now := b.forgotten(), b.archived(), b.now()
+	for epoch+1 < archived && now-b.sealedAt(epoch+1) >= b.accord.At(epoch+1).Policy.ReceiptWindow.Duration+ago {
+		epoch++
+	}
+	return epoch
+}
+
+func (b book) forget() (txns []member.Txn) {
+	for epoch, last := b.forgotten()+1, b.expired(linger); epoch <= last; epoch++ {
+		txns = append(txns, member.Txn{DeletePrefix: []string{epochKey("seal", epoch), epochKey("sealed", epoch)}})
+	}
+	return txns
+}
+
+// heads returns the last head of each lane that is in the seals after one epoch and up to another.
+func (b book) heads(after, through uint64, closedOnly bool) []audit.Head {
+	heads := map[audit.LaneID]audit.Head{}
+	for epoch := max(after, b.forgotten()) + 1; epoch <= through; epoch++ {
+		for _, e := range b.seal(epoch).Cut {
+			if e.Closed || !closedOnly {
+				heads[e.Head.Lane] = e.Head
+			}
+		}
+	}
+	return slices.Collect(maps.Values(heads))
+}
+
+// judge returns the steward's duty of settling missed deadlines, making findings from votes, and freezing.
+func (r *replica) judge() duty {
+	closedAt := map[uint64]time.Duration{} // in ledger time; a new steward starts the grace period again
+	return func(ctx context.Context, b book) error {
+		txns := append(b.missed(r.progress(b).Settled), b.drawOverdue()...)
+		next := b.frozen() + 1
+		maps.DeleteFunc(closedAt, func(epoch uint64, _ time.Duration) bool { return epoch < next })
+		for epoch, drawn := next, b.drawn(); epoch <= drawn; epoch++ {
+			c := r.counts.of(b, epoch)
+			txns = append(txns, b.judged(epoch, c)...)
+			if _, ok := closedAt[epoch]; !ok && c.pending() == 0 {
+				closedAt[epoch] = b.now()
+			}
+			if epoch == next && b.finished(epoch, c, b.now()-closedAt[epoch]) {
+				txns, next = append(txns, freeze(epoch)), next+1
+			}
+		}
+		return r.commit(ctx, txns...)
+	}
+}
+
+// archive is the steward's duty of taking frozen epochs out of the ledger.
+func (r *replica) archive(ctx context.Context, b book) error {
+	for epoch := b.archived() + 1; epoch <= b.frozen(); epoch++ {
+		bundle, err := r.assemble(ctx, b, epoch)
+		if err != nil {
+			return err
+		}
+		// What is deleted next can never be had again, so take nothing on trust.
+		if err := bundle.Verify(b.accord); err != nil {
+			return fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
+		}
+		data := audit.Marshal(bundle)
+		stored, err := r.putChunks(ctx, lane.Permanent, data)
+		if err != nil {
+			return err
+		}
+		if err := r.commit(ctx, b.archive(epoch, sha256.Sum256(data), stored)...); err != nil {
+			return err
+		}
+	}
+	return r.commit(ctx, b.forget()...)
+}
+
+func (r *replica) assemble(ctx context.Context, b book, epoch uint64) (*audit.Bundle, error) {
+	data, err := r.proofs(ctx, b, epoch)
+	if err != nil {
+		return nil, err
+	}
+	proofs, err := ledger.ParseProofs(data)
+	if err != nil {
+		return nil, err
+	}
+	return b.bundle(epoch, proofs), nil
+}
+
+// bundle returns the encoded bundle of a drawn epoch.
+func (r *replica) bundle(ctx context.Context, b book, epoch uint64) ([]byte, error) {
+	if epoch == 0 || epoch > b.drawn() {
+		return nil, fmt.Errorf("%w: epoch %d is not drawn", ledger.ErrNotYet, epoch)
+	}
+	if archived := new(archiving); b.note(epochKey("bundle", epoch), archived) {
+		return r.getChunks(ctx, lane.Permanent, archived.bundle)
+	}
+	bundle, err := r.assemble(ctx, b, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return audit.Marshal(bundle), nil
+}
+
+// published returns a published seal, from its bundle if it has left the ledger, and its draw if it has one.
+func (r *replica) published(ctx context.Context, b book, epoch uint64) (*audit.Published, *audit.Draw, error) {
+	if epoch == 0 || epoch > b.published() {
+		return nil, nil, fmt.Errorf("%w: epoch %d is not published", ledger.ErrNotYet, epoch)
+	}
+	if p := b.cosigned(epoch); p != nil {
+		return p, b.draw(epoch), nil
+	}
+	data, err := r.bundle(ctx, b, epoch)
+	if err != nil {
+		return nil, nil, err
+	}
+	bundle := new(audit.Bundle)
+	return &bundle.Published, &bundle.Draw, audit.Unmarshal(data, bundle)
+}
+
+// tidy returns every replica's duty of making its own disk follow the ledger.
+// All of it is idempotent, and after a restart it is all done again.
+func (r *replica) tidy() duty {
+	var closed, pruned, dropped uint64
+	return func(_ context.Context, b book) error {
+		if heads := b.heads(closed, b.sealed(), true); len(heads) > 0 {
+			if err := r.lanes.Close(heads...); err != nil {
+				return err
+			}
+		}
+		closed = b.sealed()
+		expired := b.expired(0)
+		if heads := b.heads(pruned, expired, false); len(heads) > 0 {
+			if err := r.lanes.Prune(heads...); err != nil {
+				return err
+			}
+		}
+		pruned = expired
+		if archived := b.archived(); archived > dropped {
+			if err := r.lanes.DropBlobs(archived); err != nil {
+				return err
+			}
+			dropped = archived
+		}
+		return nil
+	}
+}

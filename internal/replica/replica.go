@@ -1,0 +1,265 @@
+// Package replica is the role of the neutral parties, who hold the lanes, the blobs and the ledger.
+//
+// It guarantees that nothing enters the ledger unless the rules admit it; that every committed
+// record is in exactly one seal; that each epoch has one root and one draw, made in that order;
+// that every challenge is settled, and never by an outage of ours; and that every gap in a tap's
+// coverage ends as a finding. It never sees plaintext.
+//
+// The rules are methods on [book], which do no I/O. The methods on [replica] feed them and commit
+// what they return. An epoch's life runs through seal.go, draw.go, admit.go, verdict.go and
+// archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// Create writes the genesis into self's folder. It is run once for each replica, when the cluster is made.
+// Run never does this, so replicas that have all lost their disks cannot start the accord's history again.
+func Create(self *node.Self) error {
+	if err := member.Create(self.Dir, self.Accord().ID(), member.Entry{Key: formatKey, Value: []byte(format)}); err != nil {
+		return err
+	}
+	return lane.Create(self)
+}
+
+type replica struct {
+	self   *node.Self
+	ledger *member.Member
+	lanes  *lane.Store
+
+	sighting atomic.Pointer[sighting]
+	hearing  atomic.Pointer[hearing]
+	latest   atomic.Pointer[progress]
+	counts   counts
+	forks    sync.Map // audit.LaneID to the *audit.Fork not yet reported
+}
+
+// Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
+func Run(ctx context.Context, self *node.Self) error {
+	r := &replica{self: self, ledger: member.New(self), counts: counts{byEpoch: map[uint64]*count{}}}
+	r.sighting.Store(&sighting{at: time.Now()})
+	r.hearing.Store(new(hearing))
+	r.latest.Store(new(progress))
+	r.lanes = lane.NewStore(self, lane.Hooks{
+		Admit: r.admitAppend,
+		Fork:  func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
+	})
+	r.measure()
+	self.SetReady(func() error { return errors.Join(r.ledger.Err(), r.lanes.Err(), r.overdue(r.local())) })
+
+	srv := self.Server(access, member.Access, lane.Access)
+	r.ledger.Register(srv)
+	r.lanes.Register(srv)
+	replicapb.RegisterReplicaServer(srv, service{replica: r})
+
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return self.Serve(ctx, srv) })
+	g.Go(func() error { return r.ledger.Run(ctx) })
+	g.Go(func() error { return r.lanes.Run(ctx) })
+	g.Go(func() error { return r.work(ctx) })
+	return g.Wait()
+}
+
+// A duty is one round of work that nobody asks for.
+type duty func(context.Context, book) error
+
+// work does every duty, each at its own pace, from when the ledger is known until ctx ends.
+func (r *replica) work(ctx context.Context) error {
+	b, ok := r.await(ctx, r.local(), func(b book) bool { return b.has(formatKey) })
+	if !ok {
+		return nil
+	}
+	if e, _ := b.Get(formatKey); string(e.Value) != format {
+		return fmt.Errorf("the ledger has format %s and this program knows %s: run a later one", e.Value, format)
+	}
+	var wg sync.WaitGroup
+	repeat := func(name string, pause time.Duration, do duty) { wg.Go(func() { r.repeat(ctx, name, pause, do) }) }
+	repeat("keeping time", 0, r.keepTime)
+	repeat("sealing", 0, r.seal)
+	repeat("cosigning", 0, r.cosign)
+	repeat("watching lanes", tickEvery, r.watch)
+	repeat("reporting forks", tickEvery, r.reportForks)
+	repeat("tidying", tickEvery, r.tidy())
+	repeat("judging", tickEvery, r.asSteward(r.judge()))
+	repeat("archiving", tickEvery, r.asSteward(r.archive))
+	repeat("pursuing complaints", tickEvery, r.asSteward(r.pursue))
+	wg.Wait()
+	return nil
+}
+
+// roundLimit bounds one round of a duty, so that none waits for ever on a peer.
+const roundLimit = time.Minute
+
+// repeat runs a duty until ctx ends. It logs when the duty starts to fail and when it stops.
+func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, do duty) {
+	for failing := false; ctx.Err() == nil; {
+		round, cancel := context.WithTimeout(ctx, roundLimit)
+		err := do(round, r.local())
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+		case err != nil && !failing:
+			r.self.Log.Warn(name+" is held up", "reason", err)
+		case err == nil && failing:
+			r.self.Log.Info(name + " goes on")
+		}
+		if failing = err != nil; failing {
+			sleep(ctx, tickEvery/2)
+		}
+		sleep(ctx, pause)
+	}
+}
+
+func (r *replica) asSteward(do duty) duty {
+	return func(ctx context.Context, b book) error {
+		if !r.isSteward(b) {
+			return nil
+		}
+		return do(ctx, b)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// book brings the accord up to a view, so that no rule runs under terms older than its facts.
+func (r *replica) book(v *member.View) book {
+	b := book{View: v, accord: r.self.Accord(), sign: r.self.Sign, wall: time.Now()}
+	if b.last("amendment") > uint64(len(b.accord.Amendments())) {
+		var err error
+		b.accord, err = ledger.Adopt(r.self, b.values("amendment/"))
+		intact("amendment/", err)
+	}
+	return b
+}
+
+// local returns a book that is true but may be old.
+func (r *replica) local() book { return r.book(r.ledger.Local()) }
+
+// read returns a book that holds everything committed so far.
+func (r *replica) read(ctx context.Context) (book, error) {
+	if err := r.lanes.Err(); err != nil {
+		return book{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, readLimit)
+	defer cancel()
+	v, err := r.ledger.Read(ctx)
+	if err != nil {
+		return book{}, err
+	}
+	return r.book(v), nil
+}
+
+// readLimit is long enough to wait out an election.
+const readLimit = 3 * time.Second
+
+// await returns the first book from b on that satisfies done, or the last one seen when ctx ends.
+func (r *replica) await(ctx context.Context, b book, done func(book) bool) (book, bool) {
+	for !done(b) {
+		select {
+		case <-b.Changed():
+			b = r.local()
+		case <-ctx.Done():
+			return b, false
+		}
+	}
+	return b, true
+}
+
+// commit applies a rule's transactions. One whose conditions fail was overtaken, which is no error.
+func (r *replica) commit(ctx context.Context, txns ...member.Txn) error {
+	_, err := r.ledger.Commit(ctx, txns...)
+	return err
+}
+
+var errUnopened = errors.New("this replica has not seen the lane opened")
+
+// admitAppend lets a tap append only to a lane that a timely seal will cut.
+func (r *replica) admitAppend(id audit.LaneID) error {
+	b := r.local()
+	switch {
+	case b.has(laneKey("open", id)):
+		return r.overdue(b)
+	case b.has(laneKey("closed", id)):
+		return lane.ErrFenced
+	}
+	return errUnopened
+}
+
+func (r *replica) overdue(b book) error {
+	if r.age(b) > serviceLimit(b.openPolicy()) {
+		return fmt.Errorf("the seal of epoch %d is overdue", b.sealed()+1)
+	}
+	return nil
+}
+
+// progress is the ledger's status at one revision.
+type progress struct {
+	ledger.Status
+	revision uint64
+}
+
+// progress returns the status as of b or later. It goes on from the last that it worked out.
+func (r *replica) progress(b book) ledger.Status {
+	last := r.latest.Load()
+	if b.Revision() <= last.revision {
+		return last.Status
+	}
+	next := &progress{revision: b.Revision(), Status: ledger.Status{
+		Time: b.now(), Sealed: b.sealed(), Published: b.published(), Drawn: b.drawn(),
+		Settled: b.settled(last.Settled), Frozen: b.frozen(), Amendments: b.last("amendment"), Findings: last.Findings,
+	}}
+	for range b.findings(last.revision) {
+		next.Findings++
+	}
+	r.latest.CompareAndSwap(last, next)
+	return next.Status
+}
+
+// measure registers a gauge for each stage that an epoch passes.
+func (r *replica) measure() {
+	gauge := func(name, help string, read func(book) float64) {
+		r.self.Gauge("replica_"+name, help, func() float64 { return read(r.local()) })
+	}
+	stage := func(name string, last func(book) uint64) {
+		gauge(name+"_epoch", "The last epoch that is "+name+".", func(b book) float64 { return float64(last(b)) })
+	}
+	stage("sealed", book.sealed)
+	stage("published", book.published)
+	stage("drawn", book.drawn)
+	stage("settled", func(b book) uint64 { return r.progress(b).Settled })
+	stage("frozen", book.frozen)
+	stage("archived", book.archived)
+	stage("forgotten", book.forgotten)
+	gauge("ledger_time_seconds", "Ledger time. If it stands still, so do deadlines.", func(b book) float64 { return b.now().Seconds() })
+	gauge("epoch_age_seconds", "How long the unsealed epoch has lasted.", func(b book) float64 { return r.age(b).Seconds() })
+	gauge("open_lanes", "Lanes that no seal has closed.", func(b book) float64 { return float64(b.Count("open/")) })
+	gauge("findings", "Findings ever made.", func(b book) float64 { return float64(r.progress(b).Findings) })
+	gauge("links_in_gap", "Taps that a majority does not hear.", func(b book) (n float64) {
+		for _, l := range b.links(*r.hearing.Load()) {
+			if l.Gap {
+				n++
+			}
+		}
+		return n
+	})
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+)
+
+// standIn is how late a seal must be for a replica other than the steward to make it.
+const standIn = 2 * time.Second
+
+// edges returns what the next cut starts from: every open lane, where the last seal left it.
+// Those with a gap are to be closed, so their heads must come from a fence.
+func (b book) edges() []lane.Edge {
+	previous, ids := b.seal(b.sealed()), b.openLanes()
+	slices.SortFunc(ids, audit.LaneID.Compare)
+	edges := make([]lane.Edge, len(ids))
+	for i, id := range ids {
+		edges[i] = lane.Edge{Previous: lastHead(previous, id), Fence: b.has(laneKey("gap", id))}
+	}
+	return edges
+}
+
+// lastHead returns a lane's head in a seal, which may be nil, or else its empty head.
+func lastHead(s *audit.Seal, id audit.LaneID) audit.Head {
+	if s != nil {
+		if e := s.Entry(id); e != nil {
+			return e.Head
+		}
+	}
+	return audit.Head{Lane: id}
+}
+
+// nextSeal seals the open epoch, which is that old, at heads that a majority holds.
+// Creating the seal is the commit point: of any rivals, one is written and the rest vanish.
+func (b book) nextSeal(edges []lane.Edge, heads []audit.Head, age time.Duration) (member.Txn, error) {
+	policy, previous := b.openPolicy(), b.seal(b.sealed())
+	s := &audit.Seal{
+		Epoch: b.sealed() + 1, Previous: b.accord.ID(), UnixTime: uint64(b.wall.Unix()),
+		Length: min(age, serviceLimit(policy)), // nothing was served after that
+	}
+	t := unfrozen(s.Epoch, member.Txn{Create: []member.Entry{noteEntry(epochKey("sealed", s.Epoch), &stamp{b.now()})}})
+	if previous != nil {
+		s.Previous = previous.Root()
+	}
+	for i, edge := range edges {
+		was, id := edge.Previous, edge.Previous.Lane
+		s.Cut = append(s.Cut, audit.Entry{Head: heads[i], FromSize: was.Size, From: was.Tally.Totals, Closed: edge.Fence})
+		if edge.Fence {
+			opened, _ := b.openedAt(id)
+			t.Create = append(t.Create, noteEntry(laneKey("closed", id), &closing{stamp{opened}, s.Epoch, heads[i].Size}))
+			t.DeletePrefix = append(t.DeletePrefix, laneKey("open", id))
+		}
+	}
+	t.Create = append(t.Create, b.signed(s))
+	if err := b.checkSeal(s); err != nil {
+		return t, err
+	}
+	findings := b.overBudget(s, previous)
+	if age > serviceLimit(policy) {
+		findings = append(findings, &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Length: age})
+	}
+	for _, f := range findings {
+		f.Epoch, f.Time = s.Epoch, b.wall
+		t.Create = append(t.Create, b.signed(f))
+	}
+	return t, nil
+}
+
+// serviceLimit is the age of an unsealed epoch at which replicas refuse taps' appends,
+// so that stalling the audit is no way to serve unaudited.
+func serviceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
+
+func (b book) checkSeal(s *audit.Seal) error {
+	if err := s.Verify(b.accord); err != nil {
+		return err
+	}
+	return s.Follows(b.seal(s.Epoch - 1))
+}
+
+// cosignatures checks and cosigns, in order, the seals that the named replica has not.
+func (b book) cosignatures(name string) (txns []member.Txn, _ error) {
+	from, frozen := b.sealed(), b.frozen()
+	for from > frozen && !b.has(epochKey("seal", from)+"/"+name) {
+		from--
+	}
+	for epoch := from + 1; epoch <= b.sealed(); epoch++ {
+		s := b.seal(epoch)
+		if err := b.checkSeal(s); err != nil {
+			return txns, fmt.Errorf("refusing to cosign epoch %d: %w", epoch, err)
+		}
+		txns = append(txns, unfrozen(epoch, create(b.signed(&audit.Cosignature{Epoch: epoch, Root: s.Root()}))))
+	}
+	return txns, nil
+}
+
+// A sighting is when this process first saw that an epoch was open, by its monotonic clock.
+type sighting struct {
+	sealed uint64
+	at     time.Time
+}
+
+// age returns how long the open epoch has lasted. Ledger time is a
+// lower bound on that, and unlike the monotonic clock it outlives restarts.
+func (r *replica) age(b book) time.Duration {
+	sealed, seen := b.sealed(), r.sighting.Load()
+	for seen.sealed < sealed {
+		r.sighting.CompareAndSwap(seen, &sighting{sealed, time.Now()})
+		seen = r.sighting.Load()
+	}
+	return max(time.Since(seen.at), b.now()-b.sealedAt(sealed))
+}
+
+// seal waits a little for the open epoch to fall due, and seals it if it does.
+func (r *replica) seal(ctx context.Context, b book) error {
+	wait := b.openPolicy().Epoch.Duration - r.age(b)
+	if !r.isSteward(b) {
+		wait += standIn
+	}
+	if wait > 0 {
+		sleep(ctx, min(wait, tickEvery))
+		return nil
+	}
+	age, edges := r.age(b), b.edges()
+	heads, err := r.lanes.Cut(ctx, edges)
+	if err != nil {
+		return err
+	}
+	t, err := b.nextSeal(edges, heads, age)
+	if err != nil {
+		return err
+	}
+	return r.commit(ctx, t)
+}
+
+// cosign cosigns what there is to, and then waits for another seal.
+func (r *replica) cosign(ctx context.Context, b book) error {
+	r.age(b) // so that a seal is sighted as it arrives
+	txns, refusal := b.cosignatures(r.self.Name)
+	if err := r.commit(ctx, txns...); err != nil {
+		return err
+	}
+	if refusal == nil {
+		r.await(ctx, b, func(later book) bool { return later.sealed() != b.sealed() })
+	}
+	return refusal
+}

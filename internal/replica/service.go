@@ -1,0 +1,345 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// access gives out hashes and counts to every role, and openings to checkers alone.
+var access = node.Access{
+	pb.Replica_Status_FullMethodName:     audit.Roles,
+	pb.Replica_Links_FullMethodName:      audit.Roles,
+	pb.Replica_Amendments_FullMethodName: audit.Roles,
+	pb.Replica_Seal_FullMethodName:       audit.Roles,
+	pb.Replica_Proofs_FullMethodName:     audit.Roles,
+	pb.Replica_Reveals_FullMethodName:    audit.Roles,
+	pb.Replica_Epochs_FullMethodName:     audit.Roles,
+	pb.Replica_Bundle_FullMethodName:     audit.Roles,
+	pb.Replica_Findings_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Vault, audit.Checker, audit.Office},
+	pb.Replica_Draw_FullMethodName:       {audit.Office},
+	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
+	pb.Replica_Opening_FullMethodName:    {audit.Checker},
+}
+
+type service struct {
+	pb.UnimplementedReplicaServer
+	*replica
+}
+
+// answer runs a call on a book that is current, and says what kind its error is.
+func answer[T any](ctx context.Context, s service, do func(book) (*T, error)) (*T, error) {
+	var reply *T
+	b, err := s.read(ctx)
+	if err == nil {
+		reply, err = do(b)
+	}
+	return reply, coded(err)
+}
+
+// coded gives an error the code by which a ledger.Client knows whether to try another replica.
+func coded(err error) error {
+	if err == nil {
+		return nil
+	}
+	for kind, code := range map[error]codes.Code{
+		ledger.ErrNotYet: codes.FailedPrecondition, ledger.ErrFrozen: codes.OutOfRange, ledger.ErrRejected: codes.InvalidArgument,
+	} {
+		if errors.Is(err, kind) {
+			return status.Error(code, strings.TrimPrefix(err.Error(), kind.Error()+": "))
+		}
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+func rejected(err error) error { return fmt.Errorf("%w: %w", ledger.ErrRejected, err) }
+
+var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and a blob for each or for none", ledger.MaxBatch))
+
+func (b book) reply(cursor uint64, facts ...[]byte) *pb.Facts {
+	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: b.last("amendment")}
+}
+
+// hold is await for a call that waits for news.
+func (s service) hold(ctx context.Context, b book, done func(book) bool) book {
+	ctx, cancel := context.WithTimeout(ctx, ledger.PollHold)
+	defer cancel()
+	b, _ = s.await(ctx, b, done)
+	return b
+}
+
+func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
+	return answer(ctx, s, func(b book) (reply *pb.Progress, _ error) {
+		var now time.Duration
+		s.hold(ctx, b, func(b book) bool {
+			p := s.progress(b)
+			now, reply = p.Time, &pb.Progress{
+				Time: req.Known.GetTime(), Sealed: p.Sealed, Published: p.Published, Drawn: p.Drawn,
+				Settled: p.Settled, Frozen: p.Frozen, Amendments: p.Amendments, Findings: p.Findings,
+			}
+			return req.Known == nil || !proto.Equal(reply, req.Known)
+		})
+		reply.Time = int64(now)
+		return reply, nil
+	})
+}
+
+func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
+	return answer(ctx, s, func(b book) (*pb.LinkList, error) {
+		reply := new(pb.LinkList)
+		for _, l := range b.links(*s.hearing.Load()) {
+			reply.Links = append(reply.Links, &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)})
+		}
+		return reply, nil
+	})
+}
+
+func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) { return b.reply(0, b.values("amendment/")...), nil })
+}
+
+func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
+	return answer(ctx, s, func(b book) (*pb.Results, error) {
+		if len(req.Facts) > ledger.MaxBatch || len(req.Blobs) != 0 && len(req.Blobs) != len(req.Facts) {
+			return nil, errBatch
+		}
+		offers := make([]offer, len(req.Facts))
+		for i, data := range req.Facts {
+			if offers[i] = (offer{caller: node.Caller(ctx).Name, data: data}); len(req.Blobs) > 0 {
+				offers[i].blob = req.Blobs[i]
+			}
+		}
+		results, err := s.submit(ctx, b, offers)
+		reply := new(pb.Results)
+		for _, err := range results {
+			result := &pb.Result{Code: pb.Result_STORED}
+			switch {
+			case errors.Is(err, ledger.ErrConflict):
+				result.Code = pb.Result_CONFLICT
+			case errors.Is(err, ledger.ErrFrozen):
+				result.Code = pb.Result_FROZEN
+			case err != nil:
+				result.Code, result.Reason = pb.Result_REJECTED, err.Error()
+			}
+			reply.Results = append(reply.Results, result)
+		}
+		return reply, err
+	})
+}
+
+// submit writes the offers that the rules admit. A majority holds each blob before a fact names it.
+func (r *replica) submit(ctx context.Context, b book, offers []offer) ([]error, error) {
+	var (
+		results  = make([]error, len(offers))
+		facts    = make([]audit.Fact, len(offers))
+		admitted []int // the offer behind each transaction
+		txns     []member.Txn
+		blobs    = map[uint64][][]byte{} // by epoch
+		h        = *r.hearing.Load()
+	)
+	for i, o := range offers {
+		var t *member.Txn
+		if facts[i], t, results[i] = b.admit(o, h); t != nil {
+			admitted, txns = append(admitted, i), append(txns, *t)
+			if reveal, ok := facts[i].(*audit.Reveal); ok {
+				blobs[reveal.Epoch] = append(blobs[reveal.Epoch], o.blob)
+			}
+		}
+	}
+	for epoch, some := range blobs {
+		if _, err := r.lanes.PutBlobs(ctx, epoch, some...); err != nil {
+			return nil, err
+		}
+	}
+	outcomes, err := r.ledger.Commit(ctx, txns...)
+	for j, outcome := range outcomes {
+		if i := admitted[j]; !outcome.OK {
+			results[i] = collision(facts[i], outcome.Conflict)
+		}
+	}
+	return results, err
+}
+
+func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		d := new(audit.Draw)
+		if err := audit.Unmarshal(req.Data, d); err != nil {
+			return nil, rejected(err)
+		}
+		d, err := s.draw(ctx, b, d)
+		if err != nil {
+			return nil, err
+		}
+		return s.local().reply(0, audit.Marshal(d)), nil
+	})
+}
+
+func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		p, d, err := s.published(ctx, b, req.Epoch)
+		if err != nil {
+			return nil, err
+		}
+		facts := [][]byte{audit.Marshal(&p.Seal)}
+		for _, co := range p.Cosignatures {
+			facts = append(facts, audit.Marshal(&co))
+		}
+		if d != nil {
+			facts = append(facts, audit.Marshal(d))
+		}
+		return b.reply(0, facts...), nil
+	})
+}
+
+// judging checks that an epoch is drawn and not frozen.
+func (b book) judging(epoch uint64) error {
+	if epoch == 0 || epoch > b.drawn() {
+		return fmt.Errorf("%w: epoch %d is not drawn", ledger.ErrNotYet, epoch)
+	}
+	if epoch <= b.frozen() {
+		return ledger.ErrFrozen
+	}
+	return nil
+}
+
+// stream answers with something large.
+func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context.Context, book) ([]byte, error)) error {
+	_, err := answer(out.Context(), s, func(b book) (*pb.Empty, error) {
+		data, err := do(out.Context(), b)
+		for chunk := range slices.Chunk(data, chunkSize) {
+			if err == nil {
+				err = out.Send(&pb.Data{Data: chunk})
+			}
+		}
+		return nil, err
+	})
+	return err
+}
+
+func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	return s.stream(out, func(ctx context.Context, b book) ([]byte, error) {
+		if err := b.judging(req.Epoch); err != nil {
+			return nil, err
+		}
+		return s.proofs(ctx, b, req.Epoch)
+	})
+}
+
+func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	return s.stream(out, func(ctx context.Context, b book) ([]byte, error) { return s.bundle(ctx, b, req.Epoch) })
+}
+
+func (s service) Reveals(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		if err := b.judging(req.Epoch); err != nil {
+			return nil, err
+		}
+		return b.reply(0, b.values(audit.EpochPrefix(req.Epoch)+"reveal/")...), nil
+	})
+}
+
+func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		var reveals [][]byte
+		cursor := req.After
+		b = s.hold(ctx, b, func(b book) bool {
+			reveals, cursor = b.unvoted(node.Caller(ctx).Name, cursor, ledger.MaxBatch)
+			return len(reveals) > 0
+		})
+		return b.reply(cursor, reveals...), nil
+	})
+}
+
+// Opening consults the ledger only if it must: the caller can tell the right blob by its hash.
+func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data, error) {
+	if len(req.Hash) != len(audit.Hash{}) {
+		return nil, coded(rejected(errors.New("not a hash")))
+	}
+	fetch := func(b book) (*pb.Data, error) {
+		if err := b.judging(req.Epoch); err != nil {
+			return nil, err
+		}
+		blob, err := s.lanes.Blob(ctx, req.Epoch, audit.Hash(req.Hash))
+		return &pb.Data{Data: blob}, err
+	}
+	if reply, err := fetch(s.local()); err == nil {
+		return reply, nil
+	}
+	return answer(ctx, s, fetch)
+}
+
+func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		var summaries [][]byte
+		published := b.published()
+		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
+			e, archived := b.Get(epochKey("archive", last+1))
+			if !archived {
+				e = b.signed(b.summary(last+1, s.counts.of(b, last+1)))
+			}
+			summaries = append(summaries, e.Value)
+		}
+		return b.reply(0, summaries...), nil
+	})
+}
+
+func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		reply := b.reply(b.Revision())
+		for e := range b.findings(req.After) {
+			if reply.Facts = append(reply.Facts, e.Value); len(reply.Facts) == ledger.MaxBatch {
+				reply.Cursor = e.Revision
+				break
+			}
+		}
+		return reply, nil
+	})
+}
+
+func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Standings, error) {
+	return answer(ctx, s, func(b book) (*pb.Standings, error) {
+		if len(req.Releases) > ledger.MaxBatch {
+			return nil, errBatch
+		}
+		releases := make([]audit.Release, len(req.Releases))
+		for i, data := range req.Releases {
+			err := audit.Unmarshal(data, &releases[i])
+			if err == nil && req.Complain {
+				err = releases[i].Verify(b.accord)
+			}
+			if err != nil {
+				return nil, rejected(err)
+			}
+		}
+		inquiries, err := s.inquire(ctx, b, releases)
+		if err != nil {
+			return nil, err
+		}
+		reply := new(pb.Standings)
+		for _, q := range inquiries {
+			if req.Complain && q.standing.State == ledger.Missing {
+				if err := s.complain(ctx, b, &q); err != nil {
+					return nil, err
+				}
+			}
+			reply.Standings = append(reply.Standings, &pb.Standing{State: pb.Standing_State(q.standing.State), Epoch: q.standing.Epoch})
+		}
+		return reply, nil
+	})
+}
