@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/tap"
 )
 
 // roleFlags are the flags of "tapseal node" that only some roles use.
@@ -57,6 +58,8 @@ func (f roleFlags) runRole(ctx context.Context, self *node.Self) error {
 		return gateway.Run(ctx, self, cheats.Engine(engine, f.Pace))
 	case role == audit.Vault:
 		return vault.Run(ctx, self, vault.Options{Capacity: f.Capacity, Reveal: cheats.Reveal(self)})
+	case role == audit.Tap:
+		return tap.Run(ctx, self, tap.Options{TLS: publicTLS})
 	case role == audit.Replica:
 		return replica.Run(ctx, self)
 	case role == audit.Checker:
