@@ -22,7 +22,7 @@ ending off as more steps and hash the same. An opening is therefore checked for 
 
 ## Records of one size, with running totals
 
-Every record is 82 bytes and carries the lane's totals so far. So record *i* is at a known offset, the record that holds the
+Every record is 83 bytes and carries the lane's totals so far. So record *i* is at a known offset, the record that holds the
 *k*-th byte is found by binary search, and one inclusion proof shows that it is the right one. The alternative was a sum tree,
 with totals in the interior nodes. It gives the same proofs, but the tree would no longer be RFC 6962, and stock verifiers would not do.
 

@@ -112,20 +112,19 @@ func (t *tap) ready() error {
 	return nil
 }
 
-// Models lists the declared models.
+// Models lists the models that are declared for every epoch that an answer could fall in.
 func (t *tap) Models() (names []string) {
-	for _, m := range t.self.Accord().Models {
-		names = append(names, m.Name)
+	a := t.self.Accord()
+	for _, m := range a.Models {
+		if a.Serves(m.Name, t.self.Epoch()) {
+			names = append(names, m.Name)
+		}
 	}
 	return names
 }
 
 // Start admits a call, if what it leads to can be committed.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
-	a := t.self.Accord()
-	if _, ok := a.Model(call.Request.Model); !ok {
-		return nil, openai.ErrUnknownModel
-	}
 	b := t.boot.Load()
 	if b == nil || b.writer.Err() != nil {
 		return nil, openai.ErrUnavailable
@@ -134,7 +133,7 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
 	rand.Read(order.TextSalt[:])
 	rand.Read(order.MetaSalt[:])
 	x := &exchange{
-		call: call, salt: order.TextSalt, transcript: link.NewTranscript(a, order), admitted: time.Now(),
+		call: call, salt: order.TextSalt, transcript: link.NewTranscript(t.self.Accord(), order), admitted: time.Now(),
 		input: len(order.Prompt), tokensLeft: int(order.MaxTokens), stream: order.Stream,
 	}
 	if err := b.admit(x, order); err != nil {
