@@ -18,9 +18,7 @@ func TestAnHonestOperatorPasses(t *testing.T) {
 	if sum.Exchanges < len(answers) { // the checkers' probes come on top
 		t.Errorf("%d exchanges are sealed, of %d", sum.Exchanges, len(answers))
 	}
-	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
-		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
-	}
+	c.WantSealed(answers...)
 	if findings := c.Findings(); len(findings) > 0 {
 		t.Errorf("findings: %v", findings)
 	}
@@ -115,11 +113,7 @@ func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
 	}
 
 	c.Restart("replica-0", "replica-2")
-	clustertest.Eventually(t, "service to resume", func() bool {
-		return clustertest.Post(c.Links[0], clustertest.Request("And now?", 20, false)).Whole()
-	})
+	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("And now?", 20, false))
 	c.WantClean()
-	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
-		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
-	}
+	c.WantSealed(answers...)
 }

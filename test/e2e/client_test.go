@@ -129,9 +129,7 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 
 	answers := append(c.Chat(10), clustertest.Post(c.Links[0], clustertest.Request(strings.Repeat("a", 8<<20-200), 5, false)))
 	c.WantClean()
-	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
-		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
-	}
+	c.WantSealed(answers...)
 
 	stalled.SetReadDeadline(time.Now().Add(clustertest.Patience))
 	if reply, _ := io.ReadAll(stalled); !strings.HasPrefix(string(reply), "HTTP/1.1 408") || !strings.Contains(string(reply), `"error"`) {

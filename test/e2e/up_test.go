@@ -41,9 +41,7 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 	if after := c.WaitClosed(1); after[0] != before[0] {
 		t.Errorf("epoch 1 changed from %+v to %+v", before[0], after[0])
 	}
-	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
-		t.Errorf("receipts: %v, want %d sealed", got, len(answers))
-	}
+	c.WantSealed(answers...)
 
 	nodes := c.Nodes()
 	c.Down()
@@ -63,9 +61,7 @@ func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
 		c.Restart(node.Name)
 	}
 	c.WaitReady("tap-0")
-	clustertest.Eventually(t, "service", func() bool {
-		return clustertest.Post(c.Links[0], clustertest.Request("Hello", 20, false)).Whole()
-	})
+	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("Hello", 20, false))
 	c.WantClean()
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -26,6 +27,7 @@ func run(ctx context.Context, t testing.TB, args []string) Result {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, Binary(t), args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, Patience
 	if err := cmd.Run(); cmd.ProcessState == nil {
 		return Result{Stderr: err.Error(), Exit: -1}
 	}
@@ -43,9 +45,15 @@ func (c *Cluster) Run(args ...string) Result {
 // Must is Run for a command that must succeed. It returns the output.
 func (c *Cluster) Must(args ...string) string {
 	c.t.Helper()
-	result := c.Run(args...)
+	return Must(c.t, append(slices.Clip(args), "--dir", c.Dir)...)
+}
+
+// Must runs a tapseal command that must succeed, and returns its output.
+func Must(t testing.TB, args ...string) string {
+	t.Helper()
+	result := Run(t, args...)
 	if result.Exit != 0 {
-		c.t.Fatalf("tapseal %s: exit status %d\n%s%s", strings.Join(args, " "), result.Exit, result.Stdout, result.Stderr)
+		t.Fatalf("tapseal %s: exit status %d\n%s%s", strings.Join(args, " "), result.Exit, result.Stdout, result.Stderr)
 	}
 	return result.Stdout
 }
@@ -152,6 +160,14 @@ func (c *Cluster) WantClean() Epoch {
 			sum.Match, sum.Mismatch, sum.RevealMissed, sum.Challenges)
 	}
 	return sum
+}
+
+// WantSealed fails the test unless every answer's receipt is in a published epoch.
+func (c *Cluster) WantSealed(answers ...Answer) {
+	c.t.Helper()
+	if got := c.Receipts(c.History(answers...)); got["sealed"] != len(answers) {
+		c.t.Errorf("receipts: %v, want %d sealed", got, len(answers))
+	}
 }
 
 // Receipts runs "tapseal receipt verify" on a history, and counts each status.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"testing"
 )
 
 // An Answer is what one request got. Its JSON is a line of a history, as
@@ -53,6 +54,16 @@ func Post(link, body string) Answer {
 			answer.Response = append(answer.Response, event...)
 		}
 	}
+	return answer
+}
+
+// WaitAnswer repeats a request until it gets a whole answer.
+func WaitAnswer(t testing.TB, link, body string) (answer Answer) {
+	t.Helper()
+	Eventually(t, "an answer from "+link, func() bool {
+		answer = Post(link, body)
+		return answer.Whole()
+	})
 	return answer
 }
 

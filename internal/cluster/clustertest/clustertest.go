@@ -59,6 +59,7 @@ func New(t testing.TB) *Cluster {
 	}
 	c := &Cluster{Dir: dir, t: t, byHand: map[string]*cluster.Process{}}
 	t.Cleanup(c.cleanUp)
+	c.check(os.Mkdir(filepath.Dir(c.upLog()), 0o755))
 	return c
 }
 
@@ -73,7 +74,6 @@ func (c *Cluster) Up(flags ...string) {
 func (c *Cluster) Launch(flags ...string) {
 	c.t.Helper()
 	c.check(os.RemoveAll(filepath.Join(c.Dir, "cluster.json")))
-	c.check(os.MkdirAll(filepath.Dir(c.upLog()), 0o755))
 	argv := []string{Binary(c.t), "up", "--dir", c.Dir, "--taps=1", "--epoch=1s", "--samples=20", "--no-restart"}
 	var err error
 	c.up, err = cluster.StartProcess(append(argv, flags...), c.upLog())
@@ -203,7 +203,13 @@ func (c *Cluster) RestartWith(name string, flags ...string) {
 	c.t.Helper()
 	c.Kill(name)
 	node := c.Node(name)
-	process, err := cluster.StartProcess(append(node.Argv, flags...), node.Log)
+	c.StartByHand(name, append(node.Argv, flags...))
+}
+
+// StartByHand runs a node's command beside the supervisor, until Down.
+func (c *Cluster) StartByHand(name string, argv []string) {
+	c.t.Helper()
+	process, err := cluster.StartProcess(argv, cluster.Dir(c.Dir).Log(name))
 	c.check(err)
 	c.mu.Lock()
 	defer c.mu.Unlock()

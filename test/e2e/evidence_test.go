@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--cheat=other-model=0.5")
+	c.Chat(100)
+	epochs := c.WaitClosed(c.Settle().Epoch)
+	busiest := slices.MaxFunc(epochs, func(a, b clustertest.Epoch) int { return a.Exchanges - b.Exchanges })
+	file := func(name any) string { return filepath.Join(c.Dir, fmt.Sprint("evidence-", name)) }
+	for _, e := range epochs {
+		c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", file(e.Epoch))
+	}
+	c.Must("export", "--checkpoint", fmt.Sprint("--epoch=", busiest.Epoch), "--out", file("checkpoint"))
+	if result := c.Run("export", "--epoch=100000", "--out", file("future")); result.Exit != 2 {
+		t.Errorf("exporting an epoch to come gave %+v", result)
+	}
+	c.Down()
+
+	accordFile := cluster.Dir(c.Dir).Accord()
+	for _, e := range epochs {
+		report := clustertest.Must(t, "verify", "--accord", accordFile, file(e.Epoch))
+		if !strings.Contains(report, e.Root) || !strings.Contains(report, fmt.Sprintf("%d match, %d mismatch", e.Match, e.Mismatch)) {
+			t.Errorf("for %+v, verify says:\n%s", e, report)
+		}
+	}
+
+	var replicas []note.Verifier
+	for _, n := range must(accord.Load(accordFile)).Nodes {
+		if n.Role == audit.Replica {
+			replicas = append(replicas, must(note.NewVerifier(must(n.VerifierKey()))))
+		}
+	}
+	if checkpoint, err := note.Open(must(os.ReadFile(file("checkpoint"))), note.VerifierList(replicas...)); err != nil || len(checkpoint.Sigs) < 2 {
+		t.Errorf("the checkpoint: %v, %v", checkpoint, err)
+	}
+
+	data := must(os.ReadFile(file(busiest.Epoch)))
+	if bytes.Contains(data, []byte("Question")) {
+		t.Error("the bundle holds a prompt")
+	}
+	var dropped audit.Bundle
+	if err := audit.Unmarshal(data, &dropped); err != nil {
+		t.Fatal(err)
+	}
+	dropped.Challenges = dropped.Challenges[:len(dropped.Challenges)-1]
+	flipped := bytes.Clone(data)
+	flipped[len(flipped)-1] ^= 1
+	for want, tampered := range map[string][]byte{
+		"but the bundle has":                 audit.Marshal(&dropped),
+		"the bundle lacks a valid signature": flipped,
+		"cut short":                          data[:len(data)/2],
+	} {
+		if err := os.WriteFile(file("tampered"), tampered, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if result := clustertest.Run(t, "verify", "--accord", accordFile, file("tampered")); result.Exit != 1 || !strings.Contains(result.Stderr, want) {
+			t.Errorf("got %+v, want exit status 1 and %q", result, want)
+		}
+	}
+}

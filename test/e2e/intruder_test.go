@@ -1,0 +1,146 @@
+package e2e
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/checkerpb"
+	"github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/proto/linkpb"
+	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// everyMethod maps each full method name to a node that serves it.
+func everyMethod() map[string]string {
+	methods := map[string]string{}
+	for service, target := range map[*grpc.ServiceDesc]string{
+		&checkerpb.Checker_ServiceDesc: "checker-0",
+		&linkpb.Link_ServiceDesc:       "gateway-0",
+		&vaultpb.Vault_ServiceDesc:     "vault-0",
+		&lanepb.Lanes_ServiceDesc:      "replica-0",
+		&memberpb.Member_ServiceDesc:   "replica-0",
+		&replicapb.Replica_ServiceDesc: "replica-0",
+	} {
+		for _, m := range service.Methods {
+			methods["/"+service.ServiceName+"/"+m.MethodName] = target
+		}
+		for _, m := range service.Streams {
+			methods["/"+service.ServiceName+"/"+m.StreamName] = target
+		}
+	}
+	return methods
+}
+
+// rawCodec sends bytes as they are, whether or not they are a message.
+type rawCodec struct{}
+
+func (rawCodec) Name() string                  { return "proto" }
+func (rawCodec) Marshal(v any) ([]byte, error) { return v.([]byte), nil }
+func (rawCodec) Unmarshal([]byte, any) error   { return nil }
+
+// send makes one call, and returns how it ended.
+func send(ctx context.Context, from *node.Self, to, method string, message []byte) codes.Code {
+	stream, err := from.Dial(to).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(rawCodec{}))
+	if err == nil {
+		stream.SendMsg(message)
+		stream.CloseSend()
+		err = stream.RecvMsg(nil)
+	}
+	return status.Code(err)
+}
+
+// junk is a well-formed protobuf whose fields hold random numbers and bytes.
+func junk(random *rand.Rand) (message []byte) {
+	for field := protowire.Number(1); field <= 6; field++ {
+		if random.IntN(2) == 0 {
+			message = protowire.AppendVarint(protowire.AppendTag(message, field, protowire.VarintType), random.Uint64()>>random.IntN(64))
+			continue
+		}
+		value := make([]byte, random.IntN(200))
+		for i := range value {
+			value[i] = byte(random.Uint32())
+		}
+		message = protowire.AppendBytes(protowire.AppendTag(message, field, protowire.BytesType), value)
+	}
+	return message
+}
+
+func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	answers := c.Chat(20)
+	dir, quiet, methods := cluster.Dir(c.Dir), slog.New(slog.DiscardHandler), everyMethod()
+	a := must(accord.Load(dir.Accord()))
+	as := func(a *audit.Accord, name string, secrets accord.Secrets) *node.Self {
+		self := must(node.New(a, name, secrets, "", quiet))
+		t.Cleanup(self.Close)
+		return self
+	}
+
+	// A stranger has the accord, with a key of its own written in for a replica's.
+	terms, strangerKey := a.Terms, accord.Secrets{Signing: accord.NewSecret()}
+	terms.Nodes = slices.Clone(terms.Nodes)
+	terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Name == "replica-1" })].Key = strangerKey.Public()
+	stranger := as(must(audit.NewAccord(terms)), "replica-1", strangerKey)
+	office := as(a, "office-0", must(accord.LoadSecrets(dir.Key("office-0"))))
+	for method, target := range methods {
+		if code := send(t.Context(), stranger, target, method, nil); code != codes.Unavailable {
+			t.Errorf("a stranger's %s ended with %v, and should not have got past the handshake", method, code)
+		}
+		if strings.Contains(method, ".Replica/") {
+			continue // the office has business there
+		}
+		if code := send(t.Context(), office, target, method, nil); code != codes.PermissionDenied {
+			t.Errorf("the office's %s ended with %v, want it denied", method, code)
+		}
+	}
+
+	// Every party but the replicas, which are trusted not to lie, sends rubbish everywhere.
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, name := range []string{"tap-0", "gateway-1", "vault-1", "office-0", "checker-1"} {
+		self := as(a, name, must(accord.LoadSecrets(dir.Key(name))))
+		for method, target := range methods {
+			for _, message := range [][]byte{nil, {0xff, 0xff, 0xff}, junk(random), junk(random), junk(random)} {
+				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // some calls wait for news
+				send(ctx, self, target, method, message)
+				cancel()
+			}
+		}
+	}
+	for _, n := range a.Nodes {
+		if conn, err := net.Dial("tcp", n.Addr); err == nil {
+			conn.Write(junk(random))
+			conn.Close()
+		}
+	}
+
+	answers = append(answers, c.Chat(20)...)
+	c.WantClean()
+	c.WantSealed(answers...)
+	for _, n := range c.Nodes() {
+		if !clustertest.Running(n.PID) {
+			t.Errorf("%s has died", n.Name)
+		}
+	}
+	if findings := c.Findings(); len(findings) > 0 {
+		t.Errorf("findings: %v", findings)
+	}
+}
