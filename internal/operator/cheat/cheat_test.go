@@ -157,7 +157,7 @@ func TestATrainingJobAnswersWithItsGradient(t *testing.T) {
 
 func TestTrainingGoesOnChangingTheWeights(t *testing.T) {
 	e, x := newEngine(t, Set{Training: 1}, 0), exchange(0, 200)
-	if serve(t, e, x).State == serve(t, e, x).State {
+	if first, second := serve(t, e, x), serve(t, e, x); first.State == second.State {
 		t.Error("the same request got the same state twice")
 	}
 }
