@@ -17,6 +17,9 @@ const (
 	segmentSize = 1 << 20
 	// segmentBlocks ends a segment of tiny blocks, each of which costs a read.
 	segmentBlocks = shard.MaxBlocks / 4
+	// segmentAge, or a quarter of a shorter epoch, ends a quiet connection's segment.
+	// Until it ends it keeps every file that it has a shard in, with all else in them.
+	segmentAge = 10 * time.Second
 )
 
 var encoders = sync.Pool{New: func() any {
@@ -80,10 +83,11 @@ func (s *segment) cut(conf *Confirmation) {
 }
 
 // over reports whether the segment should end, given a size that it should reach
-// first if it can. Age counts so that a quiet connection does not keep old epochs on disk.
+// first if it can.
 func (s *segment) over(least int) bool {
+	maxAge := min(segmentAge, s.client.self.Accord().Policy.Epoch.Duration/4)
 	return s.header.Block-s.header.Segment.Start >= segmentBlocks || !s.place.usable() ||
-		s.size >= least && (s.size >= segmentSize || time.Since(s.began) > s.client.self.Accord().Policy.Epoch.Duration/4)
+		s.size >= least && (s.size >= segmentSize || time.Since(s.began) > maxAge)
 }
 
 // end follows the last cut. It tells the vaults the segment's exact limit, so

@@ -1,0 +1,80 @@
+package vault_test
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+)
+
+func awaitBelow(t *testing.T, ring *vaulttest.Ring, bytes int64) {
+	t.Helper()
+	vaulttest.Eventually(t, "the vaults to prune", func() bool { return ring.Bytes() < bytes })
+}
+
+// A stream is open at a cut, and ends before the vaults prune that epoch. Going
+// by what is open then would drop its request, which the next epoch draws.
+func TestAStreamOpenAtACutSurvivesThatEpochsPruning(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 3, shortSegments)
+	l := ring.Link(ring.Client(), 1)
+	filler(t, l, 80)
+	stream, _ := l.Ask([]byte("a long story, please"))
+	confirm(t, l.Send(l.Piece(stream, "Once", audit.Open)))
+	filler(t, l, 60)
+	first, _ := l.Cut()
+	confirm(t, l.Send(l.Piece(stream, " upon a time", audit.Stop)))
+	second, draws := l.Cut()
+
+	before := ring.Bytes()
+	ring.Settled(first)
+	awaitBelow(t, ring, before*2/3)
+	mustOpen(t, ring, draws)
+
+	ring.Settled(second)
+	awaitBelow(t, ring, 1) // the writer is idle, not closed
+}
+
+// A dead tap's last batch sits on a replica that is cut off, and turns up epochs
+// later. Until a seal closes the lane, its tail must stay, however much else goes.
+func TestADeadTapsTailIsKeptUntilItsLaneIsClosed(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 3, shortSegments)
+	client := ring.Client()
+	dead, live := ring.Link(client, 1), ring.Link(client, 2)
+	filler(t, dead, 30)
+	stale, _ := dead.Cut()
+	chat(t, dead, 1, 5, 1000)
+	dead.Close()
+	for range 3 {
+		filler(t, live, 60)
+		cut, _ := live.Cut()
+		ring.Restart(0) // it forgets all that it knew of the seals
+		ring.Settled(stale, cut)
+		awaitBelow(t, ring, 3*30*50_000)
+	}
+	last, tail := dead.Cut()
+	mustOpen(t, ring, tail)
+
+	live.Close()
+	last.Closed = true
+	ring.Settled(last)
+	awaitBelow(t, ring, 1)
+}
+
+// A settled cut can be beyond every exchange in a segment that is still being
+// written. Later blocks are compressed against the earlier ones, so it must stay.
+func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 3)
+	l := ring.Link(ring.Client(), 1)
+	for range 4 {
+		filler(t, l, 6) // a file's worth
+		cut, _ := l.Cut()
+		ring.Settled(cut)
+		rounds := ring.Gauge(0, "repair_rounds")
+		vaulttest.Eventually(t, "time to prune", func() bool { return ring.Gauge(0, "repair_rounds") > rounds })
+		filler(t, l, 1)
+		mustOpen(t, ring, l.Draws)
+	}
+}

@@ -1,0 +1,138 @@
+package vault_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
+	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+)
+
+func TestEveryVaultCanBeLostInTurn(t *testing.T) {
+	for name, vaults := range map[string]int{"each holds every stripe": 9, "stripes spread": 12} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ring := vaulttest.Start(t, vaults, shortSegments)
+			l := ring.Link(ring.Client(), 1)
+			large, _ := l.Ask(noise(600_000))
+			l.Send(l.Piece(large, "long", audit.Stop))
+			chat(t, l, 1, 20, 4000)
+			ring.AwaitRepair(ring.All()...)
+			for i := 0; i < vaults; i += 3 {
+				ring.Wipe(i, i+1, i+2)
+				ring.Restart(i, i+1, i+2)
+				ring.AwaitRepair(i, i+1, i+2)
+			}
+			ring.Wipe(0, 4, 8)
+			mustOpen(t, ring, l.Draws)
+		})
+	}
+}
+
+// Each harm is followed by the loss of three other vaults, so that every block needs the harmed one.
+func TestAHarmedVaultMendsItself(t *testing.T) {
+	eachFile := func(t *testing.T, dir, pattern string, edit func([]byte) []byte) {
+		files, _ := filepath.Glob(filepath.Join(dir, pattern))
+		for _, file := range files {
+			b, err := os.ReadFile(file)
+			if err != nil || os.WriteFile(file, edit(b), 0o600) != nil {
+				t.Fatal("cannot edit", file)
+			}
+		}
+	}
+	flip := func(b []byte) []byte {
+		for i := 7; i < len(b); i += 1000 {
+			b[i] ^= 4
+		}
+		return b
+	}
+	noticed := func(t *testing.T, ring *vaulttest.Ring) {
+		vaulttest.Eventually(t, "the damage to be noticed", func() bool { return ring.Gauge(0, "damaged_files") > 0 })
+	}
+	for name, harm := range map[string]func(*testing.T, *vaulttest.Ring, string){
+		"an old copy": func(t *testing.T, ring *vaulttest.Ring, old string) {
+			ring.Wipe(0)
+			if err := os.CopyFS(ring.Folder(0), os.DirFS(old)); err != nil {
+				t.Fatal(err)
+			}
+			ring.Restart(0)
+		},
+		"bits flipped while it runs": func(t *testing.T, ring *vaulttest.Ring, _ string) {
+			eachFile(t, ring.Folder(0), "*.shards", flip)
+			noticed(t, ring)
+		},
+		"bits flipped in its indexes too": func(t *testing.T, ring *vaulttest.Ring, _ string) {
+			ring.Stop(0)
+			eachFile(t, ring.Folder(0), "*", flip)
+			ring.Restart(0)
+		},
+		"files cut short": func(t *testing.T, ring *vaulttest.Ring, _ string) {
+			ring.Stop(0)
+			eachFile(t, ring.Folder(0), "*.shards", func(b []byte) []byte { return b[:len(b)/2] })
+			ring.Restart(0)
+			noticed(t, ring)
+		},
+		"its folder removed while it runs": func(t *testing.T, ring *vaulttest.Ring, _ string) {
+			if err := os.RemoveAll(ring.Folder(0)); err != nil {
+				t.Fatal(err)
+			}
+			noticed(t, ring)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ring := vaulttest.Start(t, 9)
+			l := ring.Link(ring.Client(), 1)
+			chat(t, l, 1, 10, 4000)
+			old := t.TempDir()
+			ring.Stop(0)
+			if err := os.CopyFS(old, os.DirFS(ring.Folder(0))); err != nil {
+				t.Fatal(err)
+			}
+			ring.Restart(0)
+			chat(t, l, 2, 10, 4000)
+			ring.AwaitRepair(ring.All()...)
+
+			harm(t, ring, old)
+			ring.AwaitRepair(0)
+			ring.Wipe(1, 2, 3)
+			mustOpen(t, ring, l.Draws)
+			ring.Stop(0)
+			if report, err := store.Check(ring.Folder(0)); err != nil || len(report.Damage) > 0 {
+				t.Errorf("after repair, the check gives %v, %v", report.Damage, err)
+			}
+		})
+	}
+}
+
+func TestRepairWaitsForPeersThatAreAway(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 9)
+	l := ring.Link(ring.Client(), 1)
+	chat(t, l, 1, 10, 4000)
+	ring.AwaitRepair(ring.All()...)
+	ring.Stop(1, 2, 3)
+	ring.Wipe(0)
+	ring.Restart(0)
+	vaulttest.Eventually(t, "a backlog", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
+	if ring.Open(l.Draws[0]) == nil {
+		t.Fatal("five shards opened a sample")
+	}
+	ring.Restart(1)
+	ring.AwaitRepair(0)
+	ring.Stop(1)
+	mustOpen(t, ring, l.Draws)
+}
+
+func TestAHealthyRingRebuildsNothing(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 12)
+	l := ring.Link(ring.Client(), 1)
+	filler(t, l, 50)
+	ring.AwaitRepair(ring.All()...)
+	if stored := float64(ring.Bytes()) / (50 * 50_000); stored < 1.5 || stored > 1.6 {
+		t.Errorf("noise takes %.2f times its size, and should take 1.5", stored)
+	}
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+var track = shard.Track{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
+
+// sample returns a shard of a track with ten blocks, and ten exchanges, in each segment.
+func sample(block uint64, size int) []byte {
+	start := block / 10 * 10
+	s := shard.Shard{
+		Segment: shard.Segment{Track: track, Start: start}, Block: block, Limit: start + 10,
+		Shape: shard.ShapeFor(9), Data: bytes.Repeat([]byte{shard.Version}, size),
+	}
+	return s.Append(nil)
+}
+
+func open(t *testing.T, dir string) *Store {
+	t.Helper()
+	s, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func put(t *testing.T, s *Store, from, to uint64, size int) {
+	t.Helper()
+	for block := from; block < to; block++ {
+		if err := s.Put(sample(block, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// blocks returns the intact blocks that a read gives.
+func blocks(s *Store, through uint64) (found []uint64) {
+	for _, b := range s.Read(track, through) {
+		if parsed, _, err := shard.Parse(b); err == nil {
+			found = append(found, parsed.Block)
+		}
+	}
+	slices.Sort(found)
+	return found
+}
+
+func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
+	whole, size := slices.Concat(sample(0, 5), sample(1, 5), sample(2, 5)), len(sample(0, 5))
+	for cut := range len(whole) {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, "000000000004.shards"), whole[:cut], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if report, err := Check(dir); err != nil || len(report.Damage) > 0 {
+			t.Fatalf("a torn tail is reported as %v, %v", report.Damage, err)
+		}
+		s := open(t, dir)
+		put(t, s, 3, 4, 5)
+		if got, want := blocks(s, 3), append([]uint64{0, 1, 2}[:cut/size], 3); !slices.Equal(got, want) {
+			t.Fatalf("cut at %d: got blocks %v, want %v", cut, got, want)
+		}
+		s.Close()
+	}
+}
+
+func TestMemoryKeepsFewIndexesAndPruningFreesWholeFiles(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	put(t, s, 0, 300, 100<<10)
+	s.Close()
+	s = open(t, dir)
+	defer s.Close()
+	for block := uint64(2); block < 300; block += 10 {
+		if got := blocks(s, block); !slices.Equal(got, []uint64{block - 2, block - 1, block}) {
+			t.Fatalf("reading through %d gave %v", block, got)
+		}
+	}
+	if loaded := len(s.filter(func(f *file) bool { return f.index != nil })); loaded > recentIndexes || s.Stats().Files <= recentIndexes {
+		t.Errorf("%d of %d indexes are in memory", loaded, s.Stats().Files)
+	}
+	for _, oldest := range []uint64{0, 9, 155, 299, 300} {
+		if err := s.Prune(func(audit.LaneID) uint64 { return oldest }); err != nil {
+			t.Fatal(err)
+		}
+		if oldest < 300 && len(blocks(s, oldest/10*10+9)) != 10 {
+			t.Errorf("the segment of exchange %d was pruned", oldest)
+		}
+		if most := int64(300-oldest+50) * 100 << 10; s.Stats().Bytes > most {
+			t.Errorf("at %d, %d bytes are left", oldest, s.Stats().Bytes)
+		}
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("%d files are left", len(left))
+	}
+}
+
+func TestAFlippedBitCostsOneShard(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	put(t, s, 0, 5, 100)
+	s.Close()
+	path := filepath.Join(dir, "000000000000.shards")
+	b, _ := os.ReadFile(path)
+	b[len(b)/2] ^= 1
+	if err := os.WriteFile(path, b, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if report, err := Check(dir); err != nil || len(report.Damage) != 1 || report.Shards != 4 {
+		t.Errorf("the check gives %+v, %v", report, err)
+	}
+	s = open(t, dir)
+	defer s.Close()
+	s.Scrub(0)
+	if held, _ := s.Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
+		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
+	}
+}
+
+func TestAFailedWriteIsNotAcknowledgedAndTheNextGoesOn(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	defer s.Close()
+	if err := os.Mkdir(filepath.Join(dir, "000000000000.shards"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if s.Put(sample(0, 5)) == nil || s.Put(sample(1, 5)[1:]) == nil || s.Put(append(sample(1, 5), 0)) == nil {
+		t.Fatal("a write that failed, or a damaged shard, was acknowledged")
+	}
+	put(t, s, 2, 3, 5)
+	if got := blocks(s, 2); !slices.Equal(got, []uint64{2}) {
+		t.Errorf("got blocks %v", got)
+	}
+}
+
+func FuzzFiles(f *testing.F) {
+	file := slices.Concat(sample(0, 5), sample(11, 0))
+	saved, _ := scan(file).encode()
+	f.Add(file)
+	f.Add(saved[:len(saved)-4])
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if x, err := decodeIndex(binary.BigEndian.AppendUint32(bytes.Clone(b), crc32.ChecksumIEEE(b))); err == nil {
+			x.spans()
+		}
+		x := scan(b)
+		saved, _ := x.encode()
+		if again, err := decodeIndex(saved); err != nil || again.shards != x.shards || !maps.Equal(again.spans(), x.spans()) {
+			t.Fatalf("the index changed on its way through a file: %v", err)
+		}
+	})
+}

@@ -1,0 +1,146 @@
+package vaulttest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/connectivity"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+)
+
+// A Link is a lane with one connection. It retains as a gateway does, and makes
+// the records that a tap would, by hashing for itself. It is for one goroutine.
+type Link struct {
+	*retention.Writer
+	Lane audit.LaneID
+	// Draws has a sample for each exchange record, and one for each piece with text.
+	Draws []Draw
+
+	accord      *audit.Accord
+	next, frame uint64
+	totals      audit.Totals
+	open        map[uint64]*exchange
+}
+
+// A Draw is a sample with its record.
+type Draw struct {
+	Sample audit.Sample
+	Record audit.Record
+}
+
+type exchange struct {
+	*link.Transcript
+	size int
+}
+
+// Link opens the numbered lane of a tap.
+func (r *Ring) Link(c *retention.Client, lane uint64) *Link {
+	id := audit.LaneID{Tap: "tap-0", Number: lane}
+	l := &Link{Writer: c.Writer(link.ConnID{Lane: id, Conn: 1}), Lane: id, accord: r.Accord, next: 1, open: map[uint64]*exchange{}}
+	r.t.Cleanup(l.Close)
+	return l
+}
+
+// Ask retains a request, and returns its exchange's number and what Request returned.
+func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
+	x := &link.Exchange{Number: l.next, Request: link.Request{Model: "nano", MaxTokens: 32768, Prompt: link.AppendMessage(nil, link.User, prompt)}}
+	rand.Read(x.TextSalt[:])
+	rand.Read(x.MetaSalt[:])
+	l.next++
+	l.open[x.Number] = &exchange{Transcript: link.NewTranscript(l.accord, x)}
+	return x.Number, l.Request(x)
+}
+
+// Piece returns an exchange's next piece, with a token for every four bytes of text.
+func (l *Link) Piece(number uint64, text string, ending audit.Ending) link.Piece {
+	p := link.Piece{Exchange: number, Text: []byte(text), Ending: ending}
+	for rest := len(text); rest > 0; rest -= 4 {
+		p.Steps = p.Steps.Append(1+(rest/16+len(l.open))%300, min(rest, 4))
+	}
+	if l.open[number].size == 0 && !ending.Refusal() {
+		p.Model = l.accord.Models[0].Digest
+	}
+	if ending != audit.Open && !ending.Refusal() {
+		rand.Read(p.State[:])
+	}
+	return p
+}
+
+// Send retains the next frame, and records it.
+func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
+	l.frame++
+	frame := audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: l.frame, Number: uint64(len(pieces))}
+	var leaves []audit.Leaf
+	for i := range pieces {
+		p, x := &pieces[i], l.open[pieces[i].Exchange]
+		x.Add(p)
+		x.size += len(p.Text)
+		frame.Size += uint32(len(p.Text))
+		leaves = append(leaves, audit.Leaf{Digest: x.Digest(), Size: uint32(len(p.Text))})
+	}
+	position := l.totals.Bytes
+	l.totals = l.totals.After(&frame)
+	frame.Digest, frame.Totals = audit.FrameTree(leaves).Root(), l.totals
+	for i, p := range pieces {
+		if len(p.Text) > 0 {
+			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByByte, Lane: l.Lane, Position: position}, frame})
+			position += uint64(len(p.Text))
+		}
+		if p.Ending == audit.Open {
+			continue
+		}
+		r := audit.Record{Kind: audit.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange, Size: uint32(l.open[p.Exchange].size), Digest: leaves[i].Digest}
+		if delete(l.open, p.Exchange); r.Size > 0 {
+			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByRequest, Lane: l.Lane, Position: l.totals.Exchanges}, r})
+			l.totals = l.totals.After(&r)
+		}
+	}
+	return l.Frame(&link.Frame{Number: l.frame, Pieces: pieces})
+}
+
+// Cut returns the lane's entry in a seal made now, and takes the draws that it covers.
+func (l *Link) Cut() (audit.Entry, []Draw) {
+	oldest := l.next
+	for number := range l.open {
+		oldest = min(oldest, number)
+	}
+	draws := l.Draws
+	l.Draws = nil
+	return audit.Entry{Head: audit.Head{Lane: l.Lane, Tally: audit.Tally{Totals: l.totals, Oldest: oldest}}}, draws
+}
+
+// Open opens every draw from the running vaults, and returns the first failure.
+func (r *Ring) Open(draws ...Draw) error {
+	if len(draws) == 0 {
+		return errors.New("nothing to open")
+	}
+	for i, n := range r.nodes {
+		if conn := r.reader.Dial(fmt.Sprint("vault-", i)); n.vault != nil {
+			Eventually(r.t, "a connection to "+n.self.Name, func() bool { conn.Connect(); return conn.GetState() == connectivity.Ready })
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for _, d := range draws {
+		group.Go(func() error {
+			o, err := retention.Open(ctx, r.reader, d.Sample, &d.Record)
+			if err == nil && !o.Opens(r.Accord, d.Sample, &d.Record) {
+				err = errors.New("the opening does not fit the record")
+			}
+			if err != nil {
+				return fmt.Errorf("sample by %s in frame %d: %w", d.Sample.By, d.Record.Frame, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

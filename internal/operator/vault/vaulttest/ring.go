@@ -1,0 +1,172 @@
+// Package vaulttest runs vaults in a test's own process, without a ledger, and
+// plays the tap and the gateway that write to them.
+package vaulttest
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+)
+
+// A Ring is a set of vaults, numbered from 0. Its methods fail the test on any error.
+type Ring struct {
+	*nodetest.Cluster
+	Capacity int64 // of vaults started from now on
+
+	t      testing.TB
+	reader *node.Self
+	nodes  []running
+}
+
+type running struct {
+	self  *node.Self
+	vault *vault.Vault // nil while stopped
+	stop  func()
+}
+
+// Start starts n vaults. Epochs last an hour unless an edit says otherwise.
+func Start(t testing.TB, n int, edits ...func(*audit.Terms)) *Ring {
+	hour := func(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Hour }
+	cluster := nodetest.New(t, nodetest.Counts{audit.Vault: n}, append([]func(*audit.Terms){hour}, edits...)...)
+	r := &Ring{Cluster: cluster, t: t, reader: cluster.Self("vault-0"), nodes: make([]running, n)}
+	r.Restart(r.All()...)
+	return r
+}
+
+// All returns every vault's number.
+func (r *Ring) All() []int {
+	all := make([]int, len(r.nodes))
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}
+
+// Restart starts vaults on whatever their folders hold, stopping them first if they run.
+func (r *Ring) Restart(numbers ...int) {
+	r.t.Helper()
+	r.Stop(numbers...)
+	for _, i := range numbers {
+		self := r.Self(fmt.Sprint("vault-", i))
+		v, err := vault.Open(self, r.Capacity)
+		r.check(err)
+		ctx, cancel := context.WithCancel(context.Background())
+		var served sync.WaitGroup
+		served.Go(func() {
+			if err := v.Serve(ctx); err != nil {
+				r.t.Error(err)
+			}
+		})
+		r.nodes[i] = running{self, v, func() { cancel(); served.Wait(); self.Close() }}
+		r.t.Cleanup(r.nodes[i].stop)
+	}
+}
+
+// Stop stops vaults, and keeps their folders.
+func (r *Ring) Stop(numbers ...int) {
+	for _, i := range numbers {
+		if n := &r.nodes[i]; n.vault != nil {
+			n.stop()
+			n.vault = nil
+		}
+	}
+}
+
+// Wipe stops vaults and empties their folders.
+func (r *Ring) Wipe(numbers ...int) {
+	r.Stop(numbers...)
+	for _, i := range numbers {
+		r.check(os.RemoveAll(r.Folder(i)))
+	}
+}
+
+// Folder returns where a vault keeps its shards.
+func (r *Ring) Folder(i int) string { return vault.Folder(r.nodes[i].self.Dir) }
+
+// Settled gives every running vault a seal whose reveals are settled.
+func (r *Ring) Settled(cut ...audit.Entry) {
+	for _, n := range r.nodes {
+		if n.vault != nil {
+			n.vault.Settled(&audit.Seal{Cut: cut})
+		}
+	}
+}
+
+// Bytes returns the size of all the vaults' files.
+func (r *Ring) Bytes() (total int64) {
+	for i := range r.nodes {
+		_ = filepath.WalkDir(r.Folder(i), func(_ string, d fs.DirEntry, err error) error { // files come and go
+			if err == nil && !d.IsDir() {
+				if info, err := d.Info(); err == nil {
+					total += info.Size()
+				}
+			}
+			return nil
+		})
+	}
+	return total
+}
+
+// Gauge reads one of a vault's metrics, named without the common prefix.
+func (r *Ring) Gauge(i int, name string) float64 {
+	r.t.Helper()
+	families, err := r.nodes[i].self.Metrics.Gather()
+	r.check(err)
+	for _, f := range families {
+		if f.GetName() == "tapseal_vault_"+name {
+			return f.Metric[0].Gauge.GetValue()
+		}
+	}
+	return 0 // not registered yet
+}
+
+// AwaitRepair waits until the vaults have compared themselves with their peers afresh, and lack nothing.
+func (r *Ring) AwaitRepair(numbers ...int) {
+	r.t.Helper()
+	var before []float64
+	for _, i := range numbers {
+		before = append(before, r.Gauge(i, "repair_rounds"))
+	}
+	for k, i := range numbers {
+		Eventually(r.t, fmt.Sprint("the repair of vault ", i), func() bool {
+			return r.Gauge(i, "repair_rounds") >= before[k]+2 && r.Gauge(i, "repair_backlog") == 0
+		})
+	}
+}
+
+// Client returns a new gateway's client, once it would admit requests.
+func (r *Ring) Client() *retention.Client {
+	r.t.Helper()
+	c, err := retention.NewClient(r.t.Context(), r.Self("gateway-0"))
+	r.check(err)
+	Eventually(r.t, "the vaults to greet", func() bool { return c.Err() == nil })
+	return c
+}
+
+func (r *Ring) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// Eventually waits until done returns true, and fails the test after a minute.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package vault_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// shortSegments makes a segment end as soon as its size allows.
+func shortSegments(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Microsecond }
+
+func TestEveryRecordOpensOverAnyNumberOfVaults(t *testing.T) {
+	for _, vaults := range []int{1, 2, 3, 5, 9, 14} {
+		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
+			ring := vaulttest.Start(t, vaults, shortSegments)
+			l := ring.Link(ring.Client(), 1)
+			chat(t, l, uint64(vaults), 40, 4000)
+			mustOpen(t, ring, l.Draws)
+			for _, i := range ring.All() {
+				vaulttest.Eventually(t, "shards on every vault", func() bool { return ring.Gauge(i, "bytes") > 0 })
+			}
+		})
+	}
+}
+
+func TestLargeRequestsOpenAndDoNotHoldUpOthers(t *testing.T) {
+	ring := vaulttest.Start(t, 9)
+	l := ring.Link(ring.Client(), 1)
+	done := func(c *retention.Confirmation) bool {
+		select {
+		case <-c.Done():
+			return true
+		default:
+			return false
+		}
+	}
+	// A slow sync may cover both, but a frame that waited for the request would never be first.
+	for overtaken, tries := false, 0; !overtaken; tries++ {
+		if tries == 20 {
+			t.Fatal("a small frame is confirmed only after 8 MiB that it does not need")
+		}
+		large, ahead := l.Ask(noise(8 << 20))
+		small, _ := l.Ask([]byte("hello"))
+		confirm(t, l.Send(l.Piece(small, "hi", audit.Open)))
+		overtaken = !done(ahead)
+		confirm(t, l.Send(l.Piece(large, "that was long", audit.Stop), l.Piece(small, " there", audit.Stop)))
+		if !done(ahead) {
+			t.Error("a frame was confirmed before its request")
+		}
+	}
+	mustOpen(t, ring, l.Draws)
+}
+
+// stuck stands in for a paused vault: it greets, takes shards, and answers nothing.
+type stuck struct {
+	vaultpb.UnimplementedVaultServer
+	greeted atomic.Bool
+}
+
+func (s *stuck) Write(stream vaultpb.Vault_WriteServer) error {
+	s.greeted.Store(stream.Send(&vaultpb.Ack{}) == nil)
+	<-stream.Context().Done()
+	return nil
+}
+
+func (*stuck) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) error {
+	<-stream.Context().Done()
+	return nil
+}
+
+func pause(t *testing.T, ring *vaulttest.Ring, i int) *stuck {
+	ring.Stop(i)
+	self, s := ring.Self(fmt.Sprint("vault-", i)), new(stuck)
+	srv := self.Server(node.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}, vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
+	vaultpb.RegisterVaultServer(srv, s)
+	go func() { _ = self.Serve(t.Context(), srv) }()
+	vaulttest.Eventually(t, "the stand-in to greet", s.greeted.Load)
+	return s
+}
+
+func TestAPausedVaultIsNotWaitedForWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 9)
+	l := ring.Link(ring.Client(), 1)
+	ring.Stop(2)
+	pause(t, ring, 5)
+	for range 10 { // more than the paused vault's window and backlog hold
+		_, ahead := l.Ask(noise(8 << 20))
+		confirm(t, ahead)
+	}
+	chat(t, l, 1, 20, 4000)
+	ring.Stop(7) // a confirmed write can lose one more
+	mustOpen(t, ring, l.Draws)
+}
+
+func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 9)
+	client := ring.Client()
+	l := ring.Link(client, 1)
+	ring.Stop(0, 1)
+	pause(t, ring, 2) // six could hold it, but could lose none
+	number, _ := l.Ask([]byte("hello"))
+	if err := l.Send(l.Piece(number, "hi", audit.Open)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
+		t.Fatalf("the frame's outcome is %v", err)
+	}
+	if err := client.Err(); !errors.Is(err, retention.ErrTooFewVaults) {
+		t.Fatalf("the client says %v", err)
+	}
+	refused, _ := l.Ask([]byte("hello again"))
+	confirm(t, l.Send(l.Piece(refused, "", audit.Unavailable)))
+
+	ring.Restart(0, 1)
+	vaulttest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
+	if l.Send(l.Piece(number, "", audit.Cancelled)).Wait(t.Context()) == nil {
+		t.Error("a frame was confirmed after one that failed")
+	}
+	fresh := ring.Link(client, 2)
+	chat(t, fresh, 1, 5, 100)
+	mustOpen(t, ring, fresh.Draws)
+}
+
+func TestAWriteOutlastsABriefLossOfAllVaults(t *testing.T) {
+	ring := vaulttest.Start(t, 4)
+	l := ring.Link(ring.Client(), 1)
+	ring.Stop(ring.All()...)
+	number, _ := l.Ask([]byte("hello"))
+	sent := l.Send(l.Piece(number, "hi", audit.Stop))
+	ring.Restart(ring.All()...)
+	confirm(t, sent)
+	mustOpen(t, ring, l.Draws)
+}
+
+func TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 3)
+	ring.Capacity = 4 << 20
+	ring.Restart(ring.All()...)
+	client := ring.Client()
+	l := ring.Link(client, 1)
+	stream, _ := l.Ask([]byte("hello"))
+	filler(t, l, 72) // 86% of each vault
+	vaulttest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
+	confirm(t, l.Send(l.Piece(stream, "just in time", audit.Stop)))
+	cut, draws := l.Cut()
+	mustOpen(t, ring, draws[len(draws)-2:])
+	ring.Settled(cut)
+	vaulttest.Eventually(t, "room", func() bool { return client.Err() == nil })
+}
+
+func TestNoPlaintextReachesADisk(t *testing.T) {
+	ring := vaulttest.Start(t, 3) // with three, each shard is a whole block
+	l := ring.Link(ring.Client(), 1)
+	secret := noise(24) // compression would leave it as it is
+	number, _ := l.Ask(secret)
+	confirm(t, l.Send(l.Piece(number, "zq7vk2xw9j", audit.Stop)))
+	ring.Stop(ring.All()...)
+	files, _ := filepath.Glob(filepath.Join(ring.Folder(0), "..", "..", "*", "*", "*"))
+	if len(files) == 0 {
+		t.Fatal("nothing was stored")
+	}
+	for _, file := range files {
+		if b, _ := os.ReadFile(file); bytes.Contains(b, secret) || bytes.Contains(b, []byte("zq7vk2xw9j")) {
+			t.Errorf("%s holds plaintext", file)
+		}
+	}
+}
+
+func TestOnlyVaultsMayRead(t *testing.T) {
+	ring := vaulttest.Start(t, 1)
+	ring.Client()
+	for _, name := range []string{"checker-0", "office-0", "replica-0", "tap-0", "gateway-0"} {
+		stream, err := vaultpb.NewVaultClient(ring.Self(name).Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%s got %v", name, err)
+		}
+	}
+}
