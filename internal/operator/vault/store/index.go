@@ -126,9 +126,26 @@ func readIndex(path string) (*index, error) {
 	return decodeIndex(b)
 }
 
-// span is all that memory keeps of one track in one file: the starts of its
-// first and last segments there, and the last one's limit.
-type span struct{ first, last, limit uint64 }
+// span is all that memory keeps of one track in one file.
+type span struct {
+	first, last uint64 // the starts of its first and last segments there
+	limit       uint64 // of the last
+	// ended is one past the start of the last segment whose end mark is there, or 0.
+	// Its limit is exact, while that of one still being written is far ahead.
+	ended, endedLimit uint64
+}
+
+// deadBelow returns the start below which the track's segments are dead, as far
+// as this file can tell. A segment's limit covers the earlier ones too.
+func (s span) deadBelow(oldest uint64) uint64 {
+	switch {
+	case s.limit <= oldest:
+		return s.last + 1
+	case s.endedLimit <= oldest:
+		return s.ended
+	}
+	return 0
+}
 
 type spans map[shard.Track]span
 
@@ -136,11 +153,14 @@ func (m spans) add(track shard.Track, h *vaultpb.Holding) {
 	s, ok := m[track]
 	switch {
 	case !ok:
-		s = span{h.Start, h.Start, h.Limit}
+		s = span{first: h.Start, last: h.Start, limit: h.Limit}
 	case h.Start > s.last:
 		s.last, s.limit = h.Start, h.Limit
 	case h.Start == s.last:
 		s.limit = min(s.limit, h.Limit)
+	}
+	if h.End != 0 && h.Start >= s.ended {
+		s.ended, s.endedLimit = h.Start+1, h.Limit
 	}
 	s.first = min(s.first, h.Start)
 	m[track] = s

@@ -18,16 +18,11 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 
-	// A segment's limit also covers the earlier ones of its track. That matters
-	// because the exact limit, in the end mark, may lie in a later file.
 	s.mu.Lock()
 	dropped := map[shard.Track]uint64{}
 	for _, f := range s.files {
 		for track, span := range f.spans {
-			dropped[track] = max(dropped[track], s.dropped[track])
-			if span.limit <= oldest(track.Conn.Lane) {
-				dropped[track] = max(dropped[track], span.last+1)
-			}
+			dropped[track] = max(dropped[track], s.dropped[track], span.deadBelow(oldest(track.Conn.Lane)))
 		}
 	}
 	s.dropped = dropped
