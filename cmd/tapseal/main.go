@@ -34,6 +34,7 @@ type commands struct {
 	Keys     keysCmd     `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord   accordCmd   `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
 	Genesis  genesisCmd  `cmd:"" group:"Deploying" help:"Write a replica's first state, once in the life of an accord."`
+	Fsck     fsckCmd     `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
 	Node     nodeCmd     `cmd:"" group:"Deploying" help:"Run one node."`
 	Status   statusCmd   `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"Make the accord, every key and the genesis for a list of hosts."`

@@ -150,6 +150,10 @@ func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
 		if err != nil {
 			return err
 		}
+		state, _ := b.shelf.Lane(head.Lane)
+		if theirs, err := parseHead(item.Own); err == nil && theirs.Lane == head.Lane && theirs.Size <= state.Head.Size {
+			b.offer(theirs, shelf.Piece{})
+		}
 		p, err := b.shelf.Extract(head, item.From, room)
 		b.note(err) // the piece is empty, and the asker turns to another replica
 		a.Pieces = append(a.Pieces, wirePiece(p))

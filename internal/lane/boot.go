@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -62,11 +61,11 @@ type boot struct {
 }
 
 // open starts a boot: it recovers what the disk holds, and checks it.
-func (s *setting) open() (*boot, error) {
-	b := &boot{setting: s, life: rand.Uint64(), heard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
+func (s *setting) open(random uint64) (*boot, error) {
+	b := &boot{setting: s, life: random, heard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
 	var inLanes, inBlobs []error
 	var err error
-	if b.shelf, inLanes, err = shelf.Open(s.disk, s.accord().ID(), s.journal); err != nil {
+	if b.shelf, inLanes, err = shelf.Open(s.disk, s.accord().ID(), s.journal, random); err != nil {
 		return nil, err
 	}
 	if b.blobs, inBlobs, err = blob.Open(s.disk); err != nil {

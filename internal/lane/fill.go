@@ -71,7 +71,9 @@ func (b *boot) fill(ctx context.Context, r reply, states []shelf.State) error {
 		}
 	}
 	for i, holding := range b.pull(ctx, r.from, heads) {
-		if own, _ := b.shelf.Lane(heads[i].Lane); holding == pb.Holding_LACKING && heads[i].Size > max(own.Pruned, own.Head.Size) {
+		own, _ := b.shelf.Lane(heads[i].Lane)
+		forked := holding == pb.Holding_DIVERGED && own.Fenced && own.End == nil // its seal will choose
+		if heads[i].Size > own.Head.Size && heads[i].Size >= own.Pruned && !forked {
 			return fmt.Errorf("replica %d did not give lane %s up to %d", r.from, heads[i].Lane, heads[i].Size)
 		}
 	}
@@ -94,7 +96,8 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 	for len(wanted) > 0 && source != b.me && !b.full.Load() {
 		q := new(pb.Copy)
 		for _, i := range wanted {
-			q.Items = append(q.Items, &pb.Copy_Item{Head: audit.Marshal(heads[i]), From: have[i]})
+			own, _ := b.shelf.Lane(heads[i].Lane)
+			q.Items = append(q.Items, &pb.Copy_Item{Head: audit.Marshal(heads[i]), From: have[i], Own: audit.Marshal(&own.Head)})
 		}
 		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, briefly)
 		if err != nil || len(r.Pieces) == 0 || len(r.Pieces) > len(wanted) {

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -94,7 +95,7 @@ func (s *Store) live(ctx context.Context) error {
 	if err := folder(s.self.Dir).Make(); err != nil {
 		return err
 	}
-	b, err := s.open()
+	b, err := s.open(rand.Uint64())
 	if err != nil {
 		return err
 	}

@@ -1510,6 +1510,7 @@ type Copy_Item struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          []byte                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
 	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Own           []byte                 `protobuf:"bytes,3,opt,name=own,proto3" json:"own,omitempty"` // the asker's head, since only the longer of two histories can prove a fork
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1557,13 @@ func (x *Copy_Item) GetFrom() uint64 {
 		return x.From
 	}
 	return 0
+}
+
+func (x *Copy_Item) GetOwn() []byte {
+	if x != nil {
+		return x.Own
+	}
+	return nil
 }
 
 var File_proto_lanepb_lane_proto protoreflect.FileDescriptor
@@ -1607,12 +1615,13 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x04Item\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\rR\x06source\x12\x1a\n" +
-	"\bprevious\x18\x03 \x01(\fR\bprevious\"e\n" +
+	"\bprevious\x18\x03 \x01(\fR\bprevious\"w\n" +
 	"\x04Copy\x12-\n" +
-	"\x05items\x18\x01 \x03(\v2\x17.tapseal.lane.Copy.ItemR\x05items\x1a.\n" +
+	"\x05items\x18\x01 \x03(\v2\x17.tapseal.lane.Copy.ItemR\x05items\x1a@\n" +
 	"\x04Item\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x04R\x04from\"H\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x10\n" +
+	"\x03own\x18\x03 \x01(\fR\x03own\"H\n" +
 	"\x04Tile\x12(\n" +
 	"\x04lane\x18\x01 \x01(\v2\x14.tapseal.lane.LaneIDR\x04lane\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"z\n" +

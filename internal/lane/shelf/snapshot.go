@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -52,7 +51,7 @@ func Create(d disk.Disk, accord audit.Hash) error {
 // Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
 // reading gives an empty shelf with no genesis. Open does not read the tiles: see Scan.
 // It reserves journalSize bytes for each of the journal's two files.
-func Open(d disk.Disk, accord audit.Hash, journalSize int64) (s *Shelf, problems []error, err error) {
+func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Shelf, problems []error, err error) {
 	if s, problems, err = load(d); err != nil {
 		return nil, nil, err
 	}
@@ -60,7 +59,7 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64) (s *Shelf, problems
 		return nil, nil, fmt.Errorf("these lanes belong to accord %s: move them away", s.accord)
 	}
 	// A random generation keeps apart the frames of every start, even on a disk pieced together from backups.
-	generation := rand.Uint64() >> 1
+	generation := random >> 1
 	s.accord, s.journal = accord, newJournal(d, generation)
 	if err = s.journal.reserve(journalSize); err == nil {
 		err = s.snapshot(generation)

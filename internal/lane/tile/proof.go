@@ -43,7 +43,7 @@ func (h hashes) subtree(level int, n uint64) (audit.Hash, error) {
 	switch {
 	case end > h.Size():
 		return audit.Hash{}, fmt.Errorf("lane %s has only %d records", h.lane, h.Size())
-	case h.Size()>>level == n+1:
+	case h.Size()>>level == n+1 && (level >= height || start/Records == h.Size()/Records):
 		return h.spine.last[level], nil
 	case level < height:
 		tile, err := h.tile(start / Records)

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
+)
+
+type fsckCmd struct {
+	outputFlags
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord, whose taps' keys must have signed the lanes."`
+	Data   string `arg:"" type:"existingdir" help:"The data folder of a replica or a vault that is not running."`
+}
+
+// A fsckRow is one part of a data folder.
+type fsckRow struct {
+	Part     string   `json:"part"`
+	Checked  string   `json:"checked"`
+	Problems []string `json:"problems"`
+}
+
+func (c fsckCmd) Run() error {
+	a, err := accord.Load(c.Accord)
+	if err != nil {
+		return err
+	}
+	rows, err := c.check(a)
+	if err != nil {
+		return err
+	}
+	problems := 0
+	err = printRows(c.outputFlags, rows, "PART\tCHECKED\tPROBLEMS", func(r fsckRow) string {
+		text := fmt.Sprintf("%s\t%s\t%d", r.Part, r.Checked, len(r.Problems))
+		for _, problem := range r.Problems {
+			text += "\n\t\t" + problem
+		}
+		return text
+	})
+	for _, r := range rows {
+		problems += len(r.Problems)
+	}
+	if err == nil && problems > 0 {
+		err = verificationError{errors.New("the folder is damaged; start the node, and it repairs itself from the others")}
+	}
+	return err
+}
+
+func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
+	if _, err := os.Stat(vault.Folder(c.Data)); err == nil {
+		r, err := store.Check(vault.Folder(c.Data))
+		return []fsckRow{{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)}}, err
+	}
+	r, inLanes := lane.Check(c.Data, a)
+	view, inLedger := member.Check(c.Data)
+	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inLedger, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no lanes, ledger or shards; other roles keep nothing to check", c.Data)
+	}
+	facts := 0
+	if inLedger == nil {
+		facts = view.Count("")
+	}
+	return []fsckRow{
+		{"lanes", fmt.Sprintf("%d lanes, %d records, %d bytes of blobs", r.Lanes, r.Records, r.BlobBytes), texts(append(r.Problems, inLanes)...)},
+		{"ledger", fmt.Sprintf("%d facts", facts), texts(inLedger)},
+	}, nil
+}
+
+func texts(errs ...error) []string {
+	out := []string{}
+	for _, err := range errs {
+		if err != nil {
+			out = append(out, err.Error())
+		}
+	}
+	return out
+}
