@@ -59,7 +59,7 @@ type Writer struct {
 // exchange is what a writer remembers of an open exchange.
 type exchange struct {
 	number uint64
-	at     origin        // its request, and from its first piece on its latest frame
+	at     origin        // its request, then its latest frame; zero if it was not retained
 	ahead  *Confirmation // of a large request
 
 	once       sync.Once
@@ -83,9 +83,9 @@ func (c *Client) Writer(conn link.ConnID) *Writer {
 // Request retains a request, which must not change afterwards. It must come before
 // any frame with a piece of it, and that frame's confirmation covers it.
 //
-// The result is nil unless the request is large. Then it is retained on the side,
-// and the gateway should start it only once the result is done: its first frame,
-// and so all later ones, would otherwise wait for it.
+// The result is usually nil. Otherwise the gateway must refuse the request if the
+// result fails, and should not start it sooner: a large request is retained on the
+// side, and its first frame, and so all later ones, would wait for it.
 func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
@@ -93,13 +93,16 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 		return nil
 	}
 	w.used.Store(w.client.now.Load())
-	w.client.textBytes.Add(int64(len(request.Prompt)))
 	if s := w.requests; s != nil && request.Number >= s.header.Limit {
 		w.endRequests()
 	}
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
 	x := &exchange{number: request.Number, request: request}
 	w.arrived = append(w.arrived, x)
+	if err := w.client.Err(); err != nil {
+		return decided(err)
+	}
+	w.client.textBytes.Add(int64(len(request.Prompt)))
 	if len(request.Prompt) >= bulkSize {
 		return w.bulk(x)
 	}
@@ -224,7 +227,7 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 		return true
 	}
 	x := w.open[p.Exchange]
-	return x != nil && x.at.Kind == shard.Frames
+	return x != nil && x.at.Kind == shard.Frames && x.at.Block > 0
 }
 
 // encode fills the columns with a frame of the segment that begins at start, and
@@ -241,6 +244,11 @@ func (w *Writer) encode(f *link.Frame, start uint64) error {
 		}
 		if err := p.Check(); err != nil {
 			return err
+		}
+		if !w.hasOutput(*p) {
+			x.at = origin{} // it is never opened, so its leaf can do with its transcript
+		} else if x.at.Kind == shard.Frames && x.at.Block == 0 {
+			return errors.New("a frame has output for a request that was not retained")
 		}
 		from := &x.at
 		switch {

@@ -121,24 +121,29 @@ func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
 	if err := client.Err(); !errors.Is(err, retention.ErrTooFewVaults) {
 		t.Fatalf("the client says %v", err)
 	}
-	refused, _ := l.Ask([]byte("hello again"))
-	confirm(t, l.Send(l.Piece(refused, "", audit.Unavailable)))
+	other := ring.Link(client, 2)
+	refused, _ := other.Ask([]byte("hello"))
+	confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable)))
+	refused, retained := other.Ask([]byte("hello again"))
+	if retained.Wait(t.Context()) == nil {
+		t.Error("a request was retained")
+	}
 
 	ring.Restart(0, 1)
 	vaulttest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
 	if l.Send(l.Piece(number, "", audit.Cancelled)).Wait(t.Context()) == nil {
 		t.Error("a frame was confirmed after one that failed")
 	}
-	fresh := ring.Link(client, 2)
-	chat(t, fresh, 1, 5, 100)
-	mustOpen(t, ring, fresh.Draws)
+	number, _ = other.Ask([]byte("and now?"))
+	confirm(t, other.Send(other.Piece(refused, "", audit.Unavailable), other.Piece(number, "yes", audit.Stop)))
+	mustOpen(t, ring, other.Draws)
 }
 
 func TestAWriteOutlastsABriefLossOfAllVaults(t *testing.T) {
 	ring := vaulttest.Start(t, 4)
 	l := ring.Link(ring.Client(), 1)
-	ring.Stop(ring.All()...)
 	number, _ := l.Ask([]byte("hello"))
+	ring.Stop(ring.All()...)
 	sent := l.Send(l.Piece(number, "hi", audit.Stop))
 	ring.Restart(ring.All()...)
 	confirm(t, sent)
@@ -153,7 +158,14 @@ func TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned(t *testing.T) {
 	client := ring.Client()
 	l := ring.Link(client, 1)
 	stream, _ := l.Ask([]byte("hello"))
-	filler(t, l, 72) // 86% of each vault
+	for range 72 { // 86% of each vault
+		number, refused := l.Ask(noise(50_000))
+		if refused != nil {
+			confirm(t, l.Send(l.Piece(number, "", audit.Unavailable)))
+			break
+		}
+		confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
+	}
 	vaulttest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
 	confirm(t, l.Send(l.Piece(stream, "just in time", audit.Stop)))
 	cut, draws := l.Cut()
