@@ -109,7 +109,7 @@ func TestLaggardCatchesUpFromASnapshot(t *testing.T) {
 	leader, followers := c.roles()
 	c.isolate(followers[0])
 	c.commit(leader, facts("kept/", 8000)...) // more than one chunk
-	for range 16 {                            // several compactions
+	for range 16 {                            // more than the log keeps
 		c.commit(leader, Txn{Put: []Entry{{Key: "churn", Value: make([]byte, MaxTxnBytes-100)}}})
 	}
 	c.heal()

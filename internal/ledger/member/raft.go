@@ -23,6 +23,8 @@ const (
 	diskRetry     = 250 * time.Millisecond
 	// The file is rewritten when it is this much more than twice what the ledger holds.
 	compactionSlack = 2 << 20
+	// Between one and two times this much of the log stays in memory, for members a little behind.
+	logBytes = 4 << 20
 )
 
 // A loop drives Raft. One goroutine owns all of it.
@@ -36,7 +38,8 @@ type loop struct {
 
 	leader       uint64
 	caughtUp     bool
-	compactedAt  uint64    // the applied index at the last compaction
+	trimmedAt    uint64    // the applied index when the log in memory was last trimmed
+	untrimmed    int       // bytes of log since then
 	compactAfter time.Time // a failed compaction is not tried again at once
 }
 
@@ -182,8 +185,12 @@ func (l *loop) advance(ctx context.Context) error {
 		l.publish()
 		l.waiting.answer(l.im.applied, rd.ReadStates)
 		l.node.Advance(rd)
+		if err := l.trim(rd.Entries); err != nil {
+			return err
+		}
 	}
-	return l.compact()
+	l.compact()
+	return nil
 }
 
 // store makes rd's snapshot, entries and hard state durable, however long that takes.
@@ -234,8 +241,8 @@ func (l *loop) repair(ctx context.Context) bool {
 	}
 }
 
-// compact keeps the file, and the log in memory, in proportion to the ledger.
-func (l *loop) compact() error {
+// compact keeps the file in proportion to the ledger.
+func (l *loop) compact() {
 	const perEntry = 24 // at most, besides its key and value
 	live := l.im.view.bytes + perEntry*int64(l.im.view.byKey.Len())
 	for _, e := range l.im.log {
@@ -243,15 +250,25 @@ func (l *loop) compact() error {
 	}
 	l.metrics.fileBytes.Set(float64(l.disk.w.size))
 	if l.disk.w.size < 2*live+compactionSlack || time.Now().Before(l.compactAfter) {
-		return nil
+		return
 	}
 	if err := l.disk.rewrite(l.im); err != nil {
 		l.self.Log.Warn("ledger file could not be compacted", "err", err)
 		l.compactAfter = time.Now().Add(scrubEvery)
 	}
-	// The log since the previous compaction stays in memory, for members that are a little behind.
-	upTo := l.compactedAt
-	l.compactedAt = l.im.applied.index
+}
+
+// trim keeps the log in memory short.
+func (l *loop) trim(added []*raftpb.Entry) error {
+	const perEntry = 128 // of memory, besides its data
+	for _, e := range added {
+		l.untrimmed += len(e.Data) + perEntry
+	}
+	if l.untrimmed < logBytes {
+		return nil
+	}
+	upTo := l.trimmedAt
+	l.trimmedAt, l.untrimmed = l.im.applied.index, 0
 	if err := l.storage.Compact(upTo); err != raft.ErrCompacted {
 		return err
 	}
