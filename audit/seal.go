@@ -200,8 +200,17 @@ func (n Node) VerifierKey() (string, error) { return note.NewEd25519VerifierKey(
 
 // Checkpoint returns the epoch's root as a C2SP checkpoint: a signed note whose size is the epoch's number.
 func (p *Published) Checkpoint(a *Accord) ([]byte, error) {
-	n := &note.Note{Text: a.checkpointText(p.Seal.Epoch, p.Seal.Root())}
-	for _, co := range p.Cosignatures {
+	return a.checkpoint(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
+}
+
+// Checkpoint returns the same note as [Published.Checkpoint].
+func (s *Summary) Checkpoint(a *Accord) ([]byte, error) {
+	return a.checkpoint(s.Epoch, s.Root, s.Cosignatures)
+}
+
+func (a *Accord) checkpoint(epoch uint64, root Hash, cosignatures []Cosignature) ([]byte, error) {
+	n := &note.Note{Text: a.checkpointText(epoch, root)}
+	for _, co := range cosignatures {
 		for terms := a; terms != nil; terms = terms.previous {
 			signer, ok := terms.Node(co.Signer)
 			if !ok || !ed25519.Verify(signer.Key[:], []byte(n.Text), co.Signature[:]) {

@@ -15,7 +15,8 @@ import (
 )
 
 type receiptCmd struct {
-	Verify receiptVerifyCmd `cmd:"" help:"Check that each receipt covers its exchange, and that the replicas hold it. No text leaves this machine."`
+	Verify   receiptVerifyCmd   `cmd:"" help:"Check that each receipt covers its exchange, and that the replicas hold it. No text leaves this machine."`
+	Complain receiptComplainCmd `cmd:"" help:"Tell the office of a receipt that its lane may lack. It learns nothing about the text."`
 }
 
 type receiptVerifyCmd struct {

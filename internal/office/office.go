@@ -38,7 +38,10 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	if err != nil {
 		return err
 	}
-	o := &office{self: self, ledger: ledger.New(self), last: last}
+	o := &office{self: self, ledger: ledger.New(self)}
+	if last != nil {
+		o.accept(last)
+	}
 	o.report(errors.New("waiting for the replicas"))
 	self.SetReady(func() error { return *o.trouble.Load() })
 	for name, epoch := range map[string]*atomic.Uint64{"published": &o.published, "accepted": &o.accepted, "drawn": &o.drawn} {
@@ -62,38 +65,36 @@ func (o *office) alarm() error {
 	return nil
 }
 
-// follow takes one epoch after another, from the last accepted. With an empty disk
-// that is from the first, so every start checks an unbroken chain by the same code.
 func (o *office) follow(ctx context.Context) {
-	next := uint64(1)
-	if o.last != nil {
-		next = o.last.Epoch // it may lack its draw
-		o.accepted.Store(next)
-	}
 	for ctx.Err() == nil {
-		if err := o.step(ctx, next); err == nil {
-			next++
-		} else if ctx.Err() == nil {
-			o.self.Log.Error("cannot draw", "epoch", next, "error", err)
+		if err := o.step(ctx); err != nil && ctx.Err() == nil {
+			o.self.Log.Error("cannot draw", "accepted", o.accepted.Load(), "error", err)
 			o.report(err)
 			sleep(ctx, time.Second)
 		}
 	}
 }
 
-// step accepts an epoch's root, and sees that the epoch has its draw. It may be repeated.
-func (o *office) step(ctx context.Context, epoch uint64) error {
+// step accepts one root, and sees that its epoch has a draw. It starts from what the ledger and
+// the disk say, so recovery from a crash at any point, or from an old or empty disk, is this same code.
+func (o *office) step(ctx context.Context) error {
 	status, err := o.ledger.Status(ctx)
 	if err != nil {
 		return err
 	}
-	if o.last != nil && status.Published < o.last.Epoch {
-		return fmt.Errorf("%w: it accepted epoch %d, and they have published only %d", errRewritten, o.last.Epoch, status.Published)
+	accepted := o.accepted.Load()
+	if status.Published < accepted {
+		return fmt.Errorf("%w: it accepted epoch %d, and they have published only %d", errRewritten, accepted, status.Published)
 	}
 	if o.alarm() == nil {
 		o.report(nil)
 	}
-	if status, err = o.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published != epoch-1 }); err != nil {
+	o.drawn.Store(status.Drawn)
+	epoch := max(accepted+1, status.Drawn) // further on only if the disk is older than the office's draws
+	if status.Drawn < accepted {
+		epoch = accepted
+	}
+	if status, err = o.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch || s.Published < accepted }); err != nil {
 		return err
 	}
 	o.published.Store(status.Published)
@@ -101,36 +102,50 @@ func (o *office) step(ctx context.Context, epoch uint64) error {
 	if err != nil {
 		return err
 	}
+	var between []audit.Summary
+	if epoch > accepted+1 {
+		if between, err = o.ledger.Epochs(ctx, accepted+1, int(epoch-accepted-1)); err != nil {
+			return err
+		}
+	}
 	seal := &published.Seal
-	if err := extends(seal, o.last); err != nil {
+	if err := extends(o.self.Accord(), o.last, between, seal); err != nil {
 		return fmt.Errorf("%w: %v", errRewritten, err)
 	}
-	// The seal is stored before the draw is made, so no root is drawn for and then forgotten.
-	// Catching up on old epochs needs no record of each.
-	if epoch >= status.Drawn {
-		if err := saveAccepted(o.self, seal); err != nil {
-			return err
-		}
+	// The seal is stored first, so that no root is drawn for and then forgotten.
+	if err := saveAccepted(o.self, seal); err != nil {
+		return err
 	}
-	o.last = seal
-	o.accepted.Store(epoch)
+	o.accept(seal)
 	o.report(nil)
-	if epoch > status.Drawn {
-		if err := o.draw(ctx, seal); err != nil {
-			return err
-		}
-	}
-	o.drawn.Store(epoch)
-	return nil
+	return o.draw(ctx, seal)
 }
 
-// extends checks that seal is the last accepted one over again, or the one that follows it.
-func extends(seal, last *audit.Seal) error {
-	if last == nil || seal.Epoch != last.Epoch {
+func (o *office) accept(seal *audit.Seal) {
+	o.last = seal
+	o.accepted.Store(seal.Epoch)
+}
+
+// extends checks that seal is the last accepted one over again, or follows it. The epochs between
+// them were checked in full when the office drew for them, so the chain of their roots is enough.
+func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *audit.Seal) error {
+	epoch, root := uint64(0), a.ID()
+	if last != nil {
+		epoch, root = last.Epoch, last.Root()
+	}
+	switch {
+	case seal.Epoch == epoch && seal.Root() != root:
+		return fmt.Errorf("epoch %d had the root %s, and now has %s", epoch, root, seal.Root())
+	case seal.Epoch == epoch:
+		return nil
+	case len(between) == 0:
 		return seal.Follows(last)
 	}
-	if seal.Root() != last.Root() {
-		return fmt.Errorf("epoch %d had the root %s, and now has %s", seal.Epoch, last.Root(), seal.Root())
+	for _, e := range append(between, audit.Summary{Epoch: seal.Epoch, Previous: seal.Previous}) {
+		if e.Epoch != epoch+1 || e.Previous != root {
+			return fmt.Errorf("epoch %d does not name the root of epoch %d", e.Epoch, epoch)
+		}
+		epoch, root = e.Epoch, e.Root
 	}
 	return nil
 }

@@ -1,0 +1,288 @@
+package console
+
+import (
+	"encoding/hex"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// Totals add up some epochs.
+type Totals struct {
+	Exchanges    uint64 `json:"exchanges"`
+	Bytes        uint64 `json:"bytes"`
+	Challenges   uint64 `json:"challenges"`
+	Match        uint64 `json:"match"`
+	Mismatch     uint64 `json:"mismatch"`
+	RevealMissed uint64 `json:"reveal_missed"`
+	Pending      uint64 `json:"pending"`
+}
+
+func total(epochs ...*audit.Summary) (t Totals) {
+	for _, e := range epochs {
+		v := e.Verdicts()
+		t.Exchanges += e.Totals.Exchanges
+		t.Bytes += e.Totals.Bytes
+		t.Challenges += uint64(v.Challenges)
+		t.Match += uint64(v.Match)
+		t.Mismatch += uint64(v.Mismatch)
+		t.RevealMissed += uint64(v.Missed)
+		t.Pending += uint64(v.Pending())
+	}
+	return t
+}
+
+// A Bound is the most bad output that the verdicts allow, at one confidence.
+type Bound struct {
+	Confidence float64         `json:"confidence"`
+	Requests   audit.Assurance `json:"requests"`
+	Bytes      audit.Assurance `json:"bytes"`
+}
+
+// bounds counts every challenge that is not a match as a failure.
+func bounds(epochs []*audit.Summary, confidences ...float64) []Bound {
+	half := func(population uint64, v audit.Verdicts) audit.Sampled {
+		return audit.Sampled{Population: population, Samples: uint64(v.Challenges), Failures: uint64(v.Challenges - v.Match)}
+	}
+	var requests, bytes []audit.Sampled
+	for _, e := range epochs {
+		requests = append(requests, half(e.Totals.Exchanges, e.ByRequest))
+		bytes = append(bytes, half(e.Totals.Bytes, e.ByByte))
+	}
+	all := make([]Bound, len(confidences))
+	for i, c := range confidences {
+		all[i] = Bound{c, audit.Assure(c, requests...), audit.Assure(c, bytes...)}
+	}
+	return all
+}
+
+// Assurance is what the verdicts of a range of epochs prove.
+type Assurance struct {
+	From uint64 `json:"from"` // 0 if the range is empty
+	To   uint64 `json:"to"`
+	Totals
+	Curve []Bound `json:"curve"`
+}
+
+func assurance(epochs []*audit.Summary) Assurance {
+	a := Assurance{Totals: total(epochs...), Curve: bounds(epochs, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.95, 0.975, 0.99, 0.999)}
+	if len(epochs) > 0 {
+		a.From, a.To = epochs[0].Epoch, epochs[len(epochs)-1].Epoch
+	}
+	return a
+}
+
+// At returns the point of the curve that has the given confidence.
+func (a Assurance) At(confidence float64) Bound {
+	return a.Curve[slices.IndexFunc(a.Curve, func(b Bound) bool { return b.Confidence == confidence })]
+}
+
+// untilClosed leaves out the latest epochs while they are being checked. They would count as failures.
+func untilClosed(epochs []*audit.Summary) []*audit.Summary {
+	for len(epochs) > 0 && !epochs[len(epochs)-1].Closed() {
+		epochs = epochs[:len(epochs)-1]
+	}
+	return epochs
+}
+
+func (q *query) assurance() (any, error) {
+	epochs := q.snapshot.epochs
+	from, to := q.number("from", 1), q.number("to", uint64(len(untilClosed(epochs))))
+	if from < 1 || to < from-1 || to > uint64(len(epochs)) {
+		return nil, badRequest("from and to must be a range of published epochs.")
+	}
+	return assurance(epochs[from-1 : to]), nil
+}
+
+// An Epoch is one line of the list of epochs.
+type Epoch struct {
+	Epoch   uint64     `json:"epoch"`
+	Root    audit.Hash `json:"root"`
+	State   string     `json:"state"`
+	Ended   time.Time  `json:"ended"`
+	Seconds float64    `json:"seconds"`
+	Totals
+	Assurance []Bound `json:"assurance"` // at 95% and 99%
+}
+
+func newEpoch(e *audit.Summary) Epoch {
+	return Epoch{e.Epoch, e.Root, e.State(), e.Time.UTC(), e.Length.Seconds(), total(e), bounds([]*audit.Summary{e}, 0.95, 0.99)}
+}
+
+func newEpochs(summaries []*audit.Summary) []Epoch {
+	epochs := make([]Epoch, len(summaries))
+	for i, e := range summaries {
+		epochs[i] = newEpoch(e)
+	}
+	return epochs
+}
+
+func newestFirst(epochs []*audit.Summary) []*audit.Summary {
+	epochs = slices.Clone(epochs)
+	slices.Reverse(epochs)
+	return epochs
+}
+
+// EpochList is a page of epochs, newest first.
+type EpochList struct {
+	Epochs []Epoch `json:"epochs"`
+	Total  int     `json:"total"`
+	Next   string  `json:"next,omitempty"`
+}
+
+func (q *query) epochs() (any, error) {
+	all := q.snapshot.epochs
+	page, next := paginate(q, newestFirst(all[:min(q.number("to", uint64(len(all))), uint64(len(all)))]))
+	return EpochList{newEpochs(page), len(all), next}, nil
+}
+
+// A Signature is a node's, and has been checked against the accord.
+type Signature struct {
+	Signer    string `json:"signer"`
+	Signature string `json:"signature"`
+}
+
+func signature(s audit.Signed) Signature {
+	return Signature{s.Signer, hex.EncodeToString(s.Signature[:])}
+}
+
+// EpochDetail is an epoch with a page of its challenges.
+type EpochDetail struct {
+	Epoch
+	Previous     audit.Hash  `json:"previous"`
+	Cosignatures []Signature `json:"cosignatures"`
+	DrawProof    string      `json:"draw_proof,omitempty"`
+	List         []Challenge `json:"challenge_list"`
+	Next         string      `json:"next,omitempty"`
+	Verdict      string      `json:"-"`
+}
+
+func (q *query) epoch() (any, error) {
+	summary, err := q.snapshot.epoch(q.pathNumber("epoch"))
+	if err != nil {
+		return nil, err
+	}
+	d := EpochDetail{Epoch: newEpoch(summary), Previous: summary.Previous, List: []Challenge{}, Verdict: q.FormValue("verdict")}
+	for _, co := range summary.Cosignatures {
+		d.Cosignatures = append(d.Cosignatures, signature(co.Signed))
+	}
+	if !summary.Drawn {
+		return d, nil
+	}
+	e, err := q.evidence(summary.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	d.DrawProof = hex.EncodeToString(e.Draw.Proof[:])
+	var indexes []int
+	for i := range e.Challenges {
+		if d.Verdict == "" || d.Verdict == e.Challenges[i].Verdict().Outcome().String() {
+			indexes = append(indexes, i)
+		}
+	}
+	indexes, d.Next = paginate(q, indexes)
+	for _, i := range indexes {
+		d.List = append(d.List, e.challenge(i))
+	}
+	return d, nil
+}
+
+// A Challenge is one sample, with its proof, reveal and votes.
+type Challenge struct {
+	Epoch   uint64  `json:"epoch"`
+	Index   int     `json:"index"`
+	By      string  `json:"by"`
+	Verdict string  `json:"verdict"`
+	Reason  string  `json:"reason"`
+	Proof   Proof   `json:"proof"`
+	Reveal  *Reveal `json:"reveal"`
+	Votes   []Vote  `json:"votes"`
+}
+
+// A Proof leads from the drawn record to its epoch's root.
+type Proof struct {
+	Tap       string       `json:"tap"`
+	Lane      uint64       `json:"lane"`
+	Index     uint64       `json:"index"`
+	Record    string       `json:"record"`
+	Digest    audit.Hash   `json:"digest"`
+	Bytes     uint32       `json:"bytes"`
+	Path      []audit.Hash `json:"path"`
+	LaneSize  uint64       `json:"lane_size"`
+	LaneRoot  audit.Hash   `json:"lane_root"`
+	Head      Signature    `json:"head"`
+	EpochRoot audit.Hash   `json:"epoch_root"`
+}
+
+// A Reveal names the encrypted opening that a vault posted, or says that the deadline passed.
+type Reveal struct {
+	Missed bool       `json:"missed"`
+	Blob   audit.Hash `json:"blob"`
+	Signature
+}
+
+// A Vote is one checker's.
+type Vote struct {
+	Verdict string `json:"verdict"`
+	Reason  string `json:"reason"`
+	Dissent bool   `json:"dissent"`
+	Signature
+}
+
+func dissents(ch *audit.Challenge, v audit.Vote) bool {
+	return ch.Verdict() != audit.Undecided && v.Reason != ch.Verdict()
+}
+
+// evidence is a verified bundle, with the samples that its draw expands to.
+type evidence struct {
+	*audit.Bundle
+	samples []audit.Sample
+}
+
+func (q *query) evidence(epoch uint64) (*evidence, error) {
+	summary, err := q.snapshot.epoch(epoch)
+	if err != nil {
+		return nil, err
+	}
+	bundle, err := q.console.bundles.get(q.Context(), q.console.ledger, summary)
+	if err != nil {
+		return nil, err
+	}
+	samples, err := bundle.Draw.Samples(q.console.self.Accord(), &bundle.Published.Seal)
+	return &evidence{bundle, samples}, err
+}
+
+func (e *evidence) challenge(i int) Challenge {
+	ch, sample := &e.Challenges[i], e.samples[i]
+	head, record := &e.Published.Seal.Entry(sample.Lane).Head, &ch.Proof.Record
+	c := Challenge{
+		Epoch: sample.Epoch, Index: i, By: sample.By.String(),
+		Verdict: ch.Verdict().Outcome().String(), Reason: ch.Verdict().String(), Votes: []Vote{},
+		Proof: Proof{
+			Tap: sample.Lane.Tap, Lane: sample.Lane.Number, Index: ch.Proof.Index,
+			Record: hex.EncodeToString(record.Append(nil)), Digest: record.Digest, Bytes: record.Size, Path: append([]audit.Hash{}, ch.Proof.Path...),
+			LaneSize: head.Size, LaneRoot: head.Root, Head: signature(head.Signed), EpochRoot: e.Draw.Root,
+		},
+	}
+	if r := ch.Reveal; r != nil {
+		c.Reveal = &Reveal{r.Missed(), r.Blob, signature(r.Signed)}
+	}
+	for _, v := range ch.Votes {
+		c.Votes = append(c.Votes, Vote{v.Reason.Outcome().String(), v.Reason.String(), dissents(ch, v), signature(v.Signed)})
+	}
+	return c
+}
+
+func (q *query) challenge() (any, error) {
+	e, err := q.evidence(q.pathNumber("epoch"))
+	if err != nil {
+		return nil, err
+	}
+	i, err := strconv.Atoi(q.PathValue("index"))
+	if err != nil || i < 0 || i >= len(e.Challenges) {
+		return nil, notFound("The epoch has no such challenge.")
+	}
+	return e.challenge(i), nil
+}

@@ -1,0 +1,248 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A Severity says what a finding or an attention item asks of an inspector.
+type Severity string
+
+const (
+	Violation Severity = "violation" // the operator broke the accord
+	Warning   Severity = "warning"   // somebody should look into it
+	Notice    Severity = "notice"    // for the record
+)
+
+// A Finding is one from the ledger, or else an epoch's mismatches or missed reveals:
+// to an inspector those are findings too.
+type Finding struct {
+	ID        string    `json:"id"`
+	Kind      string    `json:"kind"`
+	Severity  Severity  `json:"severity"`
+	Subject   string    `json:"subject"`
+	Epoch     uint64    `json:"epoch"`
+	Time      time.Time `json:"time"`
+	Title     string    `json:"title"`
+	Detail    string    `json:"detail"`
+	SettledBy string    `json:"settled_by,omitempty"` // the later finding that explains a gap
+
+	cause    string
+	recorded *audit.Finding // nil for verdicts
+}
+
+// Wording is what the console says about one cause of findings.
+type Wording struct {
+	severity Severity
+	title    string // %s is the subject
+	Meaning  string `json:"meaning"`
+	Advice   string `json:"advice"`
+}
+
+var wordings = map[string]Wording{
+	"mismatch": {Violation, "The %s's answers did not match the declared model",
+		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
+		"Download the evidence, print the report, and ask the operator to explain each challenge."},
+	"reveal-missed": {Violation, "The %s did not show answers that were challenged",
+		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
+		"Treat these answers as unverified. Ask the operator why they were not shown."},
+	"bypassed": {Violation, "Traffic went around %s",
+		"Two independent checkers each sent a request to this link, and got model output that the tap had not recorded. Other users' traffic may have gone unrecorded too.",
+		"Print the report, and inspect the link and its tap on site."},
+	"receipt-missing": {Violation, "A receipt from %s is not in the record",
+		"The tap's key signed a receipt for an answer that was never recorded. An intact tap cannot do that, so the tap was tampered with or its key was copied.",
+		"Print the report, inspect the tap's seals, and replace its key by an amendment."},
+	"lane-forked": {Violation, "Two different records were signed for %s",
+		"The tap's key signed two histories that contradict each other. An intact tap cannot do that, so the tap was tampered with or its key was copied.",
+		"Print the report, inspect the tap's seals, and replace its key by an amendment."},
+	"tap-silent": {Warning, "%s fell silent",
+		"The tap stopped reporting. A stopped tap lets nothing through, but it is not yet known whether traffic went around it. The checkers probe the link more often until it returns.",
+		"Ask the operator what happened to the link. A later finding will settle this one."},
+	"tap-returned": {Notice, "%s had an outage",
+		"The tap stopped and came back. Its records join up, and no probe got an answer around it.",
+		"Nothing, unless it happens often: outages count against the link's budget."},
+	"dissented": {Warning, "%s disagreed with the other two checkers",
+		"Honest checkers always agree. The verdicts stand, because the other two did agree, but this checker is faulty or dishonest. This says nothing against the operator.",
+		"Ask the party that runs this checker to explain. Until then, a second bad checker could change verdicts."},
+	"checker-absent": {Warning, "%s did not vote",
+		"The other two checkers made these verdicts alone. The verdicts stand.",
+		"Ask the party that runs this checker to start it, or to add replayers."},
+	"seal-overdue": {Warning, "The %s sealed an epoch late",
+		"An epoch ran far beyond its length. Service stops when that happens, and a long epoch gets more challenges, so no traffic escaped the draw.",
+		"Ask the parties that run the replicas what happened."},
+	"draw-overdue": {Warning, "%s drew late",
+		"An epoch was sealed, but the office did not pick its challenges in time. They are picked when the office returns.",
+		"Have the office's own machine checked."},
+	"verdict-overdue": {Warning, "The %s are late with their verdicts",
+		"Fewer than two checkers had agreed on some challenges long after the deadline. The challenges wait, and the delay is never held against the operator.",
+		"See which checkers have a backlog, and ask their parties to start them or to add replayers."},
+	"gaps-over-budget": {Warning, "%s was silent for longer than the accord allows",
+		"Each link may be out for a limited time in an epoch, because each gap is a chance to go around the tap.",
+		"Ask the operator to explain the gaps."},
+	"restarts-over-budget": {Warning, "%s restarted more often than the accord allows",
+		"Each link may restart only a few times in an epoch, because each gap is a chance to go around the tap.",
+		"Ask the operator to explain the restarts."},
+	"input-over-budget": {Warning, "Too much went in through %s with no answer",
+		"Requests that get no answer cannot be challenged, so they could carry data in for undeclared work.",
+		"See who ended the requests. If it was the operator, ask why."},
+}
+
+func newFinding(cause, subject string, number uint64) *Finding {
+	w := wordings[cause]
+	return &Finding{
+		ID: findingID(cause, subject, number), Severity: w.severity, Subject: subject,
+		Title: strings.Replace(w.title, "%s", subject, 1), cause: cause,
+	}
+}
+
+func findingID(cause, subject string, number uint64) string {
+	return fmt.Sprintf("%s/%s/%d", cause, subject, number)
+}
+
+// listFindings returns every finding, newest first.
+func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding {
+	var all []*Finding
+	settled := map[audit.LaneID]string{}
+	for _, r := range recorded {
+		f := newFinding(r.Cause.String(), r.Subject, cmp.Or(r.Lane, r.Epoch))
+		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
+		if lane := (audit.LaneID{Tap: r.Subject, Number: r.Lane}); f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
+			settled[lane] = f.ID
+		}
+		all = append(all, f)
+	}
+	for _, f := range all {
+		if f.Kind == "unexplained-gap" {
+			if f.SettledBy = settled[audit.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]; f.SettledBy != "" {
+				f.Severity = Notice
+			}
+		}
+	}
+	for _, e := range epochs {
+		v := e.Verdicts()
+		failed := func(outcome audit.Outcome, n uint32, what string) {
+			if n > 0 {
+				f := newFinding(outcome.String(), "operator", e.Epoch)
+				f.Kind, f.Epoch, f.Time = outcome.String(), e.Epoch, e.Time.UTC()
+				f.Detail = fmt.Sprintf("%s of %s in epoch %d %s.", number(n), count(v.Challenges, "challenge"), e.Epoch, what)
+				all = append(all, f)
+			}
+		}
+		failed(audit.Mismatch, v.Mismatch, "ended in a mismatch")
+		failed(audit.RevealMissed, v.Missed, "ended in a missed reveal")
+	}
+	slices.Reverse(all)
+	slices.SortStableFunc(all, func(a, b *Finding) int { return b.Time.Compare(a.Time) })
+	return all
+}
+
+// FindingList is a page of findings, newest first.
+type FindingList struct {
+	Findings []*Finding `json:"findings"`
+	Total    int        `json:"total"`
+	Next     string     `json:"next,omitempty"` // the query of the following page
+	Kind     string     `json:"-"`
+	Subject  string     `json:"-"`
+}
+
+func (q *query) findings() (any, error) {
+	list := FindingList{Kind: q.FormValue("kind"), Subject: q.FormValue("subject")}
+	all := slices.DeleteFunc(append([]*Finding{}, q.snapshot.findings...), func(f *Finding) bool {
+		return list.Kind != "" && f.Kind != list.Kind || list.Subject != "" && f.Subject != list.Subject
+	})
+	list.Total = len(all)
+	list.Findings, list.Next = paginate(q, all)
+	return list, nil
+}
+
+// A Report is a finding with its evidence.
+type Report struct {
+	*Finding
+	Wording
+	Accord     audit.Hash  `json:"accord"`
+	Statements []Statement `json:"statements"`
+	Encoded    []byte      `json:"encoded,omitempty"` // the ledger's own bytes, evidence included
+	Challenges []Challenge `json:"challenges"`        // the first few that it concerns
+	More       int         `json:"more_challenges"`
+}
+
+// reportChallenges keeps a printed report to a few pages. The bundle has the rest.
+const reportChallenges = 10
+
+// A Statement is one signed piece of a finding's evidence.
+type Statement struct {
+	Says string `json:"says"`
+	Signature
+}
+
+func (q *query) report() (any, error) {
+	i := slices.IndexFunc(q.snapshot.findings, func(f *Finding) bool { return f.ID == q.PathValue("id") })
+	if i < 0 {
+		return nil, notFound("There is no such finding.")
+	}
+	f := q.snapshot.findings[i]
+	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
+	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
+	if f.recorded != nil {
+		r.Statements, r.Encoded = statements(f.recorded), audit.Marshal(f.recorded)
+		if f.recorded.Cause != audit.Dissented {
+			return r, nil
+		}
+		concerns = func(ch *audit.Challenge) bool {
+			return slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject && dissents(ch, v) })
+		}
+	}
+	e, err := q.evidence(f.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	for i := range e.Challenges {
+		switch {
+		case !concerns(&e.Challenges[i]):
+		case len(r.Challenges) < reportChallenges:
+			r.Challenges = append(r.Challenges, e.challenge(i))
+		default:
+			r.More++
+		}
+	}
+	return r, nil
+}
+
+// statements puts a finding's evidence into words. A dissent's votes are shown with their challenge.
+func statements(f *audit.Finding) (all []Statement) {
+	says := func(s audit.Signed, format string, args ...any) {
+		all = append(all, Statement{fmt.Sprintf(format, args...), signature(s)})
+	}
+	head := func(h *audit.Head) {
+		if h != nil && h.Size > 0 {
+			says(h.Signed, "Lane %s holds %s, with the root %s.", h.Lane, count(h.Size, "record"), h.Root)
+		}
+	}
+	head(f.Head)
+	if f.Next != nil {
+		says(f.Next.Signed, "The tap has started again, on lane %s.", f.Next.Lane)
+	}
+	for _, p := range f.Probes {
+		says(p.Signed, "A request to the link of %s got model output without a valid receipt. The request's hash is %s, and the response's %s.", p.Lane.Tap, p.Request, p.Response)
+	}
+	if l := f.Lack; l != nil {
+		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Release.Index, l.Release.Lane, l.Release.Root)
+		if l.Head != nil {
+			says(l.Head.Signed, "Lane %s has the root %s, under which that record is another one, with the digest %s.", l.Head.Lane, l.Head.Root, l.Record.Digest)
+		} else {
+			seal := &l.Closing.Seal
+			says(seal.Signed, "Epoch %d closed that lane at %s.", seal.Epoch, count(seal.Entry(l.Release.Lane).Head.Size, "record"))
+		}
+	}
+	if f.Fork != nil {
+		head(&f.Fork.Short)
+		head(&f.Fork.Long)
+	}
+	says(f.Signed, "%s: %s.", f.Subject, f.Detail())
+	return all
+}

@@ -1,0 +1,286 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A Period is how far back the overview looks.
+type Period struct {
+	Name   string    `json:"name"`
+	From   time.Time `json:"from"` // never before the first epoch
+	To     time.Time `json:"to"`
+	Label  string    `json:"-"`
+	length time.Duration
+}
+
+const day = 24 * time.Hour
+
+var periods = []Period{
+	{Name: "hour", Label: "Last hour", length: time.Hour},
+	{Name: "day", Label: "Last day", length: day},
+	{Name: "week", Label: "Last week", length: 7 * day},
+	{Name: "month", Label: "Last 30 days", length: 30 * day},
+	{Name: "all", Label: "All time", length: 200 * 365 * day},
+}
+
+// An Overview is the state of the inspection over one period.
+type Overview struct {
+	Accord    audit.Hash `json:"accord"`
+	Read      time.Time  `json:"read,omitzero"`
+	Period    Period     `json:"period"`
+	Standing  string     `json:"standing"` // "compliant", "not-compliant" or "unconfirmed"
+	Because   string     `json:"because"`
+	Attention []Item     `json:"attention"`
+	Totals    Totals     `json:"totals"`
+	Assurance Assurance  `json:"assurance"`
+	Epochs    []Epoch    `json:"latest_epochs"`
+	Links     []Link     `json:"links"`
+	Checkers  []Checker  `json:"checkers"`
+	Replicas  []Replica  `json:"replicas"`
+}
+
+// An Item is something that needs attention.
+type Item struct {
+	Severity Severity `json:"severity"`
+	Text     string   `json:"text"`
+	Detail   string   `json:"detail,omitempty"`
+	Page     string   `json:"page,omitempty"`
+
+	doubt bool // while it lasts, the console does not call the operator compliant
+}
+
+// A Link is one tap's timeline.
+type Link struct {
+	Tap    string `json:"tap"`
+	Silent bool   `json:"silent"` // now
+	Gaps   []Gap  `json:"gaps"`   // oldest first
+}
+
+// A Gap is an outage, a concealment, or a silence that is neither yet.
+type Gap struct {
+	Kind    string    `json:"kind"`
+	From    time.Time `json:"from"`
+	To      time.Time `json:"to"`
+	Finding string    `json:"finding,omitempty"`
+}
+
+// A Checker is one checker's part in the period. Its backlog is over all time.
+type Checker struct {
+	Name     string `json:"name"`
+	Votes    uint64 `json:"votes"`
+	Dissents uint64 `json:"dissents"`
+	Absences uint64 `json:"absences"` // challenges that were archived without its vote
+	Backlog  uint64 `json:"backlog"`  // settled reveals that lack its vote
+	Behind   bool   `json:"behind"`   // some of them are overdue
+}
+
+func (q *query) overview() (any, error) {
+	i := slices.IndexFunc(periods, func(p Period) bool { return p.Name == cmp.Or(q.FormValue("period"), "month") })
+	if i < 0 {
+		return nil, badRequest("period must be hour, day, week, month or all.")
+	}
+	s, p := q.snapshot, periods[i]
+	start := q.now.Add(-p.length)
+	epochs := s.since(start)
+	findings := s.findings
+	if i := slices.IndexFunc(findings, func(f *Finding) bool { return !f.Time.After(start) }); i >= 0 {
+		findings = findings[:i]
+	}
+	p.From, p.To = start, q.now
+	if len(s.epochs) == 0 {
+		p.From = q.now.Add(-q.accord.Policy.Epoch.Duration)
+	} else if first := s.epochs[0].Time.Add(-s.epochs[0].Length); first.After(start) {
+		p.From = first
+	}
+	o := &Overview{
+		Accord: q.accord.ID(), Read: s.read.UTC(), Period: p,
+		Totals: total(epochs...), Assurance: assurance(untilClosed(epochs)),
+		Epochs: newEpochs(newestFirst(s.epochs[max(len(s.epochs)-8, 0):])),
+		Links:  q.links(p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
+	}
+	o.Attention = slices.Concat([]Item{}, q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))
+	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
+	o.Standing, o.Because = standing(o, findings)
+	return o, nil
+}
+
+func rank(s Severity) int { return slices.Index([]Severity{Violation, Warning, Notice}, s) }
+
+// standing never takes the absence of bad news for good news: a console that is
+// blind, a silent link or a stalled audit leaves the operator unconfirmed.
+func standing(o *Overview, findings []*Finding) (standing, because string) {
+	var faults []string
+	if n := o.Totals.Mismatch; n > 0 {
+		faults = append(faults, count(n, "challenge")+" did not match the declared model")
+	}
+	if n := o.Totals.RevealMissed; n > 0 {
+		faults = append(faults, count(n, "challenge")+" went unanswered")
+	}
+	concealed := map[string]bool{}
+	for _, f := range findings {
+		if f.Kind == "concealment" {
+			concealed[f.Subject] = true
+		}
+	}
+	if len(concealed) > 0 {
+		faults = append(faults, "traffic was concealed on "+count(len(concealed), "link"))
+	}
+	if len(faults) > 0 {
+		return "not-compliant", "In this period, " + strings.Join(faults, ", and ") + "."
+	}
+	if i := slices.IndexFunc(o.Attention, func(item Item) bool { return item.doubt }); i >= 0 {
+		return "unconfirmed", o.Attention[i].Text
+	}
+	if o.Assurance.Match == 0 {
+		return "unconfirmed", "No answer from this period has been checked yet."
+	}
+	return "compliant", "Independent checkers replayed " + count(o.Totals.Match, "challenge") +
+		", picked at random from all traffic. Every one matched the declared model, and no traffic was found going around a tap."
+}
+
+// faults lists what is wrong at this moment, whatever the period.
+func (q *query) faults(o *Overview) (items []Item) {
+	add := func(doubt bool, page, format string, args ...any) {
+		items = append(items, Item{Severity: Warning, Text: fmt.Sprintf(format, args...), Page: page, doubt: doubt})
+	}
+	s, policy := q.snapshot, q.accord.Policy
+	if err := q.console.alarm(); err != nil {
+		add(true, "", "The office has stopped drawing challenges: %v.", err)
+	}
+	if s.read.IsZero() {
+		add(true, "", "The office has not yet been able to read the ledger.")
+		return items
+	}
+	if q.stale() {
+		add(true, "/#replicas", "The office has not been able to read the ledger for %s. What is shown here may be out of date.", span(q.now.Sub(s.read)))
+	}
+	if n := len(s.epochs); n > 0 {
+		if age := s.read.Sub(s.epochs[n-1].Time); age > policy.Epoch.Duration+policy.Overdue.Duration {
+			add(true, "/epochs", "No epoch has been sealed for %s.", span(age))
+		}
+	}
+	if i := slices.IndexFunc(s.epochs[s.archived:], func(e *audit.Summary) bool { return !e.Closed() && q.overdue(e) }); i >= 0 {
+		e := s.epochs[s.archived+i]
+		add(true, fmt.Sprint("/epochs/", e.Epoch), "Epoch %d still lacks verdicts, %s after it ended.", e.Epoch, span(s.read.Sub(e.Time)))
+	}
+	if silent := names(o.Links, func(l Link) (string, bool) { return l.Tap, l.Silent }); len(silent) > 0 {
+		add(true, "/#links", "Nothing is being heard from %s. Any traffic there is not being recorded.", some(silent))
+	}
+	if behind := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.Behind }); len(behind) > 0 {
+		add(false, "/#checkers", "Votes from %s are overdue.", some(behind))
+	}
+	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
+		add(false, "/#replicas", "No answer from %s. Service needs %d of the %d replicas.", some(down), q.accord.Majority(), len(o.Replicas))
+	}
+	return items
+}
+
+func (q *query) overdue(e *audit.Summary) bool {
+	return q.snapshot.read.Sub(e.Time) > q.accord.Policy.Deadline.Duration+q.accord.Policy.Overdue.Duration
+}
+
+func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
+	for _, one := range all {
+		if name, ok := pick(one); ok {
+			picked = append(picked, name)
+		}
+	}
+	return picked
+}
+
+// grouped makes one item of the findings of each cause, so that a hundred of one cannot bury another.
+func grouped(findings []*Finding) (items []Item) {
+	var latest []*Finding
+	counts := map[string]int{}
+	for _, f := range findings {
+		if f.Severity == Notice {
+			continue
+		}
+		if counts[f.cause]++; counts[f.cause] == 1 {
+			latest = append(latest, f)
+		}
+	}
+	for _, f := range latest {
+		item := Item{Severity: f.Severity, Text: f.Title, Detail: f.Detail, Page: "/findings/" + f.ID}
+		if more := counts[f.cause] - 1; more > 0 {
+			item.Detail += fmt.Sprintf(" This period has %s like it.", count(more, "more finding"))
+		}
+		items = append(items, item)
+	}
+	return items
+}
+
+// earlier keeps a short period from hiding an old violation.
+func earlier(findings []*Finding) []Item {
+	violations := names(findings, func(f *Finding) (string, bool) { return f.ID, f.Severity == Violation })
+	if len(violations) == 0 {
+		return nil
+	}
+	return []Item{{Severity: Notice, Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
+}
+
+func (q *query) links(from time.Time) []Link {
+	links, index := []Link{}, map[string]int{}
+	for _, l := range q.snapshot.links {
+		index[l.Tap] = len(links)
+		links = append(links, Link{Tap: l.Tap, Silent: l.Gap || l.Lane == 0, Gaps: []Gap{}})
+	}
+	for _, f := range slices.Backward(q.snapshot.findings) {
+		i, ok := index[f.Subject]
+		if !ok || f.SettledBy != "" || !slices.Contains([]string{"outage", "unexplained-gap", "concealment"}, f.Kind) {
+			continue
+		}
+		gap := Gap{f.Kind, f.Time, f.Time.Add(f.recorded.Length), f.ID}
+		if l := q.snapshot.links[i]; l.Gap && l.Lane == f.recorded.Lane {
+			gap.To = q.now
+		}
+		if !gap.To.Before(from) {
+			links[i].Gaps = append(links[i].Gaps, gap)
+		}
+	}
+	for i, l := range q.snapshot.links {
+		// A silence has no finding until its lane is fenced, and a tap that never started has no lane.
+		if gaps := links[i].Gaps; links[i].Silent && !slices.ContainsFunc(gaps, func(g Gap) bool { return g.To.Equal(q.now) }) {
+			gap := Gap{Kind: "unexplained-gap", From: from, To: q.now}
+			if l.Lane > 0 {
+				gap.From = q.snapshot.read.Add(-l.Silence).UTC()
+			}
+			links[i].Gaps = append(gaps, gap)
+		}
+	}
+	return links
+}
+
+func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
+	for _, name := range q.accord.Names(audit.Checker) {
+		c := Checker{Name: name}
+		turnout := func(e *audit.Summary) (t audit.Turnout, lacking uint64) {
+			if i := slices.IndexFunc(e.Turnout, func(t audit.Turnout) bool { return t.Checker == name }); i >= 0 {
+				t = e.Turnout[i]
+			}
+			return t, uint64(e.Reveals - min(t.Votes, e.Reveals))
+		}
+		for _, e := range period {
+			t, lacking := turnout(e)
+			c.Votes += uint64(t.Votes)
+			c.Dissents += uint64(t.Dissents)
+			if e.Archived() {
+				c.Absences += lacking
+			}
+		}
+		for _, e := range q.snapshot.epochs[q.snapshot.archived:] {
+			if _, lacking := turnout(e); lacking > 0 && !e.Archived() {
+				c.Backlog += lacking
+				c.Behind = c.Behind || q.overdue(e)
+			}
+		}
+		checkers = append(checkers, c)
+	}
+	return checkers
+}

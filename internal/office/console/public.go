@@ -1,0 +1,90 @@
+package console
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// checkpoint returns an epoch's root, or the latest, as a signed note.
+func (q *query) checkpoint() (any, error) {
+	epoch := uint64(len(q.snapshot.epochs))
+	if q.PathValue("epoch") != "" {
+		epoch = q.pathNumber("epoch")
+	}
+	e, err := q.snapshot.epoch(epoch)
+	if err != nil {
+		return nil, err
+	}
+	note, err := e.Checkpoint(q.accord)
+	return file{contentType: "text/plain; charset=utf-8", data: note}, err
+}
+
+// ComplaintPath is where a user posts a complaint.
+const ComplaintPath = apiPrefix + "/complaints"
+
+// A complaint is a receipt's release alone. The rest of a receipt holds a salt, with which
+// the office could test guesses at the text, so a whole receipt is never accepted.
+type complaint struct {
+	Release []byte `json:"release"`
+}
+
+// A Ruling says what became of a release. If it is missing, a finding of concealment follows.
+type Ruling struct {
+	Status string `json:"status"` // "sealed", "committed", "expired" or "missing"
+	Epoch  uint64 `json:"epoch,omitempty"`
+}
+
+func (q *query) complain() (any, error) {
+	var c complaint
+	var release audit.Release
+	decoder := json.NewDecoder(q.Body)
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&c) != nil || audit.Unmarshal(c.Release, &release) != nil {
+		return nil, badRequest(`Send {"release": BASE64} and nothing else, as "tapseal receipt complain" does.`)
+	}
+	if release.Verify(q.accord) != nil {
+		return nil, badRequest("No tap of this accord signed that release.")
+	}
+	if !q.console.public.Allow() {
+		return nil, &refusal{http.StatusTooManyRequests, "Too many complaints at once. Try again shortly."}
+	}
+	standing, err := q.console.ledger.Complain(q.Context(), release)
+	return Ruling{standing.State.String(), standing.Epoch}, err
+}
+
+// Complain hands a release to the office whose console is at the given address.
+func Complain(ctx context.Context, office string, release *audit.Release) (Ruling, error) {
+	body, err := json.Marshal(complaint{audit.Marshal(release)})
+	if err != nil {
+		return Ruling{}, err
+	}
+	response, err := postJSON(ctx, strings.TrimSuffix(office, "/")+ComplaintPath, body)
+	if err != nil {
+		return Ruling{}, err
+	}
+	defer response.Body.Close()
+	var answer struct {
+		Ruling
+		refusal
+	}
+	err = json.NewDecoder(response.Body).Decode(&answer)
+	if response.StatusCode != http.StatusOK {
+		return Ruling{}, fmt.Errorf("the office answered %s: %s", response.Status, answer.Message)
+	}
+	return answer.Ruling, err
+}
+
+func postJSON(ctx context.Context, url string, body []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set("Content-Type", "application/json")
+	return http.DefaultClient.Do(r)
+}

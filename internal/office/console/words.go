@@ -1,0 +1,118 @@
+package console
+
+import (
+	"fmt"
+	"html/template"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+)
+
+// helpers are what pages may call.
+var helpers = template.FuncMap{
+	"number":   number[uint64],
+	"count":    count[uint64],
+	"unsigned": func(n int) uint64 { return uint64(n) },
+	"size":     humanize.Bytes,
+	"percent":  percent,
+	"date":     date,
+	"seconds":  func(s float64) string { return span(time.Duration(s * float64(time.Second))) },
+	"label":    func(code any) label { return labels[fmt.Sprint(code)] },
+	"reason":   func(code string) string { return reasons[code] },
+	"list":     func(items ...string) []string { return items },
+	"periods":  func() []Period { return periods },
+	"curve":    plotCurve,
+	"marks":    plotMarks,
+}
+
+// A label is how a code of the API is shown.
+type label struct{ Text, Tone string }
+
+var labels = map[string]label{
+	"compliant":       {"The operator is in compliance", "good"},
+	"not-compliant":   {"The operator is not in compliance", "bad"},
+	"unconfirmed":     {"Compliance cannot be confirmed", "warn"},
+	"violation":       {"Violation", "bad"},
+	"warning":         {"Warning", "warn"},
+	"notice":          {"Notice", "info"},
+	"pending":         {"Pending", "info"},
+	"match":           {"Match", "good"},
+	"mismatch":        {"Mismatch", "bad"},
+	"reveal-missed":   {"Reveal missed", "bad"},
+	"concealment":     {"Concealment", "bad"},
+	"unexplained-gap": {"Unexplained gap", "warn"},
+	"outage":          {"Outage", "info"},
+	"dissent":         {"Dissent", "warn"},
+	"overdue":         {"Overdue", "warn"},
+	"budget":          {"Over budget", "warn"},
+}
+
+var reasons = map[string]string{
+	"":                    "Two checkers have not agreed yet.",
+	"replayed":            "The declared model gave exactly the same answer.",
+	"text-differs":        "The declared model gave a different answer.",
+	"state-differs":       "The text was the same, but the model's inner state or its ending was not.",
+	"undeclared-model":    "The answer came from a model that was not declared.",
+	"impossible-metadata": "The operator's account of how it made the answer is impossible.",
+	"deadline-passed":     "The operator showed nothing before the deadline.",
+	"bad-opening":         "What the operator showed is not what it had served.",
+}
+
+type whole interface{ int | uint32 | uint64 }
+
+func number[N whole](n N) string { return humanize.Comma(int64(n)) }
+
+func count[N whole](n N, noun string) string { return number(n) + " " + noun + choose(n == 1, "", "s") }
+
+func choose(first bool, a, b string) string {
+	if first {
+		return a
+	}
+	return b
+}
+
+// some names up to three things, and counts the rest.
+func some(names []string) string {
+	if len(names) > 3 {
+		names = []string{names[0], names[1], count(len(names)-2, "other")}
+	}
+	if last := len(names) - 1; last > 0 {
+		return strings.Join(names[:last], ", ") + " and " + names[last]
+	}
+	return names[0]
+}
+
+// percent keeps two significant digits. It rounds up, because the shares shown are upper bounds.
+func percent(share float64) string {
+	if share <= 0 {
+		return "0%"
+	}
+	decimals := max(0, 1-int(math.Floor(math.Log10(100*share)+1e-9)))
+	scale := math.Pow10(decimals)
+	return strconv.FormatFloat(math.Ceil(100*share*scale-1e-9)/scale, 'f', -1, 64) + "%"
+}
+
+func date(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04:05") }
+
+func span(d time.Duration) string {
+	switch {
+	case d < 2*time.Minute:
+		return count(int(d.Round(time.Second)/time.Second), "second")
+	case d < 2*time.Hour:
+		return count(int(d.Round(time.Minute)/time.Minute), "minute")
+	case d < 2*day:
+		return count(int(d.Round(time.Hour)/time.Hour), "hour")
+	}
+	return count(int(d/day), "day")
+}
+
+// sentence capitalises a phrase, unless it starts with a node's name, and ends it.
+func sentence(phrase string) string {
+	if first, _, _ := strings.Cut(phrase, " "); !strings.Contains(first, "-") {
+		phrase = strings.ToUpper(phrase[:1]) + phrase[1:]
+	}
+	return phrase + "."
+}
