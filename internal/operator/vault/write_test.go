@@ -112,9 +112,9 @@ func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
 	ring := vaulttest.Start(t, 9)
 	client := ring.Client()
 	l := ring.Link(client, 1)
+	number, _ := l.Ask([]byte("hello"))
 	ring.Stop(0, 1)
 	pause(t, ring, 2) // six could hold it, but could lose none
-	number, _ := l.Ask([]byte("hello"))
 	if err := l.Send(l.Piece(number, "hi", audit.Open)).Wait(t.Context()); !errors.Is(err, retention.ErrTooFewVaults) {
 		t.Fatalf("the frame's outcome is %v", err)
 	}
