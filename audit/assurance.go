@@ -13,6 +13,15 @@ type Sampled struct {
 	Failures   uint64 // challenges whose verdict is not match, pending ones included
 }
 
+// Sampled returns one half of the epoch's draw.
+func (s *Summary) Sampled(by Basis) Sampled {
+	v := s.ByRequest
+	if by == ByByte {
+		v = s.ByByte
+	}
+	return Sampled{by.of(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
+}
+
 // Assurance is the most bad output that is consistent with the verdicts.
 type Assurance struct {
 	Share  float64 `json:"share"`  // of the population, from 0 to 1

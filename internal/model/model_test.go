@@ -233,3 +233,23 @@ func BenchmarkPrompt(b *testing.B) {
 		})
 	}
 }
+
+// The operator chooses batch sizes, so it can choose among the tokens that they
+// give. This measures how often there is a choice, for docs/threat-model.md.
+func TestBatchSizesSeldomOfferAChoiceOfToken(t *testing.T) {
+	const answers, tokens = 50, 200
+	for _, m := range Declared() {
+		choices := 0
+		for n := range answers {
+			for s := m.Begin(exchange(m.name, n, tokens)); s.Ending() == audit.Open; {
+				if a, b, c := s.Clone().Next(1), s.Clone().Next(4), s.Next(32); a != c || b != c {
+					choices++
+				}
+			}
+		}
+		t.Logf("%s: a choice at %d steps of %d", m.name, choices, answers*tokens)
+		if choices > answers*tokens/20 {
+			t.Error("that is more than the threat model allows for")
+		}
+	}
+}

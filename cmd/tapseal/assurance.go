@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// confidences are the levels at which assurance is stated.
+var confidences = []float64{0.95, 0.99}
+
+type assuranceCmd struct {
+	askFlags
+	From  uint64 `placeholder:"N" default:"1" help:"The first epoch."`
+	To    uint64 `placeholder:"N" xor:"range" help:"The last epoch (default: the last that is closed)."`
+	Epoch uint64 `placeholder:"N" xor:"range" help:"Only this epoch."`
+	outputFlags
+}
+
+type assuranceRow struct {
+	From       uint64  `json:"from"`
+	To         uint64  `json:"to"`
+	By         string  `json:"by"`
+	Population uint64  `json:"population"`
+	Samples    uint64  `json:"samples"`
+	Failures   uint64  `json:"failures"`
+	Confidence float64 `json:"confidence"`
+	audit.Assurance
+}
+
+func (c assuranceCmd) Run(ctx context.Context) error {
+	if c.Epoch != 0 {
+		c.From, c.To = c.Epoch, c.Epoch
+	}
+	if c.From == 0 || c.To != 0 && c.To < c.From {
+		return errors.New("--from must be at least 1, and at most --to")
+	}
+	client, err := c.ledger()
+	if err != nil {
+		return err
+	}
+	limit := 0
+	if c.To != 0 {
+		limit = int(c.To - c.From + 1)
+	}
+	epochs, err := client.Epochs(ctx, c.From, limit)
+	if err != nil {
+		return err
+	}
+	if len(epochs) < limit {
+		return fmt.Errorf("epoch %d is not published yet", c.To)
+	}
+	for c.To == 0 && len(epochs) > 0 && !epochs[len(epochs)-1].Closed() {
+		epochs = epochs[:len(epochs)-1]
+	}
+	if len(epochs) == 0 {
+		return fmt.Errorf("no epoch from %d on is closed yet", c.From)
+	}
+	const header = "EPOCHS\tBY\tOF\tSAMPLES\tFAILED OR PENDING\tCONFIDENCE\tBAD SHARE AT MOST\tBAD AMOUNT AT MOST"
+	return printRows(c.outputFlags, assure(epochs), header, func(r assuranceRow) string {
+		return fmt.Sprintf("%d to %d\t%s\t%d\t%d\t%d\t%s\t%s\t%d",
+			r.From, r.To, r.By, r.Population, r.Samples, r.Failures, percent(r.Confidence), percent(r.Share), r.Amount)
+	})
+}
+
+// assure returns a row for each half of the draw at each confidence.
+func assure(epochs []audit.Summary) (rows []assuranceRow) {
+	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
+		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
+		var halves []audit.Sampled
+		for _, e := range epochs {
+			h := e.Sampled(by)
+			halves = append(halves, h)
+			row.Population, row.Samples, row.Failures = row.Population+h.Population, row.Samples+h.Samples, row.Failures+h.Failures
+		}
+		for _, row.Confidence = range confidences {
+			row.Assurance = audit.Assure(row.Confidence, halves...)
+			rows = append(rows, row)
+		}
+	}
+	return rows
+}
+
+func percent(share float64) string { return fmt.Sprintf("%.4g%%", 100*share) }
