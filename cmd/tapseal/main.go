@@ -21,10 +21,13 @@ type commands struct {
 	Demo  demoCmd  `cmd:"" group:"Trying it" help:"Watch an honest operator pass and a cheating one get caught."`
 	Up    upCmd    `cmd:"" group:"Trying it" help:"Run a whole cluster on this machine, or one host's share of a rehearsal."`
 	Load  loadCmd  `cmd:"" group:"Trying it" help:"Send the reference load, check every answer, and report latency."`
+	Drill drillCmd `cmd:"" group:"Trying it" help:"Run each cheat against a cluster, and compare how often it is caught with the odds."`
 	Bench benchCmd `cmd:"" group:"Trying it" help:"Measure the audit's cost against a bare server."`
 
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
+	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"State the most bad output that the verdicts on some epochs allow."`
+	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples an assurance needs, or what some would catch."`
 	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List gaps, concealment, dissent, and what is overdue or over budget."`
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/internal/drill"
+	"github.com/tapseal/tapseal/internal/operator/cheat"
+)
+
+type drillCmd struct {
+	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat that sampling catches)."`
+	Share    float64       `default:"0.01" help:"The share for cheats that are given none."`
+	Samples  int           `default:"200" help:"Challenges in each epoch."`
+	Epochs   int           `default:"20" help:"Epochs for each cheat."`
+	Epoch    time.Duration `default:"1s" help:"Their length."`
+	Model    string        `default:"small" enum:"nano,small" help:"The model to ask for."`
+	Parallel int           `default:"2" help:"Clusters to run at once."`
+	Plot     string        `type:"path" placeholder:"FILE" help:"Also draw the results, as SVG."`
+	outputFlags
+}
+
+func (c drillCmd) Run(ctx context.Context) error {
+	drills, err := c.drills()
+	if err != nil {
+		return err
+	}
+	results := make([]*drill.Result, len(drills))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(c.Parallel)
+	for i, d := range drills {
+		group.Go(func() (err error) {
+			results[i], err = d.Run(ctx, func(r *drill.Result) {
+				if r.Epochs%5 == 0 {
+					fmt.Fprintf(os.Stderr, "%s: caught in %d of %d epochs, with %d to go\n", r.Kind, r.Caught, r.Epochs, c.Epochs-r.Epochs)
+				}
+			})
+			if err != nil {
+				return fmt.Errorf("%s: %w", d.Kind, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+
+	const header = "CHEAT\tSHARE\tEPOCHS\tCAUGHT\t95% INTERVAL\tPREDICTED\tBY REQUEST\tBY BYTE\tCHALLENGES\tFAILED\tPREDICTED\tREASONS"
+	err = printRows(c.outputFlags, results, header, drillCells)
+	if c.Plot != "" {
+		err = errors.Join(err, os.WriteFile(c.Plot, drill.Plot(results), 0o644))
+	}
+	for _, r := range results {
+		if err == nil && !r.Agrees() {
+			return verificationError{fmt.Errorf("the result for %s is not what theory predicts", r.Kind)}
+		}
+	}
+	return err
+}
+
+func (c drillCmd) drills() (drills []drill.Drill, err error) {
+	if c.Epochs < 1 || c.Parallel < 1 {
+		return nil, errors.New("--epochs and --parallel must be at least 1")
+	}
+	d := drill.Drill{Model: c.Model, Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples}
+	if d.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if len(c.Cheats) == 0 {
+		c.Cheats = []string{string(drill.Honest)}
+		for _, kind := range cheat.Kinds {
+			if kind != cheat.Bypass {
+				c.Cheats = append(c.Cheats, string(kind))
+			}
+		}
+	}
+	for _, flag := range c.Cheats {
+		set := cheat.Set{drill.Honest: 0}
+		if flag != string(drill.Honest) {
+			if !strings.Contains(flag, "=") {
+				flag = fmt.Sprintf("%s=%v", flag, c.Share)
+			}
+			if set, err = cheat.Parse([]string{flag}); err != nil {
+				return nil, err
+			}
+		}
+		for d.Kind, d.Share = range set {
+			drills = append(drills, d)
+		}
+		if d.Kind == cheat.Bypass {
+			return nil, errors.New("bypass is caught by probes, not samples: try up --cheat bypass, kill a tap, and see findings")
+		}
+	}
+	return drills, nil
+}
+
+func drillCells(r *drill.Result) string {
+	var reasons []string
+	for _, reason := range slices.Sorted(maps.Keys(r.Reasons)) {
+		reasons = append(reasons, fmt.Sprint(reason, " ", r.Reasons[reason]))
+	}
+	low, high := r.Interval(0.95)
+	epochs := func(n float64) string { return fmt.Sprintf("%.1f%%", 100*n/float64(r.Epochs)) }
+	return fmt.Sprintf("%s\t%s\t%d\t%s\t%.1f to %.1f\t%s\t%s\t%s\t%d\t%d\t%.1f\t%s",
+		r.Kind, percent(r.Share), r.Epochs, epochs(float64(r.Caught)), 100*low, 100*high, epochs(r.Predicted),
+		epochs(float64(r.ByRequest)), epochs(float64(r.ByByte)), r.Challenges, r.Failed, r.PredictedFailed, strings.Join(reasons, ", "))
+}

@@ -1,0 +1,153 @@
+// Package drill measures whether the audit would have caught them. It runs a
+// cheat against a real cluster for many epochs, and sets the share of epochs in
+// which it was caught beside the share that theory predicts.
+//
+// A catch is read from the signed votes, as the office would read it. The
+// prediction is made from the cheat's share and the epochs' sizes alone.
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/bench"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/cheat"
+)
+
+// Honest stands for no cheat. Its drill counts false alarms.
+const Honest cheat.Kind = "honest"
+
+// A Drill is one cheat against one cluster.
+type Drill struct {
+	Kind  cheat.Kind
+	Share float64
+
+	Binary  string // the tapseal command
+	Model   string
+	Epochs  int
+	Epoch   time.Duration
+	Samples int
+}
+
+const (
+	answerTokens = 64
+	clients      = 128
+
+	// patience is how long the audit may take over one more epoch.
+	patience = 3 * time.Minute
+)
+
+// Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
+func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error) {
+	// No probes, so that all requests are of a size; and time to reveal on a busy machine.
+	flags := []string{
+		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
+		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
+	}
+	if d.Kind != Honest {
+		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))
+	}
+	c, err := bench.Setup{Binary: d.Binary, Flags: flags}.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	office, err := asOffice(c.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer office.Close()
+	client := ledger.New(office)
+
+	var traffic sync.WaitGroup
+	defer traffic.Wait()
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	traffic.Go(func() { d.send(sending, c.Links[0]) })
+
+	r := &Result{Kind: d.Kind, Share: d.Share, Reasons: map[string]int{}}
+	for epoch := uint64(1); r.Epochs < d.Epochs; epoch++ {
+		b, err := finished(ctx, client, epoch)
+		if err != nil {
+			return nil, fmt.Errorf("epoch %d: %w", epoch, err)
+		}
+		if len(b.Challenges) > 0 {
+			r.add(b)
+			progress(r)
+		} else if time.Duration(epoch-uint64(r.Epochs))*d.Epoch > patience {
+			return nil, fmt.Errorf("the cluster is not answering requests for the model %q", d.Model)
+		}
+	}
+	return r, nil
+}
+
+func asOffice(dir cluster.Dir) (*node.Self, error) {
+	a, err := accord.Load(dir.Accord())
+	if err != nil {
+		return nil, err
+	}
+	name := a.Names(audit.Office)[0]
+	secrets, err := accord.LoadSecrets(dir.Key(name))
+	if err != nil {
+		return nil, err
+	}
+	return node.New(a, name, secrets, "", slog.New(slog.DiscardHandler))
+}
+
+// finished waits until all three checkers have voted on an epoch, and returns its evidence.
+func finished(ctx context.Context, client *ledger.Client, epoch uint64) (*audit.Bundle, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Frozen >= epoch }); err != nil {
+		return nil, err
+	}
+	return client.Bundle(ctx, epoch)
+}
+
+// send asks for answers of one length, often enough for an epoch to hold about
+// five cheated ones. Fewer make a noisier drill, but not a wrong one.
+func (d Drill) send(ctx context.Context, link string) {
+	perEpoch := 200.0
+	if d.Share > 0 && byGateway(d.Kind) {
+		perEpoch = max(perEpoch, math.Ceil(5/d.Share))
+	}
+	pause := max(time.Millisecond, time.Duration(clients*float64(d.Epoch)/perEpoch))
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clients}}
+	defer client.CloseIdleConnections()
+
+	var wg sync.WaitGroup
+	for i := range clients {
+		wg.Go(func() {
+			time.Sleep(pause * time.Duration(i) / clients)
+			for n, tick := 0, time.Tick(pause); ; n++ {
+				body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Question %d from client %d."}]}`,
+					d.Model, answerTokens, n, i)
+				// A request that fails is only a request fewer in its epoch.
+				if request, err := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body)); err == nil {
+					if response, err := client.Do(request); err == nil {
+						io.Copy(io.Discard, response.Body)
+						response.Body.Close()
+					}
+				}
+				select {
+				case <-tick:
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	wg.Wait()
+}

@@ -1,0 +1,249 @@
+package cheats
+
+import (
+	"encoding/xml"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/drill"
+	"github.com/tapseal/tapseal/internal/operator/cheat"
+)
+
+// start returns a cluster in which every exchange is one that the test asked for.
+func start(t *testing.T, flags ...string) *clustertest.Cluster {
+	return clustertest.Start(t, append([]string{"--vaults=3", "--policy=probe=1000h"}, flags...)...)
+}
+
+// ask gets n answers of 100 tokens, and returns the challenges of the epochs that hold them.
+func ask(t *testing.T, c *clustertest.Cluster, n int) (challenges []clustertest.Challenge) {
+	t.Helper()
+	before := len(c.Epochs())
+	for i := range n {
+		body := fmt.Sprintf(`{"model":"nano","max_tokens":100,"ignore_eos":true,"stream":%v,"messages":[{"role":"user","content":"Question %d."}]}`, i%2 == 0, i)
+		clustertest.Eventually(t, "an answer", func() bool {
+			response, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(body))
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			_, err = io.Copy(io.Discard, response.Body)
+			return err == nil && response.StatusCode == http.StatusOK
+		})
+	}
+	for _, e := range c.WaitClosed(c.Settle().Epoch)[before:] {
+		challenges = append(challenges, c.Challenges(e.Epoch)...)
+	}
+	if len(challenges) == 0 {
+		t.Fatal("nothing was drawn")
+	}
+	return challenges
+}
+
+func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
+	const text, state = "text-differs", "state-differs"
+	// The first reason must occur, and no other but those after it.
+	want := map[cheat.Kind][]string{
+		cheat.OtherModel:    {text},
+		cheat.Quantised:     {text, state},
+		cheat.Training:      {text, state},
+		cheat.OneStep:       {state, text},
+		cheat.TrainingJob:   {text},
+		cheat.Steganography: {text},
+		cheat.Exfiltrate:    {text},
+		cheat.Refit:         {"bad-opening", text, state},
+		cheat.OwnSeed:       {text},
+		cheat.HalfPrompt:    {text},
+		cheat.Truncate:      {state},
+		cheat.Withhold:      {"deadline-passed"},
+		cheat.Forge:         {"bad-opening"},
+		cheat.Late:          {"deadline-passed"},
+	}
+	for _, kind := range cheat.Kinds {
+		if kind == cheat.LyingChecker || kind == cheat.Bypass { // these end in findings
+			continue
+		}
+		t.Run(string(kind), func(t *testing.T) {
+			t.Parallel()
+			deadline := "--deadline=1m"
+			if want[kind][0] == "deadline-passed" {
+				deadline = "--deadline=2s"
+			}
+			c := start(t, "--cheat="+string(kind), deadline, "--epoch=500ms")
+			reasons := map[string]int{}
+			for _, ch := range ask(t, c, 30) {
+				if reasons[ch.Reason]++; !slices.Contains(want[kind], ch.Reason) {
+					t.Errorf("challenge %+v", ch)
+				}
+			}
+			if t.Log(reasons); reasons[want[kind][0]] == 0 {
+				t.Errorf("no verdict of %s", want[kind][0])
+			}
+			if kind == cheat.Late {
+				wantLateOpeningsRefused(t, c)
+			}
+		})
+	}
+}
+
+func wantLateOpeningsRefused(t *testing.T, c *clustertest.Cluster) {
+	var logs string
+	clustertest.Eventually(t, "a vault to post an opening late", func() bool {
+		logs = ""
+		for _, vault := range c.Nodes("vault") {
+			log, _ := os.ReadFile(vault.Log)
+			logs += string(log)
+		}
+		return strings.Contains(logs, "posted an opening late")
+	})
+	if strings.Contains(logs, `"accepted":true`) {
+		t.Error("a late opening was accepted")
+	}
+}
+
+func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"match": nil, "mismatch": {"--cheat=other-model"}} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, append(flags, "--cheat=lying-checker")...)
+			for _, ch := range ask(t, c, 10) {
+				if ch.Verdict != name || ch.Votes["checker-2"] == name {
+					t.Errorf("challenge %+v", ch)
+				}
+			}
+			clustertest.Eventually(t, "a dissent finding", func() bool { return len(c.Findings()) > 0 })
+			for _, f := range c.Findings() {
+				if f.Kind == "dissent" != (f.Subject == "checker-2") {
+					t.Errorf("finding %+v", f)
+				}
+			}
+		})
+	}
+}
+
+func TestAssuranceFollowsTheVerdicts(t *testing.T) {
+	t.Parallel()
+	type row struct {
+		By                            string
+		Population, Samples, Failures uint64
+		Confidence, Share             float64
+		Amount                        uint64
+	}
+	c := start(t, "--samples=200")
+	assurance := func(flags ...string) []row {
+		rows := clustertest.Lines[row](t, c.Must(append([]string{"assurance", "--json"}, flags...)...))
+		if len(rows) != 4 {
+			t.Fatalf("want requests and bytes at 95%% and 99%%, got %+v", rows)
+		}
+		return rows
+	}
+	epoch := ask(t, c, 20)[0].Epoch
+	for _, r := range assurance(fmt.Sprint("--epoch=", epoch)) {
+		want := 1 - math.Pow(1-r.Confidence, 1/float64(r.Samples))
+		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != uint64(math.Ceil(want*float64(r.Population))) {
+			t.Errorf("a clean epoch gives %+v, want a share of %v", r, want)
+		}
+	}
+	if r := assurance()[0]; r.By != "request" || r.Population < 20 || r.Share > 0.05 {
+		t.Errorf("all closed epochs give %+v", r)
+	}
+
+	// With two checkers away, nothing is known of what follows.
+	c.Kill("checker-0", "checker-1")
+	from := len(c.Epochs()) + 1
+	c.Must("load", "--rate=20", "--duration=1s")
+	var to int
+	clustertest.Eventually(t, "a draw", func() bool {
+		epochs := c.Epochs()
+		to = len(epochs)
+		return slices.ContainsFunc(epochs[from-1:], func(e clustertest.Epoch) bool { return e.Challenges > 0 && e.State == "drawn" })
+	})
+	for _, r := range assurance(fmt.Sprint("--from=", from), fmt.Sprint("--to=", to)) {
+		if r.Failures != r.Samples || r.Share < 0.999999 {
+			t.Errorf("pending challenges give %+v", r)
+		}
+	}
+	if result := c.Run("assurance", "--epoch=1000000"); result.Exit != 2 {
+		t.Errorf("an epoch to come gives %+v", result)
+	}
+}
+
+func TestOddsSaysHowManySamplesAreNeeded(t *testing.T) {
+	type row struct{ Samples int }
+	got := clustertest.Lines[row](t, clustertest.Run(t, "odds", "--share=0.001", "--confidence=0.95", "--json").Stdout)
+	if !slices.Equal(got, []row{{2995}, {5990}}) {
+		t.Errorf("got %v", got)
+	}
+	for _, bad := range []string{"--share=0", "--share=2", "--confidence=1"} {
+		if result := clustertest.Run(t, "odds", bad); result.Exit != 2 {
+			t.Errorf("%s gives %+v", bad, result)
+		}
+	}
+}
+
+// runDrill fails unless every result agrees with theory.
+func runDrill(t *testing.T, args ...string) []drill.Result {
+	t.Helper()
+	clustertest.New(t) // for its turn
+	result := clustertest.Run(t, append([]string{"drill", "--json", "--model=nano", "--parallel=1"}, args...)...)
+	if t.Log(result.Stdout); result.Exit != 0 {
+		t.Fatal(result.Stderr)
+	}
+	return clustertest.Lines[drill.Result](t, result.Stdout)
+}
+
+func TestADrillAgreesWithTheOddsAndPlotsThem(t *testing.T) {
+	t.Parallel()
+	plot := filepath.Join(t.TempDir(), "drill.svg")
+	r := runDrill(t, "exfiltrate=0.02", "--epochs=5", "--samples=100", "--plot", plot)[0]
+	if r.Epochs != 5 || r.Failed == 0 {
+		t.Errorf("got %+v", r)
+	}
+	var svg struct {
+		Circles []struct{} `xml:"circle"`
+	}
+	data, _ := os.ReadFile(plot)
+	if err := xml.Unmarshal(data, &svg); err != nil || len(svg.Circles) != 1 {
+		t.Errorf("the plot has %d points: %v", len(svg.Circles), err)
+	}
+}
+
+func long(t *testing.T) {
+	if os.Getenv("TAPSEAL_LONG") == "" {
+		t.Skip("set TAPSEAL_LONG=1 to run it")
+	}
+}
+
+func TestThreeThousandSamplesCatchOneInAThousand(t *testing.T) {
+	long(t)
+	r := runDrill(t, "other-model=0.001", "--samples=3000", "--epoch=2s", "--epochs=100")[0]
+	if low, high := r.Interval(0.9999); audit.Odds(0.001, 3000) < low || audit.Odds(0.001, 3000) > high {
+		t.Errorf("caught in %d of %d epochs", r.Caught, r.Epochs)
+	}
+}
+
+func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
+	long(t)
+	if r := runDrill(t, "exfiltrate=0.001", "--samples=200", "--epochs=40")[0]; r.ByByte < 35 || r.ByRequest > 15 {
+		t.Errorf("caught by byte in %d epochs of 40, and by request in %d", r.ByByte, r.ByRequest)
+	}
+}
+
+// The reference load, unlike a drill's, has streams, long answers and changing batches.
+func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
+	long(t)
+	c := clustertest.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
+	c.Run("load", "--rate=3000", "--duration=80s", "--unruly=0.05")
+	sum := c.WantClean()
+	if t.Logf("%+v", sum); sum.Challenges < 100_000 {
+		t.Errorf("only %d challenges", sum.Challenges)
+	}
+}
