@@ -24,6 +24,7 @@ type nodeFiles struct {
 
 type nodeCmd struct {
 	nodeFiles
+	Listen   string     `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
 	Monitor  string     `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
 	Profile  bool       `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
 	LogLevel slog.Level `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
@@ -40,6 +41,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer self.Close()
+	self.Bind = c.Listen
 	if c.Monitor != "" {
 		monitor, err := c.serveMonitor(self)
 		if err != nil {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -136,7 +137,7 @@ func (s admitted) Context() context.Context { return s.ctx }
 
 // Serve runs srv on the node's address until ctx ends.
 func (s *Self) Serve(ctx context.Context, srv *grpc.Server) error {
-	l, err := Listen(s.Node().Addr)
+	l, err := Listen(cmp.Or(s.Bind, s.Node().Addr))
 	if err != nil {
 		return err
 	}

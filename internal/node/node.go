@@ -28,6 +28,7 @@ type Self struct {
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	Bind    string // where Serve listens, if not at the node's address in the accord
 
 	accord atomic.Pointer[audit.Accord]
 	sealed atomic.Uint64

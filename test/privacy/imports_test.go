@@ -1,0 +1,57 @@
+package privacy
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/tapseal/tapseal/"
+
+// dependencies returns the module's own packages that some packages are built from, themselves included.
+func dependencies(t *testing.T, pattern string) (own []string) {
+	out, err := exec.Command("go", "list", "-deps", module+pattern).Output()
+	if err != nil || len(out) == 0 {
+		t.Fatalf("go list %s: %v", pattern, err)
+	}
+	for _, path := range strings.Fields(string(out)) {
+		if name, ok := strings.CutPrefix(path, module); ok {
+			own = append(own, name)
+		}
+	}
+	return own
+}
+
+func within(name string, trees ...string) bool {
+	return slices.ContainsFunc(trees, func(tree string) bool { return name == tree || strings.HasPrefix(name, tree+"/") })
+}
+
+// The list is of what is allowed, so that a new package is refused until somebody has thought about it.
+func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
+	blind := []string{
+		"audit", "internal/canon", "internal/accord", "internal/node", "internal/lane", "internal/ledger",
+		"proto/lanepb", "proto/memberpb", "proto/replicapb",
+	}
+	for _, root := range []string{"internal/office", "internal/replica"} {
+		for _, name := range dependencies(t, root+"/...") {
+			if !within(name, root) && !within(name, blind...) {
+				t.Errorf("%s depends on %s", root, name)
+			}
+		}
+	}
+	if got := dependencies(t, "audit"); !slices.Equal(got, []string{"internal/canon", "audit"}) {
+		t.Errorf("audit is built from %v", got)
+	}
+}
+
+func TestNoRoleImportsAnotherOrKnowsOfCheats(t *testing.T) {
+	roles := []string{"internal/tap", "internal/replica", "internal/office", "internal/checker", "internal/operator/gateway", "internal/operator/vault"}
+	for _, role := range roles {
+		for _, name := range dependencies(t, role) {
+			if !within(name, role) && within(name, roles...) || name == "internal/operator/cheat" {
+				t.Errorf("%s depends on %s", role, name)
+			}
+		}
+	}
+}

@@ -1,0 +1,252 @@
+package privacy
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+const marker = "marker-7f3a9c1e-of-a-user"
+
+// secrets maps byte strings that must stay hidden to what they are.
+type secrets map[string]string
+
+// add adds a secret as it is, in hex, and in base64 at each alignment.
+func (s secrets) add(what string, secret []byte) {
+	s[string(secret)] = what
+	s[hex.EncodeToString(secret)] = what + " in hex"
+	for skip := range 3 {
+		whole := secret[skip:][:(len(secret)-skip)/3*3]
+		s[base64.StdEncoding.EncodeToString(whole)] = what + " in base64"
+		s[base64.URLEncoding.EncodeToString(whole)] = what + " in base64"
+	}
+}
+
+// in returns the secrets that data holds.
+func (s secrets) in(data []byte) map[string]bool {
+	found := map[string]bool{}
+	for secret, what := range s {
+		if bytes.Contains(data, []byte(secret)) {
+			found[what] = true
+		}
+	}
+	return found
+}
+
+func (s secrets) wantNoneIn(t *testing.T, where string, data []byte) {
+	t.Helper()
+	if found := s.in(data); len(found) > 0 {
+		t.Errorf("%s holds %v", where, found)
+	}
+}
+
+// wantNoneKept searches every node's files and log, and all that the office can show or export.
+func (s secrets) wantNoneKept(t *testing.T, c *clustertest.Cluster, epochs int) {
+	t.Helper()
+	var shown strings.Builder
+	for _, e := range c.Epochs()[:epochs] {
+		if e.Challenges > 0 {
+			c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", filepath.Join(c.Dir, fmt.Sprint("bundle-", e.Epoch)))
+			shown.WriteString(c.Must("challenges", fmt.Sprint("--epoch=", e.Epoch), "--json"))
+		}
+	}
+	shown.WriteString(c.Must("epochs", "--json") + c.Must("findings", "--json"))
+	s.wantNoneIn(t, "the office's output", []byte(shown.String()))
+	s.wantNoneIn(t, "the console", crawl(c.Console))
+	for _, n := range c.Nodes("office", "replica") {
+		s.wantNoneIn(t, n.Name+"'s metrics", get(n.Monitor+"/metrics"))
+	}
+	filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			data, _ := os.ReadFile(path) // it may have been pruned just now
+			s.wantNoneIn(t, path, bytes.TrimRight(data, "\x00"))
+		}
+		return nil
+	})
+}
+
+func get(url string) []byte {
+	response := must(http.Get(url))
+	defer response.Body.Close()
+	return must(io.ReadAll(response.Body))
+}
+
+// crawl returns the first hundred pages that can be reached from a site's root.
+func crawl(site string) (all []byte) {
+	links := regexp.MustCompile(`href="(/[^"#]*)`)
+	queue, seen := []string{"/"}, map[string]bool{"/": true}
+	for i := 0; i < min(len(queue), 100); i++ {
+		page := get(site + queue[i])
+		all = append(all, page...)
+		for _, match := range links.FindAllSubmatch(page, -1) {
+			if path := string(match[1]); !seen[path] {
+				queue, seen[path] = append(queue, path), true
+			}
+		}
+	}
+	return all
+}
+
+func question(fields string) string {
+	return `{"model":"nano","max_tokens":100,"ignore_eos":true,` + fields + `"messages":[{"role":"user","content":"` + marker + `"}]}`
+}
+
+// post sends a request whose headers carry the marker too. The caller closes the body.
+func post(url, body string) (*http.Response, error) {
+	request := must(http.NewRequest(http.MethodPost, url, strings.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+marker)
+	request.Header.Set("User-Agent", marker)
+	return http.DefaultClient.Do(request)
+}
+
+// answer returns the text and the receipt of an unstreamed answer.
+func answer(t *testing.T, c *clustertest.Cluster, body string) (text []byte, receipt *audit.Receipt) {
+	clustertest.Eventually(t, "an answer", func() bool {
+		response, err := post(c.Links[0]+"/v1/chat/completions", body)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			text = must(openai.ReadAnswer(must(io.ReadAll(response.Body)))).Text
+			receipt = must(audit.ParseReceipt(response.Header.Get(openai.ReceiptHeader)))
+		}
+		return receipt != nil
+	})
+	return text, receipt
+}
+
+func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
+	t.Parallel()
+	var flags []string
+	for _, role := range []string{"tap", "gateway", "vault", "replica", "office", "checker", "replayer"} {
+		flags = append(flags, "--node-flag="+role+"=--log-level=debug")
+	}
+	// Between them, the cheats bring about every verdict and a dissent.
+	c := clustertest.Start(t, append(flags, "--vaults=3", "--samples=60", "--deadline=5s", "--pace=2000",
+		"--cheat=other-model=0.3", "--cheat=forge=0.2", "--cheat=withhold=0.2", "--cheat=lying-checker=0.5")...)
+	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "gateway-0", "gateway-1")
+
+	s := secrets{}
+	s.add("the marker", []byte(marker))
+	unsalted := sha256.Sum256([]byte(marker))
+	s.add("the prompt's hash", unsalted[:])
+	for range 10 {
+		text, receipt := answer(t, c, question(""))
+		s.add("an answer", text[:40])
+		s.add("a salt", receipt.Salt[:])
+	}
+
+	// Requests that go wrong, and a stream that its client abandons.
+	const chat = "/v1/chat/completions"
+	for _, r := range []struct{ path, body string }{
+		{chat, `{"messages":[` + marker},
+		{chat, question(`"` + marker + `":1,`)},
+		{chat, question(`"temperature":"` + marker + `",`)},
+		{chat, strings.Replace(question(""), "nano", marker, 1)},
+		{chat, strings.Replace(question(""), `"user"`, `"`+marker+`"`, 1)},
+		{chat, question(`"user":"` + strings.Repeat(marker, 9<<20/len(marker)) + `",`)},
+		{"/" + marker + "?" + marker, question("")},
+		{chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)},
+	} {
+		if response, err := post(c.Links[0]+r.path, r.body); err == nil {
+			response.Body.Close()
+		}
+	}
+	// Streams that a gateway's death cuts, and then the tap's.
+	for _, victim := range []string{"gateway-0", "tap-0"} {
+		answer(t, c, question(""))
+		response := must(post(c.Links[0]+chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)))
+		c.Kill(victim)
+		response.Body.Close()
+	}
+	c.Restart("tap-0")
+	answer(t, c, question(""))
+	sum := c.Settle()
+	if sum.Match == 0 || sum.Mismatch == 0 || sum.RevealMissed == 0 || len(c.Findings()) == 0 {
+		t.Errorf("not every path was taken: %+v, %v", sum, c.Findings())
+	}
+
+	// The office listens only for its console and calls only replicas, so this is all that either received.
+	for _, route := range [][2]string{{"tap", "replica"}, {"vault", "replica"}, {"checker", "replica"}, {"replica", "replica"}, {"replica", "office"}} {
+		if len(wire.heard(route[0], route[1])) < 1000 {
+			t.Errorf("the wiretap missed what %ss sent to %ss", route[0], route[1])
+		}
+	}
+	s.wantNoneIn(t, "what the replicas received", wire.heard("", "replica"))
+	s.wantNoneIn(t, "what the office received", wire.heard("", "office"))
+	s.wantNoneKept(t, c, sum.Epoch)
+
+	// The same search finds them where they belong.
+	found := s.in(append(wire.heard("tap", "gateway"), wire.heard("gateway", "tap")...))
+	if !found["the marker"] || !found["a salt"] {
+		t.Errorf("on the link itself, the search found only %v", found)
+	}
+}
+
+// An operator posts openings that hold a prompt and cannot be parsed, in the
+// hope that an error message will carry the prompt to the office as a reason.
+func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
+		"--node-flag=checker=--log-level=debug", "--node-flag=replica=--log-level=debug")
+	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2")
+	answer(t, c, question(""))
+	epoch := drawnEpoch(t, c)
+
+	vault := wire.selves["vault-0"]
+	client := ledger.New(vault)
+	for i, sample := range must(client.Challenges(t.Context(), epoch)).Samples {
+		o := &link.Opening{Exchange: link.Exchange{Request: link.Request{Model: marker, Prompt: []byte(marker)}}}
+		switch o.Answer.Text = []byte(marker); i % 3 {
+		case 0:
+			o.Exchange.Temperature = 9 // it does not decode
+		case 1:
+			o.Answer.Steps = link.Steps{0} // it decodes, but is malformed
+		case 2:
+			o.Answer.Steps = link.Steps{}.Append(1, len(marker)) // it is well formed, and opens nothing
+		}
+		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(o.Encrypt(vault.Accord(), sample))})); refused[0] != nil {
+			t.Fatal(refused[0])
+		}
+	}
+	c.WaitClosed(int(epoch))
+	for _, ch := range c.Challenges(int(epoch)) {
+		if ch.Reason != "bad-opening" {
+			t.Errorf("challenge %+v", ch)
+		}
+	}
+	s := secrets{}
+	s.add("the marker", []byte(marker))
+	s.wantNoneIn(t, "the replicas' traffic", wire.heard("", ""))
+	s.wantNoneKept(t, c, int(epoch))
+}
+
+// drawnEpoch waits for the first epoch that has challenges.
+func drawnEpoch(t *testing.T, c *clustertest.Cluster) (epoch uint64) {
+	clustertest.Eventually(t, "a draw", func() bool {
+		for _, e := range c.Epochs() {
+			if epoch = uint64(e.Epoch); e.State != "sealed" && e.Challenges > 0 {
+				return true
+			}
+		}
+		return false
+	})
+	return epoch
+}

@@ -1,0 +1,164 @@
+package privacy
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/openai"
+	_ "github.com/tapseal/tapseal/proto/checkerpb"
+	_ "github.com/tapseal/tapseal/proto/lanepb"
+	_ "github.com/tapseal/tapseal/proto/linkpb"
+	_ "github.com/tapseal/tapseal/proto/memberpb"
+	_ "github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// allMethods returns the full name of every method of every service in proto/.
+func allMethods(t *testing.T) (methods []string) {
+	unseen := must(filepath.Glob("../../proto/*/*.proto"))
+	for file := range protoregistry.GlobalFiles.RangeFiles {
+		i := slices.IndexFunc(unseen, func(path string) bool { return strings.HasSuffix(path, "/"+file.Path()) })
+		if i < 0 {
+			continue
+		}
+		unseen = slices.Delete(unseen, i, i+1)
+		for s := range file.Services().Len() {
+			service := file.Services().Get(s)
+			for m := range service.Methods().Len() {
+				methods = append(methods, fmt.Sprintf("/%s/%s", service.FullName(), service.Methods().Get(m).Name()))
+			}
+		}
+	}
+	if len(unseen) > 0 || len(methods) == 0 {
+		t.Fatalf("this test must import the packages of %v", unseen)
+	}
+	return methods
+}
+
+// call sends an empty message to a method of any shape, and returns how the call ended.
+func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code {
+	ctx, cancel := context.WithTimeout(ctx, clustertest.Patience)
+	defer cancel()
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.WaitForReady(true))
+	if err == nil {
+		stream.SendMsg(new(emptypb.Empty))
+		stream.CloseSend()
+		err = stream.RecvMsg(new(emptypb.Empty))
+	}
+	return status.Code(err)
+}
+
+func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
+	t.Parallel()
+	var allowed []string
+	for _, name := range strings.Fields("Status Links Amendments Submit Draw Seal Proofs Reveals Epochs Bundle Findings Releases") {
+		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
+	}
+	c := clustertest.Start(t, "--vaults=3")
+	office := impersonate(t, c, "office-0")
+	for _, method := range allMethods(t) {
+		if slices.Contains(allowed, method) {
+			continue
+		}
+		refusals := 0
+		for _, n := range office.Accord().Nodes {
+			if n.Addr == "" || n.Role == audit.Office || n.Role == audit.Tap { // they serve no other node
+				continue
+			}
+			switch code := call(t.Context(), office.Dial(n.Name), method); code {
+			case codes.PermissionDenied:
+				refusals++
+			case codes.Unimplemented:
+			default:
+				t.Errorf("%s answered the office's %s with %s", n.Name, method, code)
+			}
+		}
+		if refusals == 0 {
+			t.Errorf("no node serves %s, so it went untested", method)
+		}
+	}
+}
+
+func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
+	c.Kill("checker-2") // so that the epoch is not frozen, and its openings stay
+	answer(t, c, question(""))
+	epoch := drawnEpoch(t, c)
+	c.WaitClosed(int(epoch))
+
+	office, checker := impersonate(t, c, "office-0"), impersonate(t, c, "checker-0")
+	a, asOffice := office.Accord(), ledger.New(office)
+	reveal := must(asOffice.Reveals(t.Context(), epoch))[0]
+	sample := must(asOffice.Challenges(t.Context(), epoch)).Samples[reveal.Index]
+	if _, err := asOffice.Opening(t.Context(), epoch, reveal.Blob); !errors.Is(err, ledger.ErrRejected) {
+		t.Errorf("the office asked for an opening, and got %v", err)
+	}
+	blob := must(ledger.New(checker).Opening(t.Context(), epoch, reveal.Blob))
+	if o := must(link.DecryptOpening(a, checker.Secrets.Opening, sample, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
+		t.Fatal("a checker cannot read the opening either")
+	}
+	for _, self := range []string{"office-0", "replica-0"} {
+		s := impersonate(t, c, self).Secrets
+		for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
+			if _, err := link.DecryptOpening(a, key, sample, blob); err == nil {
+				t.Errorf("a key of %s decrypts an opening", self)
+			}
+		}
+	}
+}
+
+// The office knows the request, seed included, and so the answer, and we grant
+// it the metadata's hash too. Only the salt is missing.
+func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--vaults=3", "--policy=probe=1000h")
+	office := impersonate(t, c, "office-0")
+	a, body := office.Accord(), question(`"seed":1,`)
+	request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	digests, texts, metadata := map[audit.Hash]bool{}, map[string]bool{}, map[audit.Hash]bool{}
+	var known []audit.Salt // from receipts of the same question, as if the office had asked it itself
+	for range 2 {
+		text, receipt := answer(t, c, body)
+		settled := c.Settle()
+		var committed audit.Hash
+		for _, e := range c.Epochs()[:settled.Epoch] {
+			if e.Exchanges > 0 { // the last such epoch holds only this exchange
+				committed = must(ledger.New(office).Bundle(t.Context(), uint64(e.Epoch))).Challenges[0].Proof.Record.Digest
+			}
+		}
+		confirms := func(salt audit.Salt) bool {
+			return audit.Digest(link.TextHash(a, salt, &request, text), receipt.Metadata) == committed
+		}
+		if !confirms(receipt.Salt) {
+			t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
+		}
+		if slices.ContainsFunc(append(known, audit.Salt{}, audit.Salt(a.ID())), confirms) {
+			t.Error("the office confirmed a prompt without its salt")
+		}
+		known = append(known, receipt.Salt)
+		digests[committed], texts[string(text)], metadata[receipt.Metadata] = true, true, true
+	}
+	if len(texts) != 1 || len(digests) != 2 || len(metadata) != 2 {
+		t.Errorf("the same request twice gave %d texts, %d digests and %d metadata hashes", len(texts), len(digests), len(metadata))
+	}
+}

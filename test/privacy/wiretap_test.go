@@ -1,0 +1,116 @@
+package privacy
+
+import (
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// impersonate returns the named node's identity, from its key file.
+func impersonate(t *testing.T, c *clustertest.Cluster, name string) *node.Self {
+	dir := cluster.Dir(c.Dir)
+	self := must(node.New(must(accord.Load(dir.Accord())), name, must(accord.LoadSecrets(dir.Key(name))), "", slog.New(slog.DiscardHandler)))
+	t.Cleanup(self.Close)
+	return self
+}
+
+// A wiretap holds every node's key, and so can sit inside their mutual TLS. It
+// records, in the clear, all that is sent to and from the nodes that it is put before.
+type wiretap struct {
+	selves map[string]*node.Self
+
+	mu    sync.Mutex
+	flows []*flow
+}
+
+// A flow is one direction of one connection.
+type flow struct {
+	from, to string
+	tap      *wiretap
+	data     []byte
+}
+
+func (f *flow) Write(p []byte) (int, error) {
+	f.tap.mu.Lock()
+	defer f.tap.mu.Unlock()
+	f.data = append(f.data, p...)
+	return len(p), nil
+}
+
+// newWiretap restarts the named nodes on other ports, and takes over their addresses.
+func newWiretap(t *testing.T, c *clustertest.Cluster, names ...string) *wiretap {
+	w := &wiretap{selves: map[string]*node.Self{}}
+	for _, n := range must(accord.Load(cluster.Dir(c.Dir).Accord())).Nodes {
+		w.selves[n.Name] = impersonate(t, c, n.Name)
+	}
+	for _, name := range names {
+		// The same port on another loopback address is sure to be free.
+		self := w.selves[name]
+		_, port, _ := net.SplitHostPort(self.Node().Addr)
+		behind := net.JoinHostPort("127.0.0.2", port)
+		c.RestartWith(name, "--listen="+behind)
+		l := must(tls.Listen("tcp", self.Node().Addr, overHTTP2(self.TLS(""))))
+		t.Cleanup(func() { l.Close() })
+		go func() {
+			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+				go w.relay(conn.(*tls.Conn), self, behind)
+			}
+		}()
+		c.WaitReady(name)
+	}
+	return w
+}
+
+func overHTTP2(config *tls.Config) *tls.Config {
+	config.NextProtos = []string{"h2"}
+	return config
+}
+
+func (w *wiretap) relay(in *tls.Conn, callee *node.Self, addr string) {
+	defer in.Close()
+	if in.Handshake() != nil {
+		return
+	}
+	caller := must(callee.Peer(in.ConnectionState())).Name
+	out, err := tls.Dial("tcp", addr, overHTTP2(w.selves[caller].TLS(callee.Name)))
+	if err != nil {
+		return
+	}
+	there, back := &flow{from: caller, to: callee.Name, tap: w}, &flow{from: callee.Name, to: caller, tap: w}
+	w.mu.Lock()
+	w.flows = append(w.flows, there, back)
+	w.mu.Unlock()
+	go func() {
+		io.Copy(io.MultiWriter(there, out), in)
+		out.Close()
+	}()
+	io.Copy(io.MultiWriter(back, in), out)
+}
+
+// heard returns all that nodes whose names start with from have sent to those whose names start with to.
+func (w *wiretap) heard(from, to string) (data []byte) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.flows {
+		if strings.HasPrefix(f.from, from) && strings.HasPrefix(f.to, to) {
+			data = append(data, f.data...)
+		}
+	}
+	return data
+}
