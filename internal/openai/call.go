@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
@@ -9,6 +10,9 @@ import (
 
 // maxUnread is how much of a stream may wait for its client, beyond what the kernel holds.
 const maxUnread = 256 << 10
+
+// lastOverhead is about how much JSON goes around the last text of an answer.
+const lastOverhead = 512
 
 // A Backend answers calls.
 type Backend interface {
@@ -37,6 +41,8 @@ type Call struct {
 	text    []byte // of an unstreamed answer that comes in several releases
 	output  output // not yet taken by the connection
 	ended   bool
+	slow    bool               // it ended because the client is not reading
+	cancel  func(audit.Ending) // nil until Start returns
 }
 
 // An output is the next part of a response.
@@ -45,7 +51,6 @@ type output struct {
 	receipt string // for the header of an unstreamed answer
 	refusal *Error // instead of everything else: nothing was released before it
 	last    bool
-	slow    bool // the call ended because the client is not reading
 }
 
 // Release sends text, which is valid UTF-8, to the client. Any ending but Open ends the call:
@@ -59,12 +64,17 @@ func (c *Call) Release(text []byte, tokens int, ending audit.Ending, receipt []b
 	}
 	out := &c.output
 	if len(out.body) > maxUnread {
-		out.slow = true
 		c.fail(errSlow)
+		if c.slow = true; c.cancel != nil {
+			go c.cancel(audit.SlowReader)
+		}
 		return
 	}
 	finish, cause := outcome(ending)
 	c.encoder.tokens += tokens
+	if finish != "" {
+		out.body = slices.Grow(out.body, len(text)+len(text)/8+len(receipt)+lastOverhead)
+	}
 	switch {
 	case !c.stream && finish != "":
 		if len(c.text) > 0 {
@@ -136,11 +146,25 @@ func (c *Call) take(spare []byte) output {
 	return out
 }
 
-// abandon ends the call for its client, and reports whether the backend needs telling.
-func (c *Call) abandon() bool {
+// started gives the call what the backend's Start returned.
+func (c *Call) started(cancel func(audit.Ending)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	live := !c.ended || c.output.slow
-	c.ended, c.output = true, output{}
-	return live
+	if c.cancel = cancel; c.slow {
+		go cancel(audit.SlowReader)
+	}
+}
+
+// abandon ends a started call whose client can be sent nothing more, and tells the backend.
+func (c *Call) abandon(why audit.Ending) {
+	c.mu.Lock()
+	live := !c.ended
+	if live {
+		c.ended, c.output = true, output{last: true}
+		c.wake()
+	}
+	c.mu.Unlock()
+	if live {
+		c.cancel(why)
+	}
 }

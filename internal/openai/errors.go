@@ -44,6 +44,13 @@ func public(err error) *Error {
 	return ErrUnavailable
 }
 
+func (e *Error) temporary() bool {
+	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
+}
+
+// closing reports whether the error leaves it unknown where the next request would begin.
+func (e *Error) closing() bool { return e == errStalled || e == errBody || e == errTooLarge }
+
 func (e *Error) appendJSON(b []byte) []byte {
 	kind := "invalid_request_error"
 	switch {

@@ -6,19 +6,18 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
 
-// minUploadRate, in bytes a second, is what a client must keep up once the server's patience is spent.
-const minUploadRate = 32 << 10
-
 // maxDrain is how much of a refused body is read and dropped. Many clients read
 // nothing until they have sent it all, and would see only a broken connection.
 const maxDrain = 8 * MaxBody
 
+// ServeHTTP serves whatever a [conn] does not: TLS, HTTP/2, and every request that is not plain.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.Patience)) // net/http drains bodies that we do not read
@@ -28,7 +27,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if e := s.complete(w, r, control); e != nil {
 			_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
 			_ = control.EnableFullDuplex()
-			if e == errStalled || e == errBody || e == errTooLarge {
+			if e.closing() {
 				w.Header().Set("Connection", "close")
 			}
 			s.reject(w, e)
@@ -67,7 +66,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	_ = control.SetReadDeadline(time.Time{})
 
 	woken := make(chan struct{}, 1)
-	call, cancel, e := s.start(body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
+	call, e := s.start(body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
 		select {
 		case woken <- struct{}{}:
 		default:
@@ -76,12 +75,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	if e != nil {
 		return e
 	}
-	why := audit.ClientGone
-	defer func() {
-		if call.abandon() {
-			cancel(why)
-		}
-	}()
+	defer call.abandon(audit.ClientGone)
 
 	var out output
 	for begun := false; !out.last; {
@@ -94,8 +88,6 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 			return out.refusal
 		} else if len(out.body) == 0 {
 			continue
-		} else if out.slow {
-			cancel(audit.SlowReader)
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
 		if !call.stream {
@@ -117,7 +109,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 		}
 		if err != nil {
 			if errors.Is(err, os.ErrDeadlineExceeded) {
-				why = audit.SlowReader
+				call.abandon(audit.SlowReader)
 			}
 			break
 		}
@@ -125,39 +117,17 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	return nil
 }
 
-// readBody reads a body whose size is declared, or is -1. Memory is taken as
-// bytes arrive, so a client cannot reserve it by declaring a size and stalling.
-func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *ticket) ([]byte, *Error) {
-	limit := size
-	if size < 0 {
-		limit = s.MaxBody + 1
+func (s *server) reject(w http.ResponseWriter, e *Error) {
+	s.rejected.WithLabelValues(e.Code).Inc()
+	if e.temporary() {
+		w.Header().Set("Retry-After", "1")
 	}
-	var body []byte
-	for began := time.Now(); len(body) < limit; {
-		if len(body) == cap(body) {
-			room := min(limit, max(smallBody, 4*len(body)))
-			if !t.cover(room) {
-				return nil, ErrOverloaded
-			}
-			body = append(make([]byte, 0, room), body...)
-		}
-		deadline := began.Add(s.Patience + time.Duration(len(body))*time.Second/minUploadRate)
-		if silence := time.Now().Add(s.Patience); silence.Before(deadline) {
-			deadline = silence
-		}
-		_ = setDeadline(deadline)
-		n, err := from.Read(body[len(body):cap(body)])
-		body = body[:len(body)+n]
-		if err == io.EOF && len(body) >= size {
-			break
-		} else if errors.Is(err, os.ErrDeadlineExceeded) {
-			return nil, errStalled
-		} else if err != nil {
-			return nil, errBody
-		}
-	}
-	if len(body) > s.MaxBody {
-		return nil, errTooLarge
-	}
-	return body, nil
+	writeJSON(w, e.Status, e.appendJSON(nil))
+}
+
+func writeJSON(w http.ResponseWriter, status int, body []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // a client that has gone needs nothing more
 }

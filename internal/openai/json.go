@@ -145,16 +145,31 @@ func (r *reader) elements() iter.Seq[int] {
 }
 
 func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
-	switch {
-	case r.err != nil:
-	case v.Kind() != '"':
+	if v.Kind() != '"' {
 		r.invalid("must be a string")
-	case bytes.IndexByte(v, '\\') < 0:
-		dst = append(dst, v[1:len(v)-1]...)
-	default:
-		dst, _ = jsontext.AppendUnquote(dst, v) // the decoder has validated it
 	}
-	return dst
+	if r.err != nil {
+		return dst
+	}
+	// The decoder has validated the string, so the text between the commonest
+	// escapes can be copied without a second look at each byte.
+	start := len(dst)
+	for rest := v[1 : len(v)-1]; ; {
+		i := bytes.IndexByte(rest, '\\')
+		if i < 0 {
+			return append(dst, rest...)
+		}
+		switch c := rest[i+1]; c {
+		case '"', '\\':
+			dst = append(append(dst, rest[:i]...), c)
+		case 'n':
+			dst = append(append(dst, rest[:i]...), '\n')
+		default:
+			dst, _ = jsontext.AppendUnquote(dst[:start], v)
+			return dst
+		}
+		rest = rest[i+2:]
+	}
 }
 
 func (r *reader) appendText(dst []byte) []byte { return r.unquote(dst, r.value()) }

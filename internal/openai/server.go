@@ -6,6 +6,9 @@
 // dropped. Every byte of a response but its text is written here, so a backend
 // cannot send anything else out. No client can make a backend wait, or make
 // the server's memory grow without bound.
+//
+// The usual cleartext request takes a short path of our own (conn.go, reply.go).
+// Everything else, TLS and HTTP/2 included, is served by net/http (handler.go).
 package openai
 
 import (
@@ -17,8 +20,9 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"os"
 	"slices"
-	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,10 +57,12 @@ type Options struct {
 type server struct {
 	Options
 	backend Backend
+	writers writers
 
 	calls, bytes atomic.Int64 // held against MaxCalls and MaxBytes
 	rejected     *prometheus.CounterVec
 	abandoned    *prometheus.CounterVec
+	passed       prometheus.Counter
 }
 
 func newServer(backend Backend, o Options) *server {
@@ -68,11 +74,14 @@ func newServer(backend Backend, o Options) *server {
 	s := &server{Options: o, backend: backend}
 
 	metrics := promauto.With(o.Metrics)
-	gauge := func(name, help string, v *atomic.Int64) {
-		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(v.Load()) })
+	gauge := func(name, help string, value func() int64) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("tapseal_http_calls", "Requests being uploaded or answered.", &s.calls)
-	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", &s.bytes)
+	gauge("tapseal_http_calls", "Requests being uploaded or answered.", s.calls.Load)
+	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
+	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
+	s.passed = metrics.NewCounter(prometheus.CounterOpts{
+		Name: "tapseal_http_general_connections_total", Help: "Cleartext connections that left the fast path."})
 	s.rejected = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "tapseal_http_errors_total", Help: "Responses with an error status."}, []string{"code"})
 	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -92,15 +101,22 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          log.New(io.Discard, "", 0), // it would quote what clients send
 	}
-	defer context.AfterFunc(ctx, func() { web.Close() })()
-	defer web.Close()
+	serving, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		<-serving.Done()
+		web.Close()
+		l.Close()
+	})
 	var err error
 	if o.TLS != nil {
 		err = web.ServeTLS(l, "", "")
 	} else {
-		err = web.Serve(l)
+		err = web.Serve(s.newSieve(serving, l, &running))
 	}
-	if errors.Is(err, http.ErrServerClosed) {
+	stop()
+	running.Wait()
+	if ctx.Err() != nil {
 		return nil
 	}
 	return err
@@ -138,19 +154,19 @@ func (t *ticket) release() {
 }
 
 // start parses a body, which it does not keep, and gives the call to the backend.
-func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, func(audit.Ending), *Error) {
+func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
 	if receipts != "" && receipts != EveryRelease {
-		return nil, nil, errReceipts
+		return nil, errReceipts
 	}
 	request, includeUsage, err := ParseRequest(body, s.MaxTokens)
 	if err != nil {
-		return nil, nil, public(err)
+		return nil, public(err)
 	}
 	if !slices.Contains(s.backend.Models(), request.Model) {
-		return nil, nil, ErrUnknownModel
+		return nil, ErrUnknownModel
 	}
 	if int(request.MaxTokens) > s.MaxTokens {
-		return nil, nil, errTooLong
+		return nil, errTooLong
 	}
 	call := &Call{
 		Request:       request,
@@ -162,25 +178,51 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {
-		return nil, nil, public(err)
+		return nil, public(err)
 	}
-	return call, func(why audit.Ending) {
+	call.started(func(why audit.Ending) {
 		s.abandoned.WithLabelValues(why.String()).Inc()
 		cancel(why)
-	}, nil
+	})
+	return call, nil
 }
 
-func (s *server) reject(w http.ResponseWriter, e *Error) {
-	s.rejected.WithLabelValues(e.Code).Inc()
-	if e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
+// minUploadRate, in bytes a second, is what a client must keep up once the server's patience is spent.
+const minUploadRate = 32 << 10
+
+// readBody reads a body whose size is declared, or is -1. Memory is taken as
+// bytes arrive, so a client cannot reserve it by declaring a size and stalling.
+func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *ticket) ([]byte, *Error) {
+	limit := size
+	if size < 0 {
+		limit = s.MaxBody + 1
 	}
-	writeJSON(w, e.Status, e.appendJSON(nil))
-}
-
-func writeJSON(w http.ResponseWriter, status int, body []byte) {
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	w.WriteHeader(status)
-	_, _ = w.Write(body) // a client that has gone needs nothing more
+	var body []byte
+	for began := time.Now(); len(body) < limit; {
+		if len(body) == cap(body) {
+			room := min(limit, max(smallBody, 4*len(body)))
+			if !t.cover(room) {
+				return nil, ErrOverloaded
+			}
+			body = append(make([]byte, 0, room), body...)
+		}
+		deadline := began.Add(s.Patience + time.Duration(len(body))*time.Second/minUploadRate)
+		if silence := time.Now().Add(s.Patience); silence.Before(deadline) {
+			deadline = silence
+		}
+		_ = setDeadline(deadline)
+		n, err := from.Read(body[len(body):cap(body)])
+		body = body[:len(body)+n]
+		if err == io.EOF && len(body) >= size {
+			break
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, errStalled
+		} else if err != nil {
+			return nil, errBody
+		}
+	}
+	if len(body) > s.MaxBody {
+		return nil, errTooLarge
+	}
+	return body, nil
 }

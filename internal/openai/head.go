@@ -1,0 +1,116 @@
+package openai
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+const requestLine = "POST " + completionsPath + " HTTP/1.1\r\n"
+
+// A head is what matters in the headers of a plain request.
+type head struct {
+	length                  int
+	authorization, receipts string
+}
+
+// cutPlainHead splits data after its head, if that is whole and plain: a completion on a
+// kept-alive connection, with a declared length, and nothing that parsers could disagree about.
+// It rejects nothing, since whatever is not plain is left for net/http to judge.
+func cutPlainHead(data []byte) (h head, rest []byte, plain bool) {
+	rest, ok := bytes.CutPrefix(data, []byte(requestLine))
+	var hosts, lengths, authorizations, receipts int
+	for ok && len(data)-len(rest) < maxHeader {
+		var line []byte
+		if line, rest, ok = bytes.Cut(rest, []byte("\r\n")); len(line) == 0 {
+			return h, rest, ok && hosts == 1 && lengths == 1 && authorizations <= 1 && receipts <= 1
+		}
+		name, value, found := bytes.Cut(line, []byte(":"))
+		if !found || !isName(name) || !isPrintable(value) {
+			break
+		}
+		value = bytes.Trim(value, " ")
+		switch is := func(s string) bool { return len(name) == len(s) && bytes.EqualFold(name, []byte(s)) }; {
+		case is("Host"):
+			hosts++
+		case is("Content-Length"):
+			n, err := strconv.ParseUint(string(value), 10, 31)
+			h.length, lengths, ok = int(n), lengths+1, ok && err == nil
+		case is("Authorization"):
+			h.authorization, authorizations = string(value), authorizations+1
+		case is(ReceiptsHeader):
+			h.receipts, receipts = string(value), receipts+1
+		case is("Connection"):
+			ok = ok && bytes.EqualFold(value, []byte("keep-alive"))
+		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"):
+			ok = false
+		}
+	}
+	return head{}, nil, false
+}
+
+func isName(name []byte) bool {
+	for _, c := range name {
+		if c != '-' && (c < '0' || c > '9') && (c|0x20 < 'a' || c|0x20 > 'z') {
+			return false
+		}
+	}
+	return len(name) > 0
+}
+
+func isPrintable(value []byte) bool {
+	for _, c := range value {
+		if c < ' ' || c > '~' {
+			return false
+		}
+	}
+	return true
+}
+
+func appendStatus(b []byte, status int) []byte {
+	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
+	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nDate: "...)
+	return time.Now().UTC().AppendFormat(b, http.TimeFormat)
+}
+
+func appendJSONBody(b, body []byte) []byte {
+	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
+	b = strconv.AppendInt(b, int64(len(body)), 10)
+	return append(append(b, "\r\n\r\n"...), body...)
+}
+
+// appendHTTP appends the error as a whole HTTP/1.1 response.
+func (e *Error) appendHTTP(b []byte) []byte {
+	b = appendStatus(b, e.Status)
+	if e.temporary() {
+		b = append(b, "\r\nRetry-After: 1"...)
+	}
+	if e.closing() {
+		b = append(b, "\r\nConnection: close"...)
+	}
+	return appendJSONBody(b, e.appendJSON(make([]byte, 0, 256)))
+}
+
+// appendHTTP appends the output as the next part of an HTTP/1.1 response.
+func (out *output) appendHTTP(b []byte, stream, first bool) []byte {
+	switch {
+	case out.refusal != nil:
+		return out.refusal.appendHTTP(b)
+	case len(out.body) == 0:
+		return b
+	case !stream:
+		if b = appendStatus(b, http.StatusOK); out.receipt != "" {
+			b = append(append(b, "\r\n"+ReceiptHeader+": "...), out.receipt...)
+		}
+		return appendJSONBody(b, out.body)
+	case first:
+		b = append(appendStatus(b, http.StatusOK),
+			"\r\nContent-Type: text/event-stream\r\nCache-Control: no-cache\r\nTransfer-Encoding: chunked\r\n\r\n"...)
+	}
+	b = append(strconv.AppendInt(b, int64(len(out.body)), 16), "\r\n"...)
+	if b = append(append(b, out.body...), "\r\n"...); out.last {
+		b = append(b, "0\r\n\r\n"...)
+	}
+	return b
+}

@@ -1,0 +1,172 @@
+package openai
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A reply carries one call's output to a [conn].
+//
+// Whoever raises wakes from zero owns the fields below it, and passes them on through the
+// writers' queue, until rest brings it back to zero. So one goroutine writes at a time, and
+// releases that come meanwhile go out together in its next write.
+type reply struct {
+	conn *conn
+	call *Call
+	done chan struct{} // closed once nothing more will be written
+
+	wakes  atomic.Int64
+	ticket ticket
+	begun  bool
+	spare  []byte
+}
+
+// newReply returns a reply that its caller owns, and must rest.
+func newReply(c *conn, t ticket) *reply {
+	r := &reply{conn: c, ticket: t, done: make(chan struct{})}
+	r.wakes.Store(1)
+	return r
+}
+
+func (r *reply) wake() {
+	if r.wakes.Add(1) == 1 {
+		r.conn.server.writers.add(r)
+	}
+}
+
+// rest gives the reply up, given how many wakes have been seen to.
+func (r *reply) rest(seen int64) {
+	if r.wakes.Add(-seen) > 0 {
+		r.conn.server.writers.add(r)
+	}
+}
+
+// flush sends what the call has ready, in one write, and never blocks.
+// If the socket is full, the reply gets a goroutine of its own until the client catches up.
+func (r *reply) flush(w *writer) {
+	seen := r.wakes.Load()
+	out := r.call.take(r.spare)
+	if out.refusal != nil {
+		r.conn.server.rejected.WithLabelValues(out.refusal.Code).Inc()
+	}
+	w.wire = out.appendHTTP(w.wire[:0], r.call.stream, !r.begun)
+	r.begun, r.spare = r.begun || len(w.wire) > 0, out.body
+	if cap(r.spare) > 4<<10 {
+		r.spare = nil
+	}
+	unsent := w.write(r.conn.raw)
+	if len(unsent) == 0 {
+		r.sent(seen, out.last)
+		return
+	}
+	go r.await(bytes.Clone(unsent), seen, out.last)
+}
+
+func (r *reply) await(unsent []byte, seen int64, last bool) {
+	_ = r.conn.SetWriteDeadline(time.Now().Add(r.conn.server.Patience))
+	_, err := r.conn.Write(unsent)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		r.call.abandon(audit.SlowReader)
+	}
+	if err != nil {
+		r.conn.hangUp()
+	}
+	r.sent(seen, last || err != nil)
+}
+
+func (r *reply) sent(seen int64, last bool) {
+	if !last {
+		r.rest(seen)
+		return
+	}
+	r.ticket.release()
+	r.conn.reply.Store(nil)
+	close(r.done)
+}
+
+// A writer is the working memory of one of the writers.
+type writer struct {
+	wire    []byte
+	n       int
+	attempt func(fd uintptr)
+}
+
+var writerPool = sync.Pool{New: func() any {
+	w := new(writer)
+	w.attempt = func(fd uintptr) { w.n, _ = syscall.Write(int(fd), w.wire) }
+	return w
+}}
+
+// write returns what of w.wire the socket did not take at once. Writing that again reports any error.
+func (w *writer) write(raw syscall.RawConn) (unsent []byte) {
+	if w.n = 0; len(w.wire) > 0 {
+		_ = raw.Control(w.attempt)
+	}
+	return w.wire[max(w.n, 0):]
+}
+
+// share is how many waiting replies it takes to start another writer: about 100 µs of work.
+const share = 16
+
+// writers are the goroutines that flush replies. A frame's releases come in a burst, which costs
+// the backend one goroutine start where a goroutine for each reply would cost a wake-up each.
+type writers struct {
+	mu      sync.Mutex
+	queue   []*reply
+	running int
+}
+
+func (ws *writers) add(r *reply) {
+	ws.mu.Lock()
+	ws.queue = append(ws.queue, r)
+	more := len(ws.queue) > share*ws.running && ws.running < runtime.NumCPU()
+	if more {
+		ws.running++
+	}
+	ws.mu.Unlock()
+	if more {
+		go ws.run()
+	}
+}
+
+func (ws *writers) run() {
+	w := writerPool.Get().(*writer)
+	defer writerPool.Put(w)
+	var mine [share]*reply
+	for n := ws.next(&mine); n > 0; n = ws.next(&mine) {
+		for _, r := range mine[:n] {
+			r.flush(w)
+		}
+	}
+}
+
+// next takes a share of the queue. If there is none, the caller must end.
+func (ws *writers) next(mine *[share]*reply) int {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	n := copy(mine[:], ws.queue)
+	clear(ws.queue[:n])
+	if n == len(ws.queue) {
+		ws.queue = ws.queue[:0]
+	} else {
+		ws.queue = ws.queue[n:]
+	}
+	if n == 0 {
+		ws.running--
+	}
+	return n
+}
+
+func (ws *writers) waiting() int64 {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	return int64(len(ws.queue))
+}
