@@ -144,7 +144,7 @@ func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
 
 func (b *Bench) short(rate float64) Plan {
 	p := b.Plan(rate)
-	p.Duration /= 3
+	p.Duration, p.Interrupt = p.Duration/3, b.Pace > 0
 	return p
 }
 

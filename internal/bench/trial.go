@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -25,15 +26,18 @@ type Plan struct {
 	Rate             float64
 	Warmup, Duration time.Duration
 	Seed             uint64
-	Pace             float64  // the cluster's
-	Flags            []string // for load
-	During           func()   // called when the warm-up ends, in its own goroutine
+	Pace             float64        // the cluster's
+	Flags            []string       // for load
+	Interrupt        bool           // at the end, do not wait for the last answers: at a slow pace that takes a minute
+	Watch            map[int]string // further processes whose CPU to measure, with their roles
+	During           func()         // called when the warm-up ends, in its own goroutine
 }
 
 // A Trial is what happened under a plan.
 type Trial struct {
 	*load.Result
-	Ordinary *load.Tally
+	Plan     Plan                     `json:"-"`
+	Ordinary *load.Tally              `json:"-"`
 	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
 }
 
@@ -49,6 +53,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 	for _, n := range c.Nodes {
 		roles[n.PID] = n.Role
 	}
+	maps.Copy(roles, p.Watch)
 	start := time.Now().Add(300 * time.Millisecond)
 	var commands []*exec.Cmd
 	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
@@ -72,9 +77,15 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		go p.During()
 	}
 	sleepUntil(ctx, start.Add(p.Warmup+p.Duration))
-	t := &Trial{CPU: map[string]time.Duration{}}
+	t := &Trial{Plan: p, CPU: map[string]time.Duration{}}
 	for pid, used := range cpuTimes(roles) {
 		t.CPU[roles[pid]] += used - before[pid]
+	}
+
+	if p.Interrupt {
+		for _, cmd := range commands {
+			_ = cmd.Process.Signal(os.Interrupt) // it may have ended already
+		}
 	}
 
 	var results []io.Reader
@@ -128,11 +139,16 @@ func cpuTimes(pids map[int]string) map[int]time.Duration {
 
 // Answered returns the share of ordinary requests that were answered.
 func (t *Trial) Answered() float64 {
-	return float64(t.Ordinary.Answered) / float64(max(t.Ordinary.Sent, 1))
+	return 1 - float64(t.Ordinary.Sent-t.Ordinary.Answered)/float64(max(t.Ordinary.Sent, 1))
 }
 
-// Rate returns the ordinary requests answered in a second.
-func (t *Trial) Rate() float64 { return float64(t.Ordinary.Answered) / t.Seconds }
+// Rate returns the ordinary requests answered in a second. Of an interrupted trial it can only say how many were offered.
+func (t *Trial) Rate() float64 {
+	if t.Plan.Interrupt {
+		return t.Plan.Rate
+	}
+	return float64(t.Ordinary.Answered) / t.Seconds
+}
 
 // P99 is latency at the 99th percentile.
 type P99 struct{ FirstToken, Gap, Total time.Duration }
@@ -155,7 +171,7 @@ func (p P99) String() string {
 }
 
 func (t *Trial) String() string {
-	return fmt.Sprintf("%6.0f/s, %7.3f%% answered, p99 %v", float64(t.Ordinary.Sent)/t.Seconds, 100*t.Answered(), t.P99())
+	return fmt.Sprintf("%6.0f/s offered, %7.3f%% answered, p99 %v", t.Plan.Rate, 100*t.Answered(), t.P99())
 }
 
 // Cost returns the microseconds of CPU that the given roles, or all of them, used for each answer.

@@ -28,11 +28,10 @@ type client struct {
 	answer  openai.Answer
 	due     time.Time
 	sample  sample
-	latest  time.Time // when text last arrived
-	covered int       // how much of the text has a good receipt
-	entry   Entry     // for the history: Response is the body up to Receipt
-	events  []byte    // for the history: the stream so far
-	buf     []byte    // of the response
+	covered int    // how much of the text has a good receipt
+	entry   Entry  // for the history: Response is the body up to Receipt
+	events  []byte // for the history: the stream so far
+	buf     []byte // of the response
 }
 
 // A scratch is where a request is composed. Clients share them, as they need one only briefly.
@@ -238,13 +237,13 @@ func (c *client) readEvents(data []byte) (used int, err error) {
 			c.events = append(append(c.events, line...), '\n')
 		}
 	}
-	if now := c.conn.heard; len(c.answer.Text) > had {
+	if s, now := &c.sample, c.conn.heard.Sub(c.due); len(c.answer.Text) > had {
 		if had == 0 {
-			c.sample.first = now.Sub(c.due)
+			s.first = now
 		} else {
-			c.sample.gap = max(c.sample.gap, now.Sub(c.latest))
+			s.gap = max(s.gap, now-s.latest)
 		}
-		c.latest = now
+		s.latest = now
 	}
 	return used, nil
 }

@@ -64,7 +64,8 @@ type generator struct {
 	verifier *openai.Verifier // nil for a bare server
 
 	ctx     context.Context
-	pending sync.WaitGroup // arrivals handed out
+	stopped func() time.Time // when ctx ended; to be called only after that
+	pending sync.WaitGroup   // arrivals handed out
 	clients sync.WaitGroup
 
 	mu     sync.Mutex
@@ -76,7 +77,8 @@ type generator struct {
 }
 
 // Run sends the load, and waits for the last answers. If ctx ends first, it
-// returns what it has measured, leaving out requests that were under way.
+// returns what it has measured. Requests that were under way are not counted,
+// but streams among them add how long they had waited to the latencies.
 func Run(ctx context.Context, c Config) (*Result, error) {
 	if c.Links == nil && c.Accord != nil {
 		for _, n := range c.Accord.Nodes {
@@ -100,7 +102,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	g := &generator{Config: c, ctx: ctx}
+	g := &generator{Config: c, ctx: ctx, stopped: sync.OnceValue(time.Now)}
 	if c.Accord != nil {
 		g.verifier = openai.NewVerifier(c.Accord)
 	}
@@ -185,12 +187,19 @@ func (g *generator) showProgress() {
 // finish counts an arrival.
 func (g *generator) finish(a *arrival, s *sample) {
 	defer g.pending.Done()
-	if s.outcome == failed && g.ctx.Err() != nil {
-		return // we closed its connection ourselves
-	}
+	now := time.Since(g.Start)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if s.outcome == failed && g.ctx.Err() != nil { // we closed its connection ourselves
+		if waited := g.stopped().Sub(g.Start) - a.at; a.at >= g.Warmup && s.stream {
+			g.result.Group(a.group).interrupted(s, waited)
+		}
+		return
+	}
 	g.totals.count(s.outcome)
+	if s.outcome == answered && now >= g.Warmup && now < g.Warmup+g.Duration {
+		g.result.Group(a.group).Completed++
+	}
 	if a.at >= g.Warmup || s.outcome == wrong {
 		g.result.Group(a.group).record(int(max(a.at-g.Warmup, 0)/time.Second), s)
 	}

@@ -13,7 +13,6 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,6 +125,9 @@ func TestWaitingForAConnectionIsLatency(t *testing.T) {
 	if least := time.Duration(got.Sent)*20*time.Millisecond - c.Duration; got.Answered != got.Sent || got.Total.At(100) < least || got.WorstSecond() < least {
 		t.Errorf("%+v, the slowest in %v; want at least %v", got.Counts, got.Total.At(100), least)
 	}
+	if most := int64(c.Duration / (20 * time.Millisecond)); got.Completed > most {
+		t.Errorf("%d completed in time, where at most %d can", got.Completed, most)
+	}
 	if got.Gap.At(50) < 5*time.Millisecond || got.FirstToken.At(50) >= got.Total.At(50) {
 		t.Errorf("the medians are: gap %v, first token %v, total %v", got.Gap.At(50), got.FirstToken.At(50), got.Total.At(50))
 	}
@@ -142,10 +144,8 @@ func TestUnrulyClientsDoEverythingAndAreCountedApart(t *testing.T) {
 }
 
 func TestSilenceTimesOutAndARunCanBeStopped(t *testing.T) {
-	var heard atomic.Int32
 	silent := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		io.Copy(io.Discard, r.Body)
-		heard.Add(1)
 		<-r.Context().Done()
 	}))
 	defer silent.Close()
@@ -156,8 +156,8 @@ func TestSilenceTimesOutAndARunCanBeStopped(t *testing.T) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	c.Duration, c.Timeout, c.Progress = time.Hour, time.Hour, func(Counts) { stop() }
-	if r, err := Run(ctx, c); err != nil || r.Counts().Sent > 0 || r.Seconds > 100 || heard.Load() == 0 {
-		t.Errorf("%+v, %v", r, err)
+	if r, err := Run(ctx, c); err != nil || r.Counts().Sent > 0 || r.Seconds > 100 || r.Group(Ordinary).FirstToken.At(100) < 500*time.Millisecond {
+		t.Errorf("%+v, with a longest wait of %v", r, r.Group(Ordinary).FirstToken.At(100))
 	}
 }
 

@@ -36,6 +36,9 @@ type Counts struct {
 // scheduled, so a generator that falls behind cannot flatter the servers.
 type Tally struct {
 	Counts
+	// Completed counts the answers that ended within the measured period, whenever they were due.
+	// Under overload it is the throughput, as Answered also has those that came afterwards.
+	Completed  int64            `json:"completed"`
 	Tokens     int64            `json:"tokens"`
 	FirstToken Latency          `json:"first_token"`
 	Gap        Latency          `json:"gap"` // the longest of each stream
@@ -67,6 +70,7 @@ type sample struct {
 	reason            string // from a small set, and never plaintext
 	tokens            int
 	first, gap, total time.Duration
+	latest            time.Duration // when text last arrived; like first and total, since the request was due
 	stream            bool
 }
 
@@ -135,6 +139,16 @@ func (t *Tally) record(second int, s *sample) {
 	}
 }
 
+// interrupted records what is known of a stream that was stopped, that long after it was due.
+func (t *Tally) interrupted(s *sample, waited time.Duration) {
+	if s.latest == 0 {
+		t.FirstToken.record(waited)
+		return
+	}
+	t.FirstToken.record(s.first)
+	t.Gap.record(max(s.gap, waited-s.latest))
+}
+
 // WorstSecond returns the highest p99 of total latency in any one second.
 func (t *Tally) WorstSecond() (worst time.Duration) {
 	for _, s := range t.Timeline {
@@ -158,6 +172,7 @@ func (r *Result) Merge(other *Result) error {
 		}
 		t := r.Group(g)
 		t.add(from.Counts)
+		t.Completed += from.Completed
 		t.Tokens += from.Tokens
 		t.FirstToken.merge(from.FirstToken)
 		t.Gap.merge(from.Gap)

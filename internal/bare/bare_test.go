@@ -1,0 +1,38 @@
+package bare_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/bare"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
+)
+
+func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
+	engine := model.NewEngine(model.Options{})
+	defer engine.Close()
+	address := openaitest.Serve(t, bare.NewBackend(engine, nil).Start, openai.Options{})
+	ask := func(members string) string {
+		response, err := http.Post("http://"+address+"/v1/chat/completions", "application/json", strings.NewReader(
+			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		a, err := openai.ReadAnswer(body)
+		if err != nil || a.Finish != "length" || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
+			t.Fatalf("%v in %s", err, body)
+		}
+		return string(a.Text)
+	}
+	if whole, streamed := ask(`,"seed":1`), ask(`,"seed":1,"stream":true`); whole != streamed {
+		t.Errorf("one seed gave %q and %q", whole, streamed)
+	}
+	if one, other := ask(""), ask(""); one == other {
+		t.Errorf("two requests with no seed both got %q", one)
+	}
+}
