@@ -36,21 +36,15 @@ var (
 // PollHold is how long a replica holds a call that waits for news.
 const PollHold = time.Second
 
-// A pace says how long a kind of call may take.
-type pace struct {
-	hedge time.Duration // after this, ask the next replica as well
-	limit time.Duration // after this, give up
-}
-
-var (
-	quick = pace{500 * time.Millisecond, 10 * time.Second}
-	poll  = pace{PollHold + 500*time.Millisecond, 10 * time.Second}
-	bulk  = pace{2 * time.Second, time.Minute}
-)
-
 const (
+	// A call that is slow looks like a replica that is paused or cut off. To tell them apart,
+	// the replica is asked for its status every so often, and has that long to answer.
+	checkEvery = 400 * time.Millisecond
+	stuckAfter = 5 * time.Second // from here the next replica is asked as well, whatever the checks say
+
 	retryPause = 50 * time.Millisecond
-	patience   = 10 * time.Second // how long to go on asking replicas that say no
+	patience   = 10 * time.Second // how long to go on when no replica seems to be working on the call
+	callLimit  = time.Minute
 )
 
 // A Client is safe for concurrent use.
@@ -77,8 +71,9 @@ func (c *Client) Pinned(replica string) *Client {
 type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
 
 // call returns the first answer that any replica gives, or the first refusal that all would give.
-func call[T any](caller context.Context, c *Client, p pace, try attempt[T]) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(caller, p.limit)
+// It asks one more replica whenever one fails or stalls, and goes on listening to those that stalled.
+func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
+	ctx, cancel := context.WithTimeout(caller, callLimit)
 	defer cancel()
 	type answer struct {
 		replica int
@@ -88,44 +83,81 @@ func call[T any](caller context.Context, c *Client, p pace, try attempt[T]) (non
 	var (
 		n       = len(c.replicas)
 		answers = make(chan answer, n)
+		stalls  = make(chan struct{})
 		busy    = make([]bool, n)
 		errs    = make([]error, n)
 		next    = int(c.preferred.Load())
-		failed  = 0
-		start   = time.Now()
-		timer   = time.NewTimer(0)
+		alive   atomic.Pointer[time.Time] // when a replica that has the call last passed a check
+		another = time.NewTimer(0)
 	)
-	defer timer.Stop()
-	for {
+	defer another.Stop()
+	alive.Store(new(time.Now()))
+	ask := func(i int) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r := replicapb.NewReplicaClient(c.self.Dial(c.replicas[i]))
+		go watch(ctx, r, &alive, stalls)
+		value, err := try(ctx, r)
+		answers <- answer{i, value, err}
+	}
+	for asked := 0; ; {
 		select {
-		case <-timer.C:
+		case <-another.C:
 			for range n {
 				i := next
 				if next = (next + 1) % n; !busy[i] {
 					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", c.replicas[i])
-					go func() {
-						value, err := try(ctx, replicapb.NewReplicaClient(c.self.Dial(c.replicas[i])))
-						answers <- answer{i, value, err}
-					}()
+					asked++
+					go ask(i)
 					break
 				}
 			}
-			timer.Reset(p.hedge)
+			continue
+		case <-stalls:
 		case a := <-answers:
 			if refusal := final(a.err); a.err == nil || refusal != nil {
 				c.preferred.Store(uint32(a.replica))
 				return a.value, refusal
 			}
 			busy[a.replica] = false
-			errs[a.replica] = fmt.Errorf("%s: %s", c.replicas[a.replica], status.Convert(a.err).Message())
-			if failed++; n == 1 || failed >= n && time.Since(start) > patience {
+			if errs[a.replica] = fmt.Errorf("%s: %s", c.replicas[a.replica], status.Convert(a.err).Message()); n == 1 {
 				return none, unavailable(caller, errs)
-			}
-			if timer.Reset(0); failed >= n-1 {
-				timer.Reset(retryPause)
 			}
 		case <-ctx.Done():
 			return none, unavailable(caller, errs)
+		}
+		switch {
+		case asked < n:
+			another.Reset(0)
+		case time.Since(*alive.Load()) < patience:
+			another.Reset(retryPause)
+		default:
+			return none, unavailable(caller, errs)
+		}
+	}
+}
+
+// watch reports each check that a replica fails, until ctx ends. It also reports, once, a call that is stuck.
+func watch(ctx context.Context, r replicapb.ReplicaClient, alive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
+	for stuck := time.After(stuckAfter); ; {
+		select {
+		case <-time.After(checkEvery):
+			check, cancel := context.WithTimeout(ctx, checkEvery)
+			_, err := r.Status(check, &replicapb.StatusRequest{})
+			if cancel(); ctx.Err() != nil {
+				return
+			}
+			if err == nil {
+				alive.Store(new(time.Now()))
+				continue
+			}
+		case <-stuck:
+		case <-ctx.Done():
+			return
+		}
+		select {
+		case stalls <- struct{}{}:
+		case <-ctx.Done():
 		}
 	}
 }
@@ -234,7 +266,7 @@ func Adopt(self *node.Self, amendments [][]byte) (*audit.Accord, error) {
 
 // Amendments brings self's accord up to date, and returns all its amendments.
 func (c *Client) Amendments(ctx context.Context) ([]audit.Amendment, error) {
-	return call(ctx, c, quick, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Amendment, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Amendment, error) {
 		a, err := c.accord(ctx, r, ^uint64(0))
 		if err != nil {
 			return nil, err

@@ -27,7 +27,7 @@ type Status struct {
 
 // Status returns the ledger's status.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	p, err := c.progress(ctx, quick, nil)
+	p, err := c.progress(ctx, nil)
 	return statusOf(p), err
 }
 
@@ -36,7 +36,7 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, error) {
 	var known *replicapb.Progress
 	for {
-		p, err := insist(ctx, func() (*replicapb.Progress, error) { return c.progress(ctx, poll, known) })
+		p, err := insist(ctx, func() (*replicapb.Progress, error) { return c.progress(ctx, known) })
 		if err != nil || done(statusOf(p)) {
 			return statusOf(p), err
 		}
@@ -44,8 +44,8 @@ func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, err
 	}
 }
 
-func (c *Client) progress(ctx context.Context, p pace, known *replicapb.Progress) (*replicapb.Progress, error) {
-	return call(ctx, c, p, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Progress, error) {
+func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*replicapb.Progress, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Progress, error) {
 		p, err := r.Status(ctx, &replicapb.StatusRequest{Known: known})
 		if err == nil {
 			_, err = c.accord(ctx, r, p.Amendments)
@@ -63,7 +63,7 @@ func statusOf(p *replicapb.Progress) Status {
 
 // Seal returns an epoch's published seal, however old, or ErrNotYet.
 func (c *Client) Seal(ctx context.Context, epoch uint64) (*audit.Published, error) {
-	return call(ctx, c, quick, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Published, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Published, error) {
 		p, _, err := c.seal(ctx, r, epoch)
 		return p, err
 	})
@@ -103,7 +103,7 @@ func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint
 // It returns ErrNotYet while the previous epoch holds this one back.
 func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 	request := &replicapb.Data{Data: audit.Marshal(d)}
-	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
 		reply, err := r.Draw(ctx, request)
 		if err != nil {
 			return nil, err
@@ -130,7 +130,7 @@ type Challenges struct {
 // Challenges returns an epoch's draw, having checked the root, the office's proof, and that each
 // record is the one drawn. It returns ErrNotYet before the draw, and ErrFrozen after the freeze.
 func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
-	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
 		data, err := gather(r.Proofs(ctx, &replicapb.Epoch{Epoch: epoch}))
 		if err != nil {
 			return nil, err
@@ -198,7 +198,7 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 		if limit > 0 {
 			cursor.Limit = uint32(min(page, limit-len(all)))
 		}
-		some, err := call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Summary, error) {
+		some, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Summary, error) {
 			reply, err := r.Epochs(ctx, cursor)
 			if err != nil {
 				return nil, err
@@ -223,7 +223,7 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 // Bundle returns a drawn epoch's evidence, or ErrNotYet. All that it holds has been verified, but
 // until the epoch is closed some challenges lack a verdict, and [audit.Bundle.Verify] says so.
 func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
-	data, err := call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+	data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
 		return gather(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
 	})
 	if err != nil {

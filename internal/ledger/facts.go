@@ -38,11 +38,7 @@ func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, erro
 }
 
 func (c *Client) submit(ctx context.Context, batch *replicapb.Submission) ([]error, error) {
-	p := quick
-	if len(batch.Facts) > 64 || len(batch.Blobs) > 0 {
-		p = bulk
-	}
-	return call(ctx, c, p, func(ctx context.Context, r replicapb.ReplicaClient) ([]error, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]error, error) {
 		reply, err := r.Submit(ctx, batch)
 		if err != nil {
 			return nil, err
@@ -98,7 +94,7 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 
 // Reveals returns the reveal facts that an epoch has so far, by index, or ErrFrozen.
 func (c *Client) Reveals(ctx context.Context, epoch uint64) ([]audit.Reveal, error) {
-	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
 		reply, err := r.Reveals(ctx, &replicapb.Epoch{Epoch: epoch})
 		if err != nil {
 			return nil, err
@@ -109,7 +105,7 @@ func (c *Client) Reveals(ctx context.Context, epoch uint64) ([]audit.Reveal, err
 
 // Opening returns the blob that a reveal names, or ErrFrozen. Only checkers may ask.
 func (c *Client) Opening(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
-	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
 		reply, err := r.Opening(ctx, &replicapb.OpeningRequest{Epoch: epoch, Hash: hash[:]})
 		if err == nil && sha256.Sum256(reply.Data) != hash {
 			err = errors.New("the blob does not have the hash asked for")
@@ -133,7 +129,7 @@ func (c *Client) Unvoted() *Queue { return &Queue{client: c} }
 func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 	for {
 		p, err := insist(ctx, func() (page[audit.Reveal], error) {
-			return fetch[audit.Reveal](ctx, q.client, poll, replicapb.ReplicaClient.Unvoted, q.after)
+			return fetch[audit.Reveal](ctx, q.client, replicapb.ReplicaClient.Unvoted, q.after)
 		})
 		if err != nil {
 			return nil, err
@@ -148,7 +144,7 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 // The first cursor is 0.
 func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.Finding, cursor uint64, err error) {
 	for {
-		p, err := fetch[audit.Finding](ctx, c, bulk, replicapb.ReplicaClient.Findings, after)
+		p, err := fetch[audit.Finding](ctx, c, replicapb.ReplicaClient.Findings, after)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -169,8 +165,8 @@ type listing func(replicapb.ReplicaClient, context.Context, *replicapb.Cursor, .
 func fetch[T any, F interface {
 	*T
 	audit.Fact
-}](ctx context.Context, c *Client, p pace, list listing, after uint64) (page[T], error) {
-	return call(ctx, c, p, func(ctx context.Context, r replicapb.ReplicaClient) (page[T], error) {
+}](ctx context.Context, c *Client, list listing, after uint64) (page[T], error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[T], error) {
 		reply, err := list(r, ctx, &replicapb.Cursor{After: after})
 		if err != nil {
 			return page[T]{}, err

@@ -22,7 +22,7 @@ type Link struct {
 
 // Links returns the state of every tap, in the accord's order.
 func (c *Client) Links(ctx context.Context) ([]Link, error) {
-	return call(ctx, c, quick, func(ctx context.Context, r replicapb.ReplicaClient) (links []Link, _ error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (links []Link, _ error) {
 		reply, err := r.Links(ctx, &replicapb.Empty{})
 		for _, l := range reply.GetLinks() {
 			links = append(links, Link{l.Tap, l.Lane, l.Gap, time.Duration(l.Silence)})
@@ -104,7 +104,7 @@ func (c *Client) releases(ctx context.Context, releases []audit.Release, complai
 	for i := range releases {
 		request.Releases = append(request.Releases, audit.Marshal(&releases[i]))
 	}
-	return call(ctx, c, bulk, func(ctx context.Context, r replicapb.ReplicaClient) (standings []Standing, _ error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (standings []Standing, _ error) {
 		reply, err := r.Releases(ctx, request)
 		if err != nil {
 			return nil, err

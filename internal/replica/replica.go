@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane"
@@ -51,6 +52,12 @@ type replica struct {
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
 func Run(ctx context.Context, self *node.Self) error {
+	r, srv := newReplica(self), self.Server(access, member.Access, lane.Access)
+	r.ledger.Register(srv)
+	return r.run(ctx, srv)
+}
+
+func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, ledger: member.New(self), counts: counts{byEpoch: map[uint64]*count{}}}
 	r.sighting.Store(&sighting{at: time.Now()})
 	r.hearing.Store(new(hearing))
@@ -61,14 +68,15 @@ func Run(ctx context.Context, self *node.Self) error {
 	})
 	r.measure()
 	self.SetReady(func() error { return errors.Join(r.ledger.Err(), r.lanes.Err(), r.overdue(r.local())) })
+	return r
+}
 
-	srv := self.Server(access, member.Access, lane.Access)
-	r.ledger.Register(srv)
+func (r *replica) run(ctx context.Context, srv *grpc.Server) error {
 	r.lanes.Register(srv)
 	replicapb.RegisterReplicaServer(srv, service{replica: r})
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return self.Serve(ctx, srv) })
+	g.Go(func() error { return r.self.Serve(ctx, srv) })
 	g.Go(func() error { return r.ledger.Run(ctx) })
 	g.Go(func() error { return r.lanes.Run(ctx) })
 	g.Go(func() error { return r.work(ctx) })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,8 +12,10 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger/member"
 )
 
-// standIn is how late a seal must be for a replica other than the steward to make it.
-const standIn = 2 * time.Second
+const (
+	standIn = 2 * time.Second // how late a seal must be for a replica other than the steward to make it
+	heldUp  = time.Second     // a seal that takes longer than this to commit lengthens the next epoch
+)
 
 // edges returns what the next cut starts from: every open lane, where the last seal left it.
 // Those with a gap are to be closed, so their heads must come from a fence.
@@ -36,18 +39,32 @@ func lastHead(s *audit.Seal, id audit.LaneID) audit.Head {
 	return audit.Head{Lane: id}
 }
 
-// nextSeal seals the open epoch, which is that old, at heads that a majority holds.
+// nextSeal seals the open epoch at heads that a majority holds. The epoch is age old, and
+// this replica saw the one before it stay open for before, if it saw both its ends.
 // Creating the seal is the commit point: of any rivals, one is written and the rest vanish.
-func (b book) nextSeal(edges []lane.Edge, heads []audit.Head, age time.Duration) (member.Txn, error) {
+func (b book) nextSeal(edges []lane.Edge, heads []audit.Head, age, before time.Duration) (member.Txn, error) {
 	policy, previous := b.openPolicy(), b.seal(b.sealed())
 	s := &audit.Seal{
 		Epoch: b.sealed() + 1, Previous: b.accord.ID(), UnixTime: uint64(b.wall.Unix()),
 		Length: min(age, serviceLimit(policy)), // nothing was served after that
 	}
 	t := unfrozen(s.Epoch, member.Txn{Create: []member.Entry{noteEntry(epochKey("sealed", s.Epoch), &stamp{b.now()})}})
+	var findings []*audit.Finding
+	overdue := func(epoch uint64, length time.Duration) {
+		f := &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Epoch: epoch, Length: length}
+		if length > serviceLimit(b.accord.At(epoch).Policy) && !b.has(f.Key()) {
+			findings = append(findings, f)
+		}
+	}
 	if previous != nil {
 		s.Previous = previous.Root()
+		// If the last seal was held up between its cut and its commit, what was served meanwhile is in this epoch.
+		if held := min(before, serviceLimit(b.accord.At(previous.Epoch).Policy)) - previous.Length; held > heldUp {
+			s.Length += held
+		}
+		overdue(previous.Epoch, before)
 	}
+	overdue(s.Epoch, age)
 	for i, edge := range edges {
 		was, id := edge.Previous, edge.Previous.Lane
 		s.Cut = append(s.Cut, audit.Entry{Head: heads[i], FromSize: was.Size, From: was.Tally.Totals, Closed: edge.Fence})
@@ -61,12 +78,8 @@ func (b book) nextSeal(edges []lane.Edge, heads []audit.Head, age time.Duration)
 	if err := b.checkSeal(s); err != nil {
 		return t, err
 	}
-	findings := b.overBudget(s, previous)
-	if age > serviceLimit(policy) {
-		findings = append(findings, &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Length: age})
-	}
-	for _, f := range findings {
-		f.Epoch, f.Time = s.Epoch, b.wall
+	for _, f := range append(findings, b.overBudget(s, previous)...) {
+		f.Epoch, f.Time = cmp.Or(f.Epoch, s.Epoch), b.wall
 		t.Create = append(t.Create, b.signed(f))
 	}
 	return t, nil
@@ -103,6 +116,7 @@ func (b book) cosignatures(name string) (txns []member.Txn, _ error) {
 type sighting struct {
 	sealed uint64
 	at     time.Time
+	before time.Duration // since it first saw the epoch before open, or 0 if it never did
 }
 
 // age returns how long the open epoch has lasted. Ledger time is a
@@ -110,7 +124,11 @@ type sighting struct {
 func (r *replica) age(b book) time.Duration {
 	sealed, seen := b.sealed(), r.sighting.Load()
 	for seen.sealed < sealed {
-		r.sighting.CompareAndSwap(seen, &sighting{sealed, time.Now()})
+		next := &sighting{sealed: sealed, at: time.Now()}
+		if seen.sealed+1 == sealed {
+			next.before = next.at.Sub(seen.at)
+		}
+		r.sighting.CompareAndSwap(seen, next)
 		seen = r.sighting.Load()
 	}
 	return max(time.Since(seen.at), b.now()-b.sealedAt(sealed))
@@ -131,7 +149,7 @@ func (r *replica) seal(ctx context.Context, b book) error {
 	if err != nil {
 		return err
 	}
-	t, err := b.nextSeal(edges, heads, age)
+	t, err := b.nextSeal(edges, heads, age, r.sighting.Load().before)
 	if err != nil {
 		return err
 	}

@@ -50,6 +50,19 @@ func (t Txn) proto() *memberpb.Txn {
 	return p
 }
 
+// After returns what a member would make of v by committing the transactions. Starting from
+// a nil view, which is an empty ledger, it lets rules be tried with no member at all.
+func (v *View) After(txns ...Txn) (*View, []Result) {
+	if v == nil {
+		v = emptyView()
+	}
+	v, results := v.draft(), make([]Result, len(txns))
+	for i, t := range txns {
+		results[i] = v.apply(t.proto())
+	}
+	return v, results
+}
+
 // apply runs t on a draft. It is a pure function of the two, which keeps members identical.
 func (v *View) apply(t *memberpb.Txn) Result {
 	if key, failed := v.conflict(t); failed {

@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// A cluster is whole replicas in this process, with real disks and real gRPC. The test plays every other role.
+type cluster struct {
+	*nodetest.Cluster
+	t        *testing.T
+	ctx      context.Context
+	office   *ledger.Client
+	replicas map[string]*replica
+	stops    map[string]func()
+
+	deaf       string      // a replica that, from its next start, takes no appends
+	ledgerDown atomic.Bool // no Raft message arrives
+}
+
+func newCluster(t *testing.T, counts nodetest.Counts, policy func(*audit.Policy)) *cluster {
+	c := uncreated(t, nodetest.New(t, counts, func(terms *audit.Terms) {
+		terms.Policy.Epoch.Duration, terms.Policy.Deadline.Duration = 500*time.Millisecond, time.Minute
+		terms.Policy.Overdue.Duration, terms.Policy.Silence.Duration = time.Minute, time.Minute
+		if policy != nil {
+			policy(&terms.Policy)
+		}
+	}))
+	for _, name := range c.Accord.Names(audit.Replica) {
+		must(t, Create(c.Self(name)))
+		c.start(name)
+	}
+	return c
+}
+
+func uncreated(t *testing.T, nodes *nodetest.Cluster) *cluster {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	c := &cluster{Cluster: nodes, t: t, ctx: ctx, replicas: map[string]*replica{}, stops: map[string]func(){}}
+	c.office = c.client("office-0")
+	return c
+}
+
+func (c *cluster) client(name string) *ledger.Client { return ledger.New(c.Self(name)) }
+
+func (c *cluster) start(name string) {
+	self, lanes := c.Self(name), maps.Clone(lane.Access)
+	if name == c.deaf {
+		delete(lanes, lanepb.Lanes_Append_FullMethodName)
+	}
+	r, srv := newReplica(self), self.Server(access, member.Access, lanes)
+	r.ledger.Register(blockable{srv, &c.ledgerDown})
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := r.run(ctx, srv); err != nil && ctx.Err() == nil {
+			c.t.Errorf("%s: %v", name, err)
+		}
+	})
+	c.replicas[name], c.stops[name] = r, func() { cancel(); running.Wait() }
+	c.t.Cleanup(c.stops[name])
+}
+
+// blockable registers a service whose streams lose every message while a flag is set.
+type blockable struct {
+	srv     *grpc.Server
+	blocked *atomic.Bool
+}
+
+func (b blockable) RegisterService(desc *grpc.ServiceDesc, impl any) {
+	wrapped := *desc
+	wrapped.Streams = slices.Clone(desc.Streams)
+	for i, s := range desc.Streams {
+		wrapped.Streams[i].Handler = func(srv any, stream grpc.ServerStream) error { return s.Handler(srv, lossy{stream, b.blocked}) }
+	}
+	b.srv.RegisterService(&wrapped, impl)
+}
+
+type lossy struct {
+	grpc.ServerStream
+	blocked *atomic.Bool
+}
+
+func (l lossy) RecvMsg(m any) error {
+	err := l.ServerStream.RecvMsg(m)
+	if err == nil && l.blocked.Load() {
+		return fmt.Errorf("blocked")
+	}
+	return err
+}
+
+func (c *cluster) eventually(what string, done func() bool) {
+	c.t.Helper()
+	for !done() {
+		if sleep(c.ctx, 20*time.Millisecond); c.ctx.Err() != nil {
+			c.t.Fatal("gave up waiting until " + what)
+		}
+	}
+}
+
+func (c *cluster) await(done func(ledger.Status) bool) ledger.Status {
+	c.t.Helper()
+	s, err := c.office.Await(c.ctx, done)
+	must(c.t, err)
+	return s
+}
+
+func (c *cluster) status() ledger.Status { return c.await(func(ledger.Status) bool { return true }) }
+
+// pass waits until that much ledger time has gone by.
+func (c *cluster) pass(d time.Duration) {
+	from := c.status().Time
+	c.await(func(s ledger.Status) bool { return s.Time >= from+d })
+}
+
+// finding waits for a finding of the given cause. The client has verified its evidence.
+func (c *cluster) finding(cause audit.Cause, subject string) (found audit.Finding) {
+	c.t.Helper()
+	c.eventually(fmt.Sprint("there is a finding of ", cause), func() bool {
+		findings, _, _ := c.office.Findings(c.ctx, 0)
+		i := slices.IndexFunc(findings, func(f audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		if i >= 0 {
+			found = findings[i]
+		}
+		return i >= 0
+	})
+	return found
+}
+
+// A tap writes a script to a lane.
+type tap struct {
+	script
+	c      *cluster
+	self   *node.Self
+	id     audit.LaneID
+	writer *lane.Writer
+	kill   func()
+}
+
+func (c *cluster) tap(name string) *tap {
+	id, err := c.client(name).OpenLane(c.ctx)
+	must(c.t, err)
+	return c.writer(id)
+}
+
+func (c *cluster) writer(id audit.LaneID) *tap {
+	ctx, kill := context.WithCancel(c.ctx)
+	self := c.Self(id.Tap)
+	return &tap{c: c, self: self, id: id, writer: lane.NewWriter(ctx, self, id), kill: kill}
+}
+
+// try appends n exchanges, and says whether they were committed.
+func (t *tap) try(n int) error {
+	records := t.add(n)
+	t.writer.Append(records, t.tally)
+	return t.writer.Wait(t.c.ctx, uint64(len(t.records)))
+}
+
+// serve commits n exchanges, however long it takes, and returns the release of the last.
+func (t *tap) serve(n int) audit.Release {
+	t.try(n)
+	t.c.eventually("the records are committed", func() bool { return t.writer.Wait(t.c.ctx, uint64(len(t.records))) == nil })
+	index := len(t.records) - 2
+	return t.release(uint64(index), t.records[index].Digest)
+}
+
+func (t *tap) release(index uint64, root audit.Hash) audit.Release {
+	r := audit.Release{Lane: t.id, Index: index, Pieces: 1, Root: root}
+	t.self.Sign(&r)
+	return r
+}
+
+func (c *cluster) standing(r audit.Release) ledger.Standing {
+	standings, err := c.office.Releases(c.ctx, []audit.Release{r})
+	if err != nil {
+		c.t.Log(err)
+		return ledger.Standing{}
+	}
+	return standings[0]
+}
+
+// sealed waits until a release is in a published epoch, and returns that.
+func (c *cluster) sealed(r audit.Release) uint64 {
+	c.t.Helper()
+	var s ledger.Standing
+	c.eventually("the release is sealed", func() bool {
+		if s = c.standing(r); s.State == ledger.Missing {
+			c.t.Fatal("a committed release is missing")
+		}
+		return s.State == ledger.Sealed
+	})
+	return s.Epoch
+}
+
+// drawThrough plays the office.
+func (c *cluster) drawThrough(last uint64) {
+	for epoch := c.status().Drawn + 1; epoch <= last; epoch++ {
+		c.await(func(s ledger.Status) bool { return s.Published >= epoch })
+		c.eventually("the epoch is drawn", func() bool {
+			p, err := c.office.Seal(c.ctx, epoch)
+			if err != nil {
+				return false
+			}
+			d, err := audit.NewDraw(c.Accord, &p.Seal, c.Secrets["office-0"].Draw)
+			must(c.t, err)
+			_, err = c.office.Draw(c.ctx, d)
+			return err == nil || err == ledger.ErrFrozen
+		})
+	}
+}
+
+func opening(epoch uint64, index uint32) []byte {
+	return fmt.Appendf(make([]byte, 3000), "%d %d", epoch, index)
+}
+
+// reveal plays the vault, for all but the first few of an epoch's challenges.
+func (c *cluster) reveal(epoch uint64, withheld int) int {
+	vault := c.client("vault-0")
+	ch, err := vault.Challenges(c.ctx, epoch)
+	must(c.t, err)
+	var openings []ledger.Opening
+	for _, s := range ch.Samples[withheld:] {
+		openings = append(openings, ledger.Opening{Index: s.Index, Blob: opening(epoch, s.Index)})
+	}
+	results, err := vault.Reveal(c.ctx, epoch, openings...)
+	must(c.t, err)
+	for _, err := range results {
+		must(c.t, err)
+	}
+	return len(ch.Samples)
+}
+
+// check plays an honest checker until it has cast n votes.
+func (c *cluster) check(name string, n int) error {
+	self := c.Self(name)
+	client := ledger.New(self)
+	for queue := client.Unvoted(); n > 0; {
+		reveals, err := queue.Next(c.ctx)
+		if err != nil {
+			return err
+		}
+		var votes []audit.Fact
+		for _, r := range reveals {
+			v := &audit.Vote{Epoch: r.Epoch, Index: r.Index, Blob: r.Blob, Reason: audit.DeadlinePassed}
+			if !r.Missed() {
+				blob, err := client.Opening(c.ctx, r.Epoch, r.Blob)
+				if err != nil || sha256.Sum256(opening(r.Epoch, r.Index)) != sha256.Sum256(blob) {
+					return fmt.Errorf("%s got the wrong opening: %v", name, err)
+				}
+				v.Reason = audit.Replayed
+			}
+			self.Sign(v)
+			votes = append(votes, v)
+		}
+		if _, err := client.Submit(c.ctx, votes...); err != nil {
+			return err
+		}
+		n -= len(votes)
+	}
+	return nil
+}
+
+func (c *cluster) checkAll(n int) {
+	var wg sync.WaitGroup
+	for _, name := range c.Accord.Names(audit.Checker) {
+		wg.Go(func() {
+			if err := c.check(name, n); err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+}

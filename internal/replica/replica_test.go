@@ -1,0 +1,246 @@
+package replica
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {
+				p.Deadline.Duration, p.ReceiptWindow.Duration = 5*time.Second, time.Second
+			})
+			release := c.tap("tap-0").serve(50)
+			epoch := c.sealed(release)
+			published, err := c.office.Seal(c.ctx, epoch)
+			must(t, err)
+			c.drawThrough(epoch)
+			n := c.reveal(epoch, 2)
+
+			_, err = c.office.Opening(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+			want(t, err, ledger.ErrRejected)
+			if b, err := c.office.Bundle(c.ctx, epoch); err != nil || b.Verify(c.Accord) == nil {
+				t.Fatalf("the bundle so far should be there, and not pass as closed: %v", err)
+			}
+
+			c.eventually("every replica is ready", func() (ready bool) {
+				for _, r := range c.replicas {
+					if r.self.Ready() != nil {
+						return false
+					}
+				}
+				return true
+			})
+			steward := c.replicas["replica-0"].local().tick().steward
+			c.stops[steward]()
+			c.checkAll(n)
+			c.drawThrough(epoch + 1)
+			c.eventually("the release expires", func() bool { return c.standing(release).State == ledger.Expired })
+
+			must(t, os.RemoveAll(c.Self(steward).Dir))
+			c.start(steward)
+			c.eventually("the seal leaves the ledger", func() bool { return c.replicas[steward].local().forgotten() >= epoch })
+			for name := range c.replicas {
+				pinned := c.office.Pinned(name)
+				var summaries []audit.Summary
+				c.eventually(name+" answers", func() bool { summaries, _ = pinned.Epochs(c.ctx, epoch, 1); return summaries != nil })
+				s, verdicts := summaries[0], audit.Verdicts{Challenges: uint32(n), Match: uint32(n - 2), Missed: 2}
+				if s.Root != published.Seal.Root() || s.Verdicts() != verdicts || s.ByByte.Missed != 1 {
+					t.Fatalf("%s sums the epoch up as %+v", name, s)
+				}
+			}
+			bundle, err := c.office.Bundle(c.ctx, epoch)
+			must(t, errors.Join(err, bundle.Verify(c.Accord)))
+			if again, err := c.office.Seal(c.ctx, epoch); err != nil || again.Seal.Root() != published.Seal.Root() {
+				t.Fatal("the seal cannot be had from the bundle: ", err)
+			}
+			_, err = c.client("checker-0").Opening(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+			want(t, err, ledger.ErrFrozen)
+			c.eventually("the openings are deleted", func() bool {
+				_, err := c.replicas[steward].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+				return errors.Is(err, lane.ErrDropped)
+			})
+		})
+	}
+}
+
+func TestTwinsNeverGetTheSameLane(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, nil)
+	lanes, seen := make(chan audit.LaneID), map[audit.LaneID]bool{}
+	for range 8 {
+		twin := c.client("tap-0")
+		go func() { id, _ := twin.OpenLane(c.ctx); lanes <- id }()
+	}
+	for range 8 {
+		seen[<-lanes] = true
+	}
+	if len(seen) != 8 || seen[audit.LaneID{}] {
+		t.Fatal(seen)
+	}
+}
+
+// The other half of execution 6. The tap signs a head that covers the batch, but never a release.
+func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 3 * time.Second })
+	paused := c.tap("tap-0")
+	release := paused.serve(3)
+	c.finding(audit.TapSilent, "tap-0")
+	paused.try(1)
+	c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lane.ErrFenced) })
+	c.tap("tap-0")
+	if f := c.finding(audit.TapReturned, "tap-0"); f.Head.Size != 6 || f.Length < 3*time.Second {
+		t.Fatal(f.Head.Size, f.Detail())
+	}
+	c.sealed(release)
+	s, err := c.office.Complain(c.ctx, release)
+	if must(t, err); s.State != ledger.Sealed {
+		t.Fatal(s)
+	}
+	findings, _, err := c.office.Findings(c.ctx, 0)
+	must(t, err)
+	for _, f := range findings {
+		if f.Kind() == "concealment" {
+			t.Fatal(f.Detail())
+		}
+	}
+}
+
+func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Tap: 3}, nil)
+	complain := func(r audit.Release) *audit.Lack {
+		c.eventually("the complaint is taken", func() bool {
+			s, _ := c.office.Complain(c.ctx, r)
+			return s.State == ledger.Missing
+		})
+		return c.finding(audit.ReceiptMissing, r.Lane.Tap).Lack
+	}
+	replaced, beyond := c.tap("tap-0"), c.tap("tap-1")
+	replaced.serve(2)
+	beyond.serve(2)
+
+	unsigned := replaced.release(0, audit.Hash{1})
+	unsigned.Index++
+	_, err := c.office.Complain(c.ctx, unsigned)
+	want(t, err, ledger.ErrRejected)
+
+	if lack := complain(replaced.release(0, audit.Hash{1})); lack.Head == nil {
+		t.Error("the evidence lacks the record that is there instead")
+	} else if lack.Release = replaced.release(0, lack.Record.Digest); lack.Verify(c.Accord) == nil {
+		t.Error("the same evidence convicts a true release")
+	}
+	if lack := complain(beyond.release(4, audit.Hash{1})); lack.Closing == nil {
+		t.Error("the evidence lacks the seal that closed the lane")
+	} else if lack.Release = beyond.release(3, audit.Hash{1}); lack.Verify(c.Accord) == nil {
+		t.Error("the same evidence convicts a release inside the lane")
+	}
+	unopened := audit.Release{Lane: audit.LaneID{Tap: "tap-2", Number: 7}}
+	c.Sign(&unopened, "tap-2")
+	complain(unopened)
+}
+
+func TestAClonedKeyThatForksALaneIsConcealmentAndStopsNoSeal(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
+	original := c.tap("tap-0")
+	release := original.serve(2)
+	c.writer(original.id).try(2)
+	c.finding(audit.LaneForked, "tap-0")
+	c.sealed(release)
+	c.sealed(c.tap("tap-1").serve(1))
+}
+
+func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, nil)
+	c.tap("tap-0").serve(1)
+	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lane.ErrNoMajority)
+}
+
+// Execution 9.
+func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 4 * time.Second })
+	c.deaf = "replica-0"
+	c.stops[c.deaf]()
+	c.start(c.deaf)
+	deaf := c.replicas[c.deaf]
+	c.eventually("it is ready", func() bool { return deaf.self.Ready() == nil })
+	tap := c.tap("tap-0")
+	var release audit.Release
+	for from := c.status().Time; deaf.local().now() < from+6*time.Second; sleep(c.ctx, 100*time.Millisecond) {
+		if b := deaf.local(); !deaf.isSteward(b) {
+			deaf.commit(c.ctx, b.nextTick(c.deaf, time.Millisecond))
+		}
+		release = tap.serve(1)
+	}
+	if findings := c.status().Findings; findings > 0 || deaf.local().Count("gap/") > 0 {
+		t.Fatal("a live lane was fenced")
+	}
+	c.sealed(release)
+}
+
+// Execution 10.
+func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Overdue.Duration, p.Silence.Duration = 2*time.Second, 4*time.Second })
+	tap := c.tap("tap-0")
+	tap.serve(1)
+	before := c.status().Time
+	c.ledgerDown.Store(true)
+	blocked := time.Now()
+	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lane.ErrNoMajority) })
+	for time.Since(blocked) < 6*time.Second {
+		want(t, tap.try(1), lane.ErrNoMajority)
+		sleep(c.ctx, 100*time.Millisecond)
+	}
+	c.ledgerDown.Store(false)
+
+	epoch := c.sealed(tap.serve(1)) // on the same lane: that time was neither silence nor a gap
+	if f := c.finding(audit.SealOverdue, "replicas"); f.Epoch > epoch {
+		t.Fatal(f.Detail())
+	}
+	if ran, passed := c.status().Time-before, time.Since(blocked); ran > passed-4*time.Second {
+		t.Fatalf("ledger time ran for %v of %v", ran, passed)
+	}
+}
+
+// Execution 14.
+func TestReplicasThatAreAllWipedNeverPublishASecondEpochOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, nil)
+	c.await(func(s ledger.Status) bool { return s.Published > 0 })
+	for name, stop := range c.stops {
+		stop()
+		if Create(c.Self(name)) == nil {
+			t.Fatal("a genesis was written over a history")
+		}
+		must(t, os.RemoveAll(c.Self(name).Dir))
+	}
+	for name := range c.replicas {
+		c.start(name)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, 5*time.Second)
+	defer cancel()
+	_, err := c.office.Status(ctx)
+	want(t, err, ledger.ErrUnavailable)
+	for name, r := range c.replicas {
+		if r.self.Ready() == nil || r.local().Revision() > 0 {
+			t.Fatalf("%s started afresh", name)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"os"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// scale returns the first number, or with TAPSEAL_LONG=1 the second.
+func scale(short, long int) int {
+	if os.Getenv("TAPSEAL_LONG") == "1" {
+		return long
+	}
+	return short
+}
+
+func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
+	epochs, taps := scale(100, 365*24), scale(4, 64)
+	w := newWorld(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
+	for _, tap := range w.Accord.Names(audit.Tap) {
+		w.lanes[w.open(tap)].add(1)
+	}
+	var seals int
+	for i := range epochs {
+		if i%24 == 23 { // a crash a day
+			w.open("tap-0")
+			w.pass(3 * time.Second)
+		}
+		w.skip(time.Hour)
+		epoch := w.drawn()
+		w.cosign("replica-2")
+		seals += len(audit.Marshal(w.book().seal(epoch)))
+		w.revealAll(epoch)
+		w.voteAll(epoch, audit.Replayed, 0, 1, 2)
+		w.archive(epoch)
+		w.commit(w.book().forget()...)
+	}
+	entries, size := slices.Collect(w.view.Range("", "")), 0
+	for _, e := range entries {
+		size += len(e.Key) + len(e.Value)
+	}
+	t.Logf("%d epochs of %d lanes left %d keys of %d bytes; their seals came to %d bytes", epochs, taps, len(entries), size, seals)
+	if size > 1000*epochs+1500*taps {
+		t.Error("the ledger keeps more than a kilobyte for each epoch")
+	}
+
+	c := uncreated(t, w.Cluster)
+	for _, name := range c.Accord.Names(audit.Replica) {
+		self := c.Self(name)
+		must(t, member.Create(self.Dir, c.Accord.ID(), entries...))
+		must(t, lane.Create(self))
+		c.start(name)
+	}
+	c.pass(time.Second)
+	c.stops["replica-1"]()
+	must(t, os.RemoveAll(c.Self("replica-1").Dir))
+	start := time.Now()
+	c.start("replica-1")
+	c.eventually("the wiped replica answers", func() bool { _, err := c.office.Pinned("replica-1").Status(c.ctx); return err == nil })
+	t.Logf("a wiped replica rejoined in %v", time.Since(start))
+
+	start = time.Now()
+	summaries, err := c.office.Epochs(c.ctx, 1, 0)
+	if must(t, err); len(summaries) != epochs {
+		t.Fatalf("%d summaries", len(summaries))
+	}
+	t.Logf("all the summaries were fetched and verified in %v", time.Since(start))
+}
+
+func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
+	epochs, samples := scale(2, 10), scale(600, 3000)
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Samples = uint32(samples) })
+	tap, backlog, last := c.tap("tap-0"), 0, uint64(0)
+	for range epochs {
+		last = c.sealed(tap.serve(scale(100, 50_000)))
+		c.drawThrough(last - 1)
+		start := time.Now()
+		c.drawThrough(last)
+		drawn := time.Since(start)
+		n := c.reveal(last, 0)
+		backlog += n
+		t.Logf("%d samples were drawn and proved in %v, and revealed in %v", n, drawn, time.Since(start)-drawn)
+	}
+	start := time.Now()
+	c.checkAll(backlog)
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	t.Logf("three checkers drained %d in %v; the three replicas and their clients hold %d MB", backlog, time.Since(start), memory.HeapAlloc>>20)
+	c.await(func(s ledger.Status) bool { return s.Frozen >= last })
+	summaries, err := c.office.Epochs(c.ctx, 1, int(last))
+	must(t, err)
+	for _, s := range summaries {
+		backlog -= int(s.Verdicts().Match)
+	}
+	if backlog != 0 {
+		t.Fatalf("%d challenges did not end as a match", backlog)
+	}
+}
+
+func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
+	if scale(0, 1) == 0 {
+		t.Skip("a measurement; set TAPSEAL_LONG=1")
+	}
+	c := newCluster(t, nodetest.Counts{audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Second })
+	for _, name := range c.Accord.Names(audit.Tap) {
+		tap := c.tap(name)
+		go func() {
+			for ; c.ctx.Err() == nil; sleep(c.ctx, 20*time.Millisecond) {
+				tap.writer.Append(tap.add(12), tap.tally)
+			}
+		}()
+	}
+	var late []time.Duration
+	c.pass(time.Second)
+	steward := c.replicas[c.replicas["replica-0"].local().tick().steward]
+	for epoch := c.status().Sealed + 1; len(late) < 20; epoch++ {
+		steward.await(c.ctx, steward.local(), func(b book) bool { return b.sealed() >= epoch })
+		due := time.Now().Add(time.Second)
+		c.await(func(s ledger.Status) bool { return s.Published > epoch })
+		late = append(late, time.Since(due))
+	}
+	slices.Sort(late)
+	if t.Logf("64 lanes: published %v after due at the median, %v at worst", late[len(late)/2], late[len(late)-1]); late[len(late)-1] > time.Second {
+		t.Fail()
+	}
+}
