@@ -29,6 +29,7 @@ const (
 	tick       = 250 * time.Millisecond
 	idleTicks  = 4  // without a write, after which a writer ends its segments
 	stallTicks = 8  // without progress, after which a vault is not counted on
+	placeTicks = 40 // after which new segments go to other vaults
 	failTicks  = 24 // without a quorum, after which a write fails
 )
 
@@ -44,6 +45,7 @@ type Client struct {
 	ctx      context.Context
 	self     *node.Self
 	shapeFor func(vaults int) shard.Shape
+	seed     uint64 // of the places that this gateway picks
 
 	ring    atomic.Pointer[ring]
 	refusal atomic.Pointer[error]
@@ -64,7 +66,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor}
+	c := &Client{ctx: ctx, self: self, shapeFor: shapeFor, seed: rand.Uint64()}
 	c.refusal.Store(&ErrTooFewVaults)
 	c.ring.Store(new(ring))
 	c.followAccord()
@@ -98,6 +100,7 @@ func (c *Client) run() {
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 		}
+		c.flush() // what no frame is waiting for
 		c.followAccord()
 		c.reviewHealth()
 	}
@@ -143,13 +146,13 @@ type place struct {
 
 func (p place) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
 
-// choose returns a random place that has a vault to spare, or else the best there
+// choose returns the first place from the given vault on that has a vault to spare, or else the best there
 // is. It counts only vaults of at least the given health.
-func (r *ring) choose(least health) (best place, healthy int) {
+func (r *ring) choose(first int, least health) (best place, healthy int) {
 	n, width := len(r.vaults), r.shape.Width()
 	twice := append(r.vaults[:n:n], r.vaults...)
 	healthy = -1
-	for i, first := 0, rand.N(max(n, 1)); i < n && healthy < min(r.shape.Quorum()+1, width); i++ {
+	for i := 0; i < n && healthy < min(r.shape.Quorum()+1, width); i++ {
 		vaults := twice[(first+i)%n:][:width]
 		if found := count(vaults, least); found > healthy {
 			best, healthy = place{r.shape, vaults}, found
@@ -158,12 +161,16 @@ func (r *ring) choose(least health) (best place, healthy int) {
 	return best, healthy
 }
 
-// place chooses where a new segment goes.
+// place chooses where a new segment goes. Segments that begin at about the same time
+// go to the same vaults, so that a frame and its requests share their messages.
 func (c *Client) place() place {
 	r := c.ring.Load()
-	p, healthy := r.choose(roomy)
+	var seed rand.PCG
+	seed.Seed(c.seed, uint64(c.now.Load()/placeTicks))
+	turn := int(seed.Uint64() >> 34)
+	p, healthy := r.choose(turn, roomy)
 	if healthy < r.shape.Quorum() {
-		p, _ = r.choose(nearlyFull)
+		p, _ = r.choose(turn, nearlyFull)
 	}
 	return p
 }
@@ -173,9 +180,9 @@ func (c *Client) reviewHealth() {
 	defer c.review.Unlock()
 	r := c.ring.Load()
 	var refusal error
-	if _, storing := r.choose(nearlyFull); storing < r.shape.Quorum() {
+	if _, storing := r.choose(0, nearlyFull); storing < r.shape.Quorum() {
 		refusal = ErrTooFewVaults
-	} else if _, withRoom := r.choose(roomy); withRoom < r.shape.Quorum() {
+	} else if _, withRoom := r.choose(0, roomy); withRoom < r.shape.Quorum() {
 		refusal = ErrNearlyFull
 	}
 	if was := *c.refusal.Swap(&refusal); was != refusal && refusal != nil && c.ctx.Err() == nil {
@@ -183,8 +190,15 @@ func (c *Client) reviewHealth() {
 	}
 }
 
-// send sends a stripe to its place, and settles conf once it has a quorum or has timed out.
-func (c *Client) send(p place, shards [][]byte, conf *Confirmation) {
+// flush sends what is queued.
+func (c *Client) flush() {
+	for _, v := range c.ring.Load().vaults {
+		v.flush()
+	}
+}
+
+// queue readies a stripe for the next flush, and settles conf once it has a quorum or has timed out.
+func (c *Client) queue(p place, shards [][]byte, conf *Confirmation) {
 	s := &stripe{client: c, conf: conf, born: c.now.Load()}
 	s.lacking.Store(int32(p.shape.Quorum()))
 	c.unconfirmed.Add(1)

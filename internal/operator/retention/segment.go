@@ -31,27 +31,42 @@ var encoders = sync.Pool{New: func() any {
 	return e
 }}
 
+// extent is what decides when a segment ends.
+type extent struct {
+	place  place
+	began  time.Time
+	limit  uint64 // above every exchange number in it
+	size   int    // uncompressed
+	blocks int
+}
+
+// over reports whether the segment should end, given a size that it should reach
+// first if it can.
+func (e *extent) over(c *Client, least int) bool {
+	maxAge := min(segmentAge, c.self.Accord().Policy.Epoch.Duration/4)
+	return e.blocks >= segmentBlocks || !e.place.usable() ||
+		e.size >= least && (e.size >= segmentSize || time.Since(e.began) > maxAge)
+}
+
 // segment is one zstd stream, flushed at the end of each block. So even a block
 // of a few bytes is compressed against all that the segment held before.
 // Its methods cannot fail, because the stream is written to memory.
 type segment struct {
+	extent
 	client  *Client
 	header  shard.Shard // of the block being filled
-	place   place
 	coder   *shard.Coder
 	encoder *zstd.Encoder
 	block   bytes.Buffer // compressed
-	size    int          // uncompressed, all blocks
-	pending int          // uncompressed, the block being filled
-	began   time.Time
+	encoded []byte       // scratch
 	length  [binary.MaxVarintLen64]byte
 }
 
 // begin starts a segment that will hold only exchanges numbered below limit.
 func (c *Client) begin(name shard.Segment, limit uint64) *segment {
 	s := &segment{
-		client: c, place: c.place(), began: time.Now(),
-		coder: shard.NewCoder(c.self.Secrets.Retention[:], name), encoder: encoders.Get().(*zstd.Encoder),
+		extent: extent{place: c.place(), began: time.Now(), limit: limit},
+		client: c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), encoder: encoders.Get().(*zstd.Encoder),
 	}
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.place.shape}
 	s.encoder.Reset(&s.block)
@@ -61,7 +76,6 @@ func (c *Client) begin(name shard.Segment, limit uint64) *segment {
 func (s *segment) write(b []byte) {
 	_, _ = s.encoder.Write(b)
 	s.size += len(b)
-	s.pending += len(b)
 }
 
 // field writes b after its length.
@@ -73,21 +87,13 @@ func (s *segment) field(b []byte) {
 // divide gives what follows its own entropy tables.
 func (s *segment) divide() { _ = s.encoder.Flush() }
 
-// cut ends the block and sends it to the vaults.
+// cut ends the block and queues it for the vaults.
 func (s *segment) cut(conf *Confirmation) {
 	s.divide()
-	s.client.send(s.place, s.coder.Split(s.header, s.block.Bytes()), conf)
+	s.client.queue(s.place, s.coder.Split(s.header, s.block.Bytes()), conf)
 	s.block.Reset()
 	s.header.Block++
-	s.pending = 0
-}
-
-// over reports whether the segment should end, given a size that it should reach
-// first if it can.
-func (s *segment) over(least int) bool {
-	maxAge := min(segmentAge, s.client.self.Accord().Policy.Epoch.Duration/4)
-	return s.header.Block-s.header.Segment.Start >= segmentBlocks || !s.place.usable() ||
-		s.size >= least && (s.size >= segmentSize || time.Since(s.began) > maxAge)
+	s.blocks++
 }
 
 // end follows the last cut. It tells the vaults the segment's exact limit, so
@@ -95,7 +101,7 @@ func (s *segment) over(least int) bool {
 func (s *segment) end(limit uint64) {
 	mark := s.header
 	mark.Block, mark.Limit = mark.Block-1, min(limit, mark.Limit)
-	s.client.send(s.place, shard.EndMarks(mark), nil)
+	s.client.queue(s.place, shard.EndMarks(mark), nil)
 	s.release()
 }
 

@@ -84,9 +84,16 @@ func (v *vault) enqueue(p parcel) {
 		v.queued[0] = parcel{}
 		v.queued = v.queued[1:]
 	}
-	select {
-	case v.wake <- struct{}{}:
-	default:
+}
+
+func (v *vault) flush() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if len(v.queued) > 0 {
+		select {
+		case v.wake <- struct{}{}:
+		default:
+		}
 	}
 }
 

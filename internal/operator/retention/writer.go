@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	// blockSize is the uncompressed size at which requests are sent without
-	// waiting for a frame that needs them. It takes about a millisecond to compress.
+	// blockSize is how much of a large request goes into one block.
 	blockSize = 256 << 10
 	// bulkSize is the prompt size from which a request is retained on its own.
 	bulkSize = 64 << 10
@@ -43,11 +42,11 @@ type Writer struct {
 
 	// requestsMu guards the next group. It may be taken while framesMu is held.
 	requestsMu   sync.Mutex
-	requests     *segment
+	requests     *requestSegment
 	requestBlock uint64 // the next to be cut
 	bulkBlock    uint64
-	arrived      []*exchange // since the last frame
-	encoded      []byte
+	arrived      []*exchange       // since the last frame
+	compressing  []<-chan struct{} // blocks cut since the last frame
 
 	framesMu sync.Mutex
 	frames   *segment
@@ -93,7 +92,7 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 		return nil
 	}
 	w.used.Store(w.client.now.Load())
-	if s := w.requests; s != nil && request.Number >= s.header.Limit {
+	if s := w.requests; s != nil && request.Number >= s.limit {
 		w.endRequests()
 	}
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
@@ -108,12 +107,11 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 	}
 
 	if w.requests == nil {
-		w.requests = w.client.begin(w.segment(shard.Requests, w.requestBlock), w.bound.Load()+headroom)
+		w.requests = background(w.client.begin(w.segment(shard.Requests, w.requestBlock), w.bound.Load()+headroom))
 	}
 	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
-	w.encoded = canon.Append(w.encoded[:0], request.Code)
-	if w.requests.field(w.encoded); w.requests.pending >= blockSize {
-		w.cutRequests()
+	if w.requests.add(request); w.requests.size >= segmentSize {
+		w.endRequests()
 	}
 	return nil
 }
@@ -123,17 +121,14 @@ func (w *Writer) segment(kind shard.Kind, start uint64) shard.Segment {
 }
 
 func (w *Writer) cutRequests() {
-	w.requests.cut(w.order.add())
-	if w.requestBlock++; w.requests.over(0) {
-		w.endRequests()
+	if w.requests.pending {
+		w.compressing = append(w.compressing, w.requests.cut(w.order.add()))
+		w.requestBlock++
 	}
 }
 
 func (w *Writer) endRequests() {
-	if w.requests.pending > 0 {
-		w.requests.cut(w.order.add())
-		w.requestBlock++
-	}
+	w.cutRequests()
 	w.requests.end(w.bound.Load())
 	w.requests = nil
 }
@@ -158,6 +153,7 @@ func (w *Writer) bulk(x *exchange) *Confirmation {
 			n := len(rest) / (len(confs) - i)
 			s.write(rest[:n])
 			s.cut(conf)
+			w.client.flush()
 			rest = rest[n:]
 		}
 	}()
@@ -185,14 +181,15 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	}
 
 	bound := w.bound.Load()
-	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.header.Limit || s.over(sizePerStream*len(w.open))) {
+	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.over(w.client, sizePerStream*len(w.open))) {
 		w.endFrames()
 	}
 	start := f.Number
 	if w.frames != nil {
 		start = w.frames.header.Segment.Start
 	}
-	if err := w.encode(f, start); err != nil {
+	requests, err := w.encode(f, start)
+	if err != nil {
 		conf := w.order.add()
 		conf.settle(err)
 		return conf
@@ -209,6 +206,10 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
 	conf := w.order.add()
 	w.frames.cut(conf)
+	for _, queued := range requests {
+		<-queued
+	}
+	w.client.flush() // each vault gets the frame and its requests in one message, for one sync
 	return conf
 }
 
@@ -231,8 +232,9 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 }
 
 // encode fills the columns with a frame of the segment that begins at start, and
-// sees to it that the requests it refers to are confirmed before it.
-func (w *Writer) encode(f *link.Frame, start uint64) error {
+// sees to it that the requests it refers to are confirmed before it. It returns
+// what to wait on until their blocks are queued.
+func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}, err error) {
 	accord := w.client.self.Accord()
 	var requestBlocks uint64
 	w.encoder.reset()
@@ -240,15 +242,15 @@ func (w *Writer) encode(f *link.Frame, start uint64) error {
 		p := &f.Pieces[i]
 		x := w.open[p.Exchange]
 		if x == nil {
-			return errors.New("a frame has a piece of an exchange that is not open")
+			return nil, errors.New("a frame has a piece of an exchange that is not open")
 		}
 		if err := p.Check(); err != nil {
-			return err
+			return nil, err
 		}
 		if !w.hasOutput(*p) {
 			x.at = origin{} // it is never opened, so its leaf can do with its transcript
 		} else if x.at.Kind == shard.Frames && x.at.Block == 0 {
-			return errors.New("a frame has output for a request that was not retained")
+			return nil, errors.New("a frame has output for a request that was not retained")
 		}
 		from := &x.at
 		switch {
@@ -275,9 +277,12 @@ func (w *Writer) encode(f *link.Frame, start uint64) error {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if requestBlocks > w.requestBlock {
-		w.cutRequests()
+		if w.cutRequests(); w.requests.over(w.client, 0) {
+			w.endRequests()
+		}
 	}
-	return nil
+	requests, w.compressing = w.compressing, nil
+	return requests, nil
 }
 
 func (w *Writer) endFrames() {
