@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,10 +25,11 @@ type nodeFiles struct {
 
 type nodeCmd struct {
 	nodeFiles
-	Listen   string     `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
-	Monitor  string     `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
-	Profile  bool       `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
-	LogLevel slog.Level `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
+	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
+	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
+	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM."`
 	roleFlags
 }
 
@@ -42,6 +44,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	}
 	defer self.Close()
 	self.Bind = c.Listen
+	self.Drain = c.Drain
 	if c.Monitor != "" {
 		monitor, err := c.serveMonitor(self)
 		if err != nil {
@@ -51,6 +54,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	}
 	self.Log.Info("starting", "pid", os.Getpid(), "accord", a.ID())
 	running, end := context.WithCancelCause(ctx)
+	context.AfterFunc(running, func() { self.SetReady(func() error { return errors.New("stopping") }) })
 	defer end(nil)
 	if !c.Bare {
 		go func() { end(ledger.Follow(running, self)) }()

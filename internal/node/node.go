@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -28,7 +29,8 @@ type Self struct {
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
-	Bind    string // where Serve listens, if not at the node's address in the accord
+	Bind    string        // where Serve listens, if not at the node's address in the accord
+	Drain   time.Duration // how long exchanges under way may run on, once the node is asked to stop
 
 	accord atomic.Pointer[audit.Accord]
 	sealed atomic.Uint64
@@ -47,7 +49,7 @@ func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *
 		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
 	}
 	s := &Self{
-		Name: name, Dir: dir, Secrets: secrets, Key: secrets.SigningKey(), Log: log,
+		Name: name, Dir: dir, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
 		Metrics: prometheus.NewRegistry(), conns: map[string]*grpc.ClientConn{},
 	}
 	s.accord.Store(a)

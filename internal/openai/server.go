@@ -52,6 +52,7 @@ type Options struct {
 	MaxCalls int           // uploads and answers under way; default 32,768
 	MaxBytes int64         // the size of their bodies, past the first 32 KiB of each; default 512 MiB
 	Patience time.Duration // with a client that neither sends nor reads; default 10 s
+	Drain    time.Duration // for calls under way to finish, once the server is stopping; default none
 }
 
 type server struct {
@@ -60,6 +61,7 @@ type server struct {
 	writers writers
 
 	calls, bytes atomic.Int64 // held against MaxCalls and MaxBytes
+	stopping     atomic.Bool
 	rejected     *prometheus.CounterVec
 	abandoned    *prometheus.CounterVec
 	passed       prometheus.Counter
@@ -89,7 +91,8 @@ func newServer(backend Backend, o Options) *server {
 	return s
 }
 
-// Serve answers clients on l until ctx ends, then closes l and every connection and returns nil.
+// Serve answers clients on l until ctx ends. It then refuses new calls, lets those under way
+// finish for up to o.Drain, closes l and every connection, and returns nil.
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
 	web := &http.Server{
@@ -101,7 +104,8 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          log.New(io.Discard, "", 0), // it would quote what clients send
 	}
-	serving, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() { s.drain(web); stop() })()
 	var running sync.WaitGroup
 	running.Go(func() {
 		<-serving.Done()
@@ -114,12 +118,24 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	} else {
 		err = web.Serve(s.newSieve(serving, l, &running))
 	}
-	stop()
-	running.Wait()
 	if ctx.Err() != nil {
-		return nil
+		err = nil // and the drain calls stop
+	} else {
+		stop()
 	}
+	running.Wait()
 	return err
+}
+
+// drain returns once no call is under way, or its time is up.
+func (s *server) drain(web *http.Server) {
+	s.stopping.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), s.Drain)
+	defer cancel()
+	for s.calls.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
+	_ = web.Shutdown(ctx) // net/http sends the end of a response after its handler has returned
 }
 
 // A ticket is one call's hold on the server's memory.
@@ -155,6 +171,9 @@ func (t *ticket) release() {
 
 // start parses a body, which it does not keep, and gives the call to the backend.
 func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
+	if s.stopping.Load() {
+		return nil, ErrUnavailable
+	}
 	if receipts != "" && receipts != EveryRelease {
 		return nil, errReceipts
 	}

@@ -59,7 +59,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	defer func() { stop(); <-stopped }()
 	policy := self.Accord().Policy
 	return openai.Serve(ctx, listener, t, openai.Options{
-		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens),
+		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
 	})
 }
 

@@ -20,9 +20,6 @@ import (
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 
-// drainTime is how long a stopping gateway lets its exchanges run on.
-const drainTime = 5 * time.Second
-
 var errStopping = errors.New("the gateway is stopping")
 
 type gateway struct {
@@ -65,7 +62,7 @@ func (g *gateway) ready() error {
 
 func (g *gateway) drain() {
 	g.stopping.Store(true)
-	for end := time.Now().Add(drainTime); time.Now().Before(end); {
+	for end := time.Now().Add(g.self.Drain); time.Now().Before(end); {
 		idle := g.running.Load()+g.retaining.Load() == 0
 		time.Sleep(2 * link.Pulse) // for taps to hear of it, and for the last frames to reach them
 		if idle && g.running.Load()+g.retaining.Load() == 0 {
