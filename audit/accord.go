@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/canon"
@@ -135,6 +136,7 @@ func codeDuration(c *canon.Coder, d *time.Duration) {
 
 var (
 	validName = regexp.MustCompile(`^[a-z][a-z0-9.-]{0,62}$`)
+	validAddr = regexp.MustCompile(`^([\w.-]+|\[[0-9a-fA-F:.]+\]):[0-9]{1,5}$`)
 	validText = regexp.MustCompile(`^[ -~]{0,255}$`)
 )
 
@@ -159,6 +161,11 @@ func (t *Terms) check() error {
 		want(!slices.ContainsFunc(t.Models[:i], func(o Model) bool { return o.Name == m.Name }), "model %s is declared twice", m.Name)
 	}
 	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}
+	listeners := map[string]string{}
+	listen := func(name, addr string) {
+		want(listeners[addr] == "", "%s has the same address as %s", name, listeners[addr])
+		listeners[addr] = name
+	}
 	for _, n := range t.Nodes {
 		want(validName.MatchString(n.Name), "node name %q must be lower-case letters, digits, dots and dashes", n.Name)
 		want(slices.Contains(Roles, n.Role), "%s has the unknown role %q", n.Name, n.Role)
@@ -168,6 +175,15 @@ func (t *Terms) check() error {
 		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public), "%s has an address that is not printable ASCII", n.Name)
 		want(n.Addr != "" || n.Role == Tap || n.Role == Office, "%s needs an addr", n.Name)
 		want(n.Role != Tap || n.Public != "" && len(n.Gateways) > 0, "%s needs a public URL and a gateway", n.Name)
+		if n.Addr != "" {
+			want(validAddr.MatchString(n.Addr), "the addr of %s should be like host:port, not %q", n.Name, n.Addr)
+			listen(n.Name, n.Addr)
+		}
+		if n.Public != "" {
+			scheme, addr, _ := strings.Cut(n.Public, "://")
+			want((scheme == "http" || scheme == "https") && validAddr.MatchString(addr), "the public URL of %s should be like http://host:port, not %q", n.Name, n.Public)
+			listen(n.Name, addr)
+		}
 		roles[n.Name], owners[n.Key] = n.Role, n.Name
 		count[n.Role]++
 	}

@@ -72,6 +72,9 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 			return nil, fmt.Errorf("an amendment may replace a %s's key or host, but not add, remove or rename one", role)
 		}
 	}
+	if p, q := a.Policy, next.Policy; p.MaxBody != q.MaxBody || p.MaxTokens != q.MaxTokens || p.MaxAge != q.MaxAge {
+		return nil, errors.New("an amendment may not change max_body, max_tokens or max_age: exchanges admitted under them outlive any epoch")
+	}
 	replaced := 0
 	for _, name := range a.Names(Replica) {
 		if was, is := a.byName[name], next.byName[name]; was.Key != is.Key || was.Addr != is.Addr {

@@ -111,7 +111,7 @@ func read(path string, v any) error {
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := at.Position()
-			return fmt.Errorf("%s:%d: %w", path, line, at)
+			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(at.Key(), "."), at)
 		}
 		return fmt.Errorf("%s: %w", path, err)
 	}

@@ -67,7 +67,7 @@ func race() bool {
 var holders sync.Map
 
 // takeTurn limits the tests that run clusters at once, across all packages, to
-// one for every few cores. A test's further clusters share its turn, so that
+// two, or one for every few cores. A test's further clusters share its turn, so that
 // no test waits for itself.
 func takeTurn(t testing.TB) {
 	for name := t.Name(); name != "."; name = filepath.Dir(name) {
@@ -76,7 +76,7 @@ func takeTurn(t testing.TB) {
 		}
 	}
 	for {
-		for turn := range max(1, runtime.NumCPU()/coresPerCluster) {
+		for turn := range max(2, runtime.NumCPU()/coresPerCluster) {
 			if lock, err := lockFile(fmt.Sprint("turn-", turn), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
 				holders.Store(t.Name(), true)
 				t.Cleanup(func() {

@@ -39,14 +39,18 @@ var client = &http.Client{Timeout: Patience, Transport: &http.Transport{MaxIdleC
 
 // Post sends a chat request to a link. It may be called from any goroutine.
 func Post(link, body string) Answer {
-	answer := Answer{Request: []byte(body)}
 	response, err := client.Post(link+"/v1/chat/completions", "application/json", strings.NewReader(body))
 	if err != nil {
-		return answer
+		return Answer{Request: []byte(body)}
 	}
+	return ReadAnswer(body, response)
+}
+
+// ReadAnswer reads and closes the response to a request with the given body.
+func ReadAnswer(body string, response *http.Response) Answer {
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body) // a stream that is cut is still an answer
-	answer.Status, answer.Receipt = response.StatusCode, response.Header.Get("Tapseal-Receipt")
+	answer := Answer{Request: []byte(body), Status: response.StatusCode, Receipt: response.Header.Get("Tapseal-Receipt")}
 	for _, event := range bytes.SplitAfter(text, []byte("\n\n")) {
 		if receipt, ok := bytes.CutPrefix(event, []byte(": tapseal-receipt ")); ok {
 			answer.Receipt = string(bytes.TrimSpace(receipt))

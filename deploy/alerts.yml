@@ -1,0 +1,109 @@
+# Prometheus alert rules. Scrape each node's --monitor address under the job
+# "tapseal". Each party sees only its own nodes, and rules for others stay silent.
+# Times suit epochs of an hour.
+groups:
+  - name: tapseal
+    rules:
+      - alert: TapsealNodeDown
+        expr: up{job="tapseal"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#a-node-is-down-or-not-ready
+      - alert: TapsealNodeNotReady
+        expr: tapseal_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot do its work; its /readyz says why"
+          runbook: docs/runbook.md#a-node-is-down-or-not-ready
+      - alert: TapsealLedgerStalled
+        expr: delta(tapseal_replica_ledger_time_seconds[1m]) == 0
+        labels: {severity: page}
+        annotations:
+          summary: "The ledger cannot be written, so nothing is sealed or judged"
+          runbook: docs/runbook.md#a-majority-of-replicas-is-lost
+      - alert: TapsealSealLate
+        expr: tapseal_replica_epoch_age_seconds > 1.1 * tapseal_epoch_seconds
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The epoch is not sealed; service stops when it is overdue"
+          runbook: docs/runbook.md#a-seal-is-late
+      - alert: TapsealDrawLate
+        expr: tapseal_replica_published_epoch > tapseal_replica_drawn_epoch
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "A published epoch has no draw"
+          runbook: docs/runbook.md#a-draw-is-late
+      - alert: TapsealReplicaDiskFull
+        expr: tapseal_lanes_disk_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses records for lack of space"
+          runbook: docs/runbook.md#a-replicas-disk-is-full
+      - alert: TapsealDiskDamaged
+        expr: >-
+          increase(tapseal_lanes_repairs_total[1h]) > 0
+          or increase(tapseal_member_repairs_total[1h]) > 0
+          or delta(tapseal_vault_damaged_files[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damage on its disk"
+          runbook: docs/runbook.md#a-disk-is-lost-damaged-or-restored-from-a-copy
+      - alert: TapsealLinkInGap
+        expr: tapseal_replica_links_in_gap > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas do not hear {{ $value }} taps"
+          runbook: docs/runbook.md#a-tap-is-down-or-cut-off
+      - alert: TapsealNewFinding
+        expr: delta(tapseal_replica_findings[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "There is a new finding; run tapseal findings"
+          runbook: docs/runbook.md#there-is-a-finding
+      - alert: TapsealTapRefusing
+        expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"429|503"}[5m])) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests"
+          runbook: docs/runbook.md#a-tap-refuses-requests
+      - alert: TapsealVaultFilling
+        expr: tapseal_vault_room > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is nearly full"
+          runbook: docs/runbook.md#vaults-are-filling
+      - alert: TapsealRepairLagging
+        expr: tapseal_vault_repair_backlog > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} still lacks shards"
+          runbook: docs/runbook.md#a-vault-or-a-gateway-is-down
+      - alert: TapsealOpeningsFailing
+        expr: delta(tapseal_vault_openings_failed[5m]) > 0 and tapseal_vault_openings_pending > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot open what was drawn, and the deadline is running"
+          runbook: docs/runbook.md#reveals-are-failing
+      - alert: TapsealCheckerBehind
+        expr: tapseal_checker_challenges > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has had a backlog for 15 minutes"
+          runbook: docs/runbook.md#a-checker-is-down-or-behind
+      - alert: TapsealAmendmentNotHeard
+        expr: tapseal_amendments < scalar(max(tapseal_amendments))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks an amendment that other nodes have"
+          runbook: docs/runbook.md#a-node-missed-an-amendment

@@ -1,0 +1,42 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy cluster raises nothing, across a seal
+    interval: 30s
+    input_series:
+      - {series: 'up{job="tapseal",instance="r"}', values: 1x60}
+      - {series: 'tapseal_ready{instance="r"}', values: 1x60}
+      - {series: 'tapseal_amendments{instance="r"}', values: 1x60}
+      - {series: 'tapseal_epoch_seconds{instance="r"}', values: 3600x60}
+      - {series: 'tapseal_replica_epoch_age_seconds{instance="r"}', values: 3000+30x20 0+30x39}
+      - {series: 'tapseal_replica_ledger_time_seconds{instance="r"}', values: 0+30x60}
+      - {series: 'tapseal_replica_published_epoch{instance="r"}', values: 1x20 2x39}
+      - {series: 'tapseal_replica_drawn_epoch{instance="r"}', values: 1x21 2x38}
+    promql_expr_test:
+      - {expr: "count_over_time(ALERTS{alertstate='firing'}[30m])", eval_time: 30m, exp_samples: []}
+
+  - name: a stalled ledger raises the stall and then the late seal
+    interval: 30s
+    input_series:
+      - {series: 'tapseal_epoch_seconds{instance="r"}', values: 3600x60}
+      - {series: 'tapseal_replica_epoch_age_seconds{instance="r"}', values: 3000+30x60}
+      - {series: 'tapseal_replica_ledger_time_seconds{instance="r"}', values: 500x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="TapsealLedgerStalled"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="TapsealLedgerStalled"}', value: 1}
+          - {labels: '{alertname="TapsealSealLate"}', value: 1}
+
+  - name: a node that missed an amendment is named
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_amendments{instance="a"}', values: 0 1x10}
+      - {series: 'tapseal_amendments{instance="b"}', values: 0x11}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate='firing'})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="b"}', value: 1}]

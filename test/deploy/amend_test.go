@@ -1,0 +1,263 @@
+package deploy
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/model"
+)
+
+// amendable is a cluster whose nodes keep the first accord.toml, so that they
+// can learn of amendments only from the ledger. The parties work in a copy.
+type amendable struct {
+	*clustertest.Cluster
+	t    *testing.T
+	desk cluster.Dir
+}
+
+func startAmendable(t *testing.T, flags ...string) *amendable {
+	c := &amendable{clustertest.Start(t, flags...), t, cluster.Dir(t.TempDir())}
+	copyFile(cluster.Dir(c.Dir).Accord(), c.desk.Accord())
+	check(os.CopyFS(c.keys(), os.DirFS(filepath.Join(c.Dir, "keys"))))
+	return c
+}
+
+func (c *amendable) keys() string { return filepath.Join(string(c.desk), "keys") }
+
+func (c *amendable) accord(args ...string) clustertest.Result {
+	return clustertest.Run(c.t, slices.Concat([]string{"accord"}, args, []string{"--dir", string(c.desk)})...)
+}
+
+// editTerms returns a file of the current terms, edited.
+func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
+	path := filepath.Join(c.t.TempDir(), "terms.toml")
+	clustertest.Must(c.t, "accord", "terms", "--dir", string(c.desk), "--out", path)
+	terms := must(accord.LoadTerms(path))
+	edit(&terms)
+	return write(path, string(must(toml.Marshal(terms)))), &terms
+}
+
+// amend has the operator propose and the office enact, and returns the first
+// epoch under the new terms. It starts again if a seal overtakes it.
+func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
+	c.t.Helper()
+	file, terms := c.editTerms(edit)
+	proposal, a, slack := filepath.Join(c.t.TempDir(), "proposal"), must(accord.Load(c.desk.Accord())), 0
+	clustertest.Eventually(c.t, "the amendment to come in time", func() bool {
+		slack++
+		from = int(a.Earliest(terms, uint64(len(c.Epochs())))) + slack
+		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
+		if result.Exit == 0 {
+			result = c.accord("enact", proposal, "--sign")
+		}
+		if result.Exit != 0 && !strings.Contains(result.Stderr, "these terms can") {
+			c.t.Fatalf("%+v", result)
+		}
+		return result.Exit == 0
+	})
+	return from
+}
+
+// newKey makes a key for a node, in a folder of its own, and returns its file and public half.
+func (c *amendable) newKey(name string, flags ...string) (string, accord.Public) {
+	dir := c.t.TempDir()
+	clustertest.Must(c.t, append([]string{"keys", "new", "--dir", dir, name}, flags...)...)
+	var public accord.Public
+	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(dir, name+".pub"))), &public))
+	return filepath.Join(dir, name+".key"), public
+}
+
+func nodeNamed(t *audit.Terms, name string) *audit.Node {
+	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })]
+}
+
+// elsewhere returns the same port at another loopback address.
+func elsewhere(addr string) string {
+	_, port, _ := net.SplitHostPort(strings.TrimPrefix(addr, "http://"))
+	return "127.0.0.9:" + port
+}
+
+// wantBundlesVerify checks every epoch up to last under both the first and the amended accord.
+func (c *amendable) wantBundlesVerify(last int) {
+	bundle := filepath.Join(c.t.TempDir(), "bundle")
+	for epoch := 1; epoch <= last; epoch++ {
+		c.Must("export", fmt.Sprint("--epoch=", epoch), "--out", bundle)
+		clustertest.Must(c.t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
+		clustertest.Must(c.t, "verify", "--accord", c.desk.Accord(), bundle)
+	}
+}
+
+func askFor(name string) string {
+	return strings.Replace(clustertest.Request("Hello", 20, false), "nano", name, 1)
+}
+
+func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t, "--models=nano", "--policy=max_age=3s")
+	c.Chat(10)
+	if answer := clustertest.Post(c.Links[0], askFor("small")); answer.Status != 404 {
+		t.Fatalf("an undeclared model got status %d", answer.Status)
+	}
+	swap := func(t *audit.Terms) { t.Models = []audit.Model{{Name: "small", Digest: model.Named("small").Digest()}} }
+	file, _ := c.editTerms(swap)
+	hasty := c.accord("propose", file, fmt.Sprint("--from=", len(c.Epochs())+3), "--out", file+".proposal")
+	if hasty.Exit != 2 || !strings.Contains(hasty.Stderr, "at the earliest") {
+		t.Errorf("retiring a model under running exchanges gave %+v", hasty)
+	}
+
+	from := c.amend(swap)
+	clustertest.Eventually(t, "nano to be refused", func() bool { return clustertest.Post(c.Links[0], askFor("nano")).Status == 404 })
+	first := clustertest.WaitAnswer(t, c.Links[0], askFor("small"))
+	last := c.WantClean().Epoch
+	if got := clustertest.Lines[struct{ Epoch int }](t, c.Must("receipt", "verify", "--json", c.History(first))); got[0].Epoch < from {
+		t.Errorf("the model was served in epoch %d, and is declared from %d", got[0].Epoch, from)
+	}
+	c.wantBundlesVerify(last)
+}
+
+// The accord declares other weights than the operator serves. The checkers come
+// to those answers only after an amendment has declared the real ones.
+func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t, "--models=nano="+audit.Hash{1}.String(), "--policy=max_age=2s")
+	checkers := []string{"checker-0", "checker-1", "checker-2"}
+	c.Kill(checkers...)
+	c.Chat(20)
+	from := c.amend(func(t *audit.Terms) { t.Models[0].Digest = model.Named("nano").Digest() })
+	c.Restart(checkers...)
+	for _, e := range c.WaitClosed(from - 1) {
+		if e.Mismatch != e.Challenges {
+			t.Errorf("before the declaration: %+v", e)
+		}
+	}
+	clustertest.WaitAnswer(t, c.Links[0], askFor("nano"))
+	sum := c.Settle()
+	for _, e := range c.WaitClosed(sum.Epoch)[from-1:] {
+		if e.Match != e.Challenges {
+			t.Errorf("after the declaration: %+v", e)
+		}
+	}
+	if sum.Match == 0 || sum.Mismatch == 0 {
+		t.Errorf("in all: %+v", sum)
+	}
+}
+
+func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t, "--pace=200")
+	tr := startTraffic(t, c.Links)
+	key, public := c.newKey("tap-1")
+	link := "http://" + elsewhere(c.Links[0])
+	c.amend(func(t *audit.Terms) {
+		t.Nodes = append(t.Nodes, audit.Node{Name: "tap-1", Role: audit.Tap, Key: public.Key, Public: link, Gateways: []string{"gateway-1", "gateway-0"}})
+		for _, name := range []string{"replica-2", "vault-4"} {
+			nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr)
+		}
+	})
+
+	tap := []string{"node", "--key", key, "--data", t.TempDir(), "--accord"}
+	wantFailure(t, 2, "accord fetch", append(tap, cluster.Dir(c.Dir).Accord())...)
+	c.StartByHand("tap-1", slices.Concat([]string{clustertest.Binary(t)}, tap, []string{c.desk.Accord()}))
+	for _, name := range []string{"replica-2", "vault-4"} {
+		clustertest.Eventually(t, name+" to leave its old host", func() bool { return !clustertest.Running(c.Node(name).PID) })
+		c.Wipe(name)
+		c.RestartWith(name, "--accord", c.desk.Accord())
+		c.WaitReady(name)
+	}
+	added := clustertest.WaitAnswer(t, link, askFor("nano"))
+
+	// Service now depends on the replica at its new host.
+	c.Kill("replica-0")
+	tr.flow(t)
+	answers := append(tr.wantAllWhole(t), added)
+	c.WantClean()
+	c.WantSealed(answers...)
+
+	// Nodes with the first accord.toml find the moved replica after a restart too.
+	c.Restart("replica-0", "replica-1", "tap-0")
+	clustertest.WaitAnswer(t, c.Links[0], askFor("nano"))
+}
+
+func TestEveryKindOfKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t)
+	answers := c.Chat(20)
+
+	// The checkers take up a new opening key before the accord asks for it.
+	names := []string{"tap-0", "gateway-0", "vault-0", "replica-0", "office-0", "checker-0", "checker-1", "checker-2"}
+	files, publics := map[string]string{}, map[string]accord.Public{}
+	for _, name := range names {
+		files[name], publics[name] = c.newKey(name, "--replacing", c.keys())
+	}
+	shared, checkers := t.TempDir(), names[5:]
+	opening := []string{"keys", "opening", "--dir", shared}
+	for _, name := range checkers {
+		opening = append(opening, strings.TrimSuffix(files[name], "key")+"pub")
+	}
+	clustertest.Must(t, opening...)
+	for _, name := range checkers {
+		clustertest.Must(t, "keys", "accept", "--key", files[name], filepath.Join(shared, "opening.age"))
+	}
+	var openingKey accord.Public
+	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(shared, "opening.pub"))), &openingKey))
+
+	from := c.amend(func(t *audit.Terms) {
+		for name, public := range publics {
+			nodeNamed(t, name).Key = public.Key
+		}
+		t.DrawKey, t.OpeningKey = publics["office-0"].Draw, openingKey.Key
+	})
+	if result := c.Run("epochs", "--as=gateway-0"); result.Exit != 2 {
+		t.Errorf("a retired key is still answered: %+v", result)
+	}
+	for _, name := range names {
+		copyFile(files[name], cluster.Dir(c.Dir).Key(name))
+	}
+	for i, name := range checkers {
+		copyFile(files[name], cluster.Dir(c.Dir).Key(fmt.Sprint("replayer-", i)))
+	}
+	first := filepath.Join(t.TempDir(), "first.toml")
+	copyFile(cluster.Dir(c.Dir).Accord(), first)
+	c.Must("accord", "fetch")
+	c.Restart(append(names, "replayer-0", "replayer-1", "replayer-2")...)
+
+	c.WaitClosed(from)
+	c.WaitReady("tap-0")
+	answers = append(answers, c.Chat(20)...)
+	last := c.WantClean().Epoch
+	c.WantSealed(answers...)
+	copyFile(first, c.desk.Accord())
+	c.wantBundlesVerify(last)
+}
+
+func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t)
+	c.WaitClosed(1)
+	file, _ := c.editTerms(func(t *audit.Terms) { t.Policy.Samples = 2 })
+	proposal, desk := filepath.Join(t.TempDir(), "proposal"), string(c.desk)
+	wantFailure(t, 2, "at the earliest", "accord", "propose", file, "--from=2", "--out", proposal, "--dir", desk)
+	clustertest.Must(t, "accord", "propose", file, "--from=1000", "--out", proposal, "--dir", desk)
+
+	if shown := c.accord("enact", proposal); !strings.Contains(shown.Stdout, "- samples = 20\n+ samples = 2\n") {
+		t.Errorf("the office is shown %+v", shown)
+	}
+	wantFailure(t, 2, "as [office]", "accord", "enact", proposal, "--sign", "--as=gateway-0", "--dir", desk)
+	altered := must(accord.DecodeAmendment(string(must(os.ReadFile(proposal)))))
+	altered.Terms.Policy.Samples = 2000
+	wantFailure(t, 2, "the operator did not sign", "accord", "enact", write(proposal, accord.EncodeAmendment(altered)), "--sign", "--dir", desk)
+	if fetched := c.accord("fetch"); fetched.Exit != 0 || strings.Contains(fetched.Stdout, "amended") {
+		t.Errorf("after all that, fetch gives %+v", fetched)
+	}
+}

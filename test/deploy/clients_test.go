@@ -1,0 +1,55 @@
+package deploy
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+// curl sends a chat request, which must get a whole answer.
+func curl(t *testing.T, link string, stream bool, flags ...string) clustertest.Answer {
+	t.Helper()
+	body, saved := clustertest.Request("Hello from curl", 40, stream), filepath.Join(t.TempDir(), "body")
+	written := output(t, exec.Command(tool(t, "curl"), append(flags, "--silent", "--show-error", "--no-buffer", "--noproxy", "*",
+		"--data", body, "--output", saved, "--write-out", "%{http_code} %header{tapseal-receipt}", link+"/v1/chat/completions")...))
+	status, receipt, _ := strings.Cut(written, " ")
+	answer := clustertest.ReadAnswer(body, &http.Response{
+		StatusCode: must(strconv.Atoi(status)),
+		Header:     http.Header{"Tapseal-Receipt": {receipt}},
+		Body:       io.NopCloser(strings.NewReader(string(must(os.ReadFile(saved))))),
+	})
+	if !answer.Whole() {
+		t.Fatalf("curl got status %d and %q", answer.Status, answer.Response)
+	}
+	return answer
+}
+
+func TestCurlWorks(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	whole, streamed := curl(t, c.Links[0], false), curl(t, c.Links[0], true)
+	c.WantClean()
+	c.WantSealed(whole, streamed)
+}
+
+func TestTheOfficialNpmClientWorks(t *testing.T) {
+	if os.Getenv("TAPSEAL_LONG") == "" {
+		t.Skip("it downloads a package; set TAPSEAL_LONG=1")
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	script := filepath.Join(dir, "client.mjs")
+	copyFile("testdata/client.mjs", script)
+	// Version 6 is the last that runs on the Node.js of Debian 12.
+	output(t, exec.Command(tool(t, "npm"), "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund", "openai@6.49.0"))
+	c := clustertest.Start(t)
+	output(t, exec.Command(tool(t, "node"), script, c.Links[0]))
+	c.WantClean()
+}

@@ -1,0 +1,205 @@
+package deploy
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func write(path, text string) string {
+	check(os.MkdirAll(filepath.Dir(path), 0o755))
+	check(os.WriteFile(path, []byte(text), 0o644))
+	return path
+}
+
+func copyFile(from, to string) { write(to, string(must(os.ReadFile(from)))) }
+
+// wantFailure runs a command that must fail in a certain way.
+func wantFailure(t *testing.T, exit int, message string, args ...string) {
+	t.Helper()
+	if result := clustertest.Run(t, args...); result.Exit != exit || !strings.Contains(result.Stderr, message) {
+		t.Errorf("%v gave %+v, want exit status %d and %q", args, result, exit, message)
+	}
+}
+
+// selfSigned writes a certificate for 127.0.0.1, and its key.
+func selfSigned(dir string) (certFile, keyFile string) {
+	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template.Subject.CommonName = "tap"
+	save := func(name, kind string, der []byte) string {
+		return write(filepath.Join(dir, name), string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})))
+	}
+	return save("cert.pem", "CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))),
+		save("key.pem", "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key)))
+}
+
+// This follows docs/deployment.md. Each party has its own folder, and only .pub
+// files, opening.age and the accord pass between folders.
+func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t) // its folder is the office's
+	parties := map[cluster.Dir][]string{cluster.Dir(c.Dir): {"office-0"}}
+	party := func(name string) cluster.Dir { return cluster.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
+	parties[party("operator")] = []string{"operator", "gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
+	for _, name := range []string{"tap-0", "replica-0", "replica-1", "replica-2", "checker-0", "checker-1", "checker-2"} {
+		parties[party(name)] = []string{name}
+	}
+
+	public := t.TempDir()
+	for dir, names := range parties {
+		keys := filepath.Dir(dir.Key(""))
+		clustertest.Must(t, append([]string{"keys", "new", "--dir", keys}, names...)...)
+		for _, name := range names {
+			copyFile(filepath.Join(keys, name+".pub"), filepath.Join(public, name+".pub"))
+		}
+	}
+	hosts := write(filepath.Join(public, "hosts"), "127.0.0.1 replica-0..2 vault-0..2 gateway-0..1 office-0 checker-0..2 tap-0\n")
+	accordFile := filepath.Join(public, "accord.toml")
+	assemble := []string{"accord", "assemble", "--hosts", hosts, "--keys", public, "--out", accordFile,
+		"--name=test", "--first-port=0", "--epoch=1s", "--samples=20", "--https"}
+	wantFailure(t, 2, "opening.pub", assemble...)
+	checkers := must(filepath.Glob(filepath.Join(public, "checker-*.pub")))
+	clustertest.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)
+	clustertest.Must(t, assemble...)
+
+	sealed := filepath.Join(public, "opening.age")
+	wantFailure(t, 2, "holds no opening key", "keys", "accept", "--key", cluster.Dir(c.Dir).Key("office-0"), sealed)
+	wantFailure(t, 1, "keys accept", "accord", "check", accordFile, "--key", party("checker-1").Key("checker-1"))
+
+	cert, key := selfSigned(t.TempDir())
+	for dir, names := range parties {
+		copyFile(accordFile, dir.Accord())
+		for _, name := range names {
+			files := []string{"--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name)}
+			// Checkers probe the link as a client would, so they must trust its certificate.
+			argv := append([]string{"env", "SSL_CERT_FILE=" + cert, clustertest.Binary(t), "node"}, files...)
+			switch role, _, _ := strings.Cut(name, "-"); role {
+			case "operator":
+				continue
+			case "checker":
+				clustertest.Must(t, "keys", "accept", "--key", dir.Key(name), sealed)
+				c.StartByHand(name+"-replayer", append(argv, "--replayer"))
+			case "replica":
+				clustertest.Must(t, append([]string{"genesis"}, files...)...)
+				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)
+			case "tap":
+				wantFailure(t, 2, "--tls-cert", append([]string{"node"}, files...)...)
+				argv = append(argv, "--tls-cert", cert, "--tls-key", key)
+			}
+			clustertest.Must(t, "accord", "check", dir.Accord(), "--key", dir.Key(name))
+			c.StartByHand(name, argv)
+		}
+	}
+
+	clustertest.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
+	tap, _ := must(accord.Load(accordFile)).Node("tap-0")
+	var answers []clustertest.Answer
+	for _, protocol := range []string{"--http1.1", "--http2"} {
+		answers = append(answers, curl(t, tap.Public, false, protocol, "--cacert", cert), curl(t, tap.Public, true, protocol, "--cacert", cert))
+	}
+	c.WantClean()
+	c.WantSealed(answers...)
+	if findings := c.Findings(); len(findings) > 0 {
+		t.Errorf("findings: %v", findings)
+	}
+}
+
+func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	hosts := write(filepath.Join(dir, "hosts"), "h replica-0..2 vault-0 gateway-0..1 office-0 checker-0..2 tap-0\n")
+	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir)
+	good := cluster.Dir(filepath.Join(dir, "h")).Accord()
+	clustertest.Must(t, "accord", "check", good)
+	for want, edit := range map[string][2]string{
+		"there must be 3 or 5 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
+		"gateway-0 is named twice":                    {"name = 'gateway-1'", "name = 'gateway-0'"},
+		`lists "gateway-1", which is not a gateway`:   {"name = 'gateway-1'", "name = 'gateway-9'"},
+		"accord.toml:":                                {"epoch = '10s'", "epoch = 'soon'"},
+		"smaples":                                     {"samples =", "smaples ="},
+		"replica-1 has the same address as replica-0": {"h:7002", "h:7000"},
+		"should be like host:port":                    {"h:7002", "h"},
+		"should be like http://host:port":             {"http://h:", "ftp://h:"},
+	} {
+		text := strings.Replace(string(must(os.ReadFile(good))), edit[0], edit[1], 1)
+		wantFailure(t, 1, want, "accord", "check", write(filepath.Join(t.TempDir(), "accord.toml"), text))
+	}
+	wantFailure(t, 2, "no such file", "accord", "check", filepath.Join(dir, "nothing"))
+}
+
+func TestARehearsalRunsHostByHost(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	hosts := write(filepath.Join(dir, "hosts"), `
+		127.0.0.2 replica-0 vault-0 checker-0 replayer-1 office-0
+		127.0.0.3 replica-1 vault-1 checker-1 replayer-2 gateway-0 tap-0
+		127.0.0.4 replica-2 vault-2 checker-2 replayer-0 gateway-1 tap-1 -- env ON_HOST=4`)
+	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
+	var shares []*clustertest.Cluster
+	for host := 2; host <= 4; host++ {
+		share := clustertest.New(t)
+		check(os.CopyFS(share.Dir, os.DirFS(filepath.Join(dir, fmt.Sprint("127.0.0.", host)))))
+		share.Launch()
+		shares = append(shares, share)
+	}
+	for _, share := range shares {
+		share.WaitServing()
+	}
+	last := shares[2]
+	if keys := cluster.Dir(last.Dir).KeyNames(); len(keys) != len(last.Nodes()) {
+		t.Errorf("a host with %d nodes has the keys %v", len(last.Nodes()), keys)
+	}
+	if environment := must(os.ReadFile(fmt.Sprintf("/proc/%d/environ", last.Node("tap-1").PID))); !strings.Contains(string(environment), "ON_HOST=4") {
+		t.Error("the host's command prefix was not used")
+	}
+	answers := last.Chat(20)
+	last.WantClean()
+	last.WantSealed(answers...)
+}
+
+// tool skips the test if a program is not installed, except in CI, which installs them all.
+func tool(t *testing.T, name string) string {
+	path, err := exec.LookPath(name)
+	if err != nil && os.Getenv("CI") != "" {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+	return path
+}
+
+// output runs a program that must succeed.
+func output(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	out, err := cmd.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v\n%s", cmd, err, out)
+	}
+	return string(out)
+}

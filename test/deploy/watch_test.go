@@ -1,0 +1,129 @@
+package deploy
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/health"
+)
+
+const alertRules = "../../deploy/alerts.yml"
+
+func get(url string) (status int, body string) {
+	response := must(http.Get(url))
+	defer response.Body.Close()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	c.Chat(10)
+	clustertest.Post(c.Links[0], "{") // so that errors have been counted
+	c.WantClean()
+
+	var everyMetric string
+	nodes := c.Nodes()
+	for _, n := range nodes {
+		for _, path := range []string{"/healthz", "/readyz"} {
+			if status, body := get(n.Monitor + path); status != http.StatusOK {
+				t.Errorf("%s%s: %d %s", n.Name, path, status, body)
+			}
+		}
+		_, metrics := get(n.Monitor + "/metrics")
+		if !regexp.MustCompile(`(?m)^# TYPE tapseal_` + n.Role + `_\w+ gauge$`).MatchString(metrics) {
+			t.Errorf("%s has no gauge of its role's own", n.Name)
+		}
+		everyMetric += metrics
+	}
+	for _, metric := range regexp.MustCompile(`tapseal_\w+`).FindAllString(string(must(os.ReadFile(alertRules))), -1) {
+		if !strings.Contains(everyMetric, "# TYPE "+metric+" ") {
+			t.Errorf("an alert uses %s, which no node has", metric)
+		}
+	}
+
+	c.Down()
+	for _, n := range nodes {
+		var entry struct{ Time, Level, Msg, Node string }
+		for line := range strings.Lines(string(must(os.ReadFile(n.Log)))) {
+			if err := json.Unmarshal([]byte(line), &entry); err != nil || entry.Level == "" || entry.Node == "" {
+				t.Errorf("%s logged %q", n.Name, line)
+			}
+		}
+		if !strings.Contains(string(must(os.ReadFile(n.Log))), `"msg":"stopped"`) {
+			t.Errorf("%s did not stop gracefully", n.Name)
+		}
+	}
+}
+
+func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t)
+	await := func(want map[string]health.State) {
+		t.Helper()
+		clustertest.Eventually(t, fmt.Sprint("the status ", want), func() bool {
+			result := c.Run("status", "--json")
+			got := map[string]health.State{}
+			for _, line := range clustertest.Lines[health.Line](t, result.Stdout) {
+				if line.State != health.OK {
+					got[line.Name] = line.State
+				}
+				if (line.State == health.OK) != (line.Advice == "") {
+					t.Errorf("%+v", line)
+				}
+			}
+			t.Log(got)
+			return maps.Equal(got, want) && result.Exit == min(len(want), 1)
+		})
+	}
+	await(nil)
+
+	c.Kill("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
+	want := map[string]health.State{"vault-3": "down", "checker-1": "not-ready", "office-0": "down", "tap-0": "down", "replica-2": "down"}
+	await(want)
+	c.Restart("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
+	await(nil)
+
+	// A paused office keeps its address open, so only its backlog shows.
+	c.Pause("office-0")
+	await(map[string]health.State{"office-0": "behind"})
+	c.Resume("office-0")
+
+	c.Kill("replica-0", "replica-1")
+	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "start every replica that is down") {
+		t.Errorf("with no majority: %+v", result)
+	}
+}
+
+func TestAlertRulesPassPromtoolAndLeadToTheRunbook(t *testing.T) {
+	t.Parallel()
+	runbook := strings.NewReplacer("'", "", ",", "", " ", "-").Replace(strings.ToLower(string(must(os.ReadFile("../../docs/runbook.md")))))
+	for _, link := range regexp.MustCompile(`runbook.md#(\S+)`).FindAllStringSubmatch(string(must(os.ReadFile(alertRules))), -1) {
+		if !strings.Contains(runbook, "##-"+link[1]+"\n") {
+			t.Errorf("the runbook has no entry %s", link[1])
+		}
+	}
+	output(t, exec.Command(tool(t, "promtool"), "check", "rules", "--lint-fatal", alertRules))
+	output(t, exec.Command(tool(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml"))
+}
+
+func TestTheUnitPassesSystemdAnalyze(t *testing.T) {
+	t.Parallel()
+	// It checks that the binary exists, so give it this one.
+	text := strings.ReplaceAll(string(must(os.ReadFile("../../deploy/tapseal@.service"))), "/usr/local/bin/tapseal", clustertest.Binary(t))
+	unit := write(filepath.Join(t.TempDir(), "tapseal@replica-0.service"), text)
+	if warnings := output(t, exec.Command(tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
+		t.Error(warnings)
+	}
+	output(t, exec.Command(tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
+}
