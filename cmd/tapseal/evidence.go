@@ -57,7 +57,7 @@ func outcomes(b *audit.Bundle) map[audit.Outcome]int {
 
 type verifyCmd struct {
 	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord that the bundle must verify under."`
-	File   string `arg:"" type:"path" help:"The bundle."`
+	File   string `arg:"" type:"path" help:"A bundle, or a finding from the console."`
 }
 
 // Run succeeds for sound evidence, whatever its verdicts are.
@@ -69,6 +69,14 @@ func (c verifyCmd) Run() error {
 	data, err := os.ReadFile(c.File)
 	if err != nil {
 		return err
+	}
+	var finding audit.Finding
+	if audit.Unmarshal(data, &finding) == nil {
+		if err := finding.Verify(a); err != nil {
+			return verificationError{fmt.Errorf("%s is not sound evidence: %w", c.File, err)}
+		}
+		fmt.Printf("The evidence for this finding of %s about %s is sound:\n%s\n", finding.Kind(), finding.Subject, finding.Detail())
+		return nil
 	}
 	var bundle audit.Bundle
 	if err = audit.Unmarshal(data, &bundle); err == nil {

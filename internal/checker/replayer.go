@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,11 +121,12 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 
 // replay hashes the answer that the declared model gives under the job's metadata.
 func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
-	m := model.Named(j.exchange.Model)
-	if m == nil || m.Digest() != j.model {
+	held := model.Declared()
+	i := slices.IndexFunc(held, func(m *model.Model) bool { return m.Digest() == j.model })
+	if i < 0 {
 		return result{}, fmt.Errorf("this replayer lacks the declared weights %s", j.model)
 	}
-	answer, err := m.Replay(ctx, &j.exchange, j.steps, j.ending)
+	answer, err := held[i].Replay(ctx, &j.exchange, j.steps, j.ending)
 	if errors.Is(err, model.ErrImpossible) {
 		return result{impossible: true}, nil
 	} else if err != nil {

@@ -135,6 +135,8 @@ func (c *console) handler() http.Handler {
 		{"/epochs", "/epochs", "epochs", (*query).epochs},
 		{"/epochs/{epoch}", "/epochs/{epoch}", "epoch", (*query).epoch},
 		{"/epochs/{epoch}/challenges/{index}", "/epochs/{epoch}/challenges/{index}", "challenge", (*query).challenge},
+		{"", "/epochs/{epoch}/bundle", "", (*query).bundle},
+		{"", "/evidence/{id...}", "", (*query).findingFile},
 		{"", "/assurance", "", (*query).assurance},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
 		{"/", "/", "error", func(*query) (any, error) { return nil, notFound("There is nothing at this address.") }},
@@ -146,7 +148,6 @@ func (c *console) handler() http.Handler {
 			private.Handle("GET "+apiPrefix+route.api, c.api(route.view))
 		}
 	}
-	private.Handle("GET "+apiPrefix+"/epochs/{epoch}/bundle", c.api((*query).bundle))
 
 	mux := http.NewServeMux()
 	mux.Handle("/", c.guard(private))

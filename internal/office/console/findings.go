@@ -166,8 +166,7 @@ type Report struct {
 	Wording
 	Accord     audit.Hash  `json:"accord"`
 	Statements []Statement `json:"statements"`
-	Encoded    []byte      `json:"encoded,omitempty"` // the ledger's own bytes, evidence included
-	Challenges []Challenge `json:"challenges"`        // the first few that it concerns
+	Challenges []Challenge `json:"challenges"` // the first few that it concerns
 	More       int         `json:"more_challenges"`
 }
 
@@ -180,16 +179,37 @@ type Statement struct {
 	Signature
 }
 
-func (q *query) report() (any, error) {
+func (q *query) finding() (*Finding, error) {
 	i := slices.IndexFunc(q.snapshot.findings, func(f *Finding) bool { return f.ID == q.PathValue("id") })
 	if i < 0 {
 		return nil, notFound("There is no such finding.")
 	}
-	f := q.snapshot.findings[i]
+	return q.snapshot.findings[i], nil
+}
+
+// findingFile returns a finding as the ledger holds it, for "tapseal verify".
+func (q *query) findingFile() (any, error) {
+	f, err := q.finding()
+	if err != nil {
+		return nil, err
+	}
+	if f.recorded == nil {
+		return nil, notFound("The evidence for verdicts is their epoch's bundle.")
+	}
+	return file{"application/octet-stream", filename(f.ID), audit.Marshal(f.recorded)}, nil
+}
+
+func filename(id string) string { return strings.ReplaceAll(id, "/", "-") + ".finding" }
+
+func (q *query) report() (any, error) {
+	f, err := q.finding()
+	if err != nil {
+		return nil, err
+	}
 	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
 	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
 	if f.recorded != nil {
-		r.Statements, r.Encoded = statements(f.recorded), audit.Marshal(f.recorded)
+		r.Statements = statements(f.recorded)
 		if f.recorded.Cause != audit.Dissented {
 			return r, nil
 		}

@@ -24,6 +24,7 @@ var helpers = template.FuncMap{
 	"reason":   func(code string) string { return reasons[code] },
 	"list":     func(items ...string) []string { return items },
 	"periods":  func() []Period { return periods },
+	"filename": filename,
 	"curve":    plotCurve,
 	"marks":    plotMarks,
 }

@@ -1,0 +1,165 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/proto/checkerpb"
+)
+
+// background runs f until the test ends or stop is called.
+func (b bench) background(f func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(b.t.Context())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		if err := f(ctx); err != nil {
+			b.t.Error(err)
+		}
+	})
+	b.t.Cleanup(wg.Wait)
+	return func() { cancel(); wg.Wait() }
+}
+
+func (b bench) pool() *pool {
+	p := newPool(b.Self("checker-0"))
+	b.background(func(ctx context.Context) error { return p.self.Serve(ctx, p.server()) })
+	return p
+}
+
+// replayer starts one that calls work, and then reports the job's number as its hash.
+func (b bench) replayer(slots int, work func(context.Context, *job)) (stop func()) {
+	r := &replayer{self: b.Self("checker-0"), selfCheck: model.SelfCheck, replay: func(ctx context.Context, _ *audit.Accord, j *job) (result, error) {
+		work(ctx, j)
+		return result{text: audit.Hash{byte(j.exchange.Number)}}, ctx.Err()
+	}}
+	return b.background(func(ctx context.Context) error { return r.run(ctx, slots) })
+}
+
+// start offers a numbered job, and returns how it ends.
+func (b bench) start(p *pool, number byte) <-chan error {
+	done := make(chan error, 1)
+	go func() {
+		r, err := p.replay(b.t.Context(), &job{exchange: link.Exchange{Number: uint64(number)}})
+		if err == nil && r.text[0] != number {
+			err = errors.New("the result of another job")
+		}
+		done <- err
+	}()
+	return done
+}
+
+func (b bench) await(what string, done <-chan error, want error) {
+	b.t.Helper()
+	select {
+	case err := <-done:
+		if !errors.Is(err, want) {
+			b.t.Fatalf("%s ended with %v, want %v", what, err, want)
+		}
+	case <-time.After(time.Minute):
+		b.t.Fatalf("%s never ended", what)
+	}
+}
+
+func hold(ctx context.Context, until <-chan struct{}) {
+	select {
+	case <-until:
+	case <-ctx.Done():
+	}
+}
+
+func TestAReplayerThatFailsTheGoldenVectorsDoesNotStart(t *testing.T) {
+	wrong := errors.New("other bits")
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	r := &replayer{self: newBench(t).Self("checker-0"), selfCheck: func() error { return wrong }}
+	if err := r.run(ctx, 1); !errors.Is(err, wrong) || r.self.Ready() == nil {
+		t.Errorf("it ran, and ended with %v", err)
+	}
+}
+
+func TestAVeryLongReplayHoldsUpNothingAndIsNotCutOff(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	p, began, finish := b.pool(), make(chan error, 1), make(chan struct{})
+	b.replayer(2, func(ctx context.Context, j *job) {
+		if j.exchange.Number == 0 {
+			began <- nil
+			hold(ctx, finish)
+		}
+	})
+	long := b.start(p, 0)
+	b.await("the wait for the long replay to begin", began, nil)
+	outlasted := time.After(silence + 2*pulse)
+	for number := range byte(200) {
+		b.await("a short replay", b.start(p, number+1), nil)
+	}
+	<-outlasted
+	close(finish)
+	b.await("the long replay", long, nil)
+}
+
+func TestEveryReplayerThatJoinsTakesWork(t *testing.T) {
+	b := newBench(t)
+	p, began, finish := b.pool(), make(chan error, 12), make(chan struct{})
+	var jobs []<-chan error
+	for number := range byte(12) {
+		jobs = append(jobs, b.start(p, number))
+	}
+	for range 4 {
+		b.replayer(3, func(ctx context.Context, _ *job) { began <- nil; hold(ctx, finish) })
+		for range 3 {
+			b.await("the wait for a new slot to take a job", began, nil)
+		}
+	}
+	close(finish)
+	for _, done := range jobs {
+		b.await("a replay", done, nil)
+	}
+}
+
+func TestALostReplayerGivesItsJobBack(t *testing.T) {
+	b := newBench(t)
+	p, began := b.pool(), make(chan error, 1)
+	stop := b.replayer(1, func(ctx context.Context, _ *job) { began <- nil; <-ctx.Done() })
+	done := b.start(p, 1)
+	b.await("the wait for the replay to begin", began, nil)
+	stop()
+	if err := <-done; !errors.Is(err, errSlotLost) && !errors.Is(err, errFailed) {
+		t.Fatalf("the job ended with %v", err)
+	}
+}
+
+func TestASilentReplayerGivesItsJobBack(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	p := b.pool()
+	if _, err := checkerpb.NewCheckerClient(b.Self("checker-0").Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true)); err != nil {
+		t.Fatal(err)
+	}
+	b.await("the job", b.start(p, 1), errSlotLost)
+}
+
+func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
+	b := newBench(t)
+	p := b.pool()
+	b.start(p, 1)
+	for _, name := range []string{"office-0", "checker-1", "replica-0", "vault-0", "gateway-0", "tap-0"} {
+		stream, err := checkerpb.NewCheckerClient(b.Self(name).Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%s got %v", name, err)
+		}
+	}
+}

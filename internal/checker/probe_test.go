@@ -1,0 +1,96 @@
+package checker
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+const completion = `{"choices":[{"message":{"role":"assistant","content":"hello"}}]}`
+
+// receipt returns what the named tap would give for the request and the text.
+func (b bench) receipt(tap string, request []byte, text string) string {
+	q, _, err := openai.ParseRequest(request, openai.MaxTokens)
+	if err != nil {
+		b.t.Errorf("a tap would refuse the probe: %v", err)
+	}
+	r := audit.Receipt{Size: uint32(len(text))}
+	leaf := audit.Leaf{Digest: audit.Digest(link.TextHash(b.Accord, r.Salt, &q, []byte(text)), r.Metadata), Size: r.Size}
+	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 1, Root: leaf.Hash()}
+	b.Sign(&r.Release, tap)
+	return string(r.Append(nil))
+}
+
+func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
+	b := newBench(t)
+	type responder func(w http.ResponseWriter, r *http.Request, request []byte)
+	answer := func(status int, body string, receipt func(request []byte) string) responder {
+		return func(w http.ResponseWriter, _ *http.Request, request []byte) {
+			if receipt != nil {
+				w.Header().Set(openai.ReceiptHeader, receipt(request))
+			}
+			w.WriteHeader(status)
+			io.WriteString(w, body)
+		}
+	}
+	cut := func(after string) responder {
+		return func(w http.ResponseWriter, _ *http.Request, _ []byte) {
+			w.Header().Set("Content-Length", fmt.Sprint(len(completion)+1))
+			io.WriteString(w, after)
+		}
+	}
+	for name, c := range map[string]struct {
+		want    sighting
+		respond responder
+	}{
+		"the tap's answer":        {receipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
+		"the tap's 503":           {dark, answer(503, `{"error":{"message":"The request cannot be served now."}}`, nil)},
+		"the tap's 429":           {dark, answer(429, `{"error":{"message":"The server is at capacity."}}`, nil)},
+		"an empty answer":         {dark, answer(200, `{"choices":[{"message":{"content":""}}]}`, nil)},
+		"a proxy's error page":    {dark, answer(200, "<html>Bad gateway</html>", nil)},
+		"a cut within the body":   {dark, cut(completion[:50])},
+		"a cut at the last byte":  {dark, cut(completion)},
+		"a cut before the status": {dark, func(http.ResponseWriter, *http.Request, []byte) { panic(http.ErrAbortHandler) }},
+		"a timeout":               {dark, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() }},
+		"no receipt":              {unreceipted, answer(200, completion, nil)},
+		"output dressed as a 503": {unreceipted, answer(503, completion, nil)},
+		"a made-up receipt":       {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
+		"another tap's receipt":   {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
+		"another text's receipt":  {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
+		"an old probe's receipt":  {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", probeRequest(b.Accord), "hello") })},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			request, _ := io.ReadAll(r.Body)
+			c.respond(w, r, request)
+		}))
+		client := server.Client()
+		if name == "a timeout" {
+			client.Timeout = 50 * time.Millisecond
+		}
+		if got, _ := send(t.Context(), client, server.URL, probeRequest(b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
+			t.Errorf("%s counts as %q, want %q", name, got, c.want)
+		}
+		server.Close()
+		if got, _ := send(t.Context(), client, server.URL, probeRequest(b.Accord)).examine(b.Accord, "tap-0"); got != dark {
+			t.Errorf("a closed port counts as %q", got)
+		}
+	}
+}
+
+func FuzzProbeResponse(f *testing.F) {
+	b := newBench(f)
+	request := probeRequest(b.Accord)
+	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
+	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
+		if got, _ := (probing{request, response, receipt}).examine(b.Accord, "tap-0"); got == receipted {
+			t.Fatal("a receipt was forged")
+		}
+	})
+}

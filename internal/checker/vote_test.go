@@ -1,0 +1,217 @@
+package checker
+
+import (
+	"bytes"
+	"crypto/ecdh"
+	"crypto/hpke"
+	"encoding/binary"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+const marker = "the-user's-secret"
+
+type bench struct {
+	*nodetest.Cluster
+	t testing.TB
+}
+
+func newBench(t testing.TB) bench {
+	return bench{nodetest.New(t, nodetest.Counts{audit.Tap: 2}, func(terms *audit.Terms) {
+		terms.Models = []audit.Model{{Name: "nano", Digest: model.Named("nano").Digest()}, {Name: "huge", Digest: audit.Hash{7}}}
+	}), t}
+}
+
+// served returns an exchange that m answered to its end.
+func served(m *model.Model) *link.Opening {
+	o := &link.Opening{Exchange: link.Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: link.Request{
+		Model: "nano", MaxTokens: 200, Temperature: 1, IgnoreEOS: true, Prompt: link.AppendMessage(nil, link.User, []byte(marker)),
+	}}}
+	s := m.Begin(&o.Exchange)
+	for batch := 1; s.Ending() == audit.Open; batch++ {
+		s.Next(batch).AppendTo(&o.Answer, batch)
+	}
+	o.Answer.Model, o.Answer.Ending, o.Answer.State = model.Named("nano").Digest(), s.Ending(), s.State()
+	return o
+}
+
+var byRequest = audit.Sample{Epoch: 1, By: audit.ByRequest}
+
+// committed returns the record that a tap would have made of o.
+func (b bench) committed(o *link.Opening) *audit.Record {
+	return &audit.Record{Kind: audit.ExchangeRecord, Digest: audit.Digest(o.Hashes(b.Accord))}
+}
+
+func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
+	blob, err := o.Encrypt(b.Accord, sample)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return blob
+}
+
+func (b bench) judge(sample audit.Sample, record *audit.Record, blob []byte) (audit.Reason, error) {
+	return judge(b.Accord, b.Secrets["checker-0"].Opening, sample, record, blob, func(j *job) (result, error) {
+		return replay(b.t.Context(), b.Accord, j)
+	})
+}
+
+func (b bench) want(want audit.Reason, sample audit.Sample, record *audit.Record, blob []byte) {
+	b.t.Helper()
+	if got, err := b.judge(sample, record, blob); got != want || err != nil {
+		b.t.Errorf("the vote is %q, with the error %v; want %q", got, err, want)
+	}
+}
+
+// lies change an exchange before the tap commits to it.
+var lies = map[string]struct {
+	want audit.Reason
+	edit func(*link.Opening)
+}{
+	"none":                       {audit.Replayed, func(*link.Opening) {}},
+	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Ending, o.Answer.State = audit.Open, audit.Hash{} }},
+	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Named("nano").Reseeded(1)) }},
+	"one letter":                 {audit.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
+	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.State[0]++ }},
+	"another ending":             {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Ending = audit.Stop }},
+	"an undeclared digest":       {audit.UndeclaredModel, func(o *link.Opening) { o.Answer.Model[0]++ }},
+	"an undeclared name":         {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "secret" }},
+	"another model's digest":     {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "huge" }},
+	"more tokens than asked for": {audit.ImpossibleMetadata, func(o *link.Opening) { o.Exchange.MaxTokens-- }},
+}
+
+func TestEachLieGetsItsReason(t *testing.T) {
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			b, o := newBench(t), served(model.Named("nano"))
+			lie.edit(o)
+			b.want(lie.want, byRequest, b.committed(o), b.blob(byRequest, o))
+		})
+	}
+}
+
+func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
+	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Named("nano").Reseeded(1))
+	leaves := []audit.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}
+	honest.Leaves, forged.Leaves = leaves, leaves
+	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 20, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 20}}
+	first, second := audit.Sample{Epoch: 1, By: audit.ByByte, Position: 9}, audit.Sample{Epoch: 1, By: audit.ByByte, Position: 10}
+	b.want(audit.Replayed, first, frame, b.blob(first, honest))
+	b.want(audit.TextDiffers, second, frame, b.blob(second, forged))
+	b.want(audit.BadOpening, second, frame, b.blob(second, honest))
+}
+
+func TestWhatDoesNotOpenTheCommitmentIsAMissedReveal(t *testing.T) {
+	b, honest := newBench(t), served(model.Named("nano"))
+	record, blob := b.committed(honest), b.blob(byRequest, honest)
+	b.want(audit.BadOpening, byRequest, b.committed(served(model.Named("nano").Reseeded(1))), blob)
+	b.want(audit.BadOpening, audit.Sample{Epoch: 1, Index: 1}, record, blob)
+	b.want(audit.BadOpening, byRequest, record, blob[:len(blob)-1])
+	b.want(audit.BadOpening, byRequest, record, nil)
+}
+
+// An opening that cannot be parsed must not be quoted, since its vote goes to the office.
+func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
+	b, honest := newBench(t), served(model.Named("nano"))
+	encrypt := func(plain []byte) []byte {
+		key, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(b.Accord.OpeningKey[:])
+		if err != nil {
+			t.Fatal(err)
+		}
+		info := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b.Accord.Domain("opening"), 1), 0)
+		blob, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info, plain)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return blob
+	}
+	plain := canon.Encode(honest.Code)
+	b.want(audit.Replayed, byRequest, b.committed(honest), encrypt(plain))
+	for end := range plain {
+		b.want(audit.BadOpening, byRequest, b.committed(honest), encrypt(append(plain[:end:end], marker...)))
+	}
+	wire := audit.Marshal(&audit.Vote{Reason: audit.BadOpening + 1})
+	if audit.Unmarshal(wire, new(audit.Vote)) == nil {
+		t.Error("a vote can hold a reason that is not on the list")
+	}
+}
+
+// Were this taken for the checker's own fault, it would be retried for ever.
+func TestMetadataMeantToExhaustAReplayerIsAMismatch(t *testing.T) {
+	for name, size := range map[string]struct{ tokens, batch int }{"a million tokens": {1 << 20, 1}, "the largest batch": {200, 1<<16 - 1}} {
+		t.Run(name, func(t *testing.T) {
+			b, o := newBench(t), served(model.Named("nano"))
+			o.Exchange.MaxTokens = 1<<32 - 1
+			o.Answer.Text, o.Answer.Steps = bytes.Repeat([]byte("a"), size.tokens), bytes.Repeat(link.Steps{}.Append(size.batch, 1), size.tokens)
+			b.want(audit.ImpossibleMetadata, byRequest, b.committed(o), b.blob(byRequest, o))
+		})
+	}
+}
+
+func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
+	b, o := newBench(t), served(model.Named("nano"))
+	wantFault := func(fault string, reason audit.Reason, err error) {
+		if reason != audit.Undecided || err == nil || strings.Contains(err.Error(), marker) {
+			t.Errorf("with %s, the vote is %q and the error %v", fault, reason, err)
+		}
+	}
+	reason, err := judge(b.Accord, accord.NewSecret(), byRequest, b.committed(o), b.blob(byRequest, o), nil)
+	wantFault("the wrong opening key", reason, err)
+
+	lost := func(*job) (result, error) { return result{}, errors.New("lost") }
+	reason, err = judge(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), lost)
+	wantFault("a lost replayer", reason, err)
+
+	o.Exchange.Model, o.Answer.Model = "huge", audit.Hash{7}
+	reason, err = b.judge(byRequest, b.committed(o), b.blob(byRequest, o))
+	wantFault("declared weights that the replayer lacks", reason, err)
+}
+
+func TestAJobIsTheSameWhateverTextWasClaimed(t *testing.T) {
+	one, other := served(model.Named("nano")), served(model.Named("nano").Reseeded(1))
+	if bytes.Equal(one.Answer.Text, other.Answer.Text) || !bytes.Equal(canon.Encode(newJob(one).code), canon.Encode(newJob(other).code)) {
+		t.Error("a replayer can tell what the operator claimed")
+	}
+}
+
+// FuzzJudge lets the operator commit to any opening at all. It must always get a vote.
+func FuzzJudge(f *testing.F) {
+	cluster := newBench(f).Cluster
+	for _, lie := range lies {
+		o := served(model.Named("nano"))
+		lie.edit(o)
+		f.Add(canon.Encode(o.Code))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		b, o := bench{cluster, t}, new(link.Opening)
+		if canon.Decode(data, o.Code) != nil || o.Answer.Model == (audit.Hash{7}) {
+			return
+		}
+		if reason, err := b.judge(byRequest, b.committed(o), b.blob(byRequest, o)); reason == audit.Undecided || err != nil {
+			t.Fatalf("the vote is %q, with the error %v", reason, err)
+		}
+	})
+}
+
+func FuzzJob(f *testing.F) {
+	a := newBench(f).Accord
+	f.Add(canon.Encode(newJob(served(model.Named("nano"))).code))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var j job
+		if canon.Decode(data, j.code) != nil {
+			return
+		}
+		if !bytes.Equal(canon.Encode(j.code), data) {
+			t.Fatal("a job has two encodings")
+		}
+		replay(t.Context(), a, &j)
+	})
+}

@@ -1,0 +1,339 @@
+package console
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// A world is a ledger of hourly epochs on 64 links, as the console would have read it. All is well in a new one.
+type world struct {
+	epochs   []audit.Summary
+	findings []audit.Finding
+	links    []ledger.Link
+	read     time.Time
+	alarm    error
+}
+
+func newWorld(epochs int) *world {
+	w := &world{read: time.Now()}
+	half := audit.Verdicts{Challenges: 1500, Match: 1500}
+	for i := range epochs {
+		w.epochs = append(w.epochs, audit.Summary{
+			Epoch: uint64(i + 1), Time: w.read.Add(-time.Duration(epochs-1-i)*time.Hour - time.Minute), Length: time.Hour,
+			Totals: audit.Totals{Exchanges: 100e6 + rand.Uint64N(44e6), Bytes: 80e9 + rand.Uint64N(40e9)},
+			Drawn:  true, Reveals: 3000, ByRequest: half, ByByte: half, Bundle: audit.Hash{1},
+			Turnout: []audit.Turnout{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
+		})
+	}
+	for i := range 64 {
+		w.links = append(w.links, ledger.Link{Tap: fmt.Sprint("tap-", i), Lane: 1})
+	}
+	return w
+}
+
+// find records a finding with evidence for every cause. Nothing here checks signatures.
+func (w *world) find(cause audit.Cause, subject string, lane uint64, ago time.Duration) {
+	head := audit.Head{Lane: audit.LaneID{Tap: subject, Number: lane}, Size: 1}
+	w.findings = append(w.findings, audit.Finding{
+		Cause: cause, Subject: subject, Lane: lane, Epoch: 1, Time: w.read.Add(-ago), Length: time.Minute,
+		Head: &head, Next: new(audit.LaneOpening), Probes: []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
+		Lack: &audit.Lack{Head: &head}, Fork: &audit.Fork{Short: head, Long: head}, Votes: make([]audit.Vote, 3),
+	})
+}
+
+func (w *world) console(t testing.TB, o Options) *console {
+	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64}, func(terms *audit.Terms) {
+		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
+	})
+	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
+	s := new(snapshot).with(w.epochs, w.findings)
+	s.read, s.links = w.read, w.links
+	c.snapshot.Store(s)
+	for i := range *c.replicas.Load() {
+		(*c.replicas.Load())[i].Serving = true
+	}
+	return c
+}
+
+// do makes a request from the office's own machine, unless an edit says otherwise.
+func (c *console) do(method, path, body string, edits ...func(*http.Request)) *httptest.ResponseRecorder {
+	r, w := httptest.NewRequest(method, "http://127.0.0.1:8000"+path, strings.NewReader(body)), httptest.NewRecorder()
+	r.RemoteAddr = "127.0.0.1:9"
+	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	for _, edit := range edits {
+		edit(r)
+	}
+	c.handler().ServeHTTP(w, r)
+	return w
+}
+
+func get[T any](t *testing.T, c *console, path string) (value T) {
+	t.Helper()
+	w := c.do("GET", apiPrefix+path, "")
+	if err := json.Unmarshal(w.Body.Bytes(), &value); err != nil || w.Code != http.StatusOK {
+		t.Fatalf("%s: status %d, %v", path, w.Code, err)
+	}
+	return value
+}
+
+func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
+	unfinish := func(e *audit.Summary) {
+		e.Bundle, e.ByByte.Match, e.Turnout[1].Votes, e.Turnout[2].Votes = audit.Hash{}, 0, 1500, 1500
+	}
+	for name, c := range map[string]struct {
+		standing, attention string
+		edit                func(*world)
+	}{
+		"all is well":              {"compliant", "", func(*world) {}},
+		"an epoch being checked":   {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
+		"an outage":                {"compliant", "", func(w *world) { w.find(audit.TapSilent, "tap-1", 1, day); w.find(audit.TapReturned, "tap-1", 1, day) }},
+		"a dissent":                {"compliant", "checker-2 disagreed", func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }},
+		"a mismatch long ago":      {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"one mismatch":             {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"one missed reveal":        {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = audit.Verdicts{Challenges: 1, Missed: 1} }},
+		"a bypass":                 {"not-compliant", "around tap-9", func(w *world) { w.find(audit.Bypassed, "tap-9", 1, day) }},
+		"a bypass, and now blind":  {"not-compliant", "around tap-9", func(w *world) { w.read = w.read.Add(-time.Minute); w.find(audit.Bypassed, "tap-9", 1, day) }},
+		"no epochs":                {"unconfirmed", "", func(w *world) { w.epochs = nil }},
+		"the ledger never read":    {"unconfirmed", "not yet been able", func(w *world) { *w = world{} }},
+		"the ledger out of reach":  {"unconfirmed", "not been able to read", func(w *world) { w.read = w.read.Add(-time.Minute) }},
+		"history rewritten":        {"unconfirmed", "stopped drawing", func(w *world) { w.alarm = errors.New("rewritten") }},
+		"a silent link":            {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Gap = true }},
+		"a tap that never started": {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Lane = 0 }},
+		"sealing has stalled":      {"unconfirmed", "No epoch has been sealed for 5 hours", func(w *world) { w.epochs = w.epochs[:995] }},
+		"two checkers long away":   {"unconfirmed", "Epoch 991 still lacks verdicts", func(w *world) { unfinish(&w.epochs[990]) }},
+	} {
+		w := newWorld(1000)
+		c.edit(w)
+		console := w.console(t, Options{})
+		o := get[Overview](t, console, "/overview")
+		if o.Standing != c.standing || (len(o.Attention) == 0) != (c.attention == "") || c.attention != "" && !strings.Contains(o.Attention[0].Text, c.attention) {
+			t.Errorf("%s: %s, with %+v", name, o.Standing, o.Attention)
+		}
+		if page := console.do("GET", "/", "").Body.String(); !strings.Contains(page, labels[c.standing].Text) {
+			t.Errorf("%s: the page does not say what the API does", name)
+		}
+	}
+}
+
+func TestAssuranceCountsPendingChallengesAsFailures(t *testing.T) {
+	w := newWorld(3)
+	w.epochs[2].ByRequest.Match, w.epochs[2].Bundle = 0, audit.Hash{}
+	c := w.console(t, Options{})
+	// 1,500 clean samples bound a share at 1 - 0.05^(1/1500), which is just under 0.2%.
+	if got := get[Assurance](t, c, "/assurance?from=2&to=2").At(0.95); percent(got.Requests.Share) != "0.2%" || percent(got.Bytes.Share) != "0.2%" {
+		t.Errorf("one clean epoch gives %+v", got)
+	}
+	if got := get[Assurance](t, c, "/assurance"); got.From != 1 || got.To != 2 {
+		t.Errorf("the default range is %d to %d", got.From, got.To)
+	}
+	if got := get[Assurance](t, c, "/assurance?to=3").At(0.95); got.Requests.Share < 0.25 {
+		t.Errorf("with a third of the challenges pending, at most %v is bad", got.Requests.Share)
+	}
+}
+
+func TestEveryCauseHasAPageAndAReport(t *testing.T) {
+	w := newWorld(1)
+	for cause := range audit.InputOverBudget + 1 {
+		if wordings[cause.String()].Advice == "" {
+			t.Errorf("%s has no words", cause)
+		}
+		if cause != audit.Dissented { // which needs the replicas' bundle
+			w.find(cause, "tap-0", 1, time.Hour)
+		}
+	}
+	c := w.console(t, Options{})
+	for _, f := range get[FindingList](t, c, "/findings").Findings {
+		for _, prefix := range []string{"/findings/", "/reports/"} {
+			if page := c.do("GET", prefix+f.ID, ""); page.Code != http.StatusOK || !strings.Contains(page.Body.String(), f.Title) {
+				t.Errorf("%s%s: status %d", prefix, f.ID, page.Code)
+			}
+		}
+	}
+}
+
+func TestBadAddressesGetClearErrors(t *testing.T) {
+	c := newWorld(3).console(t, Options{})
+	for path, want := range map[string]int{
+		"/epochs/0": 404, "/epochs/4": 404, "/epochs/x": 404, "/findings/x": 404, "/evidence/x": 404, "/x": 404,
+		"/epochs?limit=-1": 400, "/overview?period=x": 400, "/assurance?from=0": 400, "/assurance?to=4": 400, "/assurance?from=3&to=1": 400,
+		"/epochs?offset=99": 200, "/epochs?to=99": 200,
+	} {
+		if w := c.do("GET", apiPrefix+path, ""); w.Code != want || (want != 200) != strings.HasPrefix(w.Body.String(), `{"error":`) {
+			t.Errorf("%s: status %d, %s", path, w.Code, w.Body)
+		}
+	}
+}
+
+// year has 8,760 epochs and an outage on every link in every week.
+func year() *world {
+	w := newWorld(365 * 24)
+	for week := range uint64(52) {
+		for i, l := range w.links {
+			w.find(audit.TapReturned, l.Tap, week+1, time.Duration(52-week)*7*day-time.Duration(i)*time.Hour)
+		}
+	}
+	return w
+}
+
+var yearPages = []string{"/", "/?period=all", "/epochs", "/epochs?offset=8000", "/findings"}
+
+func TestAYearOfEpochsIsQuick(t *testing.T) {
+	c := year().console(t, Options{})
+	for _, path := range yearPages {
+		start := time.Now()
+		w := c.do("GET", path, "")
+		if took := time.Since(start); w.Code != http.StatusOK || took > 10*time.Second || w.Body.Len() > 1<<20 {
+			t.Errorf("%s: status %d, %d bytes in %v", path, w.Code, w.Body.Len(), took)
+		}
+	}
+	seen := 0
+	for query := "?limit=1000"; query != ""; {
+		page := get[EpochList](t, c, "/epochs"+query)
+		for _, e := range page.Epochs {
+			if seen++; e.Epoch != uint64(8761-seen) {
+				t.Fatalf("epoch %d is in place %d", e.Epoch, seen)
+			}
+		}
+		query = page.Next
+	}
+	if seen != 8760 {
+		t.Errorf("the pages hold %d epochs", seen)
+	}
+}
+
+func BenchmarkAYearOfEpochs(b *testing.B) {
+	c := year().console(b, Options{})
+	for _, path := range yearPages {
+		b.Run(url.QueryEscape(path), func(b *testing.B) {
+			for b.Loop() {
+				b.SetBytes(int64(c.do("GET", path, "").Body.Len()))
+			}
+		})
+	}
+}
+
+func TestOffLoopbackTheConsoleNeedsTheToken(t *testing.T) {
+	const token = "a-long-random-token"
+	header := func(name, value string) func(*http.Request) {
+		return func(r *http.Request) { r.Header.Set(name, value) }
+	}
+	remote := func(r *http.Request) { r.RemoteAddr = "192.0.2.1:9" }
+	open, locked := newWorld(1).console(t, Options{}), newWorld(1).console(t, Options{Token: token})
+	login := locked.do("POST", "/login", "next=/epochs&token="+token)
+	if login.Code != http.StatusSeeOther || login.Header().Get("Location") != "/epochs" {
+		t.Fatalf("logging in gave status %d", login.Code)
+	}
+	session := login.Result().Cookies()[0].Value
+	cookie := func(value string) func(*http.Request) { return header("Cookie", sessionCookie+"="+value) }
+	for name, c := range map[string]struct {
+		console *console
+		want    int
+		edit    func(*http.Request)
+	}{
+		"no token set, this machine":    {open, 200, func(*http.Request) {}},
+		"no token set, another machine": {open, 403, remote},
+		"no token set, a proxy":         {open, 403, header("X-Forwarded-For", "192.0.2.1")},
+		"no token set, a rebound name":  {open, 403, func(r *http.Request) { r.Host = "evil.example" }},
+		"no token set, an empty one":    {open, 403, func(r *http.Request) { remote(r); cookie(open.session(1 << 40))(r) }},
+		"nothing":                       {locked, 401, func(*http.Request) {}},
+		"the token":                     {locked, 200, header("Authorization", "Bearer "+token)},
+		"another token":                 {locked, 401, header("Authorization", "Bearer "+token[1:])},
+		"a session":                     {locked, 200, cookie(session)},
+		"a lengthened session":          {locked, 401, cookie("9" + session)},
+		"an expired session":            {locked, 401, cookie(locked.session(time.Now().Unix() - 1))},
+	} {
+		for _, path := range []string{"/", "/epochs", apiPrefix + "/overview", apiPrefix + "/findings"} {
+			if w := c.console.do("GET", path, "", c.edit); w.Code != c.want || c.want != 200 && strings.Contains(w.Body.String(), "tap-0") {
+				t.Errorf("%s, %s: status %d, want %d", name, path, w.Code, c.want)
+			}
+		}
+	}
+	if w := locked.do("GET", "/checkpoint", "", remote); w.Code != http.StatusOK {
+		t.Errorf("checkpoints are not public: status %d", w.Code)
+	}
+	if w := locked.do("POST", "/login", "token=wrong"); w.Code != http.StatusUnauthorized || len(w.Result().Cookies()) > 0 {
+		t.Errorf("a wrong token gave status %d", w.Code)
+	}
+	for _, next := range []string{"//evil.example", `/\evil.example`, "https://evil.example", "/\t/evil.example"} {
+		if to := locked.do("POST", "/login", "token="+token+"&next="+url.QueryEscape(next)).Header().Get("Location"); to != "/" {
+			t.Errorf("logging in leads to %q", to)
+		}
+	}
+}
+
+func TestTheWebhookGetsEachFindingThroughFailuresAndRestarts(t *testing.T) {
+	var taken []string
+	refuse := "tap-returned/tap-0/1"
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var f Finding
+		if json.NewDecoder(r.Body).Decode(&f); f.ID == refuse {
+			w.WriteHeader(http.StatusInternalServerError)
+		} else {
+			taken = append(taken, f.ID)
+		}
+	}))
+	defer receiver.Close()
+	w := newWorld(1)
+	w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1}
+	w.find(audit.TapReturned, "tap-0", 1, day)
+	w.find(audit.Bypassed, "tap-1", 1, time.Hour)
+	c := w.console(t, Options{Webhook: receiver.URL + "/secret"})
+	restart := func() error {
+		c.self.Metrics = newWorld(0).console(t, Options{}).self.Metrics
+		h, err := newWebhook(c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return h.deliver(t.Context())
+	}
+	if restart() == nil {
+		t.Error("a refusal was not reported")
+	}
+	refuse = ""
+	if err := errors.Join(restart(), restart()); err != nil {
+		t.Error(err)
+	}
+	if got, want := strings.Join(taken, " "), "bypassed/tap-1/1 mismatch/operator/1 tap-returned/tap-0/1"; got != want {
+		t.Errorf("the webhook took %s, want %s", got, want)
+	}
+	receiver.Close()
+	c.self.Dir = t.TempDir()
+	if err := restart(); err == nil || strings.Contains(err.Error(), "secret") {
+		t.Errorf("with the receiver gone, the error is %v", err)
+	}
+}
+
+// FuzzComplaint checks that nothing but a tap's own signature gets past the console, and that it repeats nothing.
+func FuzzComplaint(f *testing.F) {
+	c := newWorld(0).console(f, Options{})
+	unsigned, _ := json.Marshal(complaint{audit.Marshal(&audit.Release{Lane: audit.LaneID{Tap: "secret"}, Signed: audit.Signed{Signer: "secret"}})})
+	f.Add(unsigned)
+	f.Add([]byte(`{"receipt": "ts1.secret"}`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if w := c.do("POST", ComplaintPath, string(body)); w.Code != http.StatusBadRequest || bytes.Contains(w.Body.Bytes(), []byte("secret")) {
+			t.Fatalf("status %d, %s", w.Code, w.Body)
+		}
+	})
+}
+
+func TestSharesAreRoundedUp(t *testing.T) {
+	for share, want := range map[float64]string{0: "0%", 1: "100%", 0.95: "95%", 0.001: "0.1%", 0.00101: "0.11%", 0.0999: "10%", 2.281e-7: "0.000023%"} {
+		if got := percent(share); got != want {
+			t.Errorf("%v is shown as %s, want %s", share, got, want)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package office
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// history returns the seals of epochs 1 to n, at their own indexes. Histories with different lengths share no root.
+func history(a *audit.Accord, n int, length time.Duration) []*audit.Seal {
+	seals := []*audit.Seal{nil, {Epoch: 1, Previous: a.ID(), Length: length}}
+	for last := seals[1]; len(seals) <= n; last = seals[len(seals)-1] {
+		seals = append(seals, &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Length: length})
+	}
+	return seals
+}
+
+func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
+	a := nodetest.New(t, nil).Accord
+	ours, theirs := history(a, 5, time.Second), history(a, 5, time.Minute)
+	lane := []audit.Entry{{Head: audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 9}}}
+	open := &audit.Seal{Epoch: 1, Previous: a.ID(), Cut: lane}
+	for name, c := range map[string]struct {
+		ok      bool
+		last    *audit.Seal
+		between []*audit.Seal
+		seal    *audit.Seal
+	}{
+		"the first":                    {true, nil, nil, ours[1]},
+		"the next":                     {true, ours[1], nil, ours[2]},
+		"the same, after a crash":      {true, ours[2], nil, ours[2]},
+		"after an empty disk":          {true, nil, ours[1:5], ours[5]},
+		"after an old disk":            {true, ours[2], ours[3:5], ours[5]},
+		"the same epoch, rewritten":    {false, ours[2], nil, theirs[2]},
+		"the next of another history":  {false, ours[1], nil, theirs[2]},
+		"a second epoch 1":             {false, ours[2], nil, theirs[1]},
+		"an epoch skipped":             {false, ours[1], nil, ours[3]},
+		"a lane dropped":               {false, open, nil, &audit.Seal{Epoch: 2, Previous: open.Root()}},
+		"an old disk, another history": {false, ours[2], theirs[3:5], theirs[5]},
+		"a chain that ends elsewhere":  {false, nil, ours[1:5], theirs[5]},
+		"a chain with a hole":          {false, nil, ours[1:4], ours[5]},
+	} {
+		var between []audit.Summary
+		for _, s := range c.between {
+			between = append(between, audit.Summary{Epoch: s.Epoch, Root: s.Root(), Previous: s.Previous})
+		}
+		if err := extends(a, c.last, between, c.seal); (err == nil) != c.ok {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestADamagedFileCountsAsAnEmptyDisk(t *testing.T) {
+	self := nodetest.New(t, nil).Self("office-0")
+	seal := history(self.Accord(), 3, time.Second)[3]
+	if err := saveAccepted(self, seal); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := loadAccepted(self); err != nil || got.Root() != seal.Root() {
+		t.Fatalf("loaded %v, %v", got, err)
+	}
+	path := filepath.Join(self.Dir, acceptedFile)
+	good, _ := os.ReadFile(path)
+	for i := range good {
+		flipped := append([]byte{}, good...)
+		flipped[i] ^= 1
+		for _, bad := range [][]byte{flipped, good[:i]} {
+			if err := os.WriteFile(path, bad, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if got, err := loadAccepted(self); got != nil || err != nil {
+				t.Fatalf("with damage at byte %d, loaded %v, %v", i, got, err)
+			}
+		}
+	}
+}
