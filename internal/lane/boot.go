@@ -210,6 +210,7 @@ func (b *boot) drop(through uint64) error {
 
 // scrub rehashes everything once. It reports the bytes of each step to pace, and stops if that returns false.
 func (b *boot) scrub(pace func(bytes int64) bool) {
+	b.shelf.Checkpoint() // replaces the snapshot and the journal, rot and all; a failure ends the boot
 	for _, id := range b.shelf.Lanes() {
 		_, tree := b.shelf.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {

@@ -24,11 +24,13 @@ var (
 	schedules = flag.Int("schedules", 0, "how many schedules of the simulation to run")
 )
 
+const longSchedules = 4000
+
 // TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
 func TestSimulation(t *testing.T) {
 	n := 24
 	if os.Getenv("TAPSEAL_LONG") != "" {
-		n = 4000
+		n = longSchedules
 	}
 	if *schedules > 0 {
 		n = *schedules
@@ -40,10 +42,10 @@ func TestSimulation(t *testing.T) {
 	}
 	workers := runtime.GOMAXPROCS(0)
 	for worker := range workers {
-		t.Run(fmt.Sprint(worker), func(t *testing.T) {
-			t.Parallel()
-			for seed := worker; seed < n; seed += workers {
-				simulate(t, keys, seed, nil)
+		t.Run(fmt.Sprint(worker), func(share *testing.T) {
+			share.Parallel()
+			for seed := worker; seed < n && !t.Failed(); seed += workers {
+				simulate(share, keys, seed, nil)
 			}
 		})
 	}
@@ -52,7 +54,8 @@ func TestSimulation(t *testing.T) {
 func TestASeedGivesOneSchedule(t *testing.T) {
 	t.Parallel()
 	for seed := range 2 {
-		if simulate(t, simulationKeys(t), seed, nil) != simulate(t, simulationKeys(t), seed, nil) {
+		first := simulate(t, simulationKeys(t), seed, nil)
+		if first != simulate(t, simulationKeys(t), seed, nil) {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
 	}
@@ -147,7 +150,9 @@ func (s *schedule) work(r *replica) {
 			s.dropped = max(s.dropped, through)
 			b.drop(through)
 		}
-		b.scrub(func(int64) bool { return true })
+		if s.calm || s.chance(0.3) {
+			b.scrub(func(int64) bool { return true })
+		}
 	})
 	every(time.Second, func() { s.read(b, pick(s.world, s.lanes...)) })
 }
@@ -335,7 +340,7 @@ func (s *schedule) recover() {
 	s.calm, s.tending, s.onReply, s.loss, s.dawdle = true, true, nil, 0, 0
 	for _, r := range s.replicas {
 		if r.disk.FailAfter(-1, false); r.bad && !r.fresh && r.boot != nil {
-			s.restart(r) // a flipped bit in the journal shows only at a start
+			s.restart(r) // the way in which this test knows that a disk is good again
 		}
 	}
 	s.run(time.Second)

@@ -24,8 +24,8 @@ import (
 
 const (
 	tendEvery  = time.Second
-	scrubRate  = 16 << 20        // bytes a second: the full load's receipt window in a quarter of an hour
-	scrubEvery = 5 * time.Second // between passes
+	scrubRate  = 16 << 20         // bytes a second: the full load's receipt window in a quarter of an hour
+	scrubEvery = 10 * time.Second // between passes
 )
 
 // folder returns where a replica with the given data folder keeps its lanes and blobs.

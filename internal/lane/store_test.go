@@ -1,16 +1,24 @@
 package lane
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // A rig is replicas in this process, with real disks and real gRPC.
@@ -132,5 +140,157 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 			t.Fatalf("asked for record %d, and got %d", i, p.Index)
 		}
 		must(t, audit.CheckPath(audit.LeafHash(want.Append(nil)), p.Index, head.Size, p.Path, head.Root))
+	}
+}
+
+func TestAWriterRefusesWithoutAMajorityAndResumes(t *testing.T) {
+	r, h := newRig(t, 3, Hooks{}), new(history)
+	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	commit(t, w, h, 10)
+	r.stops[0]()
+	commit(t, w, h, 10)
+	r.stops[1]()
+	w.Append(h.more(1))
+	if err := w.Wait(t.Context(), 21); err != ErrNoMajority || w.Err() != ErrNoMajority {
+		t.Fatalf("with one replica of three, Wait gives %v and Err %v", err, w.Err())
+	}
+	must(t, w.Wait(t.Context(), 20))
+
+	r.start(0)
+	r.start(1)
+	eventually(t, "the writer resumes", func() bool { return w.Err() == nil })
+	must(t, w.Wait(t.Context(), 21))
+}
+
+func TestAWriterKeepsLittleForADeadReplicaWhichCatchesUpAnyway(t *testing.T) {
+	r, h := newRig(t, 3, Hooks{}), new(history)
+	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	r.stops[2]()
+	must(t, os.RemoveAll(r.stores[2].self.Dir))
+	for range 20 {
+		commit(t, w, h, 3000)
+	}
+	w.mu.Lock()
+	kept, batches := len(w.sender.records)/audit.RecordSize, len(w.sender.batches)
+	w.mu.Unlock()
+	if uint64(kept) > usualLimits.backlog || batches > 1 {
+		t.Errorf("the writer keeps %d committed records in %d batches", kept, batches)
+	}
+
+	r.start(2)
+	r.ready()
+	r.stops[0]()
+	commit(t, w, h, 1)
+	r.stops[2]()
+	report, err := Check(r.stores[2].self.Dir, r.Accord)
+	if err != nil || len(report.Problems) > 0 || report.Records != uint64(len(h.records)) {
+		t.Fatalf("the wiped replica has %+v, %v", report, err)
+	}
+}
+
+func TestAStoreStartsOverWhenItsFolderVanishes(t *testing.T) {
+	r, h := newRig(t, 3, Hooks{}), new(history)
+	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	commit(t, w, h, 1000)
+	was := r.stores[0].boot.Load()
+	must(t, os.Rename(r.stores[0].self.Dir, filepath.Join(t.TempDir(), "gone")))
+	commit(t, w, h, 1)
+	eventually(t, "it has a new boot", func() bool { b, _ := r.stores[0].ready(); return b != nil && b != was })
+	r.stops[1]()
+	commit(t, w, h, 1)
+}
+
+func TestAFenceStopsTheWriter(t *testing.T) {
+	r, h := newRig(t, 5, Hooks{}), new(history)
+	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	commit(t, w, h, 7)
+	head := r.cut(4, Edge{Previous: audit.Head{Lane: firstLane}, Fence: true})
+	w.Append(h.more(1))
+	eventually(t, "the writer hears of it", func() bool { return w.Wait(t.Context(), 8) == ErrFenced })
+	if _, committed := w.Sizes(); head.Size != 7 || committed != 7 {
+		t.Fatalf("fenced at %d, with %d committed", head.Size, committed)
+	}
+}
+
+func TestThousandsOfBlobs(t *testing.T) {
+	r := newRig(t, 3, Hooks{})
+	r.stops[2]()
+	blobs := make([][]byte, 3000)
+	for i := range blobs {
+		blobs[i] = bytes.Repeat(fmt.Appendf(nil, "%08d", i), 500)
+	}
+	start := time.Now()
+	hashes, err := r.stores[0].PutBlobs(t.Context(), 7, blobs...)
+	must(t, err)
+	t.Logf("3,000 blobs of 4 KB took %v", time.Since(start))
+	bundle, err := r.stores[1].PutBlobs(t.Context(), Permanent, []byte("a bundle"))
+	must(t, err)
+
+	r.start(2)
+	r.ready()
+	if _, err := r.stores[2].Blob(t.Context(), 7, audit.Hash{1}); !errors.Is(err, ErrNoBlob) && !errors.Is(err, ErrNoMajority) {
+		t.Fatalf("a blob that was never put gives %v", err)
+	}
+	must(t, r.stores[0].DropBlobs(6))
+	r.stops[0]()
+	r.stops[1]()
+	for i, hash := range hashes {
+		if data, err := r.stores[2].Blob(t.Context(), 7, hash); err != nil || !bytes.Equal(data, blobs[i]) {
+			t.Fatalf("blob %d: %v", i, err)
+		}
+	}
+	if err := r.stores[2].Writable(t.Context()); !errors.Is(err, ErrNoMajority) {
+		t.Fatalf("with one replica of three, Writable gives %v", err)
+	}
+	must(t, r.stores[2].DropBlobs(7))
+	if _, err := r.stores[2].Blob(t.Context(), 7, hashes[0]); !errors.Is(err, ErrDropped) {
+		t.Fatalf("a dropped blob gives %v", err)
+	}
+	_, err = r.stores[2].Blob(t.Context(), Permanent, bundle[0])
+	must(t, err)
+}
+
+func TestBadBatchesAreRejected(t *testing.T) {
+	r, h := newRig(t, 3, Hooks{}), new(history)
+	good := func() *pb.Batch {
+		s := newSender(firstLane, 3, r.Self("tap-0").Sign, usualLimits)
+		s.add(h.records, h.tally, 0)
+		return s.next(0, 0)
+	}
+	h.more(3)
+	send := func(from string, batch *pb.Batch) (*pb.Ack, error) {
+		call, err := pb.NewLanesClient(r.Self(from).Dial("replica-0")).Append(t.Context())
+		must(t, err)
+		call.Send(batch) // a failure shows in Recv
+		return call.Recv()
+	}
+	for name, tc := range map[string]struct {
+		from  string
+		spoil func(*pb.Batch)
+		code  codes.Code
+	}{
+		"another tap":      {"tap-1", func(*pb.Batch) {}, codes.InvalidArgument},
+		"a gateway":        {"gateway-0", func(*pb.Batch) {}, codes.PermissionDenied},
+		"a bad signature":  {"tap-0", func(b *pb.Batch) { b.Head[len(b.Head)-1] ^= 1 }, codes.InvalidArgument},
+		"half a head":      {"tap-0", func(b *pb.Batch) { b.Head = b.Head[:50] }, codes.InvalidArgument},
+		"half a record":    {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:100] }, codes.InvalidArgument},
+		"too many records": {"tap-0", func(b *pb.Batch) { b.From = 1 }, codes.InvalidArgument},
+		"too few records":  {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:audit.RecordSize] }, codes.OK},
+		"a changed record": {"tap-0", func(b *pb.Batch) { b.Records[40] ^= 1 }, codes.OK},
+	} {
+		batch := good()
+		tc.spoil(batch)
+		if ack, err := send(tc.from, batch); status.Code(err) != tc.code || err == nil && ack.Status != pb.Ack_DIVERGED {
+			t.Errorf("%s: got %v, %v", name, ack, err)
+		}
+	}
+	if _, tree := r.stores[0].boot.Load().shelf.Lane(firstLane); tree.Size() != 0 {
+		t.Fatal("a bad batch left records behind")
+	}
+	if ack, err := send("tap-0", good()); ack.GetStatus() != pb.Ack_HELD {
+		t.Fatalf("the good batch got %v, %v", ack, err)
+	}
+	if _, err := pb.NewLanesClient(r.Self("office-0").Dial("replica-0")).Ask(t.Context(), inventory); status.Code(err) != codes.PermissionDenied {
+		t.Fatalf("the office may ask what only replicas may: %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,9 +16,8 @@ import (
 // under way writes everything that is pending, as one frame, and syncs once.
 //
 // Its generations take turns in two files, which are overwritten in place, because that makes a
-// sync much cheaper than growing a file does. Each frame's checksum continues the one before,
-// starting from the generation's seed, so what an earlier generation left behind is never taken
-// for an entry.
+// sync much cheaper than growing a file does. Each frame names its generation, so what an
+// earlier one left behind is never taken for an entry.
 type journal struct {
 	disk disk.Disk
 
@@ -34,19 +34,14 @@ type journal struct {
 type position struct {
 	generation uint64
 	offset     int64
-	sum        uint32
 }
 
-const frameHeader = 8 // the length of the entries, and their checksum
+const frameHeader = 16 // the generation, the checksum of the rest, and the length of the entries
 
 func journalFile(generation uint64) string { return fmt.Sprintf("journal.%d", generation%2) }
 
-func startOf(generation uint64) position {
-	return position{generation: generation, sum: disk.Checksum(0, binary.BigEndian.AppendUint64(nil, generation))}
-}
-
 func newJournal(d disk.Disk, generation uint64) *journal {
-	j := &journal{disk: d, at: startOf(generation), pending: make([]byte, frameHeader), spare: make([]byte, frameHeader)}
+	j := &journal{disk: d, at: position{generation: generation}, pending: make([]byte, frameHeader), spare: make([]byte, frameHeader)}
 	j.idle.L = &j.mu
 	return j
 }
@@ -100,9 +95,10 @@ func (j *journal) sync() error {
 
 func (p *position) write(d disk.Disk, frame []byte) error {
 	file, offset := journalFile(p.generation), p.offset
-	p.offset, p.sum = offset+int64(len(frame)), disk.Checksum(p.sum, frame[frameHeader:])
-	binary.BigEndian.PutUint32(frame, uint32(len(frame)-frameHeader))
-	binary.BigEndian.PutUint32(frame[4:], p.sum)
+	p.offset += int64(len(frame))
+	binary.BigEndian.PutUint64(frame, p.generation)
+	binary.BigEndian.PutUint32(frame[12:], uint32(len(frame)-frameHeader))
+	binary.BigEndian.PutUint32(frame[8:], disk.Checksum(0, frame[12:]))
 	if err := d.Write(file, offset, frame); err != nil {
 		return err
 	}
@@ -116,7 +112,7 @@ func (j *journal) rotate() (generation uint64) {
 	for j.writing {
 		j.idle.Wait()
 	}
-	j.at = startOf(j.at.generation + 1)
+	j.at = position{generation: j.at.generation + 1}
 	return j.at.generation
 }
 
@@ -137,29 +133,21 @@ func (j *journal) fail(err error) error {
 	return j.err
 }
 
-// readJournal returns a generation's frames up to the first that is torn, stale or damaged.
-// Damage in the middle thus looks like an old disk, which every start assumes anyway.
-// It is reported if the next frame shows that the bad one was once whole.
+// readJournal returns the entries of a generation's frames, up to the first that is torn, stale or damaged.
+// Damage thus looks like an old disk, which every start assumes anyway. It is reported if a later frame
+// follows, since that is written only once the one before is synced.
 func readJournal(d disk.Disk, generation uint64) (frames [][]byte, damaged bool) {
 	data, err := disk.ReadFile(d, journalFile(generation))
 	if err != nil {
 		return nil, true
 	}
-	for sum := startOf(generation).sum; len(data) > frameHeader; {
-		n, stored := uint64(binary.BigEndian.Uint32(data)), binary.BigEndian.Uint32(data[4:])
-		if data = data[frameHeader:]; n == 0 || n > uint64(len(data)) {
-			break
+	tag := binary.BigEndian.AppendUint64(nil, generation)
+	for len(data) > frameHeader {
+		end := frameHeader + int(binary.BigEndian.Uint32(data[12:]))
+		if !bytes.HasPrefix(data, tag) || end > len(data) || disk.Checksum(0, data[12:end]) != binary.BigEndian.Uint32(data[8:]) {
+			return frames, bytes.Contains(data[1:], tag)
 		}
-		whole := disk.Checksum(sum, data[:n]) == stored
-		if damaged {
-			return frames, whole
-		}
-		if damaged = !whole; whole {
-			frames = append(frames, data[:n])
-		} else if len(frames) == 0 {
-			break // most likely an earlier generation, whose frames follow each other too
-		}
-		sum, data = stored, data[n:]
+		frames, data = append(frames, data[frameHeader:end]), data[end:]
 	}
 	return frames, false
 }

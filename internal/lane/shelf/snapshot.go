@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -45,7 +46,7 @@ func Create(d disk.Disk, accord audit.Hash) error {
 	if err := s.journal.reserve(1); err != nil {
 		return err
 	}
-	return s.snapshot(0)
+	return s.snapshot(math.MaxUint64 / 3) // a generation that no frame has
 }
 
 // Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond

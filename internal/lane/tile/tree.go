@@ -97,9 +97,9 @@ func (t *Tree) Extend(records []byte) {
 
 // Save writes the tiles that Extend filled, and returns the files that now need a sync.
 func (t *Tree) Save() (files []string, err error) {
-	n := t.Size()/Records - uint64(len(t.unsaved))
-	for i, tile := range t.unsaved {
-		file, err := t.write(n+uint64(i), tile)
+	first, end := t.Full()
+	for n := max(first, end-uint64(len(t.unsaved))); n < end; n++ {
+		file, err := t.write(n, t.unsaved[len(t.unsaved)-int(end-n)])
 		if err != nil {
 			return nil, err
 		}
@@ -143,7 +143,7 @@ func (t *Tree) read(n uint64) ([]byte, error) {
 	case n == end:
 		return t.Tail(), nil
 	case end-n <= uint64(len(t.unsaved)):
-		return t.unsaved[uint64(len(t.unsaved))-(end-n)], nil
+		return t.unsaved[len(t.unsaved)-int(end-n)], nil
 	}
 	file, offset := t.place(n)
 	buf := make([]byte, Bytes)

@@ -1,0 +1,94 @@
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/lane/disk"
+	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
+)
+
+var three = [][]byte{[]byte("one"), []byte("two"), []byte("three")}
+
+func filled(t testing.TB) (d *disktest.Disk, s *Store, file string) {
+	d = disktest.New()
+	s, _, err := Open(d)
+	if err == nil {
+		err = s.Put(1, three)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d, s, s.Packs()[0].File
+}
+
+func TestAFlipAnywhereCostsAtMostOneBlob(t *testing.T) {
+	d, whole, file := filled(t)
+	size, _ := d.Size(file)
+	for i := range int(size) {
+		d, s, _ := filled(t)
+		d.Flip(file, 8*i)
+		if _, problems, _ := Check(d); len(problems) != 1 {
+			t.Fatalf("Check misses a flip in byte %d", i)
+		}
+		if _, damaged, err := s.Scrub(Pack{1, file}); !damaged || err != nil || len(s.List(1)) < 2 {
+			t.Fatalf("a flip in byte %d leaves %d blobs: %v", i, len(s.List(1)), err)
+		}
+		if err := s.Put(1, three); err != nil || !slices.Equal(s.Summaries(), whole.Summaries()) {
+			t.Fatalf("after a flip in byte %d, the blobs cannot be put back: %v", i, err)
+		}
+		if read, problems, _ := Check(d); len(problems) > 0 || read != 11 {
+			t.Fatalf("after a flip in byte %d, the disk has %d bytes of blobs, and %v", i, read, problems)
+		}
+	}
+}
+
+func TestAPutThatFailsIsWholeOrAbsent(t *testing.T) {
+	for run := range 64 {
+		d := disktest.New()
+		s, _, _ := Open(d)
+		d.FailAfter(run/8, run%2 == 0)
+		confirmed := s.Put(1, three) == nil
+		d.FailAfter(-1, false)
+		d.LosePower(rand.New(rand.NewPCG(uint64(run), 0)))
+		s, problems, err := Open(d)
+		data, ok := s.Get(1, sha256.Sum256(three[2]))
+		if err != nil || len(problems) > 0 || confirmed && !ok || ok && !bytes.Equal(data, three[2]) {
+			t.Fatalf("run %d: confirmed %v, found %v: %v, %v", run, confirmed, ok, err, problems)
+		}
+	}
+}
+
+func TestDropSparesPermanentBlobsAndRefusesLateOnes(t *testing.T) {
+	d, s, _ := filled(t)
+	if s.Put(Permanent, three) != nil || s.Drop(1) != nil || s.Put(1, three) != ErrDropped {
+		t.Fatal("a blob of a dropped epoch was taken")
+	}
+	if files, _ := d.List(); len(files) != 1 || len(s.List(Permanent)) != 3 || len(s.List(1)) != 0 {
+		t.Fatalf("left are %v", files)
+	}
+}
+
+func FuzzPack(f *testing.F) {
+	d, _, file := filled(f)
+	data, _ := disk.ReadFile(d, file)
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		d := disktest.New()
+		d.Write(file, 0, data)
+		s, _, err := Open(d)
+		if err != nil {
+			return
+		}
+		for _, sum := range s.Summaries() {
+			for _, hash := range s.List(sum.Epoch) {
+				if blob, ok := s.Get(sum.Epoch, hash); ok && sha256.Sum256(blob) != hash {
+					t.Fatal("a blob does not match its name")
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,59 @@
+package lane
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,
+// and requires that random schedules alone notice.
+func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
+	if os.Getenv("TAPSEAL_LONG") == "" {
+		t.Skip("builds and runs the simulation many times; set TAPSEAL_LONG=1")
+	}
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"commit at a minority", "sender.go", "held[len(held)/2])", "held[len(held)/2+1])"},
+		{"keep an ack from an old boot", "sender.go", "f.held > 0 && f.boot < id", "false && f.boot < id"},
+		{"count an answer from an old boot", "majority.go", "r.Boots[r.from] < latest[r.from]", "false"},
+		{"reply before the sync", "answer.go", "return boots, b.shelf.Sync()", "return boots, nil"},
+		{"acknowledge before catching up", "answer.go", "if !b.ready() {", "if false {"},
+		{"catch up from any majority", "join.go", "all = append(all, r); r.Verified {", "all = append(all, r); true {"},
+		{"count oneself when catching up", "join.go", "b.isMajority(len(verified))", "b.isMajority(len(verified) + 1)"},
+		{"register no boot id", "answer.go", "a.Prior = b.learn(q.Hello.Boots)", "a.Prior = b.learn(nil)"},
+		{"copy no blobs", "fill.go", "return b.fillBlobs(ctx, r)", "if !b.ready() {\nreturn nil\n}\nreturn b.fillBlobs(ctx, r)"},
+		{"copy no fences", "fill.go", "b.shelf.Mark(s.Head.Lane, s.Marks)", "b.shelf.Mark(s.Head.Lane, shelf.Marks{End: s.End, Pruned: s.Pruned})"},
+		{"take batches through a fence", "shelf/put.go", "if l.Fenced {", "if l.End != nil {"},
+		{"cut at the lowest head", "cut.go", "cmp.Compare(y.head.Size, x.head.Size)", "cmp.Compare(x.head.Size, y.head.Size)"},
+		{"cut at a head that one replica holds", "cut.go", "case b.isMajority(count(replies, j, pb.Holding_HELD)):", "case count(replies, j, pb.Holding_HELD) > 0:"},
+		{"checkpoint without syncing tiles", "shelf/shelf.go", "s.dirty[file] = true", "_ = file"},
+		{"name a file before syncing it", "disk/disk.go", "err = d.Sync(draft)", "_ = draft"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			file, err := filepath.Abs(p.file)
+			must(t, err)
+			source, err := os.ReadFile(file)
+			must(t, err)
+			if strings.Count(string(source), p.right) != 1 {
+				t.Fatalf("%s should have %q once", p.file, p.right)
+			}
+			broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
+			must(t, os.WriteFile(broken, []byte(strings.Replace(string(source), p.right, p.wrong, 1)), 0o600))
+			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{file: broken}})
+			must(t, err)
+			must(t, os.WriteFile(overlay, replace, 0o600))
+
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-timeout=1h", "-run", "^TestSimulation$", ".", fmt.Sprint("-schedules=", longSchedules)).CombinedOutput()
+			caught := regexp.MustCompile(`seed \d+, at .*`).Find(out)
+			if caught == nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}
