@@ -19,6 +19,12 @@ const (
 	// on a request's whole path; vaults and replicas batch just what has piled up.
 	frameInterval = 2 * time.Millisecond
 
+	// A frame of fewer than thinFrame pieces, none of which begins or ends an answer, may wait
+	// thinPatience for more. On a quiet link at a real model's pace, frames of a few tokens
+	// would otherwise cost the vaults more than all the text does.
+	thinFrame    = 96
+	thinPatience = 10 * time.Millisecond
+
 	maxRetaining = 64       // frames in the pipeline; beyond it, the next frame grows instead
 	maxFrame     = 16 << 20 // bytes of pieces, after which the rest wait for the next frame
 )
@@ -29,7 +35,8 @@ type conn struct {
 	*gateway
 	stream linkpb.Link_ConnectServer
 	writer *retention.Writer
-	filled chan struct{} // the next frame has a piece
+	filled chan struct{} // the next frame is due
+	thin   *time.Timer   // makes it due at last
 	frames chan frame
 
 	mu     sync.Mutex
@@ -50,9 +57,18 @@ type frame struct {
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
-	return &conn{
+	c := &conn{
 		gateway: g, stream: stream, writer: w,
 		filled: make(chan struct{}, 1), frames: make(chan frame, maxRetaining), open: map[uint64]*exchange{},
+	}
+	c.thin = time.AfterFunc(thinPatience, c.due)
+	return c
+}
+
+func (c *conn) due() {
+	select {
+	case c.filled <- struct{}{}:
+	default:
 	}
 }
 
@@ -134,17 +150,16 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		return
 	}
 	if e.slot >= len(c.next) || c.next[e.slot].Exchange != p.Exchange {
-		e.slot = len(c.next)
+		if e.slot = len(c.next); e.slot == 0 {
+			c.thin.Reset(thinPatience)
+		}
 		c.next = slices.Grow(c.next, 1)[:e.slot+1]
 		old := &c.next[e.slot]
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Steps: old.Steps[:0]}
 	}
 	c.next[e.slot].Extend(p)
-	if len(c.next) == 1 {
-		select {
-		case c.filled <- struct{}{}:
-		default:
-		}
+	if p.Model != (audit.Hash{}) || p.Ending != audit.Open || len(c.next) == thinFrame {
+		c.due()
 	}
 }
 
@@ -160,6 +175,7 @@ func (c *conn) cut(ctx context.Context) {
 		c.mu.Lock()
 		pieces := c.next
 		c.next, spare = spare[:0], pieces
+		c.thin.Stop()
 		c.mu.Unlock()
 
 		for len(pieces) > 0 {
