@@ -88,11 +88,17 @@ const indexMagic = "tapseal vault index 1\n"
 
 var errBadIndex = errors.New("damaged index")
 
-// encode returns the magic line, a vaultpb.Index and a CRC-32 of both.
+// encode returns the magic line, a vaultpb.Index and a CRC-32 of both. Blocks and
+// offsets are written as differences, which shortens an index of tiny shards.
 func (x *index) encode() ([]byte, error) {
 	m := &vaultpb.Index{Size: x.size, Shards: uint32(x.shards)}
 	for _, list := range x.tracks {
-		m.Holdings = append(m.Holdings, list...)
+		for _, h := range list {
+			h = proto.CloneOf(h)
+			differences(h.Blocks)
+			differences(h.Offsets)
+			m.Holdings = append(m.Holdings, h)
+		}
 	}
 	b, err := proto.MarshalOptions{}.MarshalAppend([]byte(indexMagic), m)
 	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)), err
@@ -113,9 +119,23 @@ func decodeIndex(b []byte) (*index, error) {
 		if err != nil || len(h.Offsets) != len(h.Blocks) || len(h.Sizes) != len(h.Blocks) {
 			return nil, errBadIndex
 		}
+		sums(h.Blocks)
+		sums(h.Offsets)
 		x.tracks[track] = append(x.tracks[track], h)
 	}
 	return x, nil
+}
+
+func differences(v []uint32) {
+	for i := len(v) - 1; i > 0; i-- {
+		v[i] -= v[i-1]
+	}
+}
+
+func sums(v []uint32) {
+	for i := 1; i < len(v); i++ {
+		v[i] += v[i-1]
+	}
 }
 
 func readIndex(path string) (*index, error) {
