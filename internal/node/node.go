@@ -95,6 +95,16 @@ func (s *Self) Gauge(name, help string, read func() float64) {
 	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tapseal", Name: name, Help: help}, read))
 }
 
+// Stage registers a histogram named tapseal_<name>_seconds, and returns the
+// function that adds to it the time since a piece of work began.
+func (s *Self) Stage(name, help string) func(began time.Time) {
+	h := prometheus.NewHistogram(prometheus.HistogramOpts{
+		Namespace: "tapseal", Name: name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),
+	})
+	s.Metrics.MustRegister(h)
+	return func(began time.Time) { h.Observe(time.Since(began).Seconds()) }
+}
+
 // Close closes the connections that Dial made.
 func (s *Self) Close() {
 	s.mu.Lock()

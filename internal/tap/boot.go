@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/link"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
@@ -29,7 +28,7 @@ const (
 
 // A boot is one lane, with the connections and exchanges that it records. None outlives it.
 type boot struct {
-	self        *node.Self
+	*tap
 	id          audit.LaneID
 	writer      *lane.Writer
 	started     time.Time
@@ -69,9 +68,9 @@ type exchange struct {
 	failed bool // a piece was held back, so no later one may be released
 }
 
-func newBoot(ctx context.Context, self *node.Self, id audit.LaneID) *boot {
-	b := &boot{self: self, id: id, writer: lane.NewWriter(ctx, self, id), started: time.Now()}
-	for rank, gateway := range self.Node().Gateways {
+func (t *tap) newBoot(ctx context.Context, id audit.LaneID) *boot {
+	b := &boot{tap: t, id: id, writer: lane.NewWriter(ctx, t.self, id), started: time.Now()}
+	for rank, gateway := range t.self.Node().Gateways {
 		b.connections.Go(func() {
 			for ctx.Err() == nil {
 				b.connect(ctx, gateway, rank)

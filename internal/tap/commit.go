@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -14,6 +15,7 @@ var errGone = errors.New("the gateway is gone")
 
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.
 type commit struct {
+	received   time.Time
 	index, end uint64 // of its records in the lane; the first is the frame's
 	pieces     []link.Piece
 	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
@@ -23,6 +25,7 @@ type commit struct {
 
 // commit checks and hashes a frame, and appends its records. If it fails, nothing has changed.
 func (c *conn) commit(data []byte) (*commit, error) {
+	received := time.Now()
 	var f link.Frame
 	if err := canon.Decode(data, f.Code); err != nil {
 		return nil, err
@@ -33,7 +36,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	}
 	c.frames = f.Number
 
-	m := &commit{pieces: f.Pieces, exchanges: exchanges, metadata: make([]audit.Hash, len(exchanges))}
+	m := &commit{received: received, pieces: f.Pieces, exchanges: exchanges, metadata: make([]audit.Hash, len(exchanges))}
 	leaves, size := make([]audit.Leaf, len(exchanges)), uint32(0)
 	for i, x := range exchanges {
 		p := &f.Pieces[i]
@@ -45,6 +48,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 		x.tokensLeft -= p.Steps.Len()
 		if x.last = f.Number; x.first == 0 {
 			x.first = f.Number
+			c.boot.answered(x.admitted)
 		}
 	}
 	m.tree = audit.FrameTree(leaves)

@@ -2,6 +2,7 @@ package tap
 
 import (
 	"context"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
@@ -19,6 +20,8 @@ func (c *conn) release(ctx context.Context, m *commit) {
 		}
 		return
 	}
+	c.boot.committed(m.received)
+	defer c.boot.released(time.Now())
 	var receipt audit.Receipt
 	var line []byte
 	for i, x := range m.exchanges {

@@ -30,6 +30,8 @@ type Options struct {
 type tap struct {
 	self *node.Self
 	boot atomic.Pointer[boot] // nil between lanes
+
+	answered, committed, released func(since time.Time)
 }
 
 // Run serves the tap's link until ctx ends.
@@ -44,6 +46,9 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	}
 	t := &tap{self: self}
 	self.SetReady(t.ready)
+	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
+	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
+	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
 	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(b *boot) int { return b.open.Len() })
 	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(b *boot) (n int) {
 		for _, c := range b.conns {
@@ -74,7 +79,7 @@ func (t *tap) openLanes(ctx context.Context) {
 		}
 		t.self.Log.Info("lane opened", "lane", id)
 		lane, drop := context.WithCancel(ctx)
-		b := newBoot(lane, t.self, id)
+		b := t.newBoot(lane, id)
 		t.boot.Store(b)
 		err = b.beat(lane)
 		t.boot.Store(nil)

@@ -52,8 +52,9 @@ type exchange struct {
 }
 
 type frame struct {
-	data     []byte
-	retained *retention.Confirmation
+	data      []byte
+	cut       time.Time
+	confirmed *retention.Confirmation
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
@@ -186,9 +187,10 @@ func (c *conn) cut(ctx context.Context) {
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
-			retained := c.writer.Frame(&f)
+			confirmed := c.writer.Frame(&f)
+			c.encoded(start)
 			select {
-			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), retained}:
+			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), start, confirmed}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
@@ -209,10 +211,11 @@ func (c *conn) send(ctx context.Context) error {
 		}
 		select {
 		case f := <-c.frames:
-			err := f.retained.Wait(ctx)
+			err := f.confirmed.Wait(ctx)
 			if c.retaining.Add(-1); err != nil {
 				return err
 			}
+			c.retained(f.cut)
 			data = f.data
 		case <-pulse.C:
 			data = nil

@@ -28,6 +28,8 @@ type gateway struct {
 	engine    link.Engine
 	retention *retention.Client
 
+	encoded, retained func(cut time.Time)
+
 	stopping  atomic.Bool
 	running   atomic.Int64 // exchanges that have not had their last piece
 	retaining atomic.Int64 // frames that were cut but not yet sent
@@ -42,6 +44,8 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine) error {
 		return err
 	}
 	g := &gateway{self: self, engine: engine, retention: client}
+	g.encoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards.")
+	g.retained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
 	self.SetReady(g.ready)
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
 	self.Gauge("gateway_retaining_frames", "Frames waiting for the vaults.", func() float64 { return float64(g.retaining.Load()) })
