@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -30,7 +31,8 @@ type cluster struct {
 	fatalf   func(string, ...any)
 	tending  bool // replicas copy from each other in the background
 	onStart  func(*replica)
-	onReply  func(*replica)
+	onReply  func(_ *replica, slow bool)
+	slow     *pb.Question // questions of this kind are often held up
 
 	epoch   uint64
 	blobs   []simBlob // those confirmed
@@ -164,6 +166,10 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		return
 	}
 	p.spawn(func() {
+		slow := c.slow != nil && reflect.TypeOf(q.Kind) == reflect.TypeOf(c.slow.Kind)
+		if slow && c.chance(0.5) {
+			p.sleep(c.upTo(1500 * time.Millisecond))
+		}
 		a, err := b.answer(context.Background(), q)
 		if p.sleep(c.upTo(time.Millisecond)); err == nil {
 			a.Boots, err = b.settle()
@@ -172,7 +178,7 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 			a = nil
 		}
 		if answer(a); c.onReply != nil {
-			c.onReply(r)
+			c.onReply(r, slow)
 		}
 	})
 }
@@ -246,7 +252,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 				}
 			})
 			if c.onReply != nil {
-				c.onReply(r)
+				c.onReply(r, false)
 			}
 		})
 	})

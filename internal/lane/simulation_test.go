@@ -194,8 +194,11 @@ func (s *schedule) storm(d time.Duration) {
 	}
 	// The worst time to lose a disk is just after it was counted on.
 	spite := pick(s.world, 0, 0.002, 0.02, 0.06)
-	s.onReply = func(r *replica) {
-		if s.chance(spite) {
+	s.slow = pick(s.world, nil, nil, nil, inventory,
+		&pb.Question{Kind: new(pb.Question_Hello)}, &pb.Question{Kind: new(pb.Question_Survey)},
+		&pb.Question{Kind: new(pb.Question_Hold)}, &pb.Question{Kind: new(pb.Question_PutBlobs)})
+	s.onReply = func(r *replica, slow bool) {
+		if s.chance(spite) || slow && s.chance(0.15) {
 			s.in(0, func() { s.tamper(r) })
 		}
 	}
@@ -337,7 +340,7 @@ func (s *schedule) killTap(*replica) {
 // recover ends the faults, and requires that everything heals by itself.
 func (s *schedule) recover() {
 	s.log("the faults end")
-	s.calm, s.tending, s.onReply, s.loss, s.dawdle = true, true, nil, 0, 0
+	s.calm, s.tending, s.onReply, s.slow, s.loss, s.dawdle = true, true, nil, nil, 0, 0
 	for _, r := range s.replicas {
 		if r.disk.FailAfter(-1, false); r.bad && !r.fresh && r.boot != nil {
 			s.restart(r) // the way in which this test knows that a disk is good again

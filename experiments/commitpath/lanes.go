@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256.Sum256([]byte(name))} }
+
+// newAccord makes the same accord on every host. Only its replicas and taps ever run.
+func newAccord(s Settings) (*audit.Accord, error) {
+	t := audit.Terms{
+		Name: "commit path", Operator: audit.Key{1}, OpeningKey: audit.Key{2}, DrawKey: audit.Key{3},
+		Policy: accord.DefaultPolicy(time.Hour, 1, time.Hour), Models: []audit.Model{{Name: "none"}},
+	}
+	counts := map[audit.Role]int{audit.Tap: s.Writers, audit.Replica: len(s.Replicas), audit.Checker: audit.Checkers, audit.Gateway: 1, audit.Vault: 1, audit.Office: 1}
+	for _, role := range audit.Roles {
+		for i := range counts[role] {
+			n := audit.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role}
+			n.Addr = n.Name + ".invalid:1"
+			switch n.Key = secrets(n.Name).Public(); role {
+			case audit.Replica:
+				n.Addr = s.Replicas[i]
+			case audit.Tap:
+				n.Addr, n.Public, n.Gateways = "", "http://"+n.Addr, []string{"gateway-0"}
+			}
+			t.Nodes = append(t.Nodes, n)
+		}
+	}
+	return audit.NewAccord(t)
+}
+
+func newSelf(a *audit.Accord, name, dir string) (*node.Self, error) {
+	return node.New(a, name, secrets(name), dir, slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})))
+}
+
+func serveLanes(ctx context.Context, s Settings, index int, dir string) error {
+	a, err := newAccord(s)
+	if err != nil {
+		return err
+	}
+	self, err := newSelf(a, fmt.Sprint("replica-", index), dir)
+	if err != nil {
+		return err
+	}
+	if err := lane.Create(self); err != nil {
+		return err
+	}
+	store, srv := lane.NewStore(self, lane.Hooks{}), self.Server(lane.Access)
+	store.Register(srv)
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return store.Run(ctx) })
+	g.Go(func() error { return self.Serve(ctx, srv) })
+	return g.Wait()
+}
+
+// laneWriters starts some taps' writers. Each has its own key and its own connections, as a tap does.
+func laneWriters(ctx context.Context, s Settings, first, count int) (writers []writer, err error) {
+	a, err := newAccord(s)
+	if err != nil {
+		return nil, err
+	}
+	for i := first; i < first+count; i++ {
+		self, err := newSelf(a, fmt.Sprint("tap-", i), "")
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, self.Close)
+		w := lane.NewWriter(ctx, self, audit.LaneID{Tap: self.Name, Number: uint64(time.Now().UnixMilli())})
+		var tally audit.Tally
+		writers = append(writers, func(records []audit.Record) func() error {
+			for i := range records {
+				tally.Totals = tally.Totals.After(&records[i])
+				records[i].Totals = tally.Totals
+			}
+			size := w.Append(records, tally) + uint64(len(records))
+			return func() error {
+				err := w.Wait(ctx, size)
+				// A tap would refuse now. Here the stall is to show in the latency.
+				for start := time.Now(); err == lane.ErrNoMajority && time.Since(start) < time.Minute; err = w.Wait(ctx, size) {
+					time.Sleep(5 * time.Millisecond)
+				}
+				return err
+			}
+		})
+	}
+	return writers, nil
+}
