@@ -95,15 +95,15 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 		return time.Duration(rand.ExpFloat64() * float64(s.Writers*s.Burst) / s.Rate * float64(time.Second))
 	}
 	var records []audit.Record
-	var next time.Duration
+	var next, sent time.Duration
 	for next < until {
 		f := flight{each: s.Burst}
 		if s.Rate == 0 {
 			next = time.Since(start)
 			f.due, f.each = []time.Duration{next}, flatRecords
 		} else {
-			time.Sleep(next - time.Since(start))
-			for now := time.Since(start); next <= now; next += gap() {
+			time.Sleep(max(next, sent+s.Linger) - time.Since(start))
+			for sent = time.Since(start); next <= sent; next += gap() {
 				f.due = append(f.due, next)
 			}
 		}

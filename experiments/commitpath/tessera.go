@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"crypto/rand"
+	"log/slog"
 	"time"
 
 	"github.com/transparency-dev/tessera"
 	"github.com/transparency-dev/tessera/storage/posix"
 	"golang.org/x/mod/sumdb/note"
+	"k8s.io/klog/v2"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -15,6 +17,7 @@ import (
 // tesseraWriters returns writers that share one log. A record counts once it is sequenced and
 // synced; nobody waits for a checkpoint to be signed.
 func tesseraWriters(ctx context.Context, s Settings) (writers []writer, shutDown func(), err error) {
+	klog.SetSlogLogger(slog.New(slog.DiscardHandler))
 	shutDown = func() {}
 	key, _, err := note.GenerateKey(rand.Reader, "commitpath")
 	if err != nil {

@@ -65,7 +65,7 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 		if len(lanes) == 0 {
 			return heads, nil
 		}
-		replies, _ := b.majority(ctx, &pb.Question{Kind: &pb.Question_Hold{Hold: q}}, patiently, func(replies []reply) bool {
+		replies, _ := b.majority(ctx, &pb.Question{Kind: &pb.Question_Hold{Hold: q}}, 2*briefly, func(replies []reply) bool {
 			for j := range lanes {
 				if !b.isMajority(count(replies, j, pb.Holding_HELD)) {
 					return false

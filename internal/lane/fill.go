@@ -99,7 +99,7 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 			own, _ := b.shelf.Lane(heads[i].Lane)
 			q.Items = append(q.Items, &pb.Copy_Item{Head: audit.Marshal(heads[i]), From: have[i], Own: audit.Marshal(&own.Head)})
 		}
-		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, briefly)
+		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, patiently)
 		if err != nil || len(r.Pieces) == 0 || len(r.Pieces) > len(wanted) {
 			break
 		}
