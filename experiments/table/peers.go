@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/cluster"
+)
+
+// nginxConfig is a plain proxy at its best: one process, no log, kept-alive connections on both
+// sides, and bodies held in memory. Each link gets its own, as each has its own tap.
+const nginxConfig = `daemon off; master_process off; pid nginx.pid; error_log stderr;
+events { worker_connections 16000; }
+http {
+	access_log off; keepalive_requests 100000000;
+	client_max_body_size 8m; client_body_buffer_size 1m;
+	client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+	upstream model { server %s; keepalive 4000; keepalive_requests 100000000; }
+	server {
+		listen %s backlog=4096;
+		location / { proxy_pass http://model; proxy_http_version 1.1; proxy_set_header Connection ""; }
+	}
+}
+`
+
+// nginx compares a tap in front of a gateway with nginx in front of a bare server, under the same requests.
+func (t *table) nginx(ctx context.Context) error {
+	p := t.plan(1, "--unstreamed=1")
+	tapped, err := t.trial(ctx, "unstreamed", p, nil)
+	if err != nil {
+		return err
+	}
+	bare, err := t.setup.Start(ctx, "--bare")
+	if err != nil {
+		return err
+	}
+	defer bare.Close()
+	p.Watch = map[int]string{}
+	for i, link := range bare.Links {
+		proxy, address, err := startNginx(filepath.Join(string(bare.Dir), fmt.Sprint("nginx-", i)), strings.TrimPrefix(link, "http://"))
+		if err != nil {
+			return err
+		}
+		defer proxy.Stop()
+		p.Watch[proxy.PID()], p.Flags = "nginx", append(p.Flags, "--links=http://"+address)
+	}
+	proxied, err := bare.Run(ctx, p)
+	if err != nil {
+		return err
+	}
+	t.trials["nginx"] = proxied
+	if min(tapped.Answered(), proxied.Answered()) < 0.99 {
+		return fmt.Errorf("taps answered %.1f%% and nginx %.1f%%", 100*tapped.Answered(), 100*proxied.Answered())
+	}
+	tap, nginx := tapped.Cost("tap"), proxied.Cost("nginx")
+	t.row("A tap's CPU for an unstreamed request", "at most twice nginx's", tap <= 2*nginx,
+		"%.2f times: %.0f µs against %.0f", tap/nginx, tap, nginx)
+	return nil
+}
+
+func startNginx(dir, upstream string) (_ *cluster.Process, address string, err error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, "", err
+	}
+	address = l.Addr().String()
+	config, log := filepath.Join(dir, "nginx.conf"), filepath.Join(dir, "log")
+	err = errors.Join(l.Close(), os.MkdirAll(dir, 0o755), os.WriteFile(config, fmt.Appendf(nil, nginxConfig, upstream, address), 0o644))
+	if err != nil {
+		return nil, "", err
+	}
+	proxy, err := cluster.StartProcess([]string{"nginx", "-e", "stderr", "-p", dir, "-c", config}, log)
+	if err != nil {
+		return nil, "", err
+	}
+	for range 100 {
+		if conn, err := net.Dial("tcp", address); err == nil {
+			return proxy, address, conn.Close()
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	proxy.Stop()
+	return nil, "", fmt.Errorf("nginx did not start: %s", cluster.LogTail(log, 1))
+}
