@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -87,4 +90,34 @@ func startNginx(dir, upstream string) (_ *cluster.Process, address string, err e
 	}
 	proxy.Stop()
 	return nil, "", fmt.Errorf("nginx did not start: %s", cluster.LogTail(log, 1))
+}
+
+// commit runs ../commitpath. Tessera's latency is taken at half of its highest rate, where nothing queues.
+func (t *table) commit(ctx context.Context) (err error) {
+	type result struct {
+		Rate float64 `json:"rate"`
+		P99  float64 `json:"p99_ms"`
+	}
+	measure := func(system string, rate float64) (r result) {
+		if err != nil {
+			return r
+		}
+		cmd := exec.CommandContext(ctx, "go", "run", "./commitpath", "run", system, "--json",
+			fmt.Sprint("--rate=", rate), fmt.Sprint("--duration=", t.duration), "--dir="+cmp.Or(t.setup.Dir, os.TempDir()))
+		cmd.Stderr = os.Stderr
+		var out []byte
+		if out, err = cmd.Output(); err == nil {
+			err = json.Unmarshal(out, &r)
+		}
+		return r
+	}
+	most := measure("tessera", 0)
+	easy := measure("tessera", most.Rate/2)
+	lanes := measure("lanes", 25.5*most.Rate)
+	if err == nil {
+		t.row("The commit path alone, three replicas", "25 times Tessera's POSIX log, at a lower p99", lanes.Rate >= 25*most.Rate && lanes.P99 < easy.P99,
+			"%.1f times: %.0f records/s at a p99 of %.0f ms, against at most %.0f/s (p99 %.0f ms, or %.0f at half that rate)",
+			lanes.Rate/most.Rate, lanes.Rate, lanes.P99, most.Rate, most.P99, easy.P99)
+	}
+	return err
 }
