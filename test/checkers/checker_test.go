@@ -1,0 +1,228 @@
+package checkers
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// crawl lets nodes run for a hundredth of the time.
+func (c *trial) crawl(names ...string) (heal func()) {
+	var pids []int
+	for _, name := range names {
+		pids = append(pids, c.Node(name).PID)
+	}
+	signal := func(s syscall.Signal) {
+		for _, pid := range pids {
+			syscall.Kill(pid, s)
+		}
+	}
+	return c.repeat(func() {
+		began := time.Now()
+		time.Sleep(2 * time.Millisecond)
+		signal(syscall.SIGSTOP)
+		time.Sleep(min(99*time.Since(began), 2*time.Second))
+		signal(syscall.SIGCONT)
+	})
+}
+
+func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
+	const victim, replayer = "checker-2", "replayer-2"
+	for name, fault := range map[string]func(*trial) (heal func()){
+		"dead":    func(c *trial) func() { c.Kill(victim); return func() { c.Restart(victim) } },
+		"paused":  func(c *trial) func() { c.Pause(victim); return func() { c.Resume(victim) } },
+		"slow":    func(c *trial) func() { return c.crawl(victim, replayer) },
+		"cut off": func(c *trial) func() { return c.CutOff(victim) },
+		"lying": func(c *trial) func() {
+			c.RestartWith(victim, "--cheat=lying-checker")
+			return func() { c.Restart(victim) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if name == "cut off" {
+				clustertest.NeedIsolation(t)
+			}
+			flags, rate, epochs := []string{"--samples=20"}, "--rate=20", 3
+			if long {
+				flags, rate, epochs = []string{"--samples=200", "--taps=4"}, "--rate=300", 7
+			}
+			c := start(t, flags...)
+			stopLoad, stopWatching := c.StartLoad(rate), c.watchVerdicts()
+			healthy := c.lags(epochs)
+			heal := fault(c)
+			from := c.status().Drawn + 1
+			faulty := c.lags(epochs)
+			to := c.status().Drawn
+			during := c.tally(from, to)
+			heal()
+
+			t.Logf("from root to last verdict: %v with all well, %v with one %s, which cast %d of %d votes", healthy, faulty, name, during.votes[2], during.challenges)
+			if before, after := healthy[epochs/2], faulty[epochs/2]; after > 3*before+2*time.Second {
+				t.Errorf("verdicts took %v, where they had taken %v", after, before)
+			}
+			if name != "slow" && name != "lying" && during.votes[2] > 0 {
+				t.Errorf("the fault did not stop %s from voting", victim)
+			}
+			if sum := c.waitVotes(to, 0, 1, 2); sum.match == 0 || sum.match != sum.challenges {
+				t.Errorf("an honest operator got %+v", sum)
+			}
+			stopLoad()
+			stopWatching()
+			c.await("the epochs to be frozen", func(s ledger.Status) bool { return s.Frozen >= to })
+			var want []string
+			if name == "lying" {
+				want = []string{victim}
+			}
+			if got := c.dissenters(); !slices.Equal(got, want) {
+				t.Errorf("dissent was found of %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
+	t.Parallel()
+	backlog, flags := 200, []string{"--samples=50"}
+	if long {
+		backlog, flags = 30_000, []string{"--samples=3000", "--epoch=3s", "--deadline=1m"}
+	}
+	c := start(t, flags...)
+	c.Kill("checker-1", "checker-2")
+	from := c.status().Drawn + 1
+	stopLoad := c.StartLoad("--rate=50")
+	var to uint64
+	for sum := (tally{}); sum.reveals < backlog; sum = c.tally(from, to) {
+		to = c.await("another epoch's reveals", func(s ledger.Status) bool { return s.Settled > max(to, from-1) }).Settled
+	}
+	stopLoad()
+	c.waitVotes(to, 0)
+	waiting := c.tally(from, to)
+	if waiting.pending != waiting.challenges {
+		t.Fatalf("one checker made verdicts alone: %+v", waiting)
+	}
+
+	began := time.Now()
+	c.Restart("checker-1", "checker-2")
+	clustertest.Eventually(t, "the drain to begin", func() bool { return c.tally(from, to).votes[2] > 0 })
+	c.Restart("checker-2", "replayer-1") // in the middle of it
+	sum := c.waitVotes(to, 0, 1, 2)
+	memory := c.peakMemory("checker-1")
+	t.Logf("a backlog of %d drained in %v, and the checker peaked at %d MiB", waiting.pending, time.Since(began).Round(time.Millisecond), memory)
+	if sum.match != sum.challenges || sum.dissents != [3]int{} {
+		t.Errorf("an honest operator got %+v", sum)
+	}
+	if long && memory > 400 {
+		t.Errorf("the checker took %d MiB", memory)
+	}
+}
+
+func TestThreeThousandVerdictsTakeUnderTenSeconds(t *testing.T) {
+	onlyLong(t)
+	c := start(t, "--samples=3000", "--epoch=10s", "--taps=4")
+	stopLoad := c.StartLoad("--rate=300")
+	lags := c.lags(3)
+	stopLoad()
+	last := c.status().Drawn
+	t.Logf("from root to last verdict: %v", lags)
+	if sum := c.waitVotes(last, 0, 1, 2); sum.match < 3*3000 || sum.match != sum.challenges || lags[2] > 10*time.Second {
+		t.Errorf("%+v, and the slowest epoch took %v", sum, lags[2])
+	}
+}
+
+// addReplayer starts another for a checker, on one core.
+func (c *trial) addReplayer(checker, number int) {
+	argv := c.Node(fmt.Sprint("replayer-", checker)).Argv
+	c.StartByHand(fmt.Sprintf("replayer-%d-%d", checker, number), slices.Concat([]string{"env", "GOMAXPROCS=1"}, argv, []string{"--monitor=127.0.0.1:0"}))
+}
+
+// The three checkers drain the same backlog in turn, with one, two and four replayers.
+func TestThroughputGrowsWithReplayers(t *testing.T) {
+	if onlyLong(t); runtime.NumCPU() < 8 {
+		t.Skip("needs 8 cores")
+	}
+	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")
+	c.Kill("replayer-0", "replayer-1", "replayer-2")
+	clustertest.WaitAnswer(t, c.Links[0], strings.Replace(clustertest.Request("a long answer", 500, false), "nano", "small", 1))
+	last := c.status().Sealed + 2
+	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
+
+	var rates [audit.Checkers]float64
+	for checker, replayers := range []int{1, 2, 4} {
+		began := time.Now()
+		for number := range replayers {
+			c.addReplayer(checker, number)
+		}
+		sum := c.waitVotes(last, checker)
+		rates[checker] = float64(sum.challenges) / time.Since(began).Seconds()
+	}
+	t.Logf("replays a second with 1, 2 and 4 replayers: %.0f", rates)
+	if rates[1] < 1.3*rates[0] || rates[2] < 1.3*rates[1] {
+		t.Error("more replayers did not go faster")
+	}
+	if sum := c.tally(1, last); sum.match != sum.challenges {
+		t.Errorf("an honest operator got %+v", sum)
+	}
+}
+
+func TestReplayersMayBeLostAtAnyTime(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--replayers=2", "--samples=50")
+	stopLoad := c.StartLoad("--rate=20", "--model=small")
+	c.Pause("replayer-0") // and stays so, holding whatever it is given
+	c.Kill("replayer-4")
+	for range 3 {
+		drawn := c.status().Drawn
+		c.await("a draw", func(s ledger.Status) bool { return s.Drawn > drawn })
+		c.Restart("replayer-1")
+	}
+	stopLoad()
+	if sum := c.waitVotes(c.status().Sealed, 0, 1, 2); sum.match == 0 || sum.match != sum.challenges || sum.dissents != [3]int{} {
+		t.Errorf("an honest operator got %+v", sum)
+	}
+	c.Resume("replayer-0")
+}
+
+// pastDeadline waits until an epoch with challenges has been drawn from now on, and its deadline has passed.
+func (c *trial) pastDeadline() (epoch uint64) {
+	c.Chat(16)
+	epoch = c.status().Sealed + 2
+	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
+	due := c.bundle(epoch).Draw.Due
+	c.await("the deadline", func(s ledger.Status) bool { return s.Time > due && s.Settled >= epoch })
+	return epoch
+}
+
+func TestPausedCheckersThatWakePastTheDeadlineVoteMatch(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--deadline=8s")
+	c.Pause("checker-0", "checker-1")
+	epoch := c.pastDeadline()
+	c.Resume("checker-0", "checker-1")
+	if sum := c.waitVotes(epoch, 0, 1, 2); sum.match == 0 || sum.match != sum.challenges || sum.dissents != [3]int{} {
+		t.Errorf("an honest operator got %+v", sum)
+	}
+}
+
+// The operator answers half of the challenges while only one honest checker is there to see it. The second
+// comes after the deadline, and the third lies. Had each asked the vault itself, no two would ever agree.
+func TestAWithholdingOperatorAndALiarCannotSplitTheHonestCheckers(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--deadline=5s", "--cheat=withhold=0.5", "--cheat=lying-checker")
+	c.Kill("checker-1")
+	epoch := c.pastDeadline()
+	c.Kill("vault-0", "vault-1", "vault-2", "vault-3", "vault-4", "vault-5", "vault-6", "vault-7", "vault-8")
+	c.Restart("checker-1")
+	sum := c.waitVotes(epoch, 0, 1, 2)
+	if sum.pending > 0 || sum.match == 0 || sum.match == sum.challenges || sum.dissents != [3]int{0, 0, sum.challenges} {
+		t.Errorf("got %+v", sum)
+	}
+}

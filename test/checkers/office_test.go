@@ -1,0 +1,152 @@
+package checkers
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--epoch=500ms", "--samples=10")
+	office, data, old := c.as("office-0"), c.Node("office-0").Data, filepath.Join(t.TempDir(), "old")
+	stopLoad := c.StartLoad("--rate=20")
+	c.await("a draw", func(s ledger.Status) bool { return s.Drawn > 0 })
+	c.Kill("office-0")
+	if err := os.CopyFS(old, os.DirFS(data)); err != nil {
+		t.Fatal(err)
+	}
+	rounds := 9
+	if long {
+		rounds = 60
+	}
+	seen, rng := map[uint64]audit.Draw{}, rand.New(rand.NewPCG(1, 2))
+	for round := range rounds {
+		// With an epoch waiting, the office's first moments hold every step from its disk to the draw.
+		drawn := c.await("an epoch to draw", func(s ledger.Status) bool { return s.Published > s.Drawn }).Drawn
+		seen[drawn] = c.bundle(drawn).Draw
+		c.Restart("office-0")
+		time.Sleep(time.Duration(rng.Int64N(int64(100 * time.Millisecond))))
+		if c.Kill("office-0"); round%3 > 0 {
+			c.Wipe("office-0")
+		}
+		if round%3 == 2 {
+			must(0, os.CopyFS(data, os.DirFS(old)))
+		}
+	}
+	c.Restart("office-0")
+	stopLoad()
+	last := uint64(c.WantClean().Epoch)
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		b := c.bundle(epoch)
+		only := must(audit.NewDraw(office.Accord(), &b.Published.Seal, office.Secrets.Draw))
+		if before, ok := seen[epoch]; b.Draw.Proof != only.Proof || ok && before != b.Draw {
+			t.Errorf("epoch %d has had another draw", epoch)
+		}
+	}
+	c.WaitReady("office-0")
+}
+
+func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
+	replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, cluster.Dir(c.Dir)
+	c.Kill("tap-0")
+	c.Wipe(replicas...)
+	for _, name := range replicas {
+		clustertest.Must(t, "genesis", "--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name))
+	}
+	c.Restart(replicas...)
+	wantAlarm := func() {
+		clustertest.Eventually(t, "the console's alarm", func() bool {
+			response, err := http.Get(c.Console)
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			page, _ := io.ReadAll(response.Body)
+			return strings.Contains(string(page), "Compliance cannot be confirmed") && strings.Contains(string(page), "history contradicts")
+		})
+	}
+	wantAlarm()
+	c.Restart("office-0")
+	// The new history grows past the old one, so that only its roots give it away.
+	clustertest.Eventually(t, "the office to see another root", func() bool {
+		return strings.Contains(string(must(os.ReadFile(dir.Log("office-0")))), "had the root")
+	})
+	wantAlarm()
+	if drawn := c.status().Drawn; drawn != 0 {
+		t.Errorf("the office drew %d epochs of the second history", drawn)
+	}
+}
+
+func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
+	t.Parallel()
+	c, ctx := start(t), t.Context()
+	c.Kill("checker-2") // so that the epochs stay open to votes
+	c.Chat(8)
+	last := c.status().Sealed + 2
+	c.waitVotes(last, 0, 1)
+	var b *audit.Bundle
+	for b = c.bundle(last); len(b.Challenges) == 0 || len(b.Challenges[0].Votes) != 2; {
+		b = c.bundle(b.Draw.Epoch - 1)
+	}
+	office, seal, epoch := c.as("office-0"), &b.Published.Seal, b.Draw.Epoch
+	want := func(what string, err, want error) {
+		t.Helper()
+		if !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", what, err, want)
+		}
+	}
+	draw := func(as string, seal *audit.Seal, secret audit.Key) error {
+		d, err := ledger.New(c.as(as)).Draw(ctx, must(audit.NewDraw(office.Accord(), seal, secret)))
+		if err == nil && *d != b.Draw {
+			t.Errorf("epoch %d got a second draw", epoch)
+		}
+		return err
+	}
+	otherKey, _ := accord.NewDrawKey()
+	otherRoot := *seal
+	otherRoot.Length++
+	want("a draw for an unsealed epoch", draw("office-0", &audit.Seal{Epoch: last + 1000}, office.Secrets.Draw), ledger.ErrNotYet)
+	want("a second draw, with another key", draw("office-0", seal, otherKey), ledger.ErrRejected)
+	want("a second draw, on another root", draw("office-0", &otherRoot, office.Secrets.Draw), ledger.ErrRejected)
+	want("a draw by a vault", draw("vault-0", seal, office.Secrets.Draw), ledger.ErrRejected)
+	want("the same draw again", draw("office-0", seal, office.Secrets.Draw), nil)
+
+	blob := b.Challenges[0].Reveal.Blob
+	vote := func(signer, sender string, v audit.Vote) error {
+		v.Reason = audit.TextDiffers
+		c.as(signer).Sign(&v)
+		results, err := ledger.New(c.as(sender)).Submit(ctx, &v)
+		return errors.Join(append(results, err)...)
+	}
+	want("a vote in an undrawn epoch", vote("checker-2", "checker-2", audit.Vote{Epoch: last + 1000, Blob: blob}), ledger.ErrRejected)
+	want("a vote on an undrawn index", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Index: uint32(len(b.Challenges)), Blob: blob}), ledger.ErrRejected)
+	want("a vote on another blob", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: audit.Hash{1}}), ledger.ErrRejected)
+	want("a second vote", vote("checker-0", "checker-0", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrConflict)
+	for _, name := range []string{"office-0", "vault-0", "gateway-0", "tap-0", "replica-0"} {
+		want("a vote by "+name, vote(name, name, audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
+		want("a vote by "+name+", passed on by a checker", vote(name, "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), ledger.ErrRejected)
+	}
+	if after := c.bundle(epoch); after.Draw != b.Draw || len(after.Challenges[0].Votes) != 2 || after.Challenges[0].Verdict() != audit.Replayed {
+		t.Errorf("the ledger changed: %+v", after.Challenges[0].Votes)
+	}
+	want("the third checker's first vote", vote("checker-2", "checker-2", audit.Vote{Epoch: epoch, Blob: blob}), nil)
+	if verdict := c.bundle(epoch).Challenges[0].Verdict(); verdict != audit.Replayed {
+		t.Errorf("a third vote changed the verdict to %q", verdict)
+	}
+}

@@ -1,0 +1,206 @@
+package checkers
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+var long = os.Getenv("TAPSEAL_LONG") == "1"
+
+func onlyLong(t *testing.T) {
+	if !long {
+		t.Skip("set TAPSEAL_LONG=1")
+	}
+}
+
+func TestMain(m *testing.M) {
+	if long {
+		clustertest.Isolate()
+	}
+	os.Exit(m.Run())
+}
+
+// A trial is a cluster in which no epoch is frozen before all three checkers have voted,
+// so a verdict that comes cannot have waited for an absent one to be given up on.
+type trial struct {
+	*clustertest.Cluster
+	t      *testing.T
+	ledger *ledger.Client
+}
+
+func start(t *testing.T, flags ...string) *trial {
+	t.Helper()
+	c := &trial{Cluster: clustertest.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
+	c.ledger = ledger.New(c.as("office-0"))
+	return c
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// as returns a second holder of a node's key.
+func (c *trial) as(name string) *node.Self {
+	dir := cluster.Dir(c.Dir)
+	self := must(node.New(must(accord.Load(dir.Accord())), name, must(accord.LoadSecrets(dir.Key(name))), "", slog.New(slog.DiscardHandler)))
+	c.t.Cleanup(self.Close)
+	return self
+}
+
+// ask repeats a question until the ledger answers it.
+func ask[T any](c *trial, question func(context.Context) (T, error)) (answer T) {
+	c.t.Helper()
+	clustertest.Eventually(c.t, "an answer from the ledger", func() bool {
+		var err error
+		if answer, err = question(c.t.Context()); err != nil {
+			c.t.Log(err)
+		}
+		return err == nil
+	})
+	return answer
+}
+
+func (c *trial) status() ledger.Status { return ask(c, c.ledger.Status) }
+
+func (c *trial) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
+	c.t.Helper()
+	clustertest.Eventually(c.t, what, func() bool { s = c.status(); return done(s) })
+	return s
+}
+
+func (c *trial) summaries(from, to uint64) []audit.Summary {
+	return ask(c, func(ctx context.Context) ([]audit.Summary, error) { return c.ledger.Epochs(ctx, from, int(to-from+1)) })
+}
+
+func (c *trial) bundle(epoch uint64) *audit.Bundle {
+	return ask(c, func(ctx context.Context) (*audit.Bundle, error) { return c.ledger.Bundle(ctx, epoch) })
+}
+
+// A tally adds up epochs. Its votes go by the checker's number.
+type tally struct {
+	challenges, reveals, match, pending int
+	votes, dissents                     [audit.Checkers]int
+}
+
+func (c *trial) tally(from, to uint64) (sum tally) {
+	for _, e := range c.summaries(from, to) {
+		v := e.Verdicts()
+		sum.challenges += int(v.Challenges)
+		sum.reveals += int(e.Reveals)
+		sum.match += int(v.Match)
+		sum.pending += int(v.Pending())
+		for i, t := range e.Turnout {
+			sum.votes[i] += int(t.Votes)
+			sum.dissents[i] += int(t.Dissents)
+		}
+	}
+	return sum
+}
+
+// waitVotes waits until the given checkers have voted on every challenge up to an epoch.
+func (c *trial) waitVotes(epoch uint64, checkers ...int) (sum tally) {
+	c.t.Helper()
+	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
+	clustertest.Eventually(c.t, fmt.Sprint("the votes of checkers ", checkers), func() bool {
+		sum = c.tally(1, epoch)
+		return !slices.ContainsFunc(checkers, func(i int) bool { return sum.votes[i] < sum.challenges })
+	})
+	return sum
+}
+
+// lags follows n epochs that are yet to be published, and returns how long each took from then until it was closed.
+func (c *trial) lags(n int) (lags []time.Duration) {
+	c.t.Helper()
+	for range n {
+		epoch := c.status().Published + 1
+		ctx, cancel := context.WithTimeout(c.t.Context(), clustertest.Patience)
+		must(c.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }))
+		published := time.Now()
+		for !c.summaries(epoch, epoch)[0].Closed() {
+			if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+				c.t.Fatalf("epoch %d never closed", epoch)
+			}
+		}
+		cancel()
+		lags = append(lags, time.Since(published).Round(time.Millisecond))
+	}
+	slices.Sort(lags)
+	return lags
+}
+
+// watchVerdicts keeps reading every challenge, and fails the test if a vote or a verdict that it saw ever changes.
+func (c *trial) watchVerdicts() (stop func()) {
+	seen := map[string]audit.Reason{}
+	sweep := func(from uint64) (next uint64) {
+		status, err := c.ledger.Status(c.t.Context())
+		for epoch := from; err == nil && epoch <= status.Drawn; epoch++ {
+			var b *audit.Bundle
+			if b, err = c.ledger.Bundle(c.t.Context(), epoch); err != nil {
+				return from
+			}
+			for i, ch := range b.Challenges {
+				now := map[string]audit.Reason{"verdict": ch.Verdict(), "checker-0": 0, "checker-1": 0, "checker-2": 0}
+				for _, v := range ch.Votes {
+					now[v.Signer] = v.Reason
+				}
+				for who, reason := range now {
+					key := fmt.Sprintf("%s on %d/%d", who, epoch, i)
+					if seen[key] != audit.Undecided && seen[key] != reason {
+						c.t.Errorf("%s was %q, and is now %q", key, seen[key], reason)
+					}
+					seen[key] = reason
+				}
+			}
+		}
+		return max(from, status.Frozen)
+	}
+	from := uint64(1)
+	halt := c.repeat(func() { from = sweep(from); time.Sleep(300 * time.Millisecond) })
+	return func() { halt(); sweep(1) }
+}
+
+// repeat calls f over and over, until stop is called or the test ends.
+func (c *trial) repeat(f func()) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for ctx.Err() == nil {
+			f()
+		}
+	})
+	c.t.Cleanup(wg.Wait)
+	return func() { cancel(); wg.Wait() }
+}
+
+func (c *trial) dissenters() (names []string) {
+	for _, f := range c.Findings() {
+		if f.Kind == "dissent" && !slices.Contains(names, f.Subject) {
+			names = append(names, f.Subject)
+		}
+	}
+	return names
+}
+
+// peakMemory returns the most that a node's process has had resident, in MiB.
+func (c *trial) peakMemory(name string) int {
+	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Node(name).PID)))
+	return must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))) >> 10
+}

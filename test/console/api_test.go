@@ -1,0 +1,184 @@
+package console
+
+import (
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// get waits until the address has an answer.
+func get(t *testing.T, url, bearer string) (body []byte) {
+	t.Helper()
+	clustertest.Eventually(t, url, func() bool {
+		r := must(http.NewRequest("GET", url, nil))
+		r.Header.Set("Authorization", "Bearer "+bearer)
+		response := must(http.DefaultClient.Do(r))
+		defer response.Body.Close()
+		body = must(io.ReadAll(response.Body))
+		return response.StatusCode == http.StatusOK
+	})
+	return body
+}
+
+// verify runs "tapseal verify" on a download, and returns its exit status.
+func verify(t *testing.T, c *clustertest.Cluster, evidence []byte) int {
+	path := filepath.Join(t.TempDir(), "evidence")
+	must(0, os.WriteFile(path, evidence, 0o600))
+	return clustertest.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), path).Exit
+}
+
+func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+	c.Chat(40)
+	var bad clustertest.Epoch
+	for _, e := range c.WaitClosed(c.Settle().Epoch) {
+		if e.Mismatch > 0 {
+			bad = e
+		}
+	}
+	api := func(format string, args ...any) []byte {
+		return get(t, c.Console+"/api/v1"+fmt.Sprintf(format, args...), token)
+	}
+	clustertest.Eventually(t, "the console to show the epoch as the ledger does", func() bool {
+		var shown clustertest.Epoch
+		return json.Unmarshal(api("/epochs/%d", bad.Epoch), &shown) == nil && shown == bad
+	})
+	for _, want := range c.Challenges(bad.Epoch) {
+		var got struct{ By, Verdict, Reason string }
+		must(0, json.Unmarshal(api("/epochs/%d/challenges/%d", bad.Epoch, want.Index), &got))
+		if got.By != want.By || got.Verdict != want.Verdict || got.Reason != want.Reason {
+			t.Errorf("the console shows %+v for %+v", got, want)
+		}
+	}
+	if verify(t, c, api("/epochs/%d/bundle", bad.Epoch)) != 0 {
+		t.Error("the downloaded bundle does not verify")
+	}
+
+	a := must(accord.Load(cluster.Dir(c.Dir).Accord()))
+	var verifiers []note.Verifier
+	for _, name := range a.Names(audit.Replica) {
+		replica, _ := a.Node(name)
+		verifiers = append(verifiers, must(note.NewVerifier(must(replica.VerifierKey()))))
+	}
+	must(note.Open(get(t, c.Console+"/checkpoint", ""), note.VerifierList(verifiers...)))
+	checkpoint := must(note.Open(get(t, fmt.Sprint(c.Console, "/checkpoints/", bad.Epoch), ""), note.VerifierList(verifiers...)))
+	var root audit.Hash
+	must(0, root.UnmarshalText([]byte(bad.Root)))
+	if want := fmt.Sprintf("%s\n%d\n%s\n", a.Origin(), bad.Epoch, base64.StdEncoding.EncodeToString(root[:])); checkpoint.Text != want || len(checkpoint.Sigs) < a.Majority() {
+		t.Errorf("the checkpoint is %q, with %d signatures", checkpoint.Text, len(checkpoint.Sigs))
+	}
+
+	// Every documented address answers, and every field of its answer is documented.
+	docs := string(must(os.ReadFile("../../docs/api.md")))
+	routes := regexp.MustCompile("(?m)^### `GET /api/v1(.*)`").FindAllStringSubmatch(docs, -1)
+	if len(routes) < 9 {
+		t.Fatalf("docs/api.md lists %d addresses", len(routes))
+	}
+	for _, route := range routes {
+		path := strings.NewReplacer("{epoch}", fmt.Sprint(bad.Epoch), "{index}", "0", "{id}", fmt.Sprint("dissented/checker-2/", bad.Epoch)).Replace(route[1])
+		if body := api("%s", path); json.Valid(body) {
+			for _, field := range regexp.MustCompile(`"(\w+)":`).FindAllSubmatch(body, -1) {
+				if quoted := "`" + string(field[1]) + "`"; !strings.Contains(docs, quoted) {
+					t.Errorf("%s has the undocumented field %s", route[1], quoted)
+					docs += quoted
+				}
+			}
+		}
+	}
+}
+
+func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var called []string
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var f struct{ Kind, ID string }
+		json.NewDecoder(r.Body).Decode(&f)
+		mu.Lock()
+		defer mu.Unlock()
+		if f.Kind == "concealment" {
+			called = append(called, f.ID)
+		}
+	}))
+	t.Cleanup(hook.Close)
+	c := clustertest.Start(t, "--node-flag=office-0=--token="+token, "--node-flag=office-0=--webhook="+hook.URL)
+	receipt := must(audit.ParseReceipt(c.Chat(1)[0].Receipt))
+
+	// The complaint goes through a relay that sees what the office does.
+	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var sent map[string][]byte
+		body := must(io.ReadAll(r.Body))
+		if json.Unmarshal(body, &sent); len(sent) != 1 || string(sent["release"]) != string(audit.Marshal(&receipt.Release)) {
+			t.Errorf("the office is sent more than the release: %s", body)
+		}
+		response := must(http.Post(c.Console+r.URL.Path, "application/json", strings.NewReader(string(body))))
+		defer response.Body.Close()
+		w.WriteHeader(response.StatusCode)
+		io.Copy(w, response.Body)
+	}))
+	defer relay.Close()
+	complain := func() clustertest.Result {
+		return clustertest.Run(t, "receipt", "complain", "--json", "--console", relay.URL, string(receipt.Append(nil)))
+	}
+	clustertest.Eventually(t, "an honest receipt to be sealed", func() bool {
+		result := complain()
+		if result.Exit != 0 {
+			t.Fatalf("an honest receipt gave %+v", result)
+		}
+		return strings.Contains(result.Stdout, `"sealed"`)
+	})
+	receipt.Release.Root[0]++
+	if result := complain(); result.Exit != 2 || !strings.Contains(result.Stderr, "No tap of this accord signed") {
+		t.Errorf("a forged receipt gave %+v", result)
+	}
+	for _, f := range c.Findings() {
+		if f.Kind == "concealment" {
+			t.Fatalf("an honest tap was accused: %+v", f)
+		}
+	}
+
+	dir := cluster.Dir(c.Dir)
+	audit.Sign(must(accord.Load(dir.Accord())), &receipt.Release, "tap-0", must(accord.LoadSecrets(dir.Key("tap-0"))).SigningKey())
+	if result := complain(); result.Exit != 1 || !strings.Contains(result.Stdout, `"missing"`) {
+		t.Fatalf("a receipt by a stolen key gave %+v", result)
+	}
+	var id string
+	clustertest.Eventually(t, "the webhook", func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		id = strings.Join(called, " ")
+		return id != ""
+	})
+	get(t, c.Console+"/reports/"+id, token)
+	evidence := get(t, c.Console+"/api/v1/evidence/"+id, token)
+	if verify(t, c, evidence) != 0 {
+		t.Error("the downloaded finding does not verify")
+	}
+	if evidence[len(evidence)/2]++; verify(t, c, evidence) != 1 {
+		t.Error("a changed finding verifies")
+	}
+}

@@ -1,0 +1,222 @@
+package console
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+var screenshot = flag.String("screenshot", "", "write a picture of the overview, with 64 links, to this file")
+
+const token = "a-token-for-this-test"
+
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+
+	mu      sync.Mutex
+	fetched []string
+}
+
+func findChromium(t *testing.T) string {
+	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
+	}
+	t.Skip("this test needs chromium on the PATH")
+	return ""
+}
+
+func newBrowser(t *testing.T, chromium string) *browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.WindowSize(1280, 900),
+		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(clustertest.Patience))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox) // it will not start as root otherwise
+	}
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stop)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	b := &browser{t: t, ctx: ctx}
+	b.do()
+	err := chromedp.Listen(ctx, func(event any) {
+		if e, ok := event.(*network.EventRequestWillBeSent); ok {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.fetched = append(b.fetched, e.Request.URL)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func run[T any](b *browser, action chromedp.Action[T]) T {
+	b.t.Helper()
+	value, err := chromedp.Run(b.ctx, action)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return value
+}
+
+func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	if err := chromedp.Do(b.ctx, steps...); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+// until waits for an expression to be true, through any navigation.
+func (b *browser) until(expression string) {
+	b.t.Helper()
+	clustertest.Eventually(b.t, expression, func() bool {
+		ok, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`document.readyState == "complete" && !!(`+expression+`)`))
+		return ok
+	})
+}
+
+func quote(text string) string {
+	quoted, _ := json.Marshal(text)
+	return string(quoted)
+}
+
+// sees waits until the page shows each text.
+func (b *browser) sees(texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.until("document.body.innerText.includes(" + quote(text) + ")")
+	}
+}
+
+func (b *browser) focused() string {
+	return run(b, chromedp.Evaluate[string](`document.activeElement.matches("a, button") ? document.activeElement.innerText : ""`))
+}
+
+// tabTo presses Tab until the link or button that starts with the text has the focus.
+func (b *browser) tabTo(text string) {
+	b.t.Helper()
+	for range 200 {
+		if b.do(chromedp.KeyEvent(kb.Tab)); strings.HasPrefix(b.focused(), text) {
+			return
+		}
+	}
+	b.t.Fatalf("the keyboard cannot reach %q", text)
+}
+
+func (b *browser) follow(text string) {
+	b.t.Helper()
+	b.tabTo(text)
+	b.do(chromedp.KeyEvent(kb.Enter))
+}
+
+func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
+	t.Parallel()
+	chromium := findChromium(t)
+	c := clustertest.Start(t, "--taps=2", "--node-flag=office-0=--token="+token)
+	b := newBrowser(t, chromium)
+	c.Chat(8)
+
+	b.do(chromedp.Navigate(c.Console))
+	b.until(`document.activeElement.id == "token"`)
+	b.do(chromedp.KeyEvent("wrong" + kb.Enter))
+	b.sees("That is not the token.")
+	b.until(`document.activeElement.id == "token"`)
+	b.do(chromedp.KeyEvent(token + kb.Enter))
+	b.sees("The operator is in compliance", "With 95% confidence", "Assurance curve", "tap-1", "checker-2", "replica-2")
+
+	// From here on the page must change by itself, and leave the focus where it is.
+	run(b, chromedp.Evaluate[bool](`window.sameDocument = true`))
+	b.tabTo("All epochs")
+	for _, gateway := range c.Nodes("gateway") {
+		c.RestartWith(gateway.Name, "--cheat=other-model")
+	}
+	c.Kill("replica-2")
+	b.sees("The operator is not in compliance", "No answer from replica-2")
+	if b.until("window.sameDocument"); b.focused() != "All epochs" {
+		t.Errorf("an update moved the focus to %q", b.focused())
+	}
+
+	b.follow("The operator's answers did not match")
+	b.sees("What to do")
+	finding := run(b, chromedp.Location())
+	b.follow("Challenge ")
+	b.sees("Signed votes", "The declared model gave a different answer.", "Path to the lane's root")
+	b.until(`[...document.querySelectorAll("table[id^=votes] code")].filter(c => /^[0-9a-f]{128}$/.test(c.innerText)).length >= 2`)
+
+	b.do(chromedp.Navigate(finding))
+	b.follow("Printable report")
+	b.sees("Report of a finding", "How to check it", "Inspector")
+	if pdf := run(b, chromedp.PrintToPDF()); !strings.HasPrefix(string(pdf), "%PDF") {
+		t.Error("the report does not print")
+	}
+	b.follow("Epochs")
+	b.sees("mismatched", "in all")
+	b.follow("How to read this")
+	b.sees("What this cannot show")
+
+	c.Kill("office-0")
+	b.sees("This page is not getting updates")
+	c.Restart("office-0")
+	b.until(`document.getElementById("lost").hidden`)
+	b.follow("Sign out")
+	b.sees("Enter the access token")
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.fetched) == 0 {
+		t.Error("no request was seen")
+	}
+	for _, url := range b.fetched {
+		if !strings.HasPrefix(url, c.Console+"/") {
+			t.Errorf("the page fetched %s", url)
+		}
+	}
+}
+
+func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
+	if os.Getenv("TAPSEAL_LONG") != "1" && *screenshot == "" {
+		t.Skip("set TAPSEAL_LONG=1")
+	}
+	chromium := findChromium(t)
+	c := clustertest.Start(t, "--taps=64", "--gateways=2", "--epoch=5s", "--samples=500", "--policy=probe=10s")
+	b := newBrowser(t, chromium)
+	b.do(chromedp.Navigate(c.Console))
+	c.StartLoad("--rate=300")
+	marks := func(kind string, n int) {
+		b.until(fmt.Sprintf(`document.querySelectorAll(".timeline rect.%s").length == %d`, kind, n))
+	}
+	marks("watched", 64)
+	for i, tap := range []string{"tap-7", "tap-52", "tap-30"} {
+		c.WaitClosed(2*i + 1)
+		c.Kill(tap)
+		marks("unexplained-gap", 1)
+		b.sees("Compliance cannot be confirmed")
+		c.Restart(tap)
+		marks("outage", i+1)
+	}
+	c.WaitClosed(8)
+	b.sees("The operator is in compliance")
+	if *screenshot != "" {
+		if err := os.WriteFile(*screenshot, run(b, chromedp.FullScreenshot(100)), 0o644); err != nil {
+			t.Error(err)
+		}
+	}
+	c.RestartWith("tap-20", "--bare")
+	marks("concealment", 1)
+	b.sees("The operator is not in compliance", "Traffic went around tap-20")
+}
