@@ -83,7 +83,7 @@ func newServer(backend Backend, o Options) *server {
 	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
 	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
 	s.passed = metrics.NewCounter(prometheus.CounterOpts{
-		Name: "tapseal_http_general_connections_total", Help: "Cleartext connections that left the fast path."})
+		Name: "tapseal_http_general_connections_total", Help: "Cleartext connections that left the short path."})
 	s.rejected = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "tapseal_http_errors_total", Help: "Responses with an error status."}, []string{"code"})
 	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{

@@ -1,0 +1,114 @@
+package openai_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
+)
+
+// metric returns the value of a gauge or a counter that has no labels.
+func metric(t *testing.T, registry *prometheus.Registry, name string) float64 {
+	families, _ := registry.Gather()
+	for _, f := range families {
+		if f.GetName() == name {
+			return f.Metric[0].GetGauge().GetValue() + f.Metric[0].GetCounter().GetValue()
+		}
+	}
+	t.Fatal("there is no ", name)
+	return 0
+}
+
+func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	s := newStage(t, openai.Options{Metrics: registry})
+	client := s.sdk()
+	go func() { (<-s.calls).Release([]byte("a"), 1, audit.Stop, nil) }()
+	const general = "tapseal_http_general_connections_total"
+	if _, err := client.Chat.Completions.New(t.Context(), params); err != nil || metric(t, registry, general) != 0 {
+		t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
+	}
+	if _, err := client.Models.List(t.Context()); err != nil || metric(t, registry, general) != 1 {
+		t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
+	}
+}
+
+func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
+	s := newStage(t, openai.Options{Patience: time.Minute})
+	_, in := s.dial(head(len(streamed)) + streamed)
+	call := await(t, s.calls)
+	want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
+	call.Release(want, 1, audit.Open, nil)
+	response := s.read(in)
+	for i := range 500 {
+		piece := fmt.Append(nil, i, " ")
+		call.Release(piece, 1, audit.Open, nil)
+		want = append(want, piece...)
+	}
+	call.Release(nil, 0, audit.Stop, nil)
+	if got, err := openai.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
+		t.Errorf("the stream came out changed: %v", err)
+	}
+}
+
+func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
+	registry := prometheus.NewRegistry()
+	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.Ending), error) {
+		echo := func() {
+			for piece := range bytes.SplitAfterSeq(c.Request.Prompt[5:], []byte(" ")) {
+				c.Release(piece, 1, audit.Open, nil)
+				runtime.Gosched()
+			}
+			c.Release(nil, 0, audit.Stop, nil)
+		}
+		if len(c.Request.Prompt)%2 == 0 {
+			echo() // before Start returns
+		} else {
+			go echo()
+		}
+		return func(audit.Ending) {}, nil
+	}, openai.Options{Metrics: registry})
+
+	var clients sync.WaitGroup
+	for who := range 32 {
+		clients.Go(func() {
+			client := http.Client{Transport: new(http.Transport), Timeout: time.Minute}
+			for i := range 30 {
+				prompt := strings.Repeat(fmt.Sprint(who, "/", i, " "), i+1) + strings.Repeat("x", i%10/9*50_000+i)
+				body := strings.Replace([]string{streamed, streamed, unstreamed}[i%3], "hi", prompt, 1)
+				response, err := client.Post("http://"+address+path, "", strings.NewReader(body))
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if i%7 != 6 { // or else it leaves
+					data, _ := io.ReadAll(response.Body)
+					if got, err := openai.ReadAnswer(data); err != nil || !got.Done || string(got.Text) != prompt {
+						t.Errorf("client %d got the wrong answer %d: %v", who, i, err)
+					}
+				}
+				response.Body.Close()
+			}
+		})
+	}
+	clients.Wait()
+	for limit := time.Now().Add(30 * time.Second); ; time.Sleep(time.Millisecond) {
+		calls, size := metric(t, registry, "tapseal_http_calls"), metric(t, registry, "tapseal_http_large_body_bytes")
+		if calls == 0 && size == 0 {
+			return
+		} else if time.Now().After(limit) {
+			t.Fatalf("%v calls and %v bytes are still held", calls, size)
+		}
+	}
+}
