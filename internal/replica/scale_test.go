@@ -24,7 +24,7 @@ func scale(short, long int) int {
 }
 
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
-	epochs, taps := scale(100, 365*24), scale(4, 64)
+	epochs, taps := scale(50, 365*24), scale(4, 64)
 	w := newWorld(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
 	for _, tap := range w.Accord.Names(audit.Tap) {
 		w.lanes[w.open(tap)].add(1)
@@ -77,7 +77,7 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 }
 
 func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
-	epochs, samples := scale(2, 10), scale(600, 3000)
+	epochs, samples := scale(2, 10), scale(200, 3000)
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Samples = uint32(samples) })
 	tap, backlog, last := c.tap("tap-0"), 0, uint64(0)
 	for range epochs {

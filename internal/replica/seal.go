@@ -14,7 +14,7 @@ import (
 
 const (
 	standIn = 2 * time.Second // how late a seal must be for a replica other than the steward to make it
-	heldUp  = time.Second     // a seal that takes longer than this to commit lengthens the next epoch
+	heldUp  = time.Second     // a cut or a commit that takes longer than this adds to the length of an epoch
 )
 
 // edges returns what the next cut starts from: every open lane, where the last seal left it.
@@ -148,6 +148,9 @@ func (r *replica) seal(ctx context.Context, b book) error {
 	heads, err := r.lanes.Cut(ctx, edges)
 	if err != nil {
 		return err
+	}
+	if later := r.age(b); later-age > heldUp {
+		age = later
 	}
 	t, err := b.nextSeal(edges, heads, age, r.sighting.Load().before)
 	if err != nil {

@@ -1,0 +1,100 @@
+package audit_test
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// findings returns a true finding of each cause that carries evidence.
+func (p *parties) findings() map[audit.Cause]*audit.Finding {
+	id := audit.LaneID{Tap: "tap-0", Number: 1}
+	head := p.publish().Seal.Cut[0].Head
+	twin, next := head, &audit.LaneOpening{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}
+	twin.Root[0]++
+	lack := &audit.Lack{Release: audit.Release{Lane: id, Index: 2}, Head: &head, Record: p.records[2], Path: p.laneTree().AppendPath(nil, 2)}
+	for _, s := range []audit.Statement{&twin, next, &lack.Release} {
+		p.Sign(s, "tap-0")
+	}
+	probes := []audit.Probe{{Lane: id, Outcome: audit.ProbeBypass}, {Lane: id, Outcome: audit.ProbeBypass}}
+	votes := []audit.Vote{{Epoch: 1, Reason: audit.Replayed}, {Epoch: 1, Reason: audit.TextDiffers}, {Epoch: 1, Reason: audit.Replayed}}
+	for i, checker := range p.Accord.Names(audit.Checker) {
+		p.Sign(&probes[i%2], checker)
+		p.Sign(&votes[i], checker)
+	}
+	findings := map[audit.Cause]*audit.Finding{
+		audit.TapReturned:    {Head: &head, Next: next},
+		audit.TapSilent:      {Head: &head},
+		audit.Bypassed:       {Probes: probes},
+		audit.ReceiptMissing: {Lack: lack},
+		audit.LaneForked:     {Fork: &audit.Fork{Short: head, Long: twin, Root: twin.Root}},
+		audit.Dissented:      {Votes: votes},
+	}
+	for cause, f := range findings {
+		if f.Cause, f.Subject, f.Lane, f.Epoch = cause, "tap-0", 1, 1; cause == audit.Dissented {
+			f.Subject, f.Lane = "checker-1", 0
+		}
+		p.Sign(f, "replica-0")
+	}
+	return findings
+}
+
+// The replica signs each finding again after the change, so that only the evidence can give it away.
+func TestAReplicasSignatureCannotStandInForEvidence(t *testing.T) {
+	type finding = *audit.Finding
+	for name, c := range map[string]struct {
+		cause  audit.Cause
+		change func(*parties, finding)
+		want   string
+	}{
+		"lanes that do not join up": {audit.TapReturned, func(p *parties, f finding) { f.Next.Lane.Number++; p.Sign(f.Next, "tap-0") }, "the next lane"},
+		"another lane's head":       {audit.TapSilent, func(_ *parties, f finding) { f.Lane++ }, "last head of its lane"},
+		"one probe":                 {audit.Bypassed, func(_ *parties, f finding) { f.Probes = f.Probes[:1] }, "two checkers"},
+		"a dark probe":              {audit.Bypassed, func(p *parties, f finding) { f.Probes[1].Outcome = audit.ProbeDark; p.Sign(&f.Probes[1], "checker-1") }, "saw no bypass"},
+		"a probe by the office":     {audit.Bypassed, func(p *parties, f finding) { p.Sign(&f.Probes[1], "office-0") }, "lacks a valid signature"},
+		"an unsigned release":       {audit.ReceiptMissing, func(_ *parties, f finding) { f.Lack.Release.Pieces++ }, "lacks a valid signature"},
+		"a record made up":          {audit.ReceiptMissing, func(_ *parties, f finding) { f.Lack.Record.Size++ }, "does not lead to the root"},
+		"a lane that is still open": {audit.ReceiptMissing, func(p *parties, f finding) { f.Lack.Head, f.Lack.Closing = nil, new(p.publish()) }, "did not close the lane"},
+		"one head twice":            {audit.LaneForked, func(_ *parties, f finding) { f.Fork.Long, f.Fork.Root = f.Fork.Short, f.Fork.Short.Root }, "do not contradict"},
+		"one of the majority":       {audit.Dissented, func(_ *parties, f finding) { f.Subject = "checker-0" }, "was not outvoted"},
+		"one vote twice":            {audit.Dissented, func(_ *parties, f finding) { f.Votes[2] = f.Votes[0] }, "three checkers"},
+		"two challenges":            {audit.Dissented, func(p *parties, f finding) { f.Votes[0].Index++; p.Sign(&f.Votes[0], "checker-0") }, "different challenges"},
+	} {
+		p := newParties(t)
+		f := p.findings()[c.cause]
+		if err := f.Verify(p.Accord); err != nil {
+			t.Fatalf("%s, before the change: %v", name, err)
+		}
+		c.change(p, f)
+		p.Sign(f, "replica-0")
+		if err := f.Verify(p.Accord); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}
+
+func FuzzFindings(f *testing.F) {
+	p := newParties(f)
+	for _, finding := range p.findings() {
+		f.Add(audit.Marshal(finding))
+	}
+	f.Add(audit.Marshal(&audit.Summary{Cosignatures: p.publish().Cosignatures, Turnout: []audit.Turnout{{Checker: "checker-0"}}}))
+	f.Add(audit.Marshal(&audit.Probe{}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fact, err := audit.ParseFact(data)
+		if err != nil {
+			return
+		}
+		if !bytes.Equal(audit.Marshal(fact), data) {
+			t.Fatal("two encodings of one fact")
+		}
+		if finding, ok := fact.(*audit.Finding); ok {
+			p.Sign(finding, "replica-0")
+			if finding.Verify(p.Accord) == nil && finding.Detail() == "" {
+				t.Fatal("a finding says nothing")
+			}
+		}
+	})
+}

@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// A fake is a replica that answers Seal in one way. Tests against real ones are in package replica.
+type fake struct {
+	pb.UnimplementedReplicaServer
+	paused bool
+	delay  time.Duration
+	facts  [][]byte
+	err    error
+	calls  atomic.Int32
+}
+
+func (f *fake) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.Progress, error) {
+	if f.paused {
+		<-ctx.Done()
+	}
+	return &pb.Progress{}, ctx.Err()
+}
+
+func (f *fake) Seal(ctx context.Context, _ *pb.Epoch) (*pb.Facts, error) {
+	f.calls.Add(1)
+	time.Sleep(f.delay)
+	_, err := f.Status(ctx, nil)
+	return &pb.Facts{Facts: f.facts}, errors.Join(err, f.err)
+}
+
+// serve runs the fakes, of which nil is a replica that is down, and returns a client that starts with the first.
+func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
+	for i, f := range fakes {
+		if f == nil {
+			continue
+		}
+		self := c.Self(c.Accord.Names(audit.Replica)[i])
+		srv := self.Server(node.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles})
+		pb.RegisterReplicaServer(srv, f)
+		l, err := node.Listen(self.Node().Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var running sync.WaitGroup
+		running.Go(func() { srv.Serve(l) })
+		t.Cleanup(func() { srv.Stop(); running.Wait() })
+	}
+	client := New(c.Self("office-0"))
+	client.preferred.Store(0)
+	return client
+}
+
+// published returns the facts of an epoch 1 of the given length.
+func published(c *nodetest.Cluster, length time.Duration, cosigners ...string) [][]byte {
+	seal := &audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: length}
+	c.Sign(seal, "replica-0")
+	facts := [][]byte{audit.Marshal(seal)}
+	for _, name := range cosigners {
+		co := &audit.Cosignature{Epoch: 1, Root: seal.Root()}
+		c.Sign(co, name)
+		facts = append(facts, audit.Marshal(co))
+	}
+	return facts
+}
+
+func TestACallGetsPastReplicasThatAreDownPausedOrWrong(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nodetest.Counts{audit.Replica: 5})
+	majority := []string{"replica-0", "replica-1", "replica-2"}
+	paused, good := &fake{paused: true}, &fake{facts: published(c, time.Second, majority...)}
+	otherRoot := append(published(c, time.Hour), good.facts[1:]...)
+	client := serve(t, c, nil, paused, &fake{facts: published(c, time.Hour, majority[:2]...)}, &fake{facts: otherRoot}, good)
+
+	if p, err := client.Seal(t.Context(), 1); err != nil || p.Seal.Length != time.Second {
+		t.Fatal(p, err)
+	}
+	if client.preferred.Load() != 4 {
+		t.Fatal("the next call would not start with the replica that answered")
+	}
+	for _, name := range []string{"replica-0", "replica-2", "replica-3"} {
+		if _, err := client.Pinned(name).Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("pinned to %s: %v", name, err)
+		}
+	}
+	if _, err := client.Pinned("replica-4").Seal(t.Context(), 2); err == nil {
+		t.Error("the seal of one epoch passed for another's")
+	}
+}
+
+func TestASlowAnswerIsStillTaken(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	slow := &fake{delay: 4 * checkEvery, facts: published(c, time.Second, "replica-0", "replica-1")}
+	if _, err := serve(t, c, slow, nil, nil).Seal(t.Context(), 1); err != nil || slow.calls.Load() != 1 {
+		t.Fatal(err, slow.calls.Load())
+	}
+}
+
+func TestARefusalIsFinal(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	client := serve(t, c, &fake{err: status.Error(codes.FailedPrecondition, "epoch 1 is not published")}, nil, nil)
+	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrNotYet) {
+		t.Fatal(err)
+	}
+}
+
+func TestACallGivesUpWhenEveryReplicaIsPaused(t *testing.T) {
+	t.Parallel()
+	client, start := serve(t, nodetest.New(t, nil), &fake{paused: true}, &fake{paused: true}, &fake{paused: true}), time.Now()
+	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= callLimit {
+		t.Fatal(err, time.Since(start))
+	}
+}
+
+func FuzzParseProofs(f *testing.F) {
+	f.Add(MarshalProofs([]audit.Proof{{Index: 1, Path: []audit.Hash{{2}}}, {}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if proofs, err := ParseProofs(data); err == nil && !bytes.Equal(MarshalProofs(proofs), data) {
+			t.Fatal("two encodings of one value")
+		}
+	})
+}
