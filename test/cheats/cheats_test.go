@@ -242,6 +242,9 @@ func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
 	long(t)
 	c := clustertest.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
 	c.Run("load", "--rate=3000", "--duration=80s", "--unruly=0.05")
+	for epoch := range len(c.Epochs()) { // a busy machine may have a backlog, which need only shrink
+		c.WaitClosed(epoch + 1)
+	}
 	sum := c.WantClean()
 	if t.Logf("%+v", sum); sum.Challenges < 100_000 {
 		t.Errorf("only %d challenges", sum.Challenges)
