@@ -1,0 +1,44 @@
+# Telling a crash from hiding
+
+**The problem.** A tap that stops leaves a gap. It fails closed, so nothing left through it. But the operator may have
+stopped it in order to serve around it, and from the replicas the two look the same. Calling a crash concealment is a false
+accusation. Calling concealment a crash makes the taps pointless.
+
+## What can count as evidence
+
+| Candidate | Why not, or why |
+|---|---|
+| The length or frequency of gaps | Bad hardware has the same pattern. It gets a budget, not an accusation. |
+| A signed head beyond the lane's close | An honest tap signs a head before it is committed, and may die then. |
+| A probe that fails | A tap without a majority answers 503 itself. |
+| One checker's probe that got output with no receipt | One checker may lie. |
+| **Two checkers' such probes** | At least one of them is honest. |
+| **A signed release that the lane lacks** | A tap signs a release only after the commit, and under another domain tag than a head. |
+| **Two histories of one lane** | A lane has one writer, for one boot. |
+
+The last three are concealment. Each carries its signed statements, so it can be checked with the accord alone.
+
+## Choices made while writing the rules
+
+These came from thinking as the operator, not from failed runs. Each has a test in `internal/replica`.
+
+- **Two probes need not name the same lane.** The first draft paired them within one gap. An operator who restarts the tap between
+  probes would then never have two. They are paired by link, and each is used once.
+- **One witness leaves the gap unexplained.** Calling it an outage would ignore a checker that may be right. The price is
+  that a lying checker can keep honest outages unexplained. In a hundred simulated crashes, with a liar on every tenth, there are 90 outages and no concealment.
+- **Silence must pass in ledger time.** A majority that was paused wakes to find every lane silent, and they all agree. So a survey
+  is believed for only a second beyond what earlier ones showed, and the rest must go by while the replicas can be seen to be listening.
+  Gaps are measured the same way, so our outage is never charged to a link.
+- **A complaint fences its lane.** A forged release for record one billion of a live lane is missing, but nothing proves that it always
+  will be. Rather than wait for the tap to die, the replicas close the lane, and the closing seal is the proof. Only the tap's own key can set this off.
+- **A gap counts whole against its budget.** Counting only the part inside each epoch, a 30-second budget could never be
+  exceeded with 10-second epochs.
+
+## What it cannot show
+
+- A bypass that recognises probes, by their source or their shape, and stays dark for them. The outage finding says how many probes
+  found the link dark, and claims no more.
+- A bypass too short for two checkers to hit. The budgets on gap time and restarts bound how much of that there can be.
+- A link that never had a tap.
+- A forged receipt that nobody complains about within the receipt window.
+- A silence shorter than the policy's `silence`, after which the same process goes on, is no gap at all. Only the routine probes cover it.
