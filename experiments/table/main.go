@@ -169,7 +169,10 @@ func (t *table) trial(ctx context.Context, name string, p bench.Plan, script fun
 	if err := <-played; err != nil {
 		return nil, err
 	}
-	_, err = c.Audit(ctx)
+	audit, err := c.Audit(ctx)
+	if err == nil && !audit.KeptUp {
+		t.row("The audit, in the trial \""+name+"\"", "keeps up", false, "%v", audit)
+	}
 	return trial, err
 }
 

@@ -79,7 +79,7 @@ func (b *Bench) Run(ctx context.Context, c *Cluster, p Plan) (*Trial, error) {
 // A Comparison is the same requests, sent to both clusters.
 type Comparison struct {
 	Audited, Bare *Trial
-	Verdicts      int64 // so far, all of them matches
+	Audit         Audit
 }
 
 // Added returns what the audit adds.
@@ -87,7 +87,7 @@ func (c *Comparison) Added() P99 { return c.Audited.P99().Over(c.Bare.P99()) }
 
 // Sustained reports whether the audited cluster met the targets.
 func (c *Comparison) Sustained() bool {
-	return c.Audited.Answered() >= MinAnswered && c.Added().Worst() <= MaxAdded
+	return c.Audit.KeptUp && c.Audited.Answered() >= MinAnswered && c.Added().Worst() <= MaxAdded
 }
 
 // Compare sends a plan to both clusters, and checks the audit.
@@ -96,7 +96,7 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 	if c.Audited, err = b.Run(ctx, b.Audited, p); err != nil {
 		return nil, err
 	}
-	if c.Verdicts, err = b.Audited.Audit(ctx); err != nil {
+	if c.Audit, err = b.Audited.Audit(ctx); err != nil {
 		return nil, err
 	}
 	c.Bare, err = b.Run(ctx, b.Bare, p)
@@ -208,7 +208,7 @@ func (b *Bench) Report(ctx context.Context, rate float64) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(b.Log, "\nadded at p99: %v\nthe audit kept up: %d verdicts, all matches\n", c.Added(), c.Verdicts)
+	fmt.Fprintf(b.Log, "\nadded at p99: %v\n%v\n", c.Added(), c.Audit)
 	fmt.Fprintf(b.Log, "bare: %s\naudited: %s\n", c.Bare.Costs(), c.Audited.Costs())
 	if bare != nil {
 		fmt.Fprintf(b.Log, "highest bare rate: %.0f; audited over bare: %.2f\n", bare.Rate(), c.Audited.Rate()/bare.Rate())

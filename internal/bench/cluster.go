@@ -120,17 +120,23 @@ var ErrUnsound = errors.New("the run does not count")
 // maxOpenEpochs is how many epochs may lack verdicts while the audit is still said to keep up.
 const maxOpenEpochs = 2
 
-// Audit is called as a trial ends. It checks that the audit has kept up, waits until everything
-// answered is in closed epochs, checks that all verdicts are matches, and returns their number.
-func (c *Cluster) Audit(ctx context.Context) (verdicts int64, err error) {
-	first := true
+// An Audit is how the audit stood after a trial.
+type Audit struct {
+	KeptUp   bool  // as the trial ended
+	Verdicts int64 // so far, all of them matches
+}
+
+// Audit is called as a trial ends. It waits until everything answered is in closed
+// epochs. A verdict that is not a match is an error.
+func (c *Cluster) Audit(ctx context.Context) (a Audit, err error) {
+	a.KeptUp = true
 	err = c.await(ctx, "the audit to cover every answer", func() (bool, error) {
 		epochs, err := c.Epochs(ctx)
 		if err != nil {
 			return false, err
 		}
 		var open, covered int64
-		verdicts = 0
+		a.Verdicts = 0
 		for _, e := range epochs {
 			switch {
 			case e.State != "closed":
@@ -139,14 +145,18 @@ func (c *Cluster) Audit(ctx context.Context) (verdicts int64, err error) {
 				return false, fmt.Errorf("%w: %d of epoch %d's %d challenges matched", ErrUnsound, e.Match, e.Epoch, e.Challenges)
 			default:
 				covered += e.Exchanges
-				verdicts += e.Match
+				a.Verdicts += e.Match
 			}
 		}
-		if first && open > maxOpenEpochs {
-			return false, fmt.Errorf("%w: the audit is %d epochs behind", ErrUnsound, open)
-		}
-		first = false
-		return covered >= c.answered && verdicts > 0, nil
+		a.KeptUp = a.KeptUp && open <= maxOpenEpochs
+		return covered >= c.answered && a.Verdicts > 0, nil
 	})
-	return verdicts, err
+	return a, err
+}
+
+func (a Audit) String() string {
+	if !a.KeptUp {
+		return fmt.Sprintf("the audit FELL BEHIND, then gave %d verdicts, all matches", a.Verdicts)
+	}
+	return fmt.Sprintf("the audit kept up: %d verdicts, all matches", a.Verdicts)
 }
