@@ -14,9 +14,13 @@ Only the last was built. The others fail on paper.
 | a range of one global log | It puts an election on the request path. |
 | **a cut: a signed head for each lane** | A record's epoch is known only once it is sealed, so a receipt cannot name it. |
 
-A cut costs work for each lane, never for each record. With 64 lanes taking 38,400 exchanges a second, a client saw the
-published root 27 ms after it was due, at the median of 20 epochs. The worst was 2.5 s, which misses the target of one second.
-That run shared its machine with a load average of over 1,000.
+A cut costs work for each lane, never for each record. With 64 lanes offered up to 38,400 exchanges a second, this is how long after
+it was due a client saw the published root, over 20 epochs. Both runs shared their machine, and the first misses the target of one second.
+
+| Load average, on 32 cores | Median | Worst |
+|---|---|---|
+| about 1,200 | 27 ms | 2.5 s |
+| about 500 | 23 ms | 39 ms |
 
 ## Who seals
 
