@@ -25,11 +25,6 @@ func (t *table) plot(file, title, x, y string, lines []line) error {
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, x, y
 	p.Y.Scale, p.Legend.Top, p.Legend.Left = plot.LogScale{}, true, true
-	var ticks plot.ConstantTicks
-	for _, v := range []float64{0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10000} {
-		ticks = append(ticks, plot.Tick{Value: v, Label: fmt.Sprint(v)})
-	}
-	p.Y.Tick.Marker = ticks
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{230}, color.Gray{230}
 	p.Add(grid)
@@ -45,5 +40,12 @@ func (t *table) plot(file, title, x, y string, lines []line) error {
 		p.Legend.Add(l.name, stroke, dots)
 	}
 	p.X.Min, p.Y.Min, p.Y.Max = 0, p.Y.Min/1.5, p.Y.Max*4 // with room for the legend
+	var ticks plot.ConstantTicks
+	for _, v := range []float64{0.1, 0.2, 0.5, 1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10000} {
+		if p.Y.Min <= v && v <= p.Y.Max {
+			ticks = append(ticks, plot.Tick{Value: v, Label: fmt.Sprint(v)})
+		}
+	}
+	p.Y.Tick.Marker = ticks
 	return p.Save(20*vg.Centimeter, 11*vg.Centimeter, filepath.Join(t.out, file))
 }

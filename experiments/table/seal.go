@@ -63,7 +63,7 @@ func (t *table) seal(ctx context.Context) error {
 			published, judged = append(published, at.Sub(due)), append(judged, time.Since(at))
 		}
 		return nil
-	}, "--epoch="+epoch.String(), "--samples=3000")
+	}, "--epoch="+epoch.String(), "--samples=3000", "--deadline=1m") // so that a slow reveal is timed, not missed
 	if err != nil {
 		return err
 	}

@@ -135,6 +135,7 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
 		return nil, openai.ErrUnavailable
 	}
 	order := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
+	call.Request.Prompt = nil // an open stream has no need of it
 	rand.Read(order.TextSalt[:])
 	rand.Read(order.MetaSalt[:])
 	x := &exchange{
