@@ -59,7 +59,6 @@ func Run(ctx context.Context, self *node.Self) error {
 
 func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, ledger: member.New(self), counts: counts{byEpoch: map[uint64]*count{}}}
-	r.sighting.Store(&sighting{at: time.Now()})
 	r.hearing.Store(new(hearing))
 	r.latest.Store(new(progress))
 	r.lanes = lane.NewStore(self, lane.Hooks{

@@ -122,6 +122,12 @@ type sighting struct {
 // age returns how long the open epoch has lasted. Ledger time is a
 // lower bound on that, and unlike the monotonic clock it outlives restarts.
 func (r *replica) age(b book) time.Duration {
+	if b.now() == 0 && b.Count("open/") == 0 {
+		return 0 // the first epoch has not begun: parties may first start their replicas days apart
+	}
+	if r.sighting.Load() == nil {
+		r.sighting.CompareAndSwap(nil, &sighting{sealed: b.sealed(), at: time.Now()})
+	}
 	sealed, seen := b.sealed(), r.sighting.Load()
 	for seen.sealed < sealed {
 		next := &sighting{sealed: sealed, at: time.Now()}

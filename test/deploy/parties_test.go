@@ -183,6 +183,28 @@ func TestARehearsalRunsHostByHost(t *testing.T) {
 	last.WantSealed(answers...)
 }
 
+func TestReplicasMayFirstStartFarApart(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t)
+	hosts := write(filepath.Join(t.TempDir(), "hosts"), `
+		127.0.0.2 replica-0
+		127.0.0.3 replica-1..2 vault-0..2 gateway-0..1 office-0 checker-0..2 replayer-0..2 tap-0`)
+	dir := t.TempDir()
+	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
+	early := cluster.Dir(filepath.Join(dir, "127.0.0.2"))
+	c.StartByHand("replica-0", []string{clustertest.Binary(t), "up", "--dir", string(early)})
+	policy := must(accord.Load(early.Accord())).Policy
+	time.Sleep(policy.Epoch.Duration + policy.Overdue.Duration + time.Second)
+
+	check(os.CopyFS(c.Dir, os.DirFS(filepath.Join(dir, "127.0.0.3"))))
+	c.Up()
+	c.Chat(10)
+	c.WantClean()
+	if findings := c.Findings(); len(findings) > 0 {
+		t.Errorf("findings: %v", findings)
+	}
+}
+
 // tool skips the test if a program is not installed, except in CI, which installs them all.
 func tool(t *testing.T, name string) string {
 	path, err := exec.LookPath(name)
