@@ -16,7 +16,8 @@ import (
 )
 
 // Binary returns the path of the tapseal command, built from this module, with
-// the race detector if the test has it. $TAPSEAL_BINARY names another to use.
+// the race detector if the test has it and the machine can bear it.
+// $TAPSEAL_BINARY names another to use.
 func Binary(t testing.TB) string {
 	t.Helper()
 	path, err := buildOnce()
@@ -33,6 +34,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 		return filepath.Abs(path)
 	}
 	noteSources()
+	os.Setenv("GORACE", "atexit_sleep_ms=0") // or each command that a test runs would take a second more
 	lock, err := lockFile(fmt.Sprint("build-", race()), syscall.LOCK_EX)
 	if err != nil {
 		return "", err
@@ -58,16 +60,31 @@ func noteSources() {
 	}
 }
 
+// race reports whether nodes get the race detector: if the test has it, and the machine has room.
 func race() bool {
 	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && runtime.NumCPU() >= coresUnderRace
+}
+
+// With an epoch every second, an idle cluster keeps about one core busy, or
+// three under the race detector. These leave room for its load.
+const (
+	coresPerCluster = 4
+	coresUnderRace  = 12
+)
+
+func turns() int {
+	if race() {
+		return runtime.NumCPU() / coresUnderRace
+	}
+	return max(1, runtime.NumCPU()/coresPerCluster)
 }
 
 // holders records the top-level tests that have a turn.
 var holders sync.Map
 
 // takeTurn limits the tests that run clusters at once, across all packages, to
-// two, or one for every few cores. A test's further clusters share its turn, so that
+// one for every few cores. A test's further clusters share its turn, so that
 // no test waits for itself.
 func takeTurn(t testing.TB) {
 	for name := t.Name(); name != "."; name = filepath.Dir(name) {
@@ -76,7 +93,7 @@ func takeTurn(t testing.TB) {
 		}
 	}
 	for {
-		for turn := range max(2, runtime.NumCPU()/coresPerCluster) {
+		for turn := range turns() {
 			if lock, err := lockFile(fmt.Sprint("turn-", turn), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
 				holders.Store(t.Name(), true)
 				t.Cleanup(func() {
@@ -91,8 +108,6 @@ func takeTurn(t testing.TB) {
 		time.Sleep(100 * time.Millisecond)
 	}
 }
-
-const coresPerCluster = 4
 
 // lockFile takes a lock that is shared by the packages of one "go test", which
 // is their parent process. It lasts until the file is closed.

@@ -1,0 +1,30 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func TestTheDemoPassesCatchesAndCleansUp(t *testing.T) {
+	t.Parallel()
+	clustertest.New(t) // to wait for a turn
+	scratch := t.TempDir()
+	demo := exec.CommandContext(t.Context(), clustertest.Binary(t), "demo")
+	demo.Env = append(os.Environ(), "TMPDIR="+scratch)
+	out, err := demo.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	for _, want := range []string{"the console is at http://", "PASSED", "CAUGHT"} {
+		if !strings.Contains(string(out), want) {
+			t.Errorf("the demo does not say %q:\n%s", want, out)
+		}
+	}
+	if left := must(os.ReadDir(scratch)); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}
