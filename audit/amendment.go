@@ -122,7 +122,8 @@ func (a *Accord) At(epoch uint64) *Accord {
 func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
 	for _, m := range a.Models {
 		if !slices.Contains(t.Models, m) {
-			return sealed + 3 + uint64(a.Policy.MaxAge.Duration/min(a.Policy.Epoch.Duration, a.At(sealed+1).Policy.Epoch.Duration))
+			longest := a.Policy.MaxAge.Duration + a.Policy.Silence.Duration // a silent tap's records may still turn up
+			return sealed + 3 + uint64(longest/min(a.Policy.Epoch.Duration, a.At(sealed+1).Policy.Epoch.Duration))
 		}
 	}
 	return sealed + 2

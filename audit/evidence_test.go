@@ -195,18 +195,6 @@ func FuzzVerifyBundle(f *testing.F) {
 	})
 }
 
-// replaceKey amends the accord so that the named node has a new key from the given epoch.
-func (p *parties) replaceKey(name string, from uint64) {
-	secrets := p.Secrets[name]
-	secrets.Signing = accord.NewSecret()
-	m := &audit.Amendment{Number: uint64(len(p.Accord.Amendments()) + 1), From: from, Terms: p.Accord.Terms}
-	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
-	m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == name })].Key = secrets.Public()
-	m.Agree(p.Accord, p.Secrets[accord.OperatorName].SigningKey())
-	p.Sign(m, "office-0")
-	p.Accord, p.Secrets[name] = must(p.Accord.Amend(m)), secrets
-}
-
 func TestBundlesVerifyAcrossAnAmendment(t *testing.T) {
 	p := newParties(t)
 	first, oldKey := p.Accord, p.Secrets["checker-0"]

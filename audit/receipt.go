@@ -59,6 +59,15 @@ type Release struct {
 func (*Release) kind() string             { return "release" }
 func (r *Release) Verify(a *Accord) error { return r.Lane.checkWriter(a, r) }
 
+// VerifyIn is like Verify, but refuses a key that an amendment retired by the given epoch.
+// Whoever stole such a key could otherwise go on accusing the operator for ever.
+func (r *Release) VerifyIn(a *Accord, epoch uint64) error {
+	if err := a.checkSigned(r, epoch, Tap); err != nil {
+		return fmt.Errorf("%w, with a key that is in force in epoch %d", err, epoch)
+	}
+	return r.Verify(a)
+}
+
 func (r *Release) body(c *canon.Coder) {
 	r.Lane.code(c)
 	c.U64(&r.Index)

@@ -334,6 +334,9 @@ func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Sta
 		reply := new(pb.Standings)
 		for _, q := range inquiries {
 			if req.Complain && q.standing.State == ledger.Missing {
+				if err := q.release.VerifyIn(b.accord, b.sealed()+1); err != nil {
+					return nil, rejected(err)
+				}
 				if err := s.complain(ctx, b, &q); err != nil {
 					return nil, err
 				}

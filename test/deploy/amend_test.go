@@ -1,7 +1,9 @@
 package deploy
 
 import (
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,7 +17,9 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 // amendable is a cluster whose nodes keep the first accord.toml, so that they
@@ -237,6 +241,17 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	answers = append(answers, c.Chat(20)...)
 	last := c.WantClean().Epoch
 	c.WantSealed(answers...)
+
+	// Whoever holds the tap's old key can no longer forge a receipt to accuse the operator with.
+	a, dir := must(accord.Load(c.desk.Accord())), cluster.Dir(c.Dir)
+	office := must(node.New(a, "office-0", must(accord.LoadSecrets(dir.Key("office-0"))), "", slog.New(slog.DiscardHandler)))
+	defer office.Close()
+	forged := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 2}, Pieces: 1}
+	audit.Sign(a, &forged, "tap-0", must(accord.LoadSecrets(c.desk.Key("tap-0"))).SigningKey())
+	if _, err := ledger.New(office).Complain(t.Context(), forged); !errors.Is(err, ledger.ErrRejected) {
+		t.Errorf("a complaint under a retired key gave %v", err)
+	}
+
 	copyFile(first, c.desk.Accord())
 	c.wantBundlesVerify(last)
 }

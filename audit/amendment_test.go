@@ -1,0 +1,85 @@
+package audit_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// amendment returns the next amendment, signed by both parties.
+func (p *parties) amendment(from uint64, edit func(*audit.Terms)) *audit.Amendment {
+	m := &audit.Amendment{Number: uint64(len(p.Accord.Amendments()) + 1), From: from, Terms: p.Accord.Terms}
+	m.Terms.Nodes, m.Terms.Models = slices.Clone(m.Terms.Nodes), slices.Clone(m.Terms.Models)
+	edit(&m.Terms)
+	m.Agree(p.Accord, p.Secrets[accord.OperatorName].SigningKey())
+	p.Sign(m, "office-0")
+	return m
+}
+
+func (p *parties) amend(from uint64, edit func(*audit.Terms)) {
+	p.Accord = must(p.Accord.Amend(p.amendment(from, edit)))
+}
+
+// replaceKey amends the accord so that the named node has a new key from the given epoch.
+func (p *parties) replaceKey(name string, from uint64) {
+	secrets := p.Secrets[name]
+	secrets.Signing = accord.NewSecret()
+	p.amend(from, func(t *audit.Terms) { entryOf(t, name).Key = secrets.Public() })
+	p.Secrets[name] = secrets
+}
+
+func entryOf(t *audit.Terms, name string) *audit.Node {
+	return &t.Nodes[slices.IndexFunc(t.Nodes, func(n audit.Node) bool { return n.Name == name })]
+}
+
+func TestAnAmendmentCannotChangeWhatSafetyRestsOn(t *testing.T) {
+	p := newParties(t)
+	p.amend(5, func(*audit.Terms) {})
+	for want, m := range map[string]*audit.Amendment{
+		"does not follow":       p.amendment(5, func(*audit.Terms) {}),
+		"add, remove or rename": p.amendment(6, func(t *audit.Terms) { entryOf(t, "checker-0").Name = "checker-3" }),
+		"only one replica": p.amendment(6, func(t *audit.Terms) {
+			entryOf(t, "replica-0").Addr, entryOf(t, "replica-1").Key = "elsewhere:1", audit.Key{1}
+		}),
+		"max_tokens":   p.amendment(6, func(t *audit.Terms) { t.Policy.MaxTokens-- }),
+		"the same key": p.amendment(6, func(t *audit.Terms) { entryOf(t, "checker-0").Key = entryOf(t, "office-0").Key }),
+	} {
+		if _, err := p.Accord.Amend(m); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAModelIsServedOnlyWhileNoEpochAheadLacksIt(t *testing.T) {
+	p := newParties(t)
+	p.amend(5, func(t *audit.Terms) {
+		t.Models = append(t.Models, audit.Model{Name: "new"}, audit.Model{Name: "swapped"})
+	})
+	p.amend(9, func(t *audit.Terms) {
+		t.Models = []audit.Model{{Name: "new"}, {Name: "swapped", Digest: audit.Hash{2}}}
+	})
+	for name, from := range map[string]uint64{"new": 5, "swapped": 9, "nano": 99, "unheard-of": 99} {
+		for epoch := uint64(1); epoch < 12; epoch++ {
+			if got := p.Accord.Serves(name, epoch); got != (epoch >= from) {
+				t.Errorf("%s in epoch %d: served is %v", name, epoch, got)
+			}
+		}
+	}
+}
+
+func TestRetiringAModelWaitsOutItsLongestAnswer(t *testing.T) {
+	a := newParties(t).Accord
+	const sealed = 10
+	if got := a.Earliest(&a.Terms, sealed); got != sealed+2 {
+		t.Errorf("terms that withdraw nothing can start at %d", got)
+	}
+	// Epoch 11 may be at its very end, so only those from 12 count as notice.
+	notice := time.Duration(a.Earliest(new(audit.Terms), sealed)-(sealed+2)) * a.Policy.Epoch.Duration
+	if notice <= a.Policy.MaxAge.Duration {
+		t.Errorf("%v of notice, for answers that last %v", notice, a.Policy.MaxAge)
+	}
+}

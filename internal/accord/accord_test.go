@@ -1,0 +1,50 @@
+package accord_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// An accord's file comes from another party. Whatever loads must be written back as the same accord.
+func FuzzLoad(f *testing.F) {
+	c, path := nodetest.New(f, nil), filepath.Join(f.TempDir(), "accord.toml")
+	m := &audit.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
+	m.Terms.Name = "amended"
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	amended, err := c.Accord.Amend(m)
+	if err != nil {
+		f.Fatal(err)
+	}
+	if err := accord.Update(path, amended); err != nil {
+		f.Fatal(err)
+	}
+	if a, err := accord.Load(path); err != nil || a.ID() != c.Accord.ID() || a.Name != "amended" {
+		f.Fatalf("the amended accord came back as %v, %v", a, err)
+	}
+	seed, _ := os.ReadFile(path)
+	f.Add(seed)
+	f.Add(bytes.Replace(seed, []byte("signed = '"), []byte("signed = 'AAAA"), 1))
+
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if err := os.WriteFile(path, text, 0o644); err != nil {
+			t.Fatal(err)
+		}
+		a, err := accord.Load(path)
+		if err != nil {
+			return
+		}
+		if err := accord.Update(path, a); err != nil {
+			t.Fatal(err)
+		}
+		if again, err := accord.Load(path); err != nil || again.ID() != a.ID() || len(accord.Changes(a.Terms, again.Terms)) > 0 {
+			t.Errorf("written back, it is %v, %v", again, err)
+		}
+	})
+}
