@@ -3,11 +3,17 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"time"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 type findingsCmd struct {
 	askFlags
+	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\"."`
 	outputFlags
 }
 
@@ -29,6 +35,11 @@ func (c findingsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Evidence != "" {
+		if err := writeFindings(c.Evidence, findings); err != nil {
+			return err
+		}
+	}
 	var rows []findingRow
 	for _, f := range findings {
 		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time})
@@ -36,4 +47,18 @@ func (c findingsCmd) Run(ctx context.Context) error {
 	return printRows(c.outputFlags, rows, "TIME\tKIND\tSUBJECT\tDETAIL", func(r findingRow) string {
 		return fmt.Sprintf("%s\t%s\t%s\t%s", r.Time.Format(time.RFC3339), r.Kind, r.Subject, r.Detail)
 	})
+}
+
+// writeFindings names each file CAUSE-SUBJECT-NUMBER, after the finding's key.
+func writeFindings(dir string, findings []audit.Finding) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	for _, f := range findings {
+		name := strings.ReplaceAll(strings.TrimPrefix(f.Key(), "finding/"), "/", "-")
+		if err := os.WriteFile(filepath.Join(dir, name), audit.Marshal(&f), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
 }

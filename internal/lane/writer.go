@@ -103,6 +103,19 @@ func (w *Writer) Sizes() (appended, committed uint64) {
 	return w.sender.spine.Size, w.sender.committed
 }
 
+// InStep returns how many replicas are acknowledging promptly. Any beyond a majority are slack.
+func (w *Writer) InStep() (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Since(w.start)
+	for _, f := range w.sender.replicas {
+		if !f.lost && f.held > 0 && (f.flying == 0 || now-f.waiting < refuseAfter) {
+			n++
+		}
+	}
+	return n
+}
+
 // wake rouses the streams that have something to send. The caller holds mu.
 func (w *Writer) wake(now time.Duration) {
 	for i := range w.streams {

@@ -134,14 +134,36 @@ func (x *exchange) cancelLocked(why audit.Ending) {
 	}
 }
 
+var errNoGateway = errors.New("no gateway is serving")
+
+func (b *boot) ready() error {
+	if err := b.writer.Err(); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if c := b.pick(); c == nil || c.refusing.Load() {
+		return errNoGateway
+	}
+	return nil
+}
+
 // beat shows that the tap is alive, and ends over-age exchanges, until the lane is fenced or ctx ends.
 func (b *boot) beat(ctx context.Context) error {
 	tick := time.NewTicker(heartbeat)
 	defer tick.Stop()
+	refusing := errNoGateway
 	for first := true; ; first = false {
 		err := b.writer.Err()
 		if errors.Is(err, lane.ErrFenced) {
 			return err
+		}
+		if now := b.ready(); now != refusing {
+			if refusing = now; now != nil {
+				b.self.Log.Warn("refusing requests", "reason", now)
+			} else {
+				b.self.Log.Info("serving", "lane", b.id)
+			}
 		}
 		b.mu.Lock()
 		if first || err == nil && !b.appended { // without a majority, the writer has enough to resend

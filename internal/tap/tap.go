@@ -1,9 +1,10 @@
 // Package tap is the sealed box on one link. It passes each request to the operator, hashes
 // what comes back, and releases no byte of it until a majority of replicas has synced the hash.
 //
-// A tap keeps nothing on disk and never reads a wall clock. Each start opens a new lane,
-// and so does a tap that finds its lane fenced. To follow a request, read tap.go (admission),
-// conn.go (down the link and back), commit.go (into the lane) and release.go (out to the client).
+// A tap keeps nothing on disk. Its wall clock fills in an answer's "created" field, which is not
+// hashed, and nothing else. Each start opens a new lane, and so does a tap that finds its lane
+// fenced. To follow a request, read tap.go (admission), conn.go (down the link and back), commit.go
+// (into the lane) and release.go (out to the client).
 package tap
 
 import (
@@ -50,6 +51,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
 	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
 	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(b *boot) int { return b.open.Len() })
+	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(b *boot) int { return b.writer.InStep() })
 	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(b *boot) (n int) {
 		for _, c := range b.conns {
 			n += len(c.committing)
@@ -106,15 +108,7 @@ func (t *tap) ready() error {
 	if b == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
-	if err := b.writer.Err(); err != nil {
-		return err
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if c := b.pick(); c == nil || c.refusing.Load() {
-		return errors.New("no gateway is serving")
-	}
-	return nil
+	return b.ready()
 }
 
 // Models lists the models that are declared for every epoch that an answer could fall in.

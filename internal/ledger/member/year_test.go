@@ -90,3 +90,29 @@ func BenchmarkRejoin(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkOutage times how long the ledger takes no writes after each kind of failure.
+func BenchmarkOutage(b *testing.B) {
+	for _, n := range []int{3, 5} {
+		for name, fail := range map[string]func(c *cluster, leader *host, followers []*host){
+			"follower restarts": func(c *cluster, _ *host, followers []*host) { c.kill(followers[0]); c.start(followers[0]) },
+			"leader restarts":   func(c *cluster, leader *host, _ []*host) { c.kill(leader); c.start(leader) },
+			"all restart":       func(c *cluster, _ *host, _ []*host) { c.kill(c.hosts...); c.start(c.hosts...) },
+		} {
+			b.Run(fmt.Sprint(n, " members/", name), func(b *testing.B) {
+				c := newCluster(b, n)
+				c.quiet = true
+				c.start(c.hosts...)
+				c.commit(c.hosts[0], facts("fact/", 12000)...)
+				for b.Loop() {
+					b.StopTimer()
+					c.serving(c.hosts...)
+					leader, followers := c.roles()
+					b.StartTimer()
+					fail(c, leader, followers)
+					c.commit(followers[1], Txn{Put: []Entry{{Key: "tick"}}})
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package replicas
+
+import (
+	"io/fs"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+// flood takes a tap's place, and returns a function that commits so many records, at no more than
+// 100,000 a second. They are heartbeats, which cost a replica what any record does and are never drawn.
+func (c *trial) flood(tap string) func(records int) {
+	c.Kill(tap)
+	self := c.as(tap)
+	id, err := ledger.New(self).OpenLane(c.t.Context())
+	c.must(err)
+	w := lane.NewWriter(c.t.Context(), self, id)
+	batch := make([]audit.Record, 2000)
+	for i := range batch {
+		batch[i].Kind = audit.HeartbeatRecord
+	}
+	return func(records int) {
+		pace := time.NewTicker(20 * time.Millisecond)
+		defer pace.Stop()
+		for range records / len(batch) {
+			<-pace.C
+			end := w.Append(batch, audit.Tally{Oldest: 1}) + uint64(len(batch))
+			clustertest.Eventually(c.t, "a commit", func() bool { return w.Wait(c.t.Context(), end) == nil })
+		}
+	}
+}
+
+// peaks runs f, and returns the most that any replica measured meanwhile, in MiB.
+func (c *trial) peaks(measure func(name string) float64, steps int, f func()) (peak float64) {
+	for range steps {
+		f()
+		for _, name := range c.replicas {
+			peak = max(peak, measure(name)/(1<<20))
+		}
+	}
+	return peak
+}
+
+func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
+	onlyLong(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 2}, "--epoch=1h")
+	tr := c.startTraffic("--links", c.Links[0])
+	commit := c.flood("tap-1")
+	resident := func(name string) float64 { return c.metric(name, "process_resident_memory_bytes") }
+	early := c.peaks(resident, 10, func() { commit(100_000) })
+	late := c.peaks(resident, 40, func() { commit(100_000) })
+	c.wantNoFailure(tr)
+	// The last four million records are 317 MiB, and their hashes alone 122.
+	if t.Logf("%.0f MiB in the first million records, %.0f in the next four", early, late); early == 0 || late > early+40 {
+		t.Error("it grew")
+	}
+}
+
+func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
+	onlyLong(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 2}, "--policy=receipt_window=3s")
+	first := c.Chat(1)
+	tr := c.startTraffic("--links", c.Links[0])
+	commit := c.flood("tap-1")
+	used := func(name string) (bytes float64) {
+		filepath.WalkDir(c.Node(name).Data, func(_ string, entry fs.DirEntry, err error) error {
+			if err == nil {
+				if info, err := entry.Info(); err == nil {
+					bytes += float64(info.Size())
+				}
+			}
+			return nil
+		})
+		return bytes
+	}
+	early := c.peaks(used, 20, func() { commit(100_000) })
+	late := c.peaks(used, 40, func() { commit(100_000) })
+	c.wantNoFailure(tr)
+	if t.Logf("%.0f MiB in the first two million records, %.0f in the next four", early, late); late > early+60 {
+		t.Error("it grew")
+	}
+
+	// What is gone is only expired, and the evidence stays, even for a replica that starts again from nothing.
+	if got := c.Receipts(c.History(first...)); got["expired"] != 1 {
+		t.Errorf("the first receipt: %v", got)
+	}
+	c.Wipe("replica-0")
+	c.Restart("replica-0")
+	c.WaitReady("replica-0")
+	c.Wipe("replica-1")
+	c.Restart("replica-1")
+	c.WaitReady("replica-1")
+	c.Kill("replica-2")
+	bundle := filepath.Join(t.TempDir(), "bundle")
+	c.Must("export", "--epoch=2", "--out", bundle)
+	clustertest.Must(t, "verify", "--accord", filepath.Join(c.Dir, "accord.toml"), bundle)
+}

@@ -1,0 +1,102 @@
+package replicas
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+// skewedPrefix builds tapseal on a standard library whose wall clock is up to twelve hours out,
+// differently in each process, and jumps twice a second. It returns a prefix that runs that binary
+// in place of the usual one. Go reads the clock without libc, so no preloaded library can do this.
+func skewedPrefix(t *testing.T) string {
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	must(err)
+	original := filepath.Join(strings.TrimSpace(string(goroot)), "src", "time", "time.go")
+	source, err := os.ReadFile(original)
+	must(err)
+	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+	if !strings.Contains(string(source), reading) {
+		t.Fatal("time.Now has changed, and this test must follow it")
+	}
+	dir := t.TempDir()
+	patched, overlay, binary, prefix := filepath.Join(dir, "time.go"), filepath.Join(dir, "overlay"), filepath.Join(dir, "tapseal"), filepath.Join(dir, "skewed")
+	skew := "\tsec += int64(uint64(startNano+mono>>29)*0x9e3779b97f4a7c15>>32)%86400 - 43200\n"
+	must(os.WriteFile(patched, []byte(strings.Replace(string(source), reading, reading+skew, 1)), 0o644))
+	must(os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, original, patched), 0o644))
+	must(os.WriteFile(prefix, fmt.Appendf(nil, "#!/bin/sh\nshift\nexec %s \"$@\"\n", binary), 0o755))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "github.com/tapseal/tapseal/cmd/tapseal").CombinedOutput(); err != nil {
+		if strings.Contains(string(out), "GOMODCACHE") {
+			t.Skip("a toolchain in the module cache cannot be overlaid")
+		}
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return prefix
+}
+
+// Every node has such a clock here, not only the taps.
+func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
+	onlyLong(t)
+	const epoch, slack = 2 * time.Second, time.Second
+	prefix := skewedPrefix(t)
+	for _, n := range []int{3, 5} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			c := start(t, shape{replicas: n, taps: 64, prefix: prefix}, fmt.Sprint("--epoch=", epoch))
+			var created []int64 // the one use of a tap's wall clock
+			for _, link := range c.Links {
+				var answer struct{ Created int64 }
+				c.must(json.Unmarshal(clustertest.WaitAnswer(t, link, clustertest.Request("What time is it?", 5, false)).Response, &answer))
+				created = append(created, answer.Created)
+			}
+			if spread := slices.Max(created) - slices.Min(created); spread < 12*3600 {
+				t.Fatalf("the clocks are only %d s apart", spread)
+			}
+			first := c.published() + 2
+			tr := c.startTraffic()
+			c.waitEpochs(5)
+			c.wantNoFailure(tr)
+			c.wantAllKept(tr)
+			c.wantNoGap()
+
+			// Eight taps die, eight pause, and eight run for a twentieth of the time.
+			var taps []string
+			for _, node := range c.Nodes("tap") {
+				taps = append(taps, node.Name)
+			}
+			tr = c.startTraffic("--timeout=5s")
+			c.Kill(taps[:8]...)
+			c.Pause(taps[8:16]...)
+			for range 15 {
+				c.Pause(taps[16:24]...)
+				time.Sleep(950 * time.Millisecond)
+				c.Resume(taps[16:24]...)
+				time.Sleep(50 * time.Millisecond)
+			}
+			c.Resume(taps[8:16]...)
+			tr.stop()
+			c.wantAllKept(tr)
+			epochs, err := c.ledger.Epochs(t.Context(), uint64(first), 0)
+			c.must(err)
+			var longest time.Duration
+			for _, e := range epochs {
+				if longest = max(longest, e.Length); e.Length < epoch || e.Length > epoch+slack {
+					t.Errorf("epoch %d lasted %v", e.Epoch, e.Length)
+				}
+			}
+			t.Logf("the longest of %d epochs lasted %v", len(epochs), longest)
+		})
+	}
+}

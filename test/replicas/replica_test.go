@@ -1,0 +1,277 @@
+package replicas
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+// A fault befalls a replica. What it returns ends the fault, with no repair of any kind.
+type fault func(c *trial, name string) (end func())
+
+func killed(c *trial, name string) func() {
+	c.Kill(name)
+	return func() { c.Restart(name) }
+}
+
+func paused(c *trial, name string) func() {
+	c.Pause(name)
+	return func() { c.Resume(name) }
+}
+
+func cutOff(how []string) fault {
+	return func(c *trial, name string) func() { return c.cut(how, name) }
+}
+
+func wiped(c *trial, name string) func() {
+	c.Wipe(name)
+	return func() { c.Restart(name) }
+}
+
+func restored(c *trial, name string) func() {
+	restore := c.backUp(name)
+	c.waitEpochs(2)
+	c.Kill(name)
+	restore()
+	return func() { c.Restart(name) }
+}
+
+func flippedAtRest(c *trial, name string) func() {
+	c.Kill(name)
+	c.flipBits(name)
+	if result := c.fsck(name); result.Exit != 1 {
+		c.t.Errorf("fsck of a damaged folder: %+v", result)
+	}
+	return func() { c.Restart(name) }
+}
+
+func flippedWhileRunning(c *trial, name string) func() {
+	c.flipBits(name)
+	return func() {
+		clustertest.Eventually(c.t, "the scrubbers to mend every file", func() bool {
+			c.Pause(name)
+			defer c.Resume(name)
+			return c.fsck(name).Exit == 0
+		})
+	}
+}
+
+func diskFull(c *trial, name string) func() { return c.fill(name) }
+
+func restartedOnAFullDisk(c *trial, name string) func() {
+	c.Kill(name)
+	makeRoom := c.fill(name)
+	c.Restart(name)
+	return makeRoom
+}
+
+func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name   string
+		fault  fault
+		epochs int // for which it lasts
+		needs  func(*testing.T)
+	}{
+		{"old copy", restored, 1, func(*testing.T) {}},
+		{"killed", killed, 8, onlyLong},
+		{"paused", paused, 8, onlyLong},
+		{"wiped", wiped, 3, onlyLong},
+		{"bits flipped at rest", flippedAtRest, 1, onlyLong},
+		{"bits flipped while running", flippedWhileRunning, 3, onlyLong},
+		{"cut off", cutOff(bothWays), 20, onlyIsolated}, // until its connections time out
+		{"cut off briefly", cutOff(bothWays), 4, onlyIsolated},
+		{"cannot call", cutOff(cannotCall), 8, onlyIsolated},
+		{"cannot be called", cutOff(cannotBeCalled), 8, onlyIsolated},
+		{"unheard", cutOff(unheard), 8, onlyIsolated},
+		{"cut off from the taps", cutOff(fromTaps), 12, onlyIsolated},
+		{"disk full", diskFull, 8, onlyIsolated},
+		{"restarted on a full disk", restartedOnAFullDisk, 5, onlyIsolated},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			test.needs(t)
+			withThreeAndFive(t, func(t *testing.T, n int) {
+				c := start(t, shape{replicas: n, taps: 2, smallDisks: strings.Contains(test.name, "full")})
+				tr := c.startTraffic()
+				c.waitEpochs(2)
+				victim, others := c.leader()
+				end := test.fault(c, victim)
+				c.waitEpochs(test.epochs)
+				end()
+				began := time.Now()
+				c.WaitReady(victim)
+				clustertest.Eventually(t, victim+" to answer", func() bool { return c.askRoots(victim) })
+				t.Logf("it answered %v after the fault ended", time.Since(began).Round(time.Millisecond))
+
+				// From here on there is no majority without it.
+				c.waitConnected(victim)
+				c.Kill(others[:n/2]...)
+				c.waitEpochs(2)
+				c.wantNoFailure(tr)
+				c.wantAllKept(tr)
+				c.wantNoGap()
+				c.Kill(victim)
+				if result := c.fsck(victim); result.Exit != 0 {
+					t.Errorf("fsck after the repair: %+v", result)
+				}
+			})
+		})
+	}
+}
+
+// waitConnected waits until every tap has a replica's acknowledgements again.
+func (c *trial) waitConnected(name string) {
+	for _, tap := range c.Nodes("tap") {
+		clustertest.Eventually(c.t, tap.Name+" to hear from "+name, func() bool {
+			return c.metric(tap.Name, "tapseal_tap_replicas_in_step") == float64(len(c.replicas))
+		})
+	}
+}
+
+// wantRefusals checks that each link refuses within two seconds, and releases nothing.
+func (c *trial) wantRefusals() {
+	var clients sync.WaitGroup
+	for i := range 4 * len(c.Links) {
+		clients.Go(func() {
+			began := time.Now()
+			a := clustertest.Post(c.Links[i/4], clustertest.Request("Hello", 50, i%2 == 0))
+			if took := time.Since(began); a.Status != http.StatusServiceUnavailable || a.Receipt != "" || took > 2*time.Second {
+				c.t.Errorf("with no majority, status %d after %v: %s", a.Status, took, a.Response)
+			}
+		})
+	}
+	clients.Wait()
+}
+
+// keepRefusing is wantRefusals, over and over.
+func (c *trial) keepRefusing(d time.Duration) {
+	for began := time.Now(); time.Since(began) < d && !c.t.Failed(); time.Sleep(200 * time.Millisecond) {
+		c.wantRefusals()
+	}
+}
+
+func (c *trial) wantServing() {
+	began := time.Now()
+	for _, link := range c.Links {
+		clustertest.WaitAnswer(c.t, link, clustertest.Request("Hello again", 20, true))
+	}
+	c.t.Logf("service resumed after %v", time.Since(began).Round(time.Millisecond))
+}
+
+func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
+	onlyLong(t)
+	t.Parallel()
+	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "cut off": cutOff(bothWays), "disks full": diskFull} {
+		t.Run(name, func(t *testing.T) {
+			if name == "cut off" || name == "disks full" {
+				onlyIsolated(t)
+			}
+			withThreeAndFive(t, func(t *testing.T, n int) {
+				c := start(t, shape{replicas: n, taps: 2, smallDisks: name == "disks full"})
+				tr := c.startTraffic("--every-release")
+				c.waitEpochs(2)
+				var ends []func()
+				for _, name := range c.replicas[:n/2+1] {
+					ends = append(ends, fault(c, name))
+				}
+				if name == "disks full" { // there is room for a while in files that are open
+					clustertest.Eventually(t, "a refusal", func() bool { return !clustertest.Post(c.Links[0], clustertest.Request("Hello", 5, false)).Whole() })
+				}
+				c.keepRefusing(12 * time.Second) // longer than a lane may be silent, and than a reveal's deadline
+				for _, end := range ends {
+					end()
+				}
+				c.wantServing()
+				tr.stop()
+				c.wantAllKept(tr)
+				c.wantNoGap()
+			})
+		})
+	}
+}
+
+// The newest records and roots are on a bare majority. All of those die, and all but one lose them.
+func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
+	onlyLong(t)
+	withThreeAndFive(t, func(t *testing.T, n int) {
+		c := start(t, shape{replicas: n, taps: 2})
+		remembers, forgetful, behind := c.replicas[0], c.replicas[1:n/2+1], c.replicas[n/2+1:]
+		tr := c.startTraffic()
+		restore := c.backUp(forgetful[0])
+		c.Kill(behind...)
+		c.waitEpochs(3)
+		c.Kill(c.replicas[:n/2+1]...)
+		restore()
+		c.Wipe(forgetful[1:]...)
+		c.Restart(c.replicas[1:]...)
+		c.keepRefusing(5 * time.Second)
+		for _, name := range c.replicas[1:] {
+			if result := c.Run("epochs", "--replica", name); result.Exit != 2 {
+				t.Errorf("%s answered while only %s knew the latest roots: %+v", name, remembers, result)
+			}
+		}
+		c.Restart(remembers)
+		c.wantServing()
+		tr.stop()
+		c.wantAllKept(tr)
+	})
+}
+
+func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
+	onlyLong(t)
+	withThreeAndFive(t, func(t *testing.T, n int) {
+		c := start(t, shape{replicas: n, taps: 4}, "--restart", "--pace=400")
+		tr := c.startTraffic("--every-release")
+		var all []string
+		for _, node := range c.Nodes() {
+			all = append(all, node.Name)
+		}
+		for range 3 {
+			c.waitEpochs(2)
+			c.Pause(all...) // so that none sees another go
+			c.Kill(all...)
+			c.wantServing()
+		}
+		tr.stop()
+		c.wantAllKept(tr)
+	})
+}
+
+// Whoever can stop the sealing, but not the commits, must not get to serve unaudited.
+func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
+	onlyIsolated(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 2}, "--policy=overdue=3s")
+	tr := c.startTraffic()
+	heal := c.cut(fromReplicas, c.replicas...)
+	time.Sleep(5 * time.Second) // an epoch, the time until it is overdue, and a second
+	c.keepRefusing(6 * time.Second)
+	heal()
+	c.wantServing()
+	tr.stop()
+	c.waitFinding(audit.SealOverdue, "replicas")
+	c.wantAllKept(tr)
+	c.wantNoGap()
+}
+
+func TestReplicasThatAreAllWipedDoNotStartAgain(t *testing.T) {
+	onlyLong(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1})
+	c.waitEpochs(2)
+	c.Wipe(c.replicas...)
+	c.Restart(c.replicas...)
+	for _, n := range c.Nodes("replica") {
+		clustertest.Eventually(t, n.Name+" to say why it refuses", func() bool {
+			return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), n.Monitor)), "genesis")
+		})
+	}
+	c.keepRefusing(3 * time.Second)
+}

@@ -1,0 +1,261 @@
+package replicas
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+var long = os.Getenv("TAPSEAL_LONG") == "1"
+
+func onlyLong(t *testing.T) {
+	if !long {
+		t.Skip("set TAPSEAL_LONG=1")
+	}
+}
+
+// withThreeAndFive runs a test once for each size of cluster.
+func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
+	t.Parallel()
+	for _, n := range []int{3, 5} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			if n > 3 {
+				onlyLong(t)
+			}
+			t.Parallel()
+			test(t, n)
+		})
+	}
+}
+
+// A trial is a cluster whose replicas are all asked for their roots, over and over, for as long as
+// the test runs. Any two answers that differ fail it, and so does one that lacks a published epoch.
+type trial struct {
+	*clustertest.Cluster
+	t        *testing.T
+	accord   *audit.Accord
+	ledger   *ledger.Client
+	replicas []string
+	group    int // replica-N runs in the Unix group group+N, by which the firewall knows it
+
+	mu    sync.Mutex
+	roots []audit.Hash
+}
+
+// A shape is what a trial needs beyond the flags of "tapseal up".
+type shape struct {
+	replicas, taps int
+	prefix         string // for every node's command
+	smallDisks     bool   // each replica's folder is a file system of its own
+}
+
+func start(t *testing.T, s shape, flags ...string) *trial {
+	t.Helper()
+	c := &trial{Cluster: clustertest.New(t), t: t, group: clustertest.NextGroups(s.replicas)}
+	hosts := fmt.Sprintf("127.0.0.1 tap-0..%d gateway-0..1 vault-0..8 office-0 checker-0..2 replayer-0..2 -- %s\n", s.taps-1, s.prefix)
+	for i := range s.replicas {
+		name := fmt.Sprint("replica-", i)
+		c.replicas = append(c.replicas, name)
+		hosts += fmt.Sprintf("127.0.0.1 %s -- %s %s\n", name, inGroup(c.group+i), s.prefix)
+		if s.smallDisks {
+			c.mountSmallDisk(cluster.Dir(c.Dir).Data(name))
+		}
+	}
+	path := filepath.Join(t.TempDir(), "hosts")
+	c.must(os.WriteFile(path, []byte(hosts), 0o644))
+	c.Up(append(flags, "--hosts", path)...)
+	var err error
+	c.accord, err = accord.Load(cluster.Dir(c.Dir).Accord())
+	c.must(err)
+	c.ledger = ledger.New(c.as("office-0"))
+
+	var watchers sync.WaitGroup
+	t.Cleanup(watchers.Wait)
+	for _, name := range c.replicas {
+		watchers.Go(func() {
+			for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+				c.askRoots(name)
+			}
+		})
+	}
+	return c
+}
+
+func (c *trial) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// as returns an identity with a node's key.
+func (c *trial) as(name string) *node.Self {
+	secrets, err := accord.LoadSecrets(cluster.Dir(c.Dir).Key(name))
+	c.must(err)
+	self, err := node.New(c.accord, name, secrets, "", slog.New(slog.DiscardHandler))
+	c.must(err)
+	c.t.Cleanup(self.Close)
+	return self
+}
+
+func (c *trial) published() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.roots)
+}
+
+// askRoots checks one replica's latest roots, and reports whether it answered.
+func (c *trial) askRoots(name string) bool { return c.askRootsAfter(name, max(0, c.published()-5)) }
+
+func (c *trial) askRootsAfter(name string, after int) bool {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+	defer cancel()
+	known := c.published()
+	epochs, err := c.ledger.Pinned(name).Epochs(ctx, uint64(after+1), 0)
+	if err != nil {
+		return false
+	}
+	if after+len(epochs) < known {
+		c.t.Errorf("%s answered with %d epochs after %d were published", name, after+len(epochs), known)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, e := range epochs {
+		if after+i == len(c.roots) {
+			c.roots = append(c.roots, e.Root)
+		} else if c.roots[after+i] != e.Root {
+			c.t.Errorf("%s gives epoch %d the root %s, but it was %s", name, e.Epoch, e.Root, c.roots[after+i])
+		}
+	}
+	return true
+}
+
+// waitEpochs waits until n more epochs are published.
+func (c *trial) waitEpochs(n int) {
+	c.t.Helper()
+	want := c.published() + n
+	clustertest.Eventually(c.t, fmt.Sprint("epoch ", want), func() bool { return c.published() >= want })
+}
+
+func (c *trial) metric(name, metric string) float64 {
+	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(c.Node(name).Monitor + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if text, ok := strings.CutPrefix(lines.Text(), metric+" "); ok {
+			value, _ := strconv.ParseFloat(text, 64)
+			return value
+		}
+	}
+	return 0
+}
+
+// leader returns the replica that leads the ledger, and so has most to lose, and the others.
+func (c *trial) leader() (leader string, others []string) {
+	i := -1
+	clustertest.Eventually(c.t, "a leader", func() bool {
+		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.metric(name, "tapseal_member_leader") == 1 })
+		return i >= 0
+	})
+	return c.replicas[i], slices.Delete(slices.Clone(c.replicas), i, i+1)
+}
+
+// traffic is the reference load, with every receipt recorded.
+type traffic struct {
+	history string
+	stop    func() *load.Result
+}
+
+func (c *trial) startTraffic(flags ...string) traffic {
+	history, rate := filepath.Join(c.t.TempDir(), "history"), "--rate=40"
+	if long {
+		rate = "--rate=300"
+	}
+	tr := traffic{history, c.StartLoad(append([]string{rate, "--seed=1", "--history", history}, flags...)...)}
+	clustertest.Eventually(c.t, "the load to be under way", func() bool {
+		info, err := os.Stat(history)
+		return err == nil && info.Size() > 0
+	})
+	return tr
+}
+
+// wantNoFailure stops the traffic, which must all have been answered.
+func (c *trial) wantNoFailure(tr traffic) {
+	c.t.Helper()
+	result := tr.stop()
+	if n := result.Counts(); n.Refused+n.Failed > 0 || n.Answered == 0 {
+		c.t.Errorf("%+v", n)
+	}
+	for _, tally := range result.Groups {
+		c.t.Logf("%d answered; slowest first token %v; %v", tally.Answered, tally.FirstToken.At(100), tally.Reasons)
+	}
+}
+
+// wantAllKept checks what must hold after any honest failure, once the traffic has stopped: every
+// receipt is sealed, every challenge matched, nobody is accused, and the replicas that are running
+// agree on every root.
+func (c *trial) wantAllKept(tr traffic) clustertest.Epoch {
+	c.t.Helper()
+	sum := c.WantClean()
+	if got := c.Receipts(tr.history); len(got) != 1 || got["sealed"] == 0 {
+		c.t.Errorf("receipts: %v", got)
+	}
+	for _, f := range c.Findings() {
+		if f.Kind == "concealment" || f.Kind == "dissent" {
+			c.t.Errorf("an honest cluster got the finding %+v", f)
+		}
+	}
+	for _, n := range c.Nodes("replica") {
+		if clustertest.Running(n.PID) {
+			clustertest.Eventually(c.t, n.Name+" to give every root", func() bool { return c.askRootsAfter(n.Name, 0) })
+		}
+	}
+	return sum
+}
+
+// wantNoGap checks that no failure of the replicas was laid at a tap's door.
+func (c *trial) wantNoGap() {
+	c.t.Helper()
+	for _, f := range c.Findings() {
+		if strings.HasPrefix(f.Subject, "tap-") {
+			c.t.Errorf("no tap failed, yet there is the finding %+v", f)
+		}
+	}
+}
+
+// waitFinding waits for a finding with the given cause and subject.
+func (c *trial) waitFinding(cause audit.Cause, subject string) (found audit.Finding) {
+	c.t.Helper()
+	clustertest.Eventually(c.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
+		findings, _, _ := c.ledger.Findings(c.t.Context(), 0)
+		i := slices.IndexFunc(findings, func(f audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
+		if i >= 0 {
+			found = findings[i]
+		}
+		return i >= 0
+	})
+	if listed := (clustertest.Finding{Kind: found.Kind(), Subject: subject, Detail: found.Detail()}); !slices.Contains(c.Findings(), listed) {
+		c.t.Errorf("tapseal findings does not list %+v", listed)
+	}
+	return found
+}
