@@ -95,15 +95,16 @@ func (c *trial) backUp(name string) (restore func()) {
 }
 
 // flipBits changes a bit of each of a replica's files, short of any zeros that the file ends in.
+// The replica is dead or paused.
 func (c *trial) flipBits(name string) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	c.must(filepath.WalkDir(c.Node(name).Data, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
-			return nil // a running replica deletes files
+			return err
 		}
 		f, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil {
-			return nil
+			return err
 		}
 		defer f.Close()
 		var content bytes.Buffer
@@ -114,6 +115,9 @@ func (c *trial) flipBits(name string) {
 		}
 		return err
 	}))
+	if result := c.fsck(name); result.Exit != 1 {
+		c.t.Errorf("fsck of a damaged folder: %+v", result)
+	}
 }
 
 // fsck checks the folder of a replica that is not running.

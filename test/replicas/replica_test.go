@@ -46,14 +46,13 @@ func restored(c *trial, name string) func() {
 func flippedAtRest(c *trial, name string) func() {
 	c.Kill(name)
 	c.flipBits(name)
-	if result := c.fsck(name); result.Exit != 1 {
-		c.t.Errorf("fsck of a damaged folder: %+v", result)
-	}
 	return func() { c.Restart(name) }
 }
 
 func flippedWhileRunning(c *trial, name string) func() {
+	c.Pause(name)
 	c.flipBits(name)
+	c.Resume(name)
 	return func() {
 		clustertest.Eventually(c.t, "the scrubbers to mend every file", func() bool {
 			c.Pause(name)
@@ -80,6 +79,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 		epochs int // for which it lasts
 		needs  func(*testing.T)
 	}{
+		{"none", func(*trial, string) func() { return func() {} }, 8, onlyLong}, // if this fails, the machine is too busy
 		{"old copy", restored, 1, func(*testing.T) {}},
 		{"killed", killed, 8, onlyLong},
 		{"paused", paused, 8, onlyLong},

@@ -2,12 +2,14 @@ package replicas
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -199,12 +201,18 @@ func (c *trial) startTraffic(flags ...string) traffic {
 	return tr
 }
 
+var refusing = regexp.MustCompile(`.*"refusing requests".*\n`)
+
 // wantNoFailure stops the traffic, which must all have been answered.
 func (c *trial) wantNoFailure(tr traffic) {
 	c.t.Helper()
 	result := tr.stop()
 	if n := result.Counts(); n.Refused+n.Failed > 0 || n.Answered == 0 {
 		c.t.Errorf("%+v", n)
+		for _, n := range c.Nodes("tap", "gateway") {
+			log, _ := os.ReadFile(n.Log)
+			c.t.Logf("%s", bytes.Join(refusing.FindAll(log, -1), nil))
+		}
 	}
 	for _, tally := range result.Groups {
 		c.t.Logf("%d answered; slowest first token %v; %v", tally.Answered, tally.FirstToken.At(100), tally.Reasons)
