@@ -9,12 +9,17 @@ import (
 	"net/http"
 	_ "net/http/pprof" // served only under --profile
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 )
+
+// ballast is never touched, so it takes no memory, but the collector counts it as live. A node's
+// own heap is a few megabytes that turn over in milliseconds, and would be collected as often.
+const ballast = 48 << 20
 
 // nodeFiles are all that a node needs.
 type nodeFiles struct {
@@ -28,12 +33,17 @@ type nodeCmd struct {
 	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
 	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
 	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
+	Threads  int           `help:"How many threads to run at once (default: one for each core). Lower it on a shared machine."`
 	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM."`
 	roleFlags
 }
 
 func (c nodeCmd) Run(ctx context.Context) error {
+	if c.Threads > 0 {
+		runtime.GOMAXPROCS(c.Threads)
+	}
+	defer runtime.KeepAlive(make([]byte, ballast))
 	a, err := accord.Load(c.Accord)
 	if err != nil {
 		return err

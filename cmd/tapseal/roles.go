@@ -25,6 +25,7 @@ import (
 type roleFlags struct {
 	TLSCert  string   `name:"tls-cert" type:"path" placeholder:"FILE" and:"tls" help:"Tap or office with an https address: its certificate chain, in PEM."`
 	TLSKey   string   `name:"tls-key" type:"path" placeholder:"FILE" and:"tls" help:"And that certificate's key."`
+	MaxRate  float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
 	Capacity int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
 	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
@@ -55,11 +56,11 @@ func (f roleFlags) runRole(ctx context.Context, self *node.Self) error {
 	case role == audit.Gateway:
 		engine := model.NewEngine(engineOptions)
 		defer engine.Close()
-		return gateway.Run(ctx, self, cheats.Engine(engine, f.Pace))
+		return gateway.Run(ctx, self, cheats.Engine(engine, f.Pace), engine.Capacity())
 	case role == audit.Vault:
 		return vault.Run(ctx, self, vault.Options{Capacity: f.Capacity, Reveal: cheats.Reveal(self)})
 	case role == audit.Tap:
-		return tap.Run(ctx, self, tap.Options{TLS: publicTLS})
+		return tap.Run(ctx, self, tap.Options{TLS: publicTLS, MaxRate: f.MaxRate})
 	case role == audit.Replica:
 		return replica.Run(ctx, self)
 	case role == audit.Checker:

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -109,6 +110,10 @@ func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
 			n.Argv = append(n.Argv, "--replayer")
 		}
 		m.Nodes = append(m.Nodes, n)
+	}
+	for i, threads := range shareThreads(m.Nodes, runtime.GOMAXPROCS(0)) {
+		n := &m.Nodes[i]
+		n.Argv = slices.Insert(n.Argv, slices.Index(n.Argv, "--key"), fmt.Sprint("--threads=", threads))
 	}
 	return m, nil
 }

@@ -30,7 +30,7 @@ type Options struct {
 	Models     []*Model // default: Declared()
 	Pace       float64  // tokens a second for each stream; 0 for no limit
 	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
-	Workers    int      // for each model; default GOMAXPROCS
+	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
 	Metrics    prometheus.Registerer
 }
 
@@ -58,7 +58,7 @@ type Engine struct {
 
 // NewEngine starts an engine's workers. Close stops them.
 func NewEngine(o Options) *Engine {
-	workers := cmp.Or(o.Workers, runtime.GOMAXPROCS(0))
+	workers := cmp.Or(o.Workers, max(1, runtime.GOMAXPROCS(0)*3/4))
 	e := &Engine{
 		pools:      map[string][]*worker{},
 		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
@@ -97,6 +97,9 @@ func NewEngine(o Options) *Engine {
 	}
 	return e
 }
+
+// Capacity returns how many exchanges the engine runs at once.
+func (e *Engine) Capacity() int { return int(e.maxStreams) }
 
 // Start implements link.Engine. The exchange must not change afterwards.
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {

@@ -16,7 +16,7 @@ import (
 
 const (
 	heartbeat = 250 * time.Millisecond
-	maxOpen   = 1 << 17 // exchanges, cancelled ones included
+	maxOpen   = 1 << 17 // exchanges on a connection, cancelled ones included, whatever its gateway offers
 
 	// A gateway that misses this many pulses gets new exchanges only as a last resort, and then none.
 	quietAfter = 4 * link.Pulse
@@ -88,7 +88,7 @@ func (b *boot) admit(x *exchange, order *link.Exchange) error {
 	if c == nil {
 		return openai.ErrUnavailable
 	}
-	if b.open.Len() >= maxOpen || c.queued > maxQueued {
+	if len(c.open) >= int(c.capacity.Load()) || c.queued > maxQueued {
 		return openai.ErrOverloaded
 	}
 	b.tally.Admitted++

@@ -30,6 +30,7 @@ type conn struct {
 
 	heard    atomic.Int64 // when the gateway last spoke, as time since the boot started
 	refusing atomic.Bool
+	capacity atomic.Uint32
 
 	// Guarded by boot.mu.
 	open   map[uint64]*exchange
@@ -105,6 +106,7 @@ func (c *conn) receive() error {
 		}
 		c.heard.Store(int64(time.Since(c.boot.started)))
 		c.refusing.Store(msg.Refusing)
+		c.capacity.Store(min(msg.Capacity, maxOpen))
 		if first {
 			c.boot.add(c)
 		}

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
@@ -25,12 +27,14 @@ import (
 
 // Options are a tap's own settings. All else is in the accord.
 type Options struct {
-	TLS *tls.Config // for clients; nil serves plain HTTP
+	TLS     *tls.Config // for clients; nil serves plain HTTP
+	MaxRate float64     // requests a second, beyond which they are refused; 0 for no limit
 }
 
 type tap struct {
-	self *node.Self
-	boot atomic.Pointer[boot] // nil between lanes
+	self    *node.Self
+	limiter *rate.Limiter
+	boot    atomic.Pointer[boot] // nil between lanes
 
 	answered, committed, released func(since time.Time)
 }
@@ -45,7 +49,10 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	if err != nil {
 		return err
 	}
-	t := &tap{self: self}
+	t := &tap{self: self, limiter: rate.NewLimiter(rate.Inf, 0)}
+	if opts.MaxRate > 0 {
+		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate/10)) // bursts of 100 ms
+	}
 	self.SetReady(t.ready)
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
@@ -127,6 +134,9 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
 	b := t.boot.Load()
 	if b == nil || b.writer.Err() != nil {
 		return nil, openai.ErrUnavailable
+	}
+	if !t.limiter.Allow() {
+		return nil, openai.ErrOverloaded
 	}
 	order := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
 	call.Request.Prompt = nil // an open stream has no need of it

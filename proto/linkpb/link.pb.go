@@ -25,6 +25,7 @@ type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	Refusing      bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"` // from the gateway: new exchanges should go elsewhere for now
+	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"` // from the gateway: how many exchanges this connection may have open
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,14 +74,22 @@ func (x *Message) GetRefusing() bool {
 	return false
 }
 
+func (x *Message) GetCapacity() uint32 {
+	if x != nil {
+		return x.Capacity
+	}
+	return 0
+}
+
 var File_proto_linkpb_link_proto protoreflect.FileDescriptor
 
 const file_proto_linkpb_link_proto_rawDesc = "" +
 	"\n" +
-	"\x17proto/linkpb/link.proto\x12\ftapseal.link\"9\n" +
+	"\x17proto/linkpb/link.proto\x12\ftapseal.link\"U\n" +
 	"\aMessage\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1a\n" +
-	"\brefusing\x18\x02 \x01(\bR\brefusing2C\n" +
+	"\brefusing\x18\x02 \x01(\bR\brefusing\x12\x1a\n" +
+	"\bcapacity\x18\x03 \x01(\rR\bcapacity2C\n" +
 	"\x04Link\x12;\n" +
 	"\aConnect\x12\x15.tapseal.link.Message\x1a\x15.tapseal.link.Message(\x010\x01B)Z'github.com/tapseal/tapseal/proto/linkpbb\x06proto3"
 

@@ -52,7 +52,7 @@ type conn struct {
 func (c *conn) send(data []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.stream.Send(&linkpb.Message{Data: data})
+	return c.stream.Send(&linkpb.Message{Data: data, Capacity: 100})
 }
 
 func (c *conn) frame(pieces ...link.Piece) []byte {

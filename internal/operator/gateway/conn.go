@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// frameInterval is the least time between frames. It is the only wait for a batch to fill
-	// on a request's whole path; vaults and replicas batch just what has piled up.
-	frameInterval = 2 * time.Millisecond
+	// frameInterval is the length of a round, in which each connection cuts at most one frame. Busy
+	// ones all cut as a round begins, and so share their messages to the vaults. This is the only
+	// wait for a batch to fill on a request's whole path; later stages batch just what has piled up.
+	frameInterval = 4 * time.Millisecond
 
 	// A frame of fewer than thinFrame pieces, none of which begins or ends an answer, may wait
 	// thinPatience for more. On a quiet link at a real model's pace, frames of a few tokens
@@ -25,8 +26,11 @@ const (
 	thinFrame    = 96
 	thinPatience = 10 * time.Millisecond
 
-	maxRetaining = 64       // frames in the pipeline; beyond it, the next frame grows instead
-	maxFrame     = 16 << 20 // bytes of pieces, after which the rest wait for the next frame
+	// maxRetaining is how many frames may wait for the vaults. Beyond it the next frame grows
+	// instead, so a machine that is short of time gets fewer, larger and cheaper frames.
+	maxRetaining = 2
+
+	maxFrame = 16 << 20 // bytes of pieces, after which the rest wait for the next frame
 )
 
 // A conn is one connection from a tap. Three goroutines form its pipeline:
@@ -38,6 +42,7 @@ type conn struct {
 	filled chan struct{} // the next frame is due
 	thin   *time.Timer   // makes it due at last
 	frames chan frame
+	slots  chan struct{} // one for each frame that waits for the vaults
 
 	mu     sync.Mutex
 	open   map[uint64]*exchange
@@ -55,12 +60,14 @@ type frame struct {
 	data      []byte
 	cut       time.Time
 	confirmed *retention.Confirmation
+	last      bool // of its round
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
 	c := &conn{
 		gateway: g, stream: stream, writer: w,
-		filled: make(chan struct{}, 1), frames: make(chan frame, maxRetaining), open: map[uint64]*exchange{},
+		filled: make(chan struct{}, 1), frames: make(chan frame, maxRetaining), slots: make(chan struct{}, maxRetaining),
+		open: map[uint64]*exchange{},
 	}
 	c.thin = time.AfterFunc(thinPatience, c.due)
 	return c
@@ -172,12 +179,21 @@ func (c *conn) cut(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		select {
+		case c.slots <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
 		start := time.Now()
 		c.mu.Lock()
 		pieces := c.next
 		c.next, spare = spare[:0], pieces
 		c.thin.Stop()
 		c.mu.Unlock()
+		if len(pieces) == 0 {
+			<-c.slots
+			continue
+		}
 
 		for len(pieces) > 0 {
 			n, size := 0, 0
@@ -190,13 +206,13 @@ func (c *conn) cut(ctx context.Context) {
 			confirmed := c.writer.Frame(&f)
 			c.encoded(start)
 			select {
-			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), start, confirmed}:
+			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), start, confirmed, len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
 			}
 		}
-		time.Sleep(frameInterval - time.Since(start))
+		time.Sleep(frameInterval - start.Sub(c.started)%frameInterval - time.Since(start))
 	}
 }
 
@@ -206,7 +222,7 @@ func (c *conn) send(ctx context.Context) error {
 	pulse := time.NewTicker(link.Pulse)
 	defer pulse.Stop()
 	for data := []byte(nil); ; {
-		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: c.ready() != nil}); err != nil {
+		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: c.ready() != nil, Capacity: c.capacity}); err != nil {
 			return err
 		}
 		select {
@@ -215,7 +231,9 @@ func (c *conn) send(ctx context.Context) error {
 			if c.retaining.Add(-1); err != nil {
 				return err
 			}
-			c.retained(f.cut)
+			if c.retained(f.cut); f.last {
+				<-c.slots
+			}
 			data = f.data
 		case <-pulse.C:
 			data = nil

@@ -26,7 +26,9 @@ type gateway struct {
 	linkpb.UnimplementedLinkServer
 	self      *node.Self
 	engine    link.Engine
+	capacity  uint32
 	retention *retention.Client
+	started   time.Time // rounds are counted from here
 
 	encoded, retained func(cut time.Time)
 
@@ -36,14 +38,15 @@ type gateway struct {
 }
 
 // Run serves taps until ctx ends, and then gives open exchanges a moment to finish.
-func Run(ctx context.Context, self *node.Self, engine link.Engine) error {
+// Each tap keeps at most capacity exchanges open, and turns the rest away itself.
+func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	client, err := retention.NewClient(serving, self)
 	if err != nil {
 		return err
 	}
-	g := &gateway{self: self, engine: engine, retention: client}
+	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), started: time.Now(), retention: client}
 	g.encoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards.")
 	g.retained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
 	self.SetReady(g.ready)

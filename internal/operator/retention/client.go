@@ -52,6 +52,8 @@ type Client struct {
 	review  sync.Mutex // orders the updates of refusal
 	now     atomic.Int64
 
+	encoding atomic.Int32 // frames being worked on
+
 	unconfirmed, textBytes, shardBytes atomic.Int64
 }
 
@@ -187,6 +189,20 @@ func (c *Client) reviewHealth() {
 	}
 	if was := *c.refusal.Swap(&refusal); was != refusal && refusal != nil && c.ctx.Err() == nil {
 		c.self.Log.Warn("refusing requests", "reason", refusal)
+	}
+}
+
+// together begins the work on a frame, and returns the function that ends it. What frames that
+// are cut together have queued goes out when the last of them ends, in one message to each
+// vault and so under one sync. None waits longer than a moment for a larger one.
+func (c *Client) together() (end func()) {
+	c.encoding.Add(1)
+	return func() {
+		if c.encoding.Add(-1) == 0 {
+			c.flush()
+		} else {
+			time.AfterFunc(time.Millisecond, c.flush)
+		}
 	}
 }
 

@@ -180,6 +180,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return decided(nil)
 	}
 
+	defer w.client.together()()
 	bound := w.bound.Load()
 	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.over(w.client, sizePerStream*len(w.open))) {
 		w.endFrames()
@@ -209,7 +210,6 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	for _, queued := range requests {
 		<-queued
 	}
-	w.client.flush() // each vault gets the frame and its requests in one message, for one sync
 	return conf
 }
 

@@ -1,0 +1,26 @@
+package cluster
+
+import "math"
+
+// appetite is how much processor each role wants under the reference load, in proportion.
+var appetite = map[string]float64{"gateway": 12, "tap": 5, replayer: 4, "replica": 3, "vault": 1.5, "checker": 1, "office": 1}
+
+// overcommit lets a node that is busier than its peers use more than its share.
+const overcommit = 3
+
+// shareThreads says how many threads each of a machine's nodes should run at once.
+//
+// Left alone, every Go process assumes that it has all the cores. Two dozen of them then wake
+// a thread for nearly every message, and spend more on that than on the messages.
+func shareThreads(nodes []Node, cores int) []int {
+	var total float64
+	for _, n := range nodes {
+		total += appetite[n.Role]
+	}
+	threads := make([]int, len(nodes))
+	for i, n := range nodes {
+		share := overcommit * float64(cores) * appetite[n.Role] / total
+		threads[i] = min(cores, max(2, int(math.Round(share))))
+	}
+	return threads
+}
