@@ -352,12 +352,12 @@ func TestAClonedKeyIsCaughtAndDoesNotStopSealing(t *testing.T) {
 			s := newScript(t, 3)
 			clone := s.open(0, 1)
 			s.cluster.lanes, clone.node = s.cluster.lanes[:1], s.node+1
-			s.reach(clone.node, tc.cloneReaches...)
 			if tc.shared > 0 {
 				s.append(tc.shared, A, B, C)
 				s.write(clone, tc.shared)
 				s.wait()
 			}
+			s.reach(clone.node, tc.cloneReaches...)
 			s.append(tc.own, A, B)
 			must(t, s.sealAt(A, false))
 			s.cluster.after = func() {} // the promises assume one writer

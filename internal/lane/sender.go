@@ -10,9 +10,7 @@ import (
 )
 
 const (
-	// window is how many batches may be on their way at once. While it is full, records gather
-	// into the next batch, so batches grow with the load and no timer is needed.
-	window = 2
+	maxWindow = 4 // batches on their way at once
 
 	retryAfter  = 100 * time.Millisecond  // before asking a replica again that could not take a batch
 	refuseAfter = 1300 * time.Millisecond // without a majority, before the tap refuses
@@ -37,6 +35,8 @@ type sender struct {
 	gathering time.Duration // when the first record after the last batch came
 	fenced    bool
 
+	fastest, latest time.Duration // of the times from signing a batch to committing it
+
 	boots    []uint64 // the highest boot id heard of for each replica
 	replicas []follower
 }
@@ -46,6 +46,7 @@ type batch struct {
 	size  uint64
 	head  []byte
 	since time.Duration // when its first record came
+	cut   time.Duration // when it was signed
 }
 
 // A follower is what the sender knows of one replica.
@@ -76,29 +77,45 @@ func (s *sender) add(records []audit.Record, tally audit.Tally, now time.Duratio
 	}
 	s.spine.Add(s.records[start:])
 	if s.tally = tally; s.spine.Size-s.signed() >= s.piece {
-		s.cut()
+		s.cut(now)
 	}
 }
 
-func (s *sender) cut() {
+func (s *sender) cut(now time.Duration) {
 	head := audit.Head{Lane: s.lane, Size: s.spine.Size, Root: s.spine.Root(), Tally: s.tally}
 	s.sign(&head)
-	s.batches = append(s.batches, batch{head.Size, audit.Marshal(&head), s.gathering})
+	s.batches = append(s.batches, batch{head.Size, audit.Marshal(&head), s.gathering, now})
 }
 
 // due reports whether next would return a batch for replica i.
 func (s *sender) due(i int, now time.Duration) bool {
 	f := &s.replicas[i]
 	switch {
-	case s.fenced || s.spine.Size == 0 || f.flying >= window || now < f.pause:
+	case s.fenced || s.spine.Size == 0 || f.flying >= s.window() || now < f.pause:
 		return false
 	case f.lost:
 		return f.flying == 0
 	}
-	return f.next < s.signed() || s.mayCut()
+	return f.next < s.signed() || s.mayCut(now)
 }
 
-func (s *sender) mayCut() bool { return s.spine.Size > s.signed() && len(s.batches) <= window }
+// window returns how many batches may be on their way at once. While it is full, records gather into
+// the next batch, so batches grow with the load and no timer is needed.
+//
+// Several batches hide the distance to the replicas. But each costs them a signature check, so when
+// commits are slow because replicas are busy, a second batch would only lengthen their queue.
+func (s *sender) window() int {
+	if s.latest >= 2*s.fastest {
+		return 1
+	}
+	return maxWindow
+}
+
+// mayCut spreads a window's batches over the round trip: sent in a bunch, they would hide nothing.
+func (s *sender) mayCut(now time.Duration) bool {
+	open := len(s.batches) - 1
+	return s.spine.Size > s.signed() && (open == 0 || open < s.window() && now-s.batches[open].cut >= s.fastest/maxWindow)
+}
 
 // next returns what to send to replica i now, if anything. One signature serves every replica,
 // and one that lags gets several batches as one.
@@ -108,7 +125,7 @@ func (s *sender) next(i int, now time.Duration) *pb.Batch {
 	}
 	f := &s.replicas[i]
 	if s.signed() == 0 || !f.lost && f.next == s.signed() {
-		s.cut()
+		s.cut(now)
 	}
 	if f.flying++; f.flying == 1 {
 		f.waiting = now
@@ -144,7 +161,7 @@ func (s *sender) ack(i int, ack *pb.Ack, now time.Duration) {
 	switch status {
 	case pb.Ack_HELD:
 		f.held, f.boot, known = max(f.held, ack.Size), ack.Boots[i], true
-		s.commit()
+		s.commit(now)
 	case pb.Ack_BEHIND:
 		f.lost, known = true, next < s.signed()
 	case pb.Ack_DIVERGED:
@@ -173,7 +190,7 @@ func (s *sender) hear(boots []uint64) {
 }
 
 // commit advances to what a majority holds, and lets go of what is no longer needed.
-func (s *sender) commit() {
+func (s *sender) commit(now time.Duration) {
 	held := make([]uint64, 0, 5)
 	for i := range s.replicas {
 		held = append(held, s.replicas[i].held)
@@ -182,6 +199,9 @@ func (s *sender) commit() {
 	s.committed = max(s.committed, held[len(held)/2])
 	for len(s.batches) > 1 && s.batches[1].size <= s.committed {
 		s.batches = slices.Delete(s.batches, 0, 1)
+		if s.latest = now - s.batches[0].cut; s.fastest == 0 || s.latest < s.fastest {
+			s.fastest = s.latest
+		}
 	}
 	base := max(s.base, held[0], s.committed-min(s.committed, s.backlog))
 	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
