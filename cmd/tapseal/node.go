@@ -12,7 +12,9 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 )
@@ -55,6 +57,13 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	defer self.Close()
 	self.Bind = c.Listen
 	self.Drain = c.Drain
+	if role := self.Node().Role; role == audit.Replica || role == audit.Vault { // a second writer would undo what they confirm
+		lock, err := cluster.Lock(c.Data)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
 	if c.Monitor != "" {
 		monitor, err := c.serveMonitor(self)
 		if err != nil {

@@ -21,7 +21,7 @@ type planFlags struct {
 	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
 	Models        []string      `default:"nano,small" help:"The models to declare: each one of this binary's, or NAME=DIGEST."`
-	HTTPS         bool          `name:"https" help:"Give the links https addresses. Each tap then needs --tls-cert and --tls-key."`
+	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. The taps and the office then need --tls-cert and --tls-key."`
 }
 
 func (f planFlags) plan(hosts []cluster.Host) (cluster.Plan, error) {

@@ -103,10 +103,18 @@ func LoadTerms(path string) (t audit.Terms, err error) {
 // Save writes terms to a file that must not exist yet.
 func Save(path string, t audit.Terms) error { return create(path, t, 0o644) }
 
+// versionLine starts every file that this package writes. One written by hand may leave it out.
+const versionLine = "version = 1"
+
 func read(path string, v any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	if first, _, _ := bytes.Cut(data, []byte("\n")); string(bytes.TrimSpace(first)) == versionLine {
+		data = data[len(first):]
+	} else if bytes.HasPrefix(first, []byte("version")) {
+		return fmt.Errorf("%s is of a version that this binary cannot read", path)
 	}
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
@@ -123,7 +131,8 @@ func create(path string, v any, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(toml.NewEncoder(f).Encode(v), f.Sync(), f.Close())
+	_, err = fmt.Fprintln(f, versionLine)
+	return errors.Join(err, toml.NewEncoder(f).Encode(v), f.Sync(), f.Close())
 }
 
 // replace writes a file so that a crash leaves either the old one or the new.

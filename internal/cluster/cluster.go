@@ -32,8 +32,8 @@ func (d Dir) Data(name string) string { return d.path("data", name) }
 // Log is the path of a node's log.
 func (d Dir) Log(name string) string { return d.path("logs", name+".log") }
 
-func (d Dir) manifest() string   { return d.path("cluster.json") }
-func (d Dir) placements() string { return d.path("nodes.json") }
+func (d Dir) manifest() string { return d.path("cluster.json") }
+func (d Dir) layout() string   { return d.path("nodes.json") }
 
 // A Manifest is cluster.json. It appears once the cluster is serving, and is
 // replaced atomically whenever a node gets a new process.

@@ -66,7 +66,7 @@ func (d Dir) writeShare(a *audit.Accord, secrets map[string]accord.Secrets, shar
 			return err
 		}
 	}
-	return writeJSON(d.placements(), share)
+	return writeJSON(d.layout(), layout{layoutVersion, share})
 }
 
 // Genesis writes a replica's first state into its data folder. It is run once

@@ -16,7 +16,7 @@ type Plan struct {
 	Hosts  []Host
 	Policy audit.Policy
 	Models []audit.Model
-	HTTPS  bool // taps serve clients over TLS
+	HTTPS  bool // taps and the console serve over TLS
 
 	// FirstPort is where each host's ports start: two for each node, in the
 	// order of the list, for its service and then its monitor. If it is 0, the
@@ -24,7 +24,15 @@ type Plan struct {
 	FirstPort int
 }
 
-// A placement says where and how one node runs. A folder's nodes.json lists them.
+// A layout is a folder's nodes.json: the nodes that run from it.
+type layout struct {
+	Version int         `json:"version"`
+	Nodes   []placement `json:"nodes"`
+}
+
+const layoutVersion = 1
+
+// A placement says where and how one node runs.
 type placement struct {
 	Name    string   `json:"name"`
 	Host    string   `json:"host"`
@@ -89,6 +97,10 @@ func (p Plan) terms(placed []placement) audit.Terms {
 		role, _ := splitName(at.Name)
 		count[audit.Role(role)]++
 	}
+	scheme := "http://"
+	if p.HTTPS {
+		scheme = "https://"
+	}
 	terms := audit.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
 	for _, at := range placed {
 		role, number := splitName(at.Name)
@@ -97,13 +109,10 @@ func (p Plan) terms(placed []placement) audit.Terms {
 		case replayer:
 			continue
 		case audit.Tap:
-			n.Public = "http://" + at.service
-			if p.HTTPS {
-				n.Public = "https://" + at.service
-			}
+			n.Public = scheme + at.service
 			n.Gateways = gatewaysBehind(number, count[audit.Tap], count[audit.Gateway])
 		case audit.Office:
-			n.Public = "http://" + at.service
+			n.Public = scheme + at.service
 		default:
 			n.Addr = at.service
 		}

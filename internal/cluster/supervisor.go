@@ -75,21 +75,23 @@ func (s *supervisor) keep(ctx context.Context, i int, node Node) {
 			return
 		}
 		s.opts.Log.Warn("node ended", "node", node.Name, "how", state.String(), "log", node.Log)
-		if !s.isServing() && (state.ExitCode() > 0 || !s.opts.Restart) {
+		// A first start gets a few tries: the nodes of a killed supervisor may still hold their ports.
+		starting := !s.isServing()
+		if starting && delay == maxRestartDelay {
 			s.fail(fmt.Errorf("%s failed to start: %s (from %s)", node.Name, LogTail(node.Log, 1), node.Log))
 			return
 		}
-		if s.opts.Bypass && node.Role == "tap" {
+		if s.opts.Bypass && node.Role == "tap" && !starting {
 			bare := append(slices.Clip(node.Argv), "--bare")
 			if s.runProcess(ctx, bare, s.dir.Log(node.Name+"-bypass"), &entry.BypassPID) == nil {
 				return
 			}
 			s.update(func() { entry.BypassPID = 0 })
 		}
-		if !s.opts.Restart {
+		if !s.opts.Restart && !starting {
 			return
 		}
-		if time.Since(began) > maxRestartDelay {
+		if time.Since(began) > maxRestartDelay && !starting {
 			delay = minRestartDelay
 		}
 		select {

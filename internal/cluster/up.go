@@ -37,15 +37,18 @@ func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
 		return err
 	}
 	d := Dir(dir)
-	lock, err := d.lock()
+	lock, err := Lock(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	if err := os.MkdirAll(d.path("logs"), 0o755); err != nil {
+		return err
+	}
 	if err := os.RemoveAll(d.manifest()); err != nil { // a killed supervisor leaves it behind
 		return err
 	}
-	if _, err := os.Stat(d.placements()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(d.layout()); errors.Is(err, fs.ErrNotExist) {
 		if err := create(plan, func(string) Dir { return d }); err != nil {
 			return err
 		}
@@ -58,18 +61,19 @@ func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
 	return s.run(ctx)
 }
 
-// lock keeps a second supervisor out of the folder until the file is closed.
-func (d Dir) lock() (*os.File, error) {
-	if err := os.MkdirAll(d.path("logs"), 0o755); err != nil {
+// Lock makes a folder if need be, and keeps other processes from locking it
+// until the file is closed.
+func Lock(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	folder, err := os.Open(string(d))
+	folder, err := os.Open(dir)
 	if err != nil {
 		return nil, err
 	}
 	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		folder.Close()
-		return nil, fmt.Errorf("the cluster in %s is already up", d)
+		return nil, fmt.Errorf("%s is already in use by another process: %w", dir, err)
 	}
 	return folder, nil
 }
@@ -87,15 +91,17 @@ func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
 			m.Console = n.Public
 		}
 	}
-	var placed []placement
-	if err := readJSON(d.placements(), &placed); err != nil {
+	var placed layout
+	if err := readJSON(d.layout(), &placed); err != nil {
 		return m, err
+	} else if placed.Version != layoutVersion {
+		return m, fmt.Errorf("%s is of version %d, which this binary cannot read", d.layout(), placed.Version)
 	}
 	binary, err := os.Executable()
 	if err != nil {
 		return m, err
 	}
-	for _, at := range placed {
+	for _, at := range placed.Nodes {
 		role, _ := splitName(at.Name)
 		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: d.Log(at.Name), Monitor: "http://" + at.Monitor}
 		n.Argv = slices.Concat(at.Prefix,

@@ -108,7 +108,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 			case "replica":
 				clustertest.Must(t, append([]string{"genesis"}, files...)...)
 				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)
-			case "tap":
+			case "tap", "office":
 				wantFailure(t, 2, "--tls-cert", append([]string{"node"}, files...)...)
 				argv = append(argv, "--tls-cert", cert, "--tls-key", key)
 			}
@@ -142,6 +142,7 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 		"gateway-0 is named twice":                    {"name = 'gateway-1'", "name = 'gateway-0'"},
 		`lists "gateway-1", which is not a gateway`:   {"name = 'gateway-1'", "name = 'gateway-9'"},
 		"accord.toml:":                                {"epoch = '10s'", "epoch = 'soon'"},
+		"cannot read":                                 {"version = 1", "version = 2"},
 		"smaples":                                     {"samples =", "smaples ="},
 		"replica-1 has the same address as replica-0": {"h:7002", "h:7000"},
 		"should be like host:port":                    {"h:7002", "h"},

@@ -28,6 +28,12 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 		t.Errorf("a second up on the same folder gave %+v", result)
 	}
 
+	for _, name := range []string{"replica-0", "vault-0"} {
+		if result := clustertest.Run(t, append(c.Node(name).Argv[1:], "--monitor=")...); result.Exit != 2 || !strings.Contains(result.Stderr, "another process") {
+			t.Errorf("a second %s on the same data gave %+v", name, result)
+		}
+	}
+
 	c.Pause("vault-0")
 	c.KillUp()
 	wantGone(t, c.Nodes())
@@ -76,6 +82,14 @@ func TestUpRestartsNodesThatDie(t *testing.T) {
 	}
 	c.Chat(20)
 	c.WantClean()
+}
+
+func TestANodeThatCannotStartEndsUpAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	result := clustertest.New(t).Run("up", "--bare", "--node-flag=tap-1=--nonsense")
+	if result.Exit != 2 || !strings.Contains(result.Stderr, "tap-1 failed to start: tapseal: unknown flag --nonsense") {
+		t.Errorf("%+v", result)
+	}
 }
 
 func TestBareServesWithNoAudit(t *testing.T) {
