@@ -2,6 +2,7 @@ package retention
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"time"
@@ -60,6 +61,19 @@ type segment struct {
 	block   bytes.Buffer // compressed
 	encoded []byte       // scratch
 	length  [binary.MaxVarintLen64]byte
+}
+
+// limits chooses the limits that a track's segments promise. One that is too low only
+// ends its segment early. One that is too high matters if the gateway dies: with no
+// end mark, the segment and its files stay until the lane's numbers get that far.
+type limits struct{ bound uint64 } // when the last segment began
+
+// next returns a limit, given one above every exchange number so far.
+func (l *limits) next(bound uint64) uint64 {
+	const least, growth = 32, 4
+	used := bound - cmp.Or(l.bound, bound)
+	l.bound = bound
+	return bound + max(least, growth*used)
 }
 
 // begin starts a segment that will hold only exchanges numbered below limit.

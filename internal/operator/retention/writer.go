@@ -18,8 +18,6 @@ const (
 	blockSize = 256 << 10
 	// bulkSize is the prompt size from which a request is retained on its own.
 	bulkSize = 64 << 10
-	// headroom is how far above the latest exchange number a new segment's limit lies at least.
-	headroom = 4096
 	// sizePerStream stretches a segment of frames for each open exchange, which
 	// costs it a saved transcript of about a hundred bytes.
 	sizePerStream = 1024
@@ -41,18 +39,20 @@ type Writer struct {
 	closed chan struct{}
 
 	// requestsMu guards the next group. It may be taken while framesMu is held.
-	requestsMu   sync.Mutex
-	requests     *requestSegment
-	requestBlock uint64 // the next to be cut
-	bulkBlock    uint64
-	arrived      []*exchange       // since the last frame
-	compressing  []<-chan struct{} // blocks cut since the last frame
+	requestsMu    sync.Mutex
+	requests      *requestSegment
+	requestLimits limits
+	requestBlock  uint64 // the next to be cut
+	bulkBlock     uint64
+	arrived       []*exchange       // since the last frame
+	compressing   []<-chan struct{} // blocks cut since the last frame
 
-	framesMu sync.Mutex
-	frames   *segment
-	open     map[uint64]*exchange
-	encoder  frameEncoder
-	saved    []byte
+	framesMu    sync.Mutex
+	frames      *segment
+	frameLimits limits
+	open        map[uint64]*exchange
+	encoder     frameEncoder
+	saved       []byte
 }
 
 // exchange is what a writer remembers of an open exchange.
@@ -107,7 +107,7 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 	}
 
 	if w.requests == nil {
-		w.requests = background(w.client.begin(w.segment(shard.Requests, w.requestBlock), w.bound.Load()+headroom))
+		w.requests = background(w.client.begin(w.segment(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
 	}
 	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
 	if w.requests.add(request); w.requests.size >= segmentSize {
@@ -196,7 +196,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return conf
 	}
 	if w.frames == nil {
-		w.frames = w.client.begin(w.segment(shard.Frames, start), bound+headroom+8*uint64(len(w.open)))
+		w.frames = w.client.begin(w.segment(shard.Frames, start), w.frameLimits.next(bound))
 	}
 	for i, column := range w.encoder.columns {
 		if len(column) >= ownTables && i > 0 {

@@ -3,6 +3,7 @@ package vault
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -12,6 +13,7 @@ import (
 type horizon struct {
 	mu    sync.Mutex
 	lanes map[audit.LaneID]uint64
+	epoch atomic.Uint64 // the latest that has passed
 }
 
 // pass takes in the seal of an epoch whose reveals, and those of all earlier
@@ -33,6 +35,7 @@ func (h *horizon) pass(seal *audit.Seal) {
 		}
 		h.lanes[e.Head.Lane] = max(h.lanes[e.Head.Lane], oldest)
 	}
+	h.epoch.Store(max(h.epoch.Load(), seal.Epoch))
 }
 
 func (h *horizon) oldest(lane audit.LaneID) uint64 {

@@ -3,7 +3,6 @@ package vault
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -55,8 +54,6 @@ func (v *Vault) Settled(seal *audit.Seal) { v.horizon.pass(seal) }
 // followSeals passes every seal from the last settled one on. A closed lane is in
 // no later seal, so it also goes back, for as long as the store has a lane that it has not met.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
-	var last atomic.Uint64
-	v.self.Gauge("vault_settled_epoch", "The last epoch that the vault may drop.", func() float64 { return float64(last.Load()) })
 	pass := func(epoch uint64) {
 		for {
 			p, err := client.Seal(ctx, epoch)
@@ -68,18 +65,18 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			}
 		}
 	}
-	var first uint64 // the earliest epoch passed
+	var first, last uint64 // the epochs passed
 	for {
-		status, ok := await(ctx, client, func(s ledger.Status) bool { return s.Settled > last.Load() })
+		status, ok := await(ctx, client, func(s ledger.Status) bool { return s.Settled > last })
 		if !ok {
 			return
 		}
 		if first == 0 {
 			first = status.Settled
-			last.Store(first - 1)
+			last = first - 1
 		}
-		for ; last.Load() < status.Settled && ctx.Err() == nil; last.Add(1) {
-			pass(last.Load() + 1)
+		for ; last < status.Settled && ctx.Err() == nil; last++ {
+			pass(last + 1)
 		}
 		for n := 0; n < lookBack && first > 1 && !v.horizon.knows(v.store.Lanes()); n++ {
 			first--

@@ -46,6 +46,7 @@ type Vault struct {
 	boot     uint64
 	horizon  horizon
 
+	pruned  atomic.Uint64
 	room    atomic.Int32
 	refused atomic.Bool // a write has failed since room was last reviewed
 }
@@ -69,6 +70,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
 	self.Gauge("vault_syncs", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
 	self.Gauge("vault_damaged_files", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
+	self.Gauge("vault_pruned_epoch", "The last epoch whose files were dropped.", func() float64 { return float64(v.pruned.Load()) })
 	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.room.Load()) })
 	return v, nil
 }
@@ -99,7 +101,12 @@ func (v *Vault) Serve(ctx context.Context) error {
 func (v *Vault) upkeep(ctx context.Context) {
 	var failing bool
 	for sleep(ctx, upkeepEvery) {
-		err := errors.Join(v.store.Prune(v.horizon.oldest), v.store.SaveIndexes())
+		epoch := v.horizon.epoch.Load()
+		err := v.store.Prune(v.horizon.oldest)
+		if err == nil {
+			v.pruned.Store(epoch)
+		}
+		err = errors.Join(err, v.store.SaveIndexes())
 		if err != nil && !failing {
 			v.self.Log.Warn("cannot tidy the store; trying on", "err", err)
 		}

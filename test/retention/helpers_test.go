@@ -1,0 +1,102 @@
+package retention
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/load"
+)
+
+func long(t *testing.T) {
+	if os.Getenv("TAPSEAL_LONG") == "" {
+		t.Skip("set TAPSEAL_LONG=1")
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func vault(i int) string { return fmt.Sprint("vault-", i) }
+
+// gauge reads a node's metric, named without the common prefix. It is 0 if the node does not answer.
+func gauge(c *clustertest.Cluster, node, name string) float64 {
+	response, err := http.Get(c.Node(node).Monitor + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(response.Body)
+	for line := range strings.Lines(string(text)) {
+		if value, ok := strings.CutPrefix(line, "tapseal_"+name+" "); ok {
+			v, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)
+			return v
+		}
+	}
+	return 0
+}
+
+// total sums a metric over a role's nodes.
+func total(c *clustertest.Cluster, role, name string) (sum float64) {
+	for _, n := range c.Nodes(role) {
+		sum += gauge(c, n.Name, name)
+	}
+	return sum
+}
+
+// disk returns the blocks that the vaults' folders take, in bytes, as du counts them.
+func disk(c *clustertest.Cluster) (bytes float64) {
+	for _, n := range c.Nodes("vault") {
+		_ = filepath.WalkDir(n.Data, func(_ string, d fs.DirEntry, err error) error { // files come and go
+			if err == nil && !d.IsDir() {
+				if info, err := d.Info(); err == nil {
+					bytes += float64(info.Sys().(*syscall.Stat_t).Blocks) * 512
+				}
+			}
+			return nil
+		})
+	}
+	return bytes
+}
+
+// awaitRepair waits until a vault has compared itself with its peers afresh, and lacks nothing.
+func awaitRepair(t *testing.T, c *clustertest.Cluster, name string) {
+	t.Helper()
+	rounds := gauge(c, name, "vault_repair_rounds")
+	clustertest.Eventually(t, "the repair of "+name, func() bool {
+		return gauge(c, name, "vault_repair_rounds") >= rounds+2 && gauge(c, name, "vault_repair_backlog") == 0
+	})
+}
+
+// awaitTraffic waits until about that many more requests of the reference load have been retained.
+func awaitTraffic(t *testing.T, c *clustertest.Cluster, requests float64) {
+	t.Helper()
+	from := total(c, "gateway", "retention_text_bytes")
+	clustertest.Eventually(t, "traffic", func() bool { return total(c, "gateway", "retention_text_bytes") > from+requests*5500 })
+}
+
+// awaitEpochs waits until that many more epochs are published.
+func awaitEpochs(t *testing.T, c *clustertest.Cluster, n int) {
+	t.Helper()
+	want := len(c.Epochs()) + n
+	clustertest.Eventually(t, "epochs", func() bool { return len(c.Epochs()) >= want })
+}
+
+func wantAllAnswered(t *testing.T, r *load.Result) {
+	t.Helper()
+	if n := r.Counts(); n.Answered == 0 || n.Answered != n.Sent {
+		t.Errorf("requests ended as %+v: %v", n, r.Group(load.Ordinary).Reasons)
+	}
+}

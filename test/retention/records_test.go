@@ -1,0 +1,206 @@
+package retention
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// The test is the office, and draws only when all the faults are over. Before each
+// draw, and after the vaults have pruned the epoch before, it challenges every record.
+func TestEveryRecordMatchesThroughFaults(t *testing.T) {
+	c := clustertest.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
+	c.Stop("office-0")
+	ctx, quiet := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer quiet()
+	for _, habit := range []struct {
+		prompt, tokens int
+		stream         bool
+		patience       time.Duration
+	}{
+		{100, 70, true, time.Minute},             // spans several epochs
+		{100, 500, true, 700 * time.Millisecond}, // is cancelled
+		{100, 30, false, time.Minute},            // is silent across a cut
+		{150_000, 5, true, time.Minute},          // fills files, so that there is something to prune
+	} {
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				ask(ctx, c.Links[0], clustertest.Request(noise(habit.prompt), habit.tokens, habit.stream), habit.patience)
+			}
+		})
+	}
+	served := func() { clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("still there?", 10, true)) }
+
+	awaitEpochs(t, c, 3)
+	c.Wipe(vault(0))
+	c.Restart(vault(0))
+	served()
+	c.Kill("gateway-0") // in the middle of streams; the link goes on with its other gateway
+	served()
+	c.Pause("replica-2") // so that it lacks the lane's tail
+	c.Kill(vault(1))
+	served()
+	c.Restart("tap-0")
+	c.Resume("replica-2")
+	served()
+	awaitEpochs(t, c, 1)
+	quiet()
+	clients.Wait()
+	awaitEpochs(t, c, 3)
+
+	office, reader, replica := identity(t, c, "office-0"), identity(t, c, vault(2)), identity(t, c, "replica-1")
+	book, stored := ledger.New(office), disk(c)
+	endings, spanning, lanes := map[audit.Ending]int{}, 0, map[audit.LaneID]bool{}
+	frames := 0
+	last := uint64(len(c.Epochs()))
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		published, err := book.Seal(t.Context(), epoch)
+		check(t, err)
+		var challenges errgroup.Group
+		challenges.SetLimit(4)
+		for _, entry := range published.Seal.Cut {
+			firstFrame := map[uint32]uint64{}
+			for index := entry.FromSize; index < entry.Head.Size; index++ {
+				r := record(t, replica, &entry.Head, index)
+				for _, sample := range samplesOf(entry.Head.Lane, &r) {
+					lanes[sample.Lane] = true
+					challenges.Go(func() error { return challenge(t.Context(), reader, sample, &r) })
+				}
+				if r.Kind == audit.FrameRecord {
+					if frames++; firstFrame[r.Conn] == 0 {
+						firstFrame[r.Conn] = r.Frame
+					}
+				} else if r.Kind == audit.ExchangeRecord && r.Size > 0 {
+					if endings[r.Ending]++; r.First < firstFrame[r.Conn] {
+						spanning++
+					}
+				}
+			}
+		}
+		if err := challenges.Wait(); err != nil {
+			t.Fatalf("epoch %d: %v", epoch, err)
+		}
+
+		draw, err := audit.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw)
+		check(t, err)
+		clustertest.Eventually(t, "the draw", func() bool { _, err := book.Draw(t.Context(), draw); return err == nil })
+		for _, i := range []int{0, 2, 3, 4} {
+			clustertest.Eventually(t, "pruning", func() bool { return gauge(c, vault(i), "vault_pruned_epoch") >= float64(epoch) })
+		}
+	}
+
+	t.Logf("%d epochs, %d frames, %d lanes; exchanges: %v, of which %d crossed a cut", last, frames, len(lanes), endings, spanning)
+	if spanning == 0 || endings[audit.Length] == 0 || endings[audit.Disconnected] == 0 || endings[audit.ClientGone]+endings[audit.Cancelled] == 0 {
+		t.Error("the faults did not produce every kind of record")
+	}
+	if left := disk(c); left > stored/2 {
+		t.Errorf("pruning left %.0f of %.0f bytes", left, stored)
+	}
+	for _, e := range c.WaitClosed(int(last)) {
+		if e.Match != e.Challenges {
+			t.Errorf("the checkers found %+v", e)
+		}
+	}
+}
+
+func noise(size int) string {
+	var b strings.Builder
+	for b.Len() < size {
+		b.WriteString(rand.Text())
+	}
+	return b.String()
+}
+
+// ask sends a request and hangs up after its patience, whatever has come of it.
+func ask(ctx context.Context, link, body string, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body))
+	response, err := http.DefaultClient.Do(request)
+	if err == nil {
+		_, _ = io.Copy(io.Discard, response.Body)
+		response.Body.Close()
+	}
+	if err != nil || response.StatusCode != http.StatusOK {
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// identity lets the test call others as one of the cluster's nodes.
+func identity(t *testing.T, c *clustertest.Cluster, name string) *node.Self {
+	dir := cluster.Dir(c.Dir)
+	a, err := accord.Load(dir.Accord())
+	check(t, err)
+	secrets, err := accord.LoadSecrets(dir.Key(name))
+	check(t, err)
+	self, err := node.New(a, name, secrets, "", slog.New(slog.DiscardHandler))
+	check(t, err)
+	t.Cleanup(self.Close)
+	return self
+}
+
+// record fetches one record of a lane, as a replica would from another.
+func record(t *testing.T, replica *node.Self, head *audit.Head, index uint64) (r audit.Record) {
+	question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: audit.Marshal(head), K: index}}}
+	clustertest.Eventually(t, "a record", func() bool {
+		answer, err := lanepb.NewLanesClient(replica.Dial("replica-0")).Ask(t.Context(), question)
+		if err != nil || len(answer.Pieces) != 1 {
+			return false
+		}
+		r, err = audit.ParseRecord(answer.Pieces[0].Records)
+		return err == nil
+	})
+	return r
+}
+
+// samplesOf returns a sample that draws a record: for a frame, one at each end.
+func samplesOf(lane audit.LaneID, r *audit.Record) []audit.Sample {
+	switch {
+	case r.Size == 0:
+		return nil
+	case r.Kind == audit.ExchangeRecord:
+		return []audit.Sample{{By: audit.ByRequest, Lane: lane, Position: r.Totals.Exchanges - 1}}
+	}
+	return []audit.Sample{
+		{By: audit.ByByte, Lane: lane, Position: r.Totals.Bytes - uint64(r.Size)},
+		{By: audit.ByByte, Lane: lane, Position: r.Totals.Bytes - 1},
+	}
+}
+
+// challenge does a vault's part and a checker's.
+func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *audit.Record) error {
+	o, err := retention.Open(ctx, reader, sample, r)
+	if err != nil {
+		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)
+	}
+	replayed, err := model.Named(o.Exchange.Model).Replay(ctx, &o.Exchange, o.Answer.Steps, o.Answer.Ending)
+	if err != nil {
+		return err
+	}
+	if o.Answer = *replayed; !o.Opens(reader.Accord(), sample, r) {
+		return errors.New("a replay differs from what was committed")
+	}
+	return nil
+}
