@@ -78,6 +78,7 @@ func scribble(path string) {
 
 // Draws go on throughout, so each harmed vault also has a share of reveals to be covered.
 func TestAnyOneVaultCanFailUnderLoad(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	stop := c.StartLoad("--rate=50", "--seed=1")
 	awaitTraffic(t, c, 20)
@@ -117,6 +118,7 @@ func TestVaultsCanBeLostOneAfterAnother(t *testing.T) {
 }
 
 func TestOneVaultDownAndAnotherPausedFailNothing(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	stop := c.StartLoad("--rate=50", "--seed=3")
 	awaitTraffic(t, c, 20)
@@ -129,6 +131,7 @@ func TestOneVaultDownAndAnotherPausedFailNothing(t *testing.T) {
 }
 
 func TestWithTooFewVaultsRequestsAreRefused(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	c.Chat(8)
 	c.Kill(vault(0), vault(4), vault(8))

@@ -10,6 +10,7 @@ import (
 
 // Unlike a disk that fills slowly, this one gives no warning: the kernel cuts a write short and fails it.
 func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=50", "--seed=4")

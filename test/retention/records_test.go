@@ -29,7 +29,8 @@ import (
 // The test is the office, and draws only when all the faults are over. Before each
 // draw, and after the vaults have pruned the epoch before, it challenges every record.
 func TestEveryRecordMatchesThroughFaults(t *testing.T) {
-	c := clustertest.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
+	t.Parallel()
+	c := clustertest.Start(t, "--vaults=5", "--pace=20", "--samples=6")
 	c.Stop("office-0")
 	ctx, quiet := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
@@ -57,8 +58,15 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	c.Wipe(vault(0))
 	c.Restart(vault(0))
 	served()
-	c.Kill("gateway-0") // in the middle of streams; the link goes on with its other gateway
-	served()
+	endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(clustertest.Request("go on", 30_000, true)))
+	check(t, err)
+	defer endless.Body.Close()
+	for _, gateway := range []string{"gateway-0", "gateway-1"} { // one of them is in the middle of that stream
+		c.Kill(gateway)
+		served()
+		c.Restart(gateway)
+		c.WaitReady(gateway)
+	}
 	c.Pause("replica-2") // so that it lacks the lane's tail
 	c.Kill(vault(1))
 	served()
@@ -72,10 +80,11 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 
 	office, reader, replica := identity(t, c, "office-0"), identity(t, c, vault(2)), identity(t, c, "replica-1")
 	book, stored := ledger.New(office), disk(c)
-	endings, spanning, lanes := map[audit.Ending]int{}, 0, map[audit.LaneID]bool{}
-	frames := 0
-	last := uint64(len(c.Epochs()))
-	for epoch := uint64(1); epoch <= last; epoch++ {
+	endings, spanning, frames := map[audit.Ending]int{}, 0, 0
+	status, err := book.Status(t.Context())
+	check(t, err)
+	last := status.Published
+	for epoch := status.Drawn + 1; epoch <= last; epoch++ { // the real office may have drawn one before it stopped
 		published, err := book.Seal(t.Context(), epoch)
 		check(t, err)
 		var challenges errgroup.Group
@@ -85,7 +94,6 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 			for index := entry.FromSize; index < entry.Head.Size; index++ {
 				r := record(t, replica, &entry.Head, index)
 				for _, sample := range samplesOf(entry.Head.Lane, &r) {
-					lanes[sample.Lane] = true
 					challenges.Go(func() error { return challenge(t.Context(), reader, sample, &r) })
 				}
 				if r.Kind == audit.FrameRecord {
@@ -111,7 +119,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 		}
 	}
 
-	t.Logf("%d epochs, %d frames, %d lanes; exchanges: %v, of which %d crossed a cut", last, frames, len(lanes), endings, spanning)
+	t.Logf("%d epochs, %d frames; exchanges: %v, of which %d crossed a cut", last, frames, endings, spanning)
 	if spanning == 0 || endings[audit.Length] == 0 || endings[audit.Disconnected] == 0 || endings[audit.ClientGone]+endings[audit.Cancelled] == 0 {
 		t.Error("the faults did not produce every kind of record")
 	}

@@ -19,6 +19,7 @@ func wantRatio(t *testing.T, c *clustertest.Cluster, most float64) {
 }
 
 func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
+	t.Parallel()
 	c := clustertest.Start(t)
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=1000", "--seed=5")

@@ -26,13 +26,18 @@ func shortSegments(terms *audit.Terms) { terms.Policy.Epoch.Duration = time.Micr
 func TestEveryRecordOpensOverAnyNumberOfVaults(t *testing.T) {
 	for _, vaults := range []int{1, 2, 3, 5, 9, 14} {
 		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
+			t.Parallel()
 			ring := vaulttest.Start(t, vaults, shortSegments)
 			l := ring.Link(ring.Client(), 1)
 			chat(t, l, uint64(vaults), 40, 4000)
-			mustOpen(t, ring, l.Draws)
 			for _, i := range ring.All() {
-				vaulttest.Eventually(t, "shards on every vault", func() bool { return ring.Gauge(i, "bytes") > 0 })
+				vaulttest.Eventually(t, "shards on every vault", func() bool {
+					chat(t, l, 0, 1, 100)
+					time.Sleep(20 * time.Millisecond)
+					return ring.Gauge(i, "bytes") > 0
+				})
 			}
+			mustOpen(t, ring, l.Draws)
 		})
 	}
 }

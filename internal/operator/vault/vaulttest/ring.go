@@ -121,10 +121,14 @@ func (r *Ring) Bytes() (total int64) {
 // Gauge reads one of a vault's metrics, named without the common prefix.
 func (r *Ring) Gauge(i int, name string) float64 {
 	r.t.Helper()
-	families, err := r.nodes[i].self.Metrics.Gather()
+	return r.gauge(r.nodes[i].self, "vault_"+name)
+}
+
+func (r *Ring) gauge(self *node.Self, name string) float64 {
+	families, err := self.Metrics.Gather()
 	r.check(err)
 	for _, f := range families {
-		if f.GetName() == "tapseal_vault_"+name {
+		if f.GetName() == "tapseal_"+name {
 			return f.Metric[0].Gauge.GetValue()
 		}
 	}
@@ -145,12 +149,15 @@ func (r *Ring) AwaitRepair(numbers ...int) {
 	}
 }
 
-// Client returns a new gateway's client, once it would admit requests.
+// Client returns a new gateway's client, once it has reached every vault.
 func (r *Ring) Client() *retention.Client {
 	r.t.Helper()
-	c, err := retention.NewClient(r.t.Context(), r.Self("gateway-0"))
+	self := r.Self("gateway-0")
+	c, err := retention.NewClient(r.t.Context(), self)
 	r.check(err)
-	Eventually(r.t, "the vaults to greet", func() bool { return c.Err() == nil })
+	Eventually(r.t, "the vaults to greet", func() bool {
+		return c.Err() == nil && r.gauge(self, "retention_vaults_storing") == float64(len(r.nodes))
+	})
 	return c
 }
 
