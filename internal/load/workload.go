@@ -1,6 +1,7 @@
 package load
 
 import (
+	"iter"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -138,4 +139,17 @@ func (a *arrival) appendPrompt(dst []byte, runSeed uint64) (_ []byte, prefix int
 	}
 	source.Seed(runSeed, a.seed)
 	return english().append(dst, size-prefix, &source), prefix
+}
+
+// Prompts yields the reference load's prompts without end, each with its answer's
+// length in tokens, for measuring a part of the system by itself.
+func Prompts(seed uint64) iter.Seq2[[]byte, int] {
+	return func(yield func([]byte, int) bool) {
+		for s := newSchedule(&Config{Links: []string{""}, Rate: 1000, Seed: seed}); ; {
+			a := s.next()
+			if prompt, _ := a.appendPrompt(nil, seed); !yield(prompt, a.answer) {
+				return
+			}
+		}
+	}
 }

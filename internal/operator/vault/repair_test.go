@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 )
@@ -15,10 +14,7 @@ func TestEveryVaultCanBeLostInTurn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ring := vaulttest.Start(t, vaults, shortSegments)
-			l := ring.Link(ring.Client(), 1)
-			large, _ := l.Ask(noise(600_000))
-			l.Send(l.Piece(large, "long", audit.Stop))
-			chat(t, l, 1, 20, 4000)
+			draws := spread(t, ring, 20)
 			ring.AwaitRepair(ring.All()...)
 			for i := 0; i < vaults; i += 3 {
 				ring.Wipe(i, i+1, i+2)
@@ -26,7 +22,7 @@ func TestEveryVaultCanBeLostInTurn(t *testing.T) {
 				ring.AwaitRepair(i, i+1, i+2)
 			}
 			ring.Wipe(0, 4, 8)
-			mustOpen(t, ring, l.Draws)
+			mustOpen(t, ring, draws)
 		})
 	}
 }

@@ -85,3 +85,20 @@ func filler(t *testing.T, l *vaulttest.Link, exchanges int) {
 		confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
 	}
 }
+
+// spread chats through one new gateway after another, until every vault has shards.
+func spread(t *testing.T, ring *vaulttest.Ring, frames int) (draws []vaulttest.Draw) {
+	t.Helper()
+	empty := func(i int) bool { return ring.Gauge(i, "bytes") == 0 }
+	for lane := uint64(1); slices.ContainsFunc(ring.All(), empty); lane++ {
+		if lane > 100 {
+			t.Fatal("some vault never gets a shard")
+		}
+		l := ring.Link(ring.Client(), lane)
+		large, _ := l.Ask(noise(300_000))
+		l.Send(l.Piece(large, "long", audit.Stop))
+		chat(t, l, lane, frames, 4000)
+		draws, frames = append(draws, l.Draws...), 3
+	}
+	return draws
+}

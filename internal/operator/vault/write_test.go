@@ -28,16 +28,7 @@ func TestEveryRecordOpensOverAnyNumberOfVaults(t *testing.T) {
 		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
 			t.Parallel()
 			ring := vaulttest.Start(t, vaults, shortSegments)
-			l := ring.Link(ring.Client(), 1)
-			chat(t, l, uint64(vaults), 40, 4000)
-			for _, i := range ring.All() {
-				vaulttest.Eventually(t, "shards on every vault", func() bool {
-					chat(t, l, 0, 1, 100)
-					time.Sleep(20 * time.Millisecond)
-					return ring.Gauge(i, "bytes") > 0
-				})
-			}
-			mustOpen(t, ring, l.Draws)
+			mustOpen(t, ring, spread(t, ring, 40))
 		})
 	}
 }
