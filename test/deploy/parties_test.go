@@ -190,7 +190,7 @@ func TestReplicasMayFirstStartFarApart(t *testing.T) {
 	hosts := write(filepath.Join(t.TempDir(), "hosts"), `
 		127.0.0.2 replica-0
 		127.0.0.3 replica-1..2 vault-0..2 gateway-0..1 office-0 checker-0..2 replayer-0..2 tap-0`)
-	dir := t.TempDir()
+	dir := filepath.Join(c.Dir, "rehearsal") // removed only once its nodes have stopped
 	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
 	early := cluster.Dir(filepath.Join(dir, "127.0.0.2"))
 	c.StartByHand("replica-0", []string{clustertest.Binary(t), "up", "--dir", string(early)})
