@@ -104,6 +104,9 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 				victim, others := c.leader()
 				end := test.fault(c, victim)
 				c.waitEpochs(test.epochs)
+				if test.name != "none" && test.name != "bits flipped while running" && c.askRoots(victim) {
+					t.Error("the fault did not bite")
+				}
 				end()
 				began := time.Now()
 				c.WaitReady(victim)
