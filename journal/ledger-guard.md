@@ -42,7 +42,14 @@ declares a disk lost, and is safe only while at most a minority are.
 
 With everybody present the guard is cheap. Time without writes, with 12,000 facts in the ledger (`go test -run - -bench Outage ./internal/ledger/member`):
 
-OUTAGE
+| Mean of ten | 3 members | 5 members |
+|---|---|---|
+| A follower restarts | 7 ms | 5 ms |
+| The leader restarts | 0.65 s | 0.60 s |
+| All restart | 0.69 s | 0.66 s |
+
+Nearly all of that is Raft's election timeout. Under load, a whole replica process that had been wiped, restored or damaged
+answered again 0.3 s after its start (`TAPSEAL_LONG=1 go test -v -run OneFaulty ./test/replicas`). The machine was busy for all of these.
 
 No request waits for any of this: the ledger is off the request path. Lanes have the same rule for the same reason, though, so the
 bold cases do stop taps.
@@ -79,17 +86,26 @@ memory is the truth, so every disk fault has one cure: write the file again. A s
 
 ## A year of epochs
 
-YEAR
+The file is rewritten when it is twice what the ledger holds, so deleted facts leave no trace. The test here is a worst case:
+8,760 epochs that each leave a 64-lane seal behind for ever (`TAPSEAL_LONG=1 go test -v -run Year ./internal/ledger/member`).
+That is 157 MB of facts, in a file of at most 316 MB and 176 MB of memory. A member rejoined in 0.8 s when wiped, and in 2.8 s on its own
+file, whose log it replays first. The real ledger is smaller, since seals leave it too: see [sealing.md](sealing.md).
 
 ## Wrong guesses
 
 - We kept Raft's log in memory back to the file's previous compaction. That is in proportion to the ledger, which sounded fine,
   until the year's test showed 572 MB of heap for 157 MB of facts. The log now has a bound of its own, 8 MB.
 - We expected flipped bits to kill etcd often and fool it never, given checksummed values. It was fooled once in 300.
+- We took "one faulty replica fails no request" for a property of the code alone. With the load average near 1,000 and the shared
+  disk saturated, five such runs had requests refused. Each had a first token later than the 1.3 s for which a tap waits for a majority,
+  and no run under that mark had any. Taps did not then log their reason, so the cause is inferred; now they do. Starving two cores did
+  not bring it back. With a replica down there is no spare: a stall of that length in either of the others is a lost majority.
 
 ## Limits
 
 - More than a minority of bad disks at one time can lose facts, silently. If all are empty, the replicas refuse to start.
 - The scrubber reads through the page cache. A bit that flips under a cached page is found later, or at the next start.
+- `fsck` cannot tell an old copy from a good one, nor a damaged length near the file's end from a write that a crash cut short.
+  The guard treats all of them alike.
 - Rewriting the file stalls the member for as long as that takes, so the ledger must stay at tens of megabytes.
 - The set of replicas' names is fixed at the genesis. Their keys and hosts are not.
