@@ -22,7 +22,7 @@ type Draw struct {
 	Root  Hash
 	Proof [80]byte
 	At    time.Duration // ledger time
-	Due   time.Duration // ledger time after which a reveal is missed
+	Due   time.Duration // ledger time by which the openings are due; they are missed once none has come for Due - At
 	Signed
 }
 

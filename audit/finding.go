@@ -26,6 +26,7 @@ const (
 	GapsOverBudget                  // the link's gaps in Epoch lasted Length
 	RestartsOverBudget              // Count of the link's lanes ended in Epoch
 	InputOverBudget                 // Unanswered, in Epoch
+	RevealsOverdue                  // openings of Epoch were still coming Length after its draw, with Count owed
 )
 
 var causes = [...]struct{ name, kind string }{
@@ -42,6 +43,7 @@ var causes = [...]struct{ name, kind string }{
 	{"gaps-over-budget", "budget"},
 	{"restarts-over-budget", "budget"},
 	{"input-over-budget", "budget"},
+	{"reveals-overdue", "overdue"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -53,7 +55,7 @@ func (c Cause) String() string { return causes[c].name }
 // Times and counts, which nobody else can sign, rest on it.
 type Finding struct {
 	Cause   Cause
-	Subject string    // a node, or "replicas" or "checkers"
+	Subject string    // a node, or "replicas", "checkers" or "vaults"
 	Lane    uint64    // the subject's lane, for gaps and concealment
 	Epoch   uint64    // for gaps and concealment, the epoch that was open
 	Time    time.Time // when it began, by a replica's wall clock; it decides nothing
@@ -83,7 +85,7 @@ func (f *Finding) Key() string {
 }
 
 func (f *Finding) body(c *canon.Coder) {
-	canon.Enum(c, &f.Cause, InputOverBudget)
+	canon.Enum(c, &f.Cause, RevealsOverdue)
 	c.Name(&f.Subject)
 	c.U64(&f.Lane)
 	c.U64(&f.Epoch)
@@ -124,6 +126,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("epoch %d was sealed only after %v", f.Epoch, length)
 	case DrawOverdue:
 		return fmt.Sprintf("epoch %d had no draw %v after it could have", f.Epoch, length)
+	case RevealsOverdue:
+		return fmt.Sprintf("the last %d openings of epoch %d were still coming %v after its draw", f.Count, f.Epoch, length)
 	case VerdictOverdue:
 		return fmt.Sprintf("%d challenges of epoch %d had no verdict %v after their deadline", f.Count, f.Epoch, length)
 	case CheckerAbsent:

@@ -100,8 +100,8 @@ func (b book) admitReveal(r *audit.Reveal, blob []byte) (*member.Txn, error) {
 	if sha256.Sum256(blob) != r.Blob {
 		return nil, errors.New("the reveal does not name the blob that came with it")
 	}
-	if b.now() > b.draw(r.Epoch).Due {
-		return nil, ledger.ErrConflict // the steward is about to say so
+	if b.pace(r.Epoch).owed == 0 {
+		return nil, ledger.ErrConflict // the deadline has passed, and the steward is saying so
 	}
 	t := unfrozen(r.Epoch, create(factEntry(r)))
 	return &t, nil

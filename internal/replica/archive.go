@@ -50,12 +50,12 @@ func (b book) bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
 
 // archiving is what replicas note about an archived epoch, beside its summary.
 type archiving struct {
-	drawn  stamp
-	bundle chunks
+	answered stamp
+	bundle   chunks
 }
 
 func (a *archiving) code(c *canon.Coder) {
-	a.drawn.code(c)
+	a.answered.code(c)
 	a.bundle.code(c)
 }
 
@@ -70,7 +70,7 @@ func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []member.Txn
 	}
 	summary := b.summary(epoch, c)
 	summary.Bundle = hash
-	t := create(b.signed(summary), noteEntry(epochKey("bundle", epoch), &archiving{stamp{b.draw(epoch).At}, stored}))
+	t := create(b.signed(summary), noteEntry(epochKey("bundle", epoch), &archiving{stamp{b.answered(epoch)}, stored}))
 	t.DeletePrefix = []string{audit.EpochPrefix(epoch), epochKey("frozen", epoch)}
 	return append(txns, t)
 }
@@ -109,7 +109,7 @@ func (b book) heads(after, through uint64, closedOnly bool) []audit.Head {
 func (r *replica) judge() duty {
 	closedAt := map[uint64]time.Duration{} // in ledger time; a new steward starts the grace period again
 	return func(ctx context.Context, b book) error {
-		txns := append(b.missed(r.progress(b).Settled), b.drawOverdue()...)
+		txns := append(b.deadlines(), b.drawOverdue()...)
 		next := b.frozen() + 1
 		maps.DeleteFunc(closedAt, func(epoch uint64, _ time.Duration) bool { return epoch < next })
 		for epoch, drawn := next, b.drawn(); epoch <= drawn; epoch++ {

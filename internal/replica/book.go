@@ -19,13 +19,14 @@ import (
 // Besides the facts, which say their own keys, the ledger holds the replicas' unsigned notes:
 //
 //	format            the version of all this
-//	time              ledger time, and who wrote it: the only key that is ever overwritten
+//	time              ledger time, and who wrote it; overwritten at each tick
 //	open/TAP/LANE     from a lane's opening until the seal that closes it
 //	closed/TAP/LANE   from then on
 //	gap/TAP/LANE      from a lane's fencing until its gap is explained and counted
 //	complaint/TAP/LANE  a release that an open lane lacks, until it is a finding
 //	sealed/EPOCH      the ledger time of a seal, for as long as the seal is kept
 //	epoch/EPOCH/samples  what was drawn, and the blobs that prove it
+//	epoch/EPOCH/pace  when openings last came; the only other key that is overwritten
 //	frozen/EPOCH      from the freeze until archive/EPOCH takes over as the marker
 //	bundle/EPOCH      the blobs of an archived epoch's bundle
 type book struct {

@@ -12,7 +12,8 @@ import (
 
 // Ledger time moves in ticks. Any replica may write one, on three conditions: it is caught up, a
 // majority can store a blob, and nobody has ticked since the tick that it timed itself from. So
-// ledger time never runs faster than real time, and stands still in any outage of ours.
+// ledger time never runs faster than real time, and stands still in any outage of ours. It also
+// slows down when we do, since replicas that barely manage a tick cannot take a vault's openings.
 //
 // Whoever wrote the last tick is the steward, and does the work that only one replica need do.
 // That is no lease: two stewards at once waste work, and break nothing.
@@ -63,19 +64,29 @@ func (b book) nextTick(name string, elapsed time.Duration) member.Txn {
 
 func (r *replica) isSteward(b book) bool { return b.tick().steward == r.self.Name }
 
-// keepTime waits its turn, and writes one tick unless somebody else does.
-func (r *replica) keepTime(ctx context.Context, b book) error {
-	seen := time.Now()
-	turn, cancel := context.WithTimeout(ctx, b.tickWait(r.self.Name))
-	defer cancel()
-	if _, overtaken := r.await(turn, b, func(later book) bool { return later.now() != b.now() }); overtaken {
-		return nil
-	}
-	if err := r.lanes.Err(); err != nil {
+// counted returns how much of the time since the last tick counts,
+// when syncing on a majority and committing take as long as strain.
+func counted(elapsed, strain time.Duration) time.Duration {
+	return max(1, min(elapsed, longest)*longest/max(strain, longest))
+}
+
+// keepTime returns the duty of waiting one's turn, and writing one tick unless somebody else does.
+func (r *replica) keepTime() duty {
+	var committing time.Duration // how long the last tick took to commit
+	return func(ctx context.Context, b book) error {
+		seen := time.Now()
+		turn, cancel := context.WithTimeout(ctx, b.tickWait(r.self.Name))
+		defer cancel()
+		if _, overtaken := r.await(turn, b, func(later book) bool { return later.now() != b.now() }); overtaken {
+			return nil
+		}
+		asked := time.Now()
+		if err := r.lanes.Writable(ctx); err != nil {
+			return err
+		}
+		synced := time.Now()
+		err := r.commit(ctx, b.nextTick(r.self.Name, counted(synced.Sub(seen), synced.Sub(asked)+committing)))
+		committing = time.Since(synced)
 		return err
 	}
-	if err := r.lanes.Writable(ctx); err != nil {
-		return err
-	}
-	return r.commit(ctx, b.nextTick(r.self.Name, time.Since(seen)))
 }

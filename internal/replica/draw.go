@@ -43,15 +43,6 @@ func (b book) unrevealed(epoch uint64) int {
 	return int(b.samples(epoch).count) - b.Count(audit.EpochPrefix(epoch)+"reveal/")
 }
 
-// heldUntil returns the ledger time until which an epoch's draw is held back by the one before, which
-// is drawn. Otherwise an office back from an outage would make all its missed epochs fall due at once.
-func (b book) heldUntil(epoch uint64) time.Duration {
-	if b.unrevealed(epoch-1) == 0 {
-		return 0
-	}
-	return b.draw(epoch-1).At + b.accord.At(epoch).Policy.Epoch.Duration/2
-}
-
 // admitDraw checks the office's draw of an unfrozen epoch, and returns its samples.
 func (b book) admitDraw(d *audit.Draw) ([]audit.Sample, error) {
 	switch {
@@ -84,21 +75,6 @@ func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) memb
 	return b.thisTick(unfrozen(d.Epoch, create(b.signed(&d), noteEntry(samplesKey(d.Epoch), &s))))
 }
 
-// missed settles every challenge whose deadline has passed. Epochs up to settled need no look.
-func (b book) missed(settled uint64) (txns []member.Txn) {
-	for epoch := settled + 1; epoch <= b.drawn(); epoch++ {
-		if d := b.draw(epoch); d == nil || b.now() <= d.Due {
-			continue
-		}
-		for index := range b.samples(epoch).count {
-			if r := (&audit.Reveal{Epoch: epoch, Index: index}); !b.has(r.Key()) {
-				txns = append(txns, unfrozen(epoch, create(b.signed(r))))
-			}
-		}
-	}
-	return txns
-}
-
 // drawOverdue reports the first undrawn epoch, once the office could long have drawn it.
 func (b book) drawOverdue() []member.Txn {
 	epoch := b.drawn() + 1
@@ -106,12 +82,12 @@ func (b book) drawOverdue() []member.Txn {
 		return nil
 	}
 	since := max(b.sealedAt(epoch), b.heldUntil(epoch))
-	if previous := b.draw(epoch - 1); previous != nil {
-		since = max(since, previous.At)
+	if b.draw(epoch-1) != nil {
+		since = max(since, b.answered(epoch-1))
 	} else if epoch > 1 {
 		var archived archiving
 		b.note(epochKey("bundle", epoch-1), &archived)
-		since = max(since, archived.drawn.at)
+		since = max(since, archived.answered.at)
 	}
 	if late := b.now() - since; late > b.accord.At(epoch).Policy.Overdue.Duration {
 		return b.find(&audit.Finding{Cause: audit.DrawOverdue, Subject: b.accord.Names(audit.Office)[0], Epoch: epoch, Length: late})

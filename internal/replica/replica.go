@@ -6,8 +6,8 @@
 // coverage ends as a finding. It never sees plaintext.
 //
 // The rules are methods on [book], which do no I/O. The methods on [replica] feed them and commit
-// what they return. An epoch's life runs through seal.go, draw.go, admit.go, verdict.go and
-// archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time.
+// what they return. An epoch's life runs through seal.go, draw.go, admit.go, deadline.go,
+// verdict.go and archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time.
 package replica
 
 import (
@@ -46,6 +46,7 @@ type replica struct {
 	sighting atomic.Pointer[sighting]
 	hearing  atomic.Pointer[hearing]
 	latest   atomic.Pointer[progress]
+	stalled  atomic.Uint64 // the epoch whose late reveals have stopped service, or 0
 	counts   counts
 	forks    sync.Map // audit.LaneID to the *audit.Fork not yet reported
 }
@@ -96,10 +97,11 @@ func (r *replica) work(ctx context.Context) error {
 	}
 	var wg sync.WaitGroup
 	repeat := func(name string, pause time.Duration, do duty) { wg.Go(func() { r.repeat(ctx, name, pause, do) }) }
-	repeat("keeping time", 0, r.keepTime)
+	repeat("keeping time", 0, r.keepTime())
 	repeat("sealing", 0, r.seal)
 	repeat("cosigning", 0, r.cosign)
 	repeat("watching lanes", tickEvery, r.watch)
+	repeat("watching reveals", tickEvery, r.watchReveals)
 	repeat("reporting forks", tickEvery, r.reportForks)
 	repeat("tidying", tickEvery, r.tidy())
 	repeat("judging", tickEvery, r.asSteward(r.judge()))
@@ -215,6 +217,9 @@ func (r *replica) admitAppend(id audit.LaneID) error {
 func (r *replica) overdue(b book) error {
 	if r.age(b) > serviceLimit(b.openPolicy()) {
 		return fmt.Errorf("the seal of epoch %d is overdue", b.sealed()+1)
+	}
+	if epoch := r.stalled.Load(); epoch > 0 {
+		return fmt.Errorf("the reveals of epoch %d are overdue: see to the vaults", epoch)
 	}
 	return nil
 }

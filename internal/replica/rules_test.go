@@ -197,9 +197,10 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	w := newWorld(t, 1)
 	epoch := w.drawn()
 	w.revealAll(epoch)
+	w.commit(w.book().deadlines()...)
 	w.skip(24 * time.Hour)
 	c := w.book().count(epoch)
-	if len(w.book().missed(0)) > 0 || w.book().finished(epoch, c, 24*time.Hour) {
+	if len(w.book().deadlines()) > 0 || w.book().finished(epoch, c, 24*time.Hour) {
 		t.Fatal("the epoch moved on without its checkers")
 	}
 	w.commit(w.book().judged(epoch, c)...)
@@ -207,32 +208,6 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	w.voteAll(epoch, audit.Replayed, 0, 2)
 	if s := w.book().summary(epoch, w.book().count(epoch)); s.Verdicts() != (audit.Verdicts{Challenges: 4, Match: 4}) {
 		t.Fatalf("%+v", s.Verdicts())
-	}
-}
-
-func TestTheDeadlineSettlesWhatWasNotRevealed(t *testing.T) {
-	w := newWorld(t, 1)
-	epoch := w.drawn()
-	w.skip(100 * time.Second)
-	w.commit(w.book().missed(0)...)
-	must(t, w.reveal(epoch, 0, "just in time"))
-	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
-	w.sign(late, "vault-0")
-	_, slow, err := w.book().admit(offer{"vault-0", audit.Marshal(late), nil}, nil)
-	must(t, err)
-
-	w.skip(tickEvery)
-	want(t, w.reveal(epoch, 2, "too late"), ledger.ErrConflict)
-	w.commit(w.book().missed(0)...)
-	want(t, collision(late, w.commit(*slow)[0].Conflict), ledger.ErrConflict)
-	for index := range uint32(4) {
-		r := w.book().reveal(epoch, index)
-		if must(t, r.Verify(w.Accord)); r.Missed() != (index > 0) {
-			t.Fatalf("challenge %d: missed is %v", index, r.Missed())
-		}
-	}
-	if w.book().settled(0) != epoch {
-		t.Fatal("the epoch is not settled")
 	}
 }
 

@@ -18,11 +18,35 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
+// An Opener remembers the segments that it read last. In a small epoch many samples share one, and
+// opening them in falling order of lane, connection and frame reads each about once. It is for one goroutine.
+type Opener struct{ recent []*decoded }
+
+// remembered is how many segments an Opener keeps.
+const remembered = 16
+
+// decoded is a segment, from its first block through some other.
+type decoded struct {
+	track       shard.Track
+	first, last uint64
+	frames      []columns
+	requests    []link.Exchange
+}
+
 // Open returns the opening of a sample, given the record that holds it. It reads
 // the segments that the exchange touched, so its cost does not depend on how much
 // else is retained. What it returns has been checked against the record.
-func Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
-	r := &reader{ctx: ctx, self: self, conn: link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
+// After a failure, it reads everything afresh.
+func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
+	o, err := r.open(sample, record)
+	if err != nil {
+		op.recent = nil
+	}
+	return o, err
+}
+
+func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening, error) {
 	frames, err := r.frames(record.Frame)
 	if err != nil {
 		return nil, err
@@ -42,7 +66,7 @@ func Open(ctx context.Context, self *node.Self, sample audit.Sample, record *aud
 	if err := r.follow(o, number, frames, record.Frame); err != nil {
 		return nil, err
 	}
-	if !o.Opens(self.Accord(), sample, record) {
+	if !o.Opens(r.self.Accord(), sample, record) {
 		return nil, errNotRecorded
 	}
 	return o, nil
@@ -52,14 +76,10 @@ var errNotRecorded = errors.New("what was retained is not what the tap recorded"
 
 // reader reads one connection's tracks for one opening.
 type reader struct {
+	*Opener
 	ctx  context.Context
 	self *node.Self
 	conn link.ConnID
-
-	// The segment of requests that was read last.
-	kind        shard.Kind
-	first, last uint64
-	requests    []link.Exchange
 }
 
 var decoders = sync.Pool{New: func() any {
@@ -71,8 +91,7 @@ var decoders = sync.Pool{New: func() any {
 }}
 
 // read returns the plaintext of the segment that holds a block, through that block, and where it starts.
-func (r *reader) read(kind shard.Kind, block uint64) (plain []byte, start uint64, err error) {
-	track := shard.Track{Conn: r.conn, Kind: kind}
+func (r *reader) read(track shard.Track, block uint64) (plain []byte, start uint64, err error) {
 	stripes := Gather(r.ctx, r.self, track, block, func(s Stripes) bool { return s.readable(block) })
 	if !stripes.readable(block) {
 		return nil, 0, cmp.Or(r.ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
@@ -103,34 +122,51 @@ func decompress(compressed []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// frames returns a frame, after the earlier ones of its segment.
-func (r *reader) frames(last uint64) ([]columns, error) {
-	plain, start, err := r.read(shard.Frames, last)
+// segment returns the segment that holds a block, through that block at least.
+func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
+	track := shard.Track{Conn: r.conn, Kind: kind}
+	for i, s := range r.recent {
+		if s.track == track && s.first <= block && block <= s.last {
+			r.recent = append(slices.Delete(r.recent, i, i+1), s)
+			return s, nil
+		}
+	}
+	plain, start, err := r.read(track, block)
 	if err != nil {
 		return nil, err
 	}
-	frames, err := splitFrames(plain)
-	if err != nil || uint64(len(frames)) != last-start+1 {
-		return nil, errMalformed
+	s := &decoded{track: track, first: start, last: block}
+	if kind == shard.Frames {
+		if s.frames, err = splitFrames(plain); err != nil || uint64(len(s.frames)) != block-start+1 {
+			return nil, errMalformed
+		}
+	} else if s.requests, err = splitRequests(plain); err != nil {
+		return nil, err
 	}
-	return frames, nil
+	if r.recent = append(r.recent, s); len(r.recent) > remembered {
+		r.recent = slices.Delete(r.recent, 0, 1)
+	}
+	return s, nil
+}
+
+// frames returns a frame, after the earlier ones of its segment.
+func (r *reader) frames(last uint64) ([]columns, error) {
+	s, err := r.segment(shard.Frames, last)
+	if err != nil {
+		return nil, err
+	}
+	return s.frames[:last-s.first+1], nil
 }
 
 // request returns an exchange's request. Asking in falling order of block reads each segment once.
 func (r *reader) request(number uint64, at origin) (*link.Exchange, error) {
-	if at.Kind != r.kind || at.Block < r.first || at.Block > r.last {
-		plain, start, err := r.read(at.Kind, at.Block)
-		if err != nil {
-			return nil, err
-		}
-		if r.requests, err = splitRequests(plain); err != nil {
-			return nil, err
-		}
-		r.kind, r.first, r.last = at.Kind, start, at.Block
+	s, err := r.segment(at.Kind, at.Block)
+	if err != nil {
+		return nil, err
 	}
-	for i := range r.requests {
-		if r.requests[i].Number == number {
-			return &r.requests[i], nil
+	for i := range s.requests {
+		if s.requests[i].Number == number {
+			return &s.requests[i], nil
 		}
 	}
 	return nil, errNotRecorded

@@ -1,8 +1,10 @@
 package vault
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,13 +26,14 @@ type revealer struct {
 	self    *node.Self
 	ledger  *ledger.Client
 	options Options
-	slots   chan struct{}
+	backlog backlog       // first attempts
+	retries chan struct{} // slots for later ones, so that lost data holds up nothing else
 
 	pending, posted, failed atomic.Int64
 }
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
-	r := &revealer{self: self, ledger: client, options: options, slots: make(chan struct{}, openers)}
+	r := &revealer{self: self, ledger: client, options: options, retries: make(chan struct{}, openers)}
 	gauge := func(name, help string, n *atomic.Int64) {
 		self.Gauge("vault_"+name, help, func() float64 { return float64(n.Load()) })
 	}
@@ -89,20 +92,28 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 	for i := range tasks {
 		tasks[i].Challenge = Challenge{drawn.Samples[i], drawn.Proofs[i].Record}
 	}
+	inOrder := make([]*task, len(tasks)) // the one that retention.Opener is quickest in
+	for i := range tasks {
+		inOrder[i] = &tasks[i]
+	}
+	slices.SortFunc(inOrder, func(b, a *task) int {
+		return cmp.Or(a.Lane.Compare(b.Lane), cmp.Compare(a.Record.Conn, b.Record.Conn), cmp.Compare(a.Record.Frame, b.Record.Frame))
+	})
 	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
 
 	var work sync.WaitGroup
 	defer work.Wait()
 	ready := make(chan ledger.Opening, len(tasks))
-	work.Go(func() { r.post(ctx, epoch, ready) })
+	work.Go(func() { r.post(ctx, epoch, 2*turns.step(), ready) })
 	for look := 0; ; look++ {
 		active := r.look(ctx, epoch, tasks)
 		quiet := func(vault string) bool { return look > 0 && !active[vault] }
 		elapsed := now - drawn.Draw.At + time.Since(began)
-		for i := range tasks {
-			if t := &tasks[i]; !t.taken && !t.settled.Load() && turns.mine(t.Sample, elapsed, quiet) {
+		for _, t := range inOrder {
+			if !t.taken && !t.settled.Load() && turns.mine(t.Sample, elapsed, quiet) {
 				t.taken = true
-				work.Go(func() { r.open(ctx, t, turns.step(), ready) })
+				place := r.backlog.join(epoch)
+				work.Go(func() { r.open(ctx, t, place, turns.step(), ready) })
 			}
 		}
 		if !sleep(ctx, turns.step()) {
@@ -126,11 +137,12 @@ func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) map[str
 
 // open builds and encrypts one opening. It tries until the challenge is settled,
 // since missing shards may come back, and is more patient each time.
-func (r *revealer) open(ctx context.Context, t *task, step time.Duration, ready chan<- ledger.Opening) {
+func (r *revealer) open(ctx context.Context, t *task, first place, step time.Duration, ready chan<- ledger.Opening) {
 	r.pending.Add(1)
 	defer r.pending.Add(-1)
 	for attempt := 0; ; attempt++ {
-		o, err := r.read(ctx, t, 2*step<<min(attempt, 10))
+		o, err := r.read(ctx, t, first, 2*step<<min(attempt, 10))
+		first = nil
 		if t.settled.Load() || ctx.Err() != nil {
 			return
 		}
@@ -154,35 +166,49 @@ func (r *revealer) open(ctx context.Context, t *task, step time.Duration, ready 
 	}
 }
 
-// read waits for a slot, and returns nothing if the task is settled meanwhile.
-func (r *revealer) read(ctx context.Context, t *task, patience time.Duration) (*link.Opening, error) {
-	r.slots <- struct{}{}
-	defer func() { <-r.slots }()
+// read waits for its place in the backlog, or without one for a slot.
+// It returns nothing if the task is settled meanwhile.
+func (r *revealer) read(ctx context.Context, t *task, first place, patience time.Duration) (*link.Opening, error) {
+	opener := new(retention.Opener)
+	if first != nil {
+		opener = <-first
+		defer r.backlog.leave(opener)
+	} else {
+		r.retries <- struct{}{}
+		defer func() { <-r.retries }()
+	}
 	if t.settled.Load() || ctx.Err() != nil {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return retention.Open(ctx, r.self, t.Sample, &t.Record)
+	return opener.Open(ctx, r.self, t.Sample, &t.Record)
 }
 
-// post sends what became ready during one call to the ledger with the next.
-func (r *revealer) post(ctx context.Context, epoch uint64, ready <-chan ledger.Opening) {
-	var batch []ledger.Opening
-	for {
-		if len(batch) == 0 {
+// post sends what became ready during one call to the ledger with the next. When calls are
+// slow it sends less in each, since any opening that gets through keeps the deadline away.
+func (r *revealer) post(ctx context.Context, epoch uint64, slow time.Duration, ready <-chan ledger.Opening) {
+	var waiting []ledger.Opening
+	for limit := 64; ; {
+		if len(waiting) == 0 {
 			select {
 			case <-ctx.Done():
 				return
 			case o := <-ready:
-				batch = append(batch, o)
+				waiting = append(waiting, o)
 			}
 		}
 		for len(ready) > 0 {
-			batch = append(batch, <-ready)
+			waiting = append(waiting, <-ready)
 		}
+		batch, began := waiting[:min(limit, len(waiting))], time.Now()
 		results, err := r.ledger.Reveal(ctx, epoch, batch...)
-		var again []ledger.Opening
+		if err != nil || time.Since(began) > slow {
+			limit = max(len(batch)/8, 1)
+		} else {
+			limit = min(max(limit, 2*len(batch)), ledger.MaxBatch)
+		}
+		again := slices.Clone(waiting[len(batch):])
 		for i, o := range batch {
 			switch {
 			case results == nil:
@@ -193,7 +219,7 @@ func (r *revealer) post(ctx context.Context, epoch uint64, ready <-chan ledger.O
 				again, err = append(again, o), results[i]
 			}
 		}
-		if batch = again; err != nil {
+		if waiting = again; err != nil {
 			if !sleep(ctx, ledgerRetry) {
 				return
 			}

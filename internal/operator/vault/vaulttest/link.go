@@ -129,10 +129,15 @@ func (r *Ring) Open(draws ...Draw) error {
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(8)
+	openers := make(chan *retention.Opener, 8)
+	for range cap(openers) {
+		openers <- new(retention.Opener)
+	}
 	for _, d := range draws {
+		opener := <-openers
 		group.Go(func() error {
-			o, err := retention.Open(ctx, r.reader, d.Sample, &d.Record)
+			defer func() { openers <- opener }()
+			o, err := opener.Open(ctx, r.reader, d.Sample, &d.Record)
 			if err == nil && !o.Opens(r.Accord, d.Sample, &d.Record) {
 				err = errors.New("the opening does not fit the record")
 			}

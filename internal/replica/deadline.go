@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+)
+
+// Openings may come slowly because the vaults stall, or because they or we are overloaded, and nobody
+// can tell which. So slowness is never taken for refusal, and is never worth anything either:
+//
+//   - An epoch's reveals are missed after a whole deadline in which no opening came, for it or for an
+//     earlier epoch. Each opening can be posted only once, so that time always comes.
+//   - The next draw waits while openings are coming, but not beyond the time when they are due.
+//   - Openings that come after they are due, or that make the draws fall behind, are a finding.
+//   - If they are still coming once they are overdue, service stops until the epoch is settled.
+
+// A pace is the steward's note of how a drawn epoch's reveals are coming.
+type pace struct {
+	heard stamp  // the draw, or else when it last saw a new opening of this epoch or an earlier one
+	owed  uint32 // the challenges that were unrevealed then; 0 also once the deadline has passed
+}
+
+func (p *pace) code(c *canon.Coder) {
+	p.heard.code(c)
+	c.U32(&p.owed)
+}
+
+func paceKey(epoch uint64) string { return audit.EpochPrefix(epoch) + "pace" }
+
+// pace is for an epoch that is drawn and not archived, as are the other rules here that take one.
+func (b book) pace(epoch uint64) (p pace) {
+	if !b.note(paceKey(epoch), &p) {
+		p = pace{stamp{b.draw(epoch).At}, b.samples(epoch).count}
+	}
+	return p
+}
+
+// setPace fails if another steward has got there first.
+func (b book) setPace(epoch uint64, p pace) member.Txn {
+	next := noteEntry(paceKey(epoch), &p)
+	if was, ok := b.Get(next.Key); ok {
+		return member.Txn{Unchanged: []member.Entry{{Key: was.Key, Revision: was.Revision}}, Put: []member.Entry{next}}
+	}
+	return create(next)
+}
+
+// heard is the pace's time, or the present if there are openings that the steward has yet to note.
+func (b book) heard(epoch uint64) time.Duration {
+	if p := b.pace(epoch); b.unrevealed(epoch) >= int(p.owed) {
+		return p.heard.at
+	}
+	return b.now()
+}
+
+// deadline returns the ledger time after which an epoch's reveals are missed, unless more openings come.
+func (b book) deadline(epoch uint64) time.Duration {
+	d := b.draw(epoch)
+	return b.heard(epoch) + d.Due - d.At
+}
+
+// answered returns until when an epoch's openings kept the next draw waiting.
+func (b book) answered(epoch uint64) time.Duration { return min(b.heard(epoch), b.draw(epoch).Due) }
+
+// heldUntil returns the ledger time until which an epoch's draw is held back by the one before. Otherwise
+// draws that come faster than openings, as from an office back from an outage, would pile up.
+func (b book) heldUntil(epoch uint64) time.Duration {
+	if b.unrevealed(epoch-1) == 0 {
+		return 0
+	}
+	previous, half := b.draw(epoch-1), b.accord.At(epoch).Policy.Epoch.Duration/2
+	return min(b.heard(epoch-1)+half, max(previous.Due, previous.At+half))
+}
+
+// deadlines notes new openings, and settles every challenge whose deadline has passed.
+func (b book) deadlines() (txns []member.Txn) {
+	busy := false // on this epoch or an earlier one
+	for epoch, drawn := b.frozen()+1, b.drawn(); epoch <= drawn; epoch++ {
+		p, owed := b.pace(epoch), uint32(b.unrevealed(epoch))
+		if owed < p.owed {
+			busy, txns = true, append(txns, b.revealsOverdue(epoch, p.owed)...)
+		}
+		switch {
+		case p.owed == 0 && owed == 0:
+		case p.owed == 0: // the last steward got only this far
+			txns = append(txns, b.missed(epoch)...)
+		case busy:
+			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{stamp{b.now()}, owed})))
+		case b.now() > b.deadline(epoch):
+			// The note goes first, so that the misses are not taken for openings.
+			txns = append(append(txns, unfrozen(epoch, b.setPace(epoch, pace{heard: p.heard}))), b.missed(epoch)...)
+		}
+	}
+	return txns
+}
+
+func (b book) missed(epoch uint64) (txns []member.Txn) {
+	for index := range b.samples(epoch).count {
+		if r := (&audit.Reveal{Epoch: epoch, Index: index}); !b.has(r.Key()) {
+			txns = append(txns, unfrozen(epoch, create(b.signed(r))))
+		}
+	}
+	return txns
+}
+
+// revealsOverdue judges an epoch for which openings have just come, when that many were owed.
+func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
+	d, policy := b.draw(epoch), b.accord.At(epoch).Policy
+	taken := b.now() - d.At
+	behind := epoch == b.drawn() && epoch < b.sealed() && b.now()-b.sealedAt(epoch+1) > policy.Overdue.Duration
+	if b.now() > d.Due+longest || behind && taken > policy.Epoch.Duration { // the steward sees openings a tick late
+		return b.find(&audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(owed)})
+	}
+	return nil
+}
+
+// stalled returns an epoch after a settled one whose openings are overdue and still coming, or 0.
+func (b book) stalled(settled uint64) uint64 {
+	for epoch, drawn := max(settled, b.frozen())+1, b.drawn(); epoch <= drawn; epoch++ {
+		if b.unrevealed(epoch) > 0 && b.heard(epoch) > b.draw(epoch).Due+b.accord.At(epoch).Policy.Overdue.Duration {
+			return epoch
+		}
+	}
+	return 0
+}
+
+// watchReveals is every replica's duty of deciding, away from the taps' path, whether to go on serving.
+func (r *replica) watchReveals(_ context.Context, b book) error {
+	r.stalled.Store(b.stalled(r.progress(b).Settled))
+	return nil
+}

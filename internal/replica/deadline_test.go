@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
+	w := newWorld(t, 1)
+	epoch := w.drawn()
+	must(t, w.reveal(epoch, 0, "at once"))
+	w.commit(w.book().deadlines()...)
+	w.skip(100 * time.Second)
+	w.commit(w.book().deadlines()...)
+	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
+	w.sign(late, "vault-0")
+	_, slow, err := w.book().admit(offer{"vault-0", audit.Marshal(late), nil}, nil)
+	must(t, err)
+
+	w.skip(tickEvery)
+	w.commit(w.book().deadlines()[0]) // and the steward dies
+	want(t, w.reveal(epoch, 2, "too late"), ledger.ErrConflict)
+	w.commit(w.book().deadlines()...)
+	want(t, collision(late, w.commit(*slow)[0].Conflict), ledger.ErrConflict)
+	for index := range uint32(4) {
+		r := w.book().reveal(epoch, index)
+		if must(t, r.Verify(w.Accord)); r.Missed() != (index > 0) {
+			t.Fatalf("challenge %d: missed is %v", index, r.Missed())
+		}
+	}
+	if w.book().settled(0) != epoch {
+		t.Fatal("the epoch is not settled")
+	}
+	w.wantFindings()
+}
+
+// A race is what came of running epochs of 2 s against a vault, with an office that draws as soon as it may.
+type race struct {
+	served, missed int           // epochs with output, and challenges
+	held, pending  time.Duration // the longest from a draw to the next, when that was ready; and to its own settling
+	findings       map[audit.Cause]int
+}
+
+// runRace serves for five minutes, with 10 samples an epoch due in 20 s, and then lets the backlog drain.
+// The vault posts one opening every so often, oldest first, except those that it withholds.
+func runRace(t *testing.T, every time.Duration, withholds func(index uint32) bool) race {
+	const serving = 5 * time.Minute
+	step := max(250*time.Millisecond, every/10)
+	w := newWorld(t, 1, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(2*time.Second, 10, 20*time.Second) })
+	lane, r := w.lanes[w.open("tap-0")], race{findings: map[audit.Cause]int{}}
+	var posted time.Duration
+	var settled uint64
+	for b := w.book(); b.now() < serving || settled < b.sealed(); b = w.book() {
+		if b.now() > 24*time.Hour {
+			t.Fatal("the backlog never drains")
+		}
+		if b.now()%(2*time.Second) == 0 && b.now() < serving {
+			if b.stalled(settled) == 0 {
+				lane.add(1)
+				r.served++
+			}
+			w.publish()
+		}
+		for next := b.drawn() + 1; next <= w.book().published() && w.draw(next) == nil; next++ {
+			if next > 1 {
+				r.held = max(r.held, b.now()-max(w.book().draw(next-1).At, w.book().sealedAt(next)))
+			}
+		}
+		for epoch := settled + 1; epoch <= b.drawn() && b.now()-posted >= every; epoch++ {
+			for index := range b.samples(epoch).count {
+				if b.now()-posted >= every && b.reveal(epoch, index) == nil && !withholds(index) && w.reveal(epoch, index, "opening") == nil && every > 0 {
+					posted = b.now()
+				}
+			}
+		}
+		w.commit(append(w.book().deadlines(), w.book().drawOverdue()...)...)
+		for b = w.book(); settled < b.settled(settled); settled++ {
+			r.pending = max(r.pending, b.now()-b.draw(settled+1).At)
+			for reveal := range all[audit.Reveal](b, audit.EpochPrefix(settled+1)+"reveal/") {
+				if reveal.Missed() {
+					r.missed++
+				}
+			}
+			w.commit(freeze(settled + 1))
+		}
+		w.skip(step)
+	}
+	for e := range w.book().findings(0) {
+		r.findings[parse[audit.Finding](e).Cause]++
+	}
+	t.Logf("%+v", r)
+	return r
+}
+
+func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		every     time.Duration
+		reported  bool
+		maxServed int
+	}{
+		{"keeping up", 0, false, 150},
+		{"slower than the draws", time.Second / 2, true, 150},
+		{"slower than the deadline", 5 * time.Second, true, 150},
+		{"trickling", 20 * time.Second, true, 30},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := runRace(t, c.every, func(uint32) bool { return false })
+			if r.missed > 0 || r.findings[audit.DrawOverdue] > 0 {
+				t.Error("the operator or the office was falsely accused")
+			}
+			if r.findings[audit.RevealsOverdue] > 0 != c.reported || r.served > c.maxServed || !c.reported && r.served < 150 {
+				t.Error("the wrong findings were made, or service did not follow them")
+			}
+			if r.held > 20*time.Second {
+				t.Error("a draw was held back beyond the deadline of the one before")
+			}
+		})
+	}
+}
+
+func TestWithholdingDelaysNoDrawAndNoVerdict(t *testing.T) {
+	for _, withheld := range []uint32{1, 10} {
+		r := runRace(t, 0, func(index uint32) bool { return index < withheld })
+		if r.missed != 150*int(withheld) || r.held > time.Second || r.pending > 21*time.Second || len(r.findings) > 0 {
+			t.Errorf("withholding %d of 10 went unnoticed or held something up", withheld)
+		}
+	}
+}
+
+func TestLedgerTimeSlowsDownWhenTheReplicasDo(t *testing.T) {
+	if counted(tickEvery, tickEvery/10) != tickEvery {
+		t.Error("a healthy tick does not count in full")
+	}
+	if got := counted(2*time.Second, 4*time.Second); got != 40*time.Millisecond {
+		t.Errorf("a tick that took 4 s to sync and commit counts for %v", got)
+	}
+}
