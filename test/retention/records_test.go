@@ -199,7 +199,7 @@ func samplesOf(lane audit.LaneID, r *audit.Record) []audit.Sample {
 
 // challenge does a vault's part and a checker's.
 func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *audit.Record) error {
-	o, err := retention.Open(ctx, reader, sample, r)
+	o, err := new(retention.Opener).Open(ctx, reader, sample, r)
 	if err != nil {
 		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)
 	}

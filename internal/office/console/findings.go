@@ -78,7 +78,7 @@ var wordings = map[string]Wording{
 	"draw-overdue": {Warning, "%s drew late",
 		"An epoch was sealed, but the office did not pick its challenges in time. They are picked when the office returns.",
 		"Have the office's own machine checked."},
-	"reveals-overdue": {Warning, "The operator's %s are slow to answer challenges",
+	"reveals-overdue": {Warning, "The %s are slow to answer challenges",
 		"Answers to challenges were still arriving after they should all have come. Overload looks the same as stalling, so this is no verdict. If it goes on, service stops until they are all in.",
 		"Ask the operator why, and the parties that run the replicas whether theirs were overloaded."},
 	"verdict-overdue": {Warning, "The %s are late with their verdicts",
