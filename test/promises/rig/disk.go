@@ -1,0 +1,140 @@
+//go:build linux
+
+package rig
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const diskSize = "2G" // sparse, and in memory
+
+// HasDisk reports whether the node is of a role that keeps state.
+func (n *Node) HasDisk() bool { return n.Role == "replica" || n.Role == "vault" || n.Role == "office" }
+
+func (n *Node) disk() string   { return n.rig.hardware(n.Name) }
+func (n *Node) image() string  { return n.disk() + ".ext4" }
+func (n *Node) backup() string { return n.disk() + ".backup" }
+
+// fitDisk moves the node's data to a file system of its own.
+func (n *Node) fitDisk() error {
+	if !n.HasDisk() {
+		return nil
+	}
+	data := filepath.Join(n.disk(), "data")
+	err := errors.Join(os.MkdirAll(n.Data, 0o700), os.Mkdir(n.disk(), 0o755),
+		run("", "mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16", n.image(), diskSize), n.mount())
+	if err != nil {
+		return err
+	}
+	err = errors.Join(run("", "mv", n.Data, data), run("", "sync", "-f", data))
+	n.Argv[slices.Index(n.Argv, n.Data)], n.Data = data, data
+	n.BackUp()
+	return err
+}
+
+func (n *Node) mount() error {
+	return retry(func() error { return run("", "mount", "-o", "loop,discard", n.image(), n.disk()) })
+}
+
+// retry waits out the kernel's release of a loop device, or a forked child's hold on a file.
+func retry(do func() error) (err error) {
+	for range 200 {
+		if err = do(); err == nil {
+			break
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return err
+}
+
+// LosePower discards every write to a dead node's disk that the kernel has not made durable.
+func (n *Node) LosePower() {
+	if !n.HasDisk() {
+		return
+	}
+	const shutdown, withoutFlushing = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN
+	root, err := os.Open(n.disk())
+	must(err)
+	must(errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), shutdown, withoutFlushing), root.Close()))
+	must(retry(func() error { return syscall.Unmount(n.disk(), 0) }))
+	must(n.mount())
+}
+
+// BackUp copies the data of a node that is paused or dead.
+func (n *Node) BackUp() {
+	must(errors.Join(os.RemoveAll(n.backup()), os.MkdirAll(n.Data, 0o700), run("", "cp", "-a", "--sparse=always", n.Data, n.backup())))
+}
+
+// Restore gives a dead node the data of its last backup.
+func (n *Node) Restore() {
+	n.Wipe()
+	must(run("", "cp", "-a", n.backup(), n.Data))
+}
+
+// Wipe removes a dead node's data folder.
+func (n *Node) Wipe() { must(os.RemoveAll(n.Data)) }
+
+// Corrupt damages one of the node's files, and says how.
+func (n *Node) Corrupt(rng *rand.Rand) string {
+	var files []string
+	filepath.WalkDir(n.Data, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && d.Type().IsRegular() {
+			files = append(files, path)
+		}
+		return nil
+	})
+	rng.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+	for _, path := range files {
+		data, _ := os.ReadFile(path)
+		used := len(bytes.TrimRight(data, "\x00"))
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			continue
+		}
+		defer f.Close()
+		if used == 0 {
+			continue
+		}
+		at, name := rng.IntN(used), path[len(n.Data)+1:]
+		switch rng.IntN(6) {
+		case 0:
+			os.Remove(path)
+			return "removed " + name
+		case 1:
+			f.Truncate(int64(at))
+			return fmt.Sprintf("cut %s at %d", name, at)
+		case 2:
+			f.WriteAt(make([]byte, min(4096, used-at)), int64(at))
+			return fmt.Sprintf("zeroed a page of %s at %d", name, at)
+		}
+		f.WriteAt([]byte{data[at] ^ 1<<rng.IntN(8)}, int64(at))
+		return fmt.Sprintf("flipped a bit of %s at %d", name, at)
+	}
+	return "found nothing to damage"
+}
+
+// Fill takes all the free space on the node's disk, until free is called.
+func (n *Node) Fill() (free func()) {
+	filler, err := os.Create(filepath.Join(n.disk(), "filler"))
+	must(err)
+	defer filler.Close()
+	for at, step := int64(0), int64(1<<30); step >= 4096; {
+		if unix.Fallocate(int(filler.Fd()), 0, at, step) == nil {
+			at += step
+		} else {
+			step /= 2
+		}
+	}
+	return func() { must(os.Remove(filler.Name())) }
+}

@@ -1,0 +1,129 @@
+//go:build linux
+
+package rig
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A Node is an entry of cluster.json, and the machine under it.
+// One goroutine at a time may start, stop or pause it, or touch its disk.
+type Node struct {
+	Name, Role, Data, Log, Monitor string
+	Argv                           []string
+
+	rig     *Rig
+	host    int
+	clock   *atomic.Int64
+	process atomic.Pointer[process]
+}
+
+type process struct {
+	*os.Process
+	ended chan struct{}
+}
+
+func (n *Node) String() string { return n.Name }
+
+// Start runs the node, which must not be running.
+func (n *Node) Start() {
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	must(err)
+	defer log.Close()
+	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(n.rig.env(), "TAPSEAL_CLOCK="+n.clockFile()), log, log
+	must(cmd.Start())
+	p := &process{cmd.Process, make(chan struct{})}
+	n.process.Store(p)
+	go func() {
+		cmd.Wait()
+		close(p.ended)
+	}()
+}
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool {
+	select {
+	case <-n.process.Load().ended:
+		return false
+	default:
+		return true
+	}
+}
+
+// Signal signals the node's process, if it has one.
+func (n *Node) Signal(s syscall.Signal) { n.process.Load().Signal(s) }
+
+// End signals the node and waits until it is gone. If that takes 15 s, it is killed.
+func (n *Node) End(s syscall.Signal) {
+	p := n.process.Load()
+	p.Signal(s)
+	p.Signal(syscall.SIGCONT)
+	defer time.AfterFunc(15*time.Second, func() { p.Kill() }).Stop()
+	<-p.ended
+}
+
+// Pause returns once none of the node's threads is running.
+func (n *Node) Pause() {
+	p := n.process.Load()
+	for p.Signal(syscall.SIGSTOP); !p.paused(); p.Signal(syscall.SIGSTOP) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// awaitPause gives up in the end, since another fault may have resumed the process.
+func (p *process) awaitPause() {
+	for try := 0; try < 1000 && !p.paused(); try++ {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (p *process) paused() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.Pid))
+	for _, thread := range threads {
+		if stat, err := os.ReadFile(thread); err == nil && !bytes.Contains(stat, []byte(") T ")) && !bytes.Contains(stat, []byte(") Z ")) {
+			return false
+		}
+	}
+	return true
+}
+
+var monitors = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Get returns a page of the node's monitor, and an error unless its status is 200.
+func (n *Node) Get(path string) (string, error) {
+	response, err := monitors.Get(n.Monitor + path)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", n, err)
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s", n, bytes.TrimSpace(page))
+	}
+	return string(page), err
+}
+
+// Gauge returns one of the node's metrics, or -1.
+func (n *Node) Gauge(name string) float64 {
+	page, _ := n.Get("/metrics")
+	for line := range strings.Lines(page) {
+		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
+			words := strings.Fields(line)
+			value, _ := strconv.ParseFloat(words[len(words)-1], 64)
+			return value
+		}
+	}
+	return -1
+}

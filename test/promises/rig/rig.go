@@ -1,0 +1,177 @@
+//go:build linux
+
+// Package rig runs a real cluster on hardware that can be made to fail. Each node has its own
+// network namespace and wall clock, and each that keeps state has its own ext4 disk.
+//
+// It all lives in private namespaces with no route out, and vanishes with the process.
+// The rig knows the product only by its commands and by cluster.json.
+package rig
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// Token opens the office's console.
+const Token = "a-token-for-a-private-network"
+
+var unshare = []string{"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
+
+// Possible returns why this machine cannot run a rig, or nil.
+func Possible() error {
+	const probe = `command -v nsenter mkfs.ext4 patch && test -e /dev/loop-control && ip link add name probe type veth && ip tuntap add slow mode tun`
+	if err := run("", slices.Concat(unshare, []string{"sh", "-c", probe})...); err != nil {
+		return fmt.Errorf("a rig needs root, namespaces, loop devices, iproute2, e2fsprogs and patch: %w", err)
+	}
+	return nil
+}
+
+// Enter starts this program over in private namespaces, unless it is in them already.
+func Enter(args []string) error {
+	if os.Getpid() == 1 && os.Getenv("TAPSEAL_RIG") != "" {
+		return nil
+	}
+	path, missing := exec.LookPath(unshare[0])
+	self, err := os.Executable()
+	if err := errors.Join(missing, err); err != nil {
+		return err
+	}
+	return syscall.Exec(path, slices.Concat(unshare, []string{self}, args), append(os.Environ(), "TAPSEAL_RIG=1"))
+}
+
+// A Rig is a cluster and its hardware.
+type Rig struct {
+	Dir     string // the cluster's folder
+	Binary  string
+	Links   []string
+	Console string
+	Nodes   []*Node
+
+	network network
+}
+
+// New makes hardware for the named nodes, and has "tapseal up" found a cluster on it.
+// Then it takes the nodes over, and leaves them stopped. Call [Enter] first.
+func New(dir, binary string, names, flags []string) (*Rig, error) {
+	r := &Rig{Dir: dir, Binary: binary}
+	for _, path := range []string{"/run/netns", r.hardware()} {
+		if err := errors.Join(os.MkdirAll(path, 0o755), syscall.Mount("rig", path, "tmpfs", 0, "")); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(r.network.build(names), os.Mkdir(r.hardware("moments"), 0o755)); err != nil {
+		return nil, err
+	}
+	var hosts strings.Builder
+	for i, name := range names {
+		fmt.Fprintf(&hosts, "%s %s -- nsenter --net=/run/netns/%[2]s\n", address(i), name)
+	}
+	if err := os.WriteFile(r.hardware("hosts"), []byte(hosts.String()), 0o644); err != nil {
+		return nil, err
+	}
+	if err := r.found(flags); err != nil {
+		return nil, err
+	}
+	for _, n := range r.Nodes {
+		n.rig, n.host = r, slices.Index(names, n.Name)
+		if err := errors.Join(n.fitClock(), n.fitDisk()); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *Rig) hardware(parts ...string) string {
+	return filepath.Join(r.Dir, "hardware", filepath.Join(parts...))
+}
+
+func (r *Rig) env() []string {
+	return append(os.Environ(), "TAPSEAL_CONSOLE_TOKEN="+Token, "TAPSEAL_MOMENTS="+r.hardware("moments"), "GOMAXPROCS=2")
+}
+
+// found runs "tapseal up" until it has written cluster.json.
+func (r *Rig) found(flags []string) error {
+	ctx, stop := context.WithTimeout(context.Background(), 5*time.Minute)
+	defer stop()
+	up := exec.CommandContext(ctx, r.Binary, append([]string{"up", "--dir", r.Dir, "--hosts", r.hardware("hosts")}, flags...)...)
+	up.Env, up.Cancel = r.env(), func() error { return up.Process.Signal(os.Interrupt) }
+	ended := make(chan []byte)
+	go func() {
+		out, err := up.CombinedOutput()
+		ended <- fmt.Appendln(out, err)
+	}()
+	for {
+		select {
+		case out := <-ended:
+			return fmt.Errorf("tapseal up ended: %s", out)
+		case <-time.After(20 * time.Millisecond):
+		}
+		if data, err := os.ReadFile(filepath.Join(r.Dir, "cluster.json")); err == nil {
+			stop()
+			<-ended
+			return json.Unmarshal(data, r)
+		}
+	}
+}
+
+// Role returns the nodes of some roles.
+func (r *Rig) Role(roles ...string) []*Node {
+	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n *Node) bool { return !slices.Contains(roles, n.Role) })
+}
+
+// Ask runs a command of the product. No partition or delay comes between it and the nodes.
+func (r *Rig) Ask(ctx context.Context, stdin []byte, args ...string) (stdout, stderr []byte, exit int) {
+	cmd := exec.CommandContext(ctx, r.Binary, args...)
+	var complaints strings.Builder
+	cmd.Env, cmd.Stdin, cmd.Stderr = r.env(), strings.NewReader(string(stdin)), &complaints
+	stdout, _ = cmd.Output()
+	return stdout, []byte(complaints.String()), cmd.ProcessState.ExitCode()
+}
+
+// Aim waits for some node to pause at the named moment, and returns it, or nil once ctx ends.
+// Only one caller at a time may aim at a moment.
+func (r *Rig) Aim(ctx context.Context, moment string) *Node {
+	armed := r.hardware("moments", moment)
+	must(os.WriteFile(armed, nil, 0o644))
+	for ; ; time.Sleep(5 * time.Millisecond) {
+		if ctx.Err() != nil && os.Remove(armed) == nil {
+			return nil
+		}
+		claims, _ := filepath.Glob(armed + ".*")
+		for _, claim := range claims {
+			must(os.Remove(claim))
+			for _, n := range r.Nodes {
+				if p := n.process.Load(); p != nil && claim == fmt.Sprint(armed, ".", p.Pid) {
+					p.awaitPause()
+					return n
+				}
+			}
+			return nil // it has died since
+		}
+	}
+}
+
+func run(stdin string, argv ...string) error {
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdin = strings.NewReader(stdin)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", strings.Join(argv, " "), err, out)
+	}
+	return nil
+}
+
+// must is for failures of the rig itself. After one, nothing that the cluster does means anything.
+func must(err error) {
+	if err != nil {
+		panic("the rig failed: " + err.Error())
+	}
+}

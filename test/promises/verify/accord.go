@@ -1,0 +1,141 @@
+package verify
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// An Accord is the first terms of accord.toml.
+type Accord struct {
+	ID    Hash
+	Nodes []Node
+
+	drawKey            []byte
+	epoch              uint64
+	samples, maxTokens uint32
+	releases           sync.Map // each tap's last good release, since many receipts share one
+}
+
+// A Node is one line of the accord.
+type Node struct {
+	Name, Role, Key, Addr, Public string
+	Gateways                      []string
+}
+
+// ParseAccord reads accord.toml and works out its identity.
+func ParseAccord(text []byte) (*Accord, error) {
+	var file struct {
+		Name, Nonce, Operator string
+		OpeningKey            string `toml:"opening_key"`
+		DrawKey               string `toml:"draw_key"`
+		Policy                map[string]any
+		Model                 []struct{ Name, Digest string }
+		Node                  []Node
+	}
+	err := toml.Unmarshal(text, &file)
+	key := func(s string) []byte {
+		b, bad := hex.DecodeString(s)
+		err = errors.Join(err, bad)
+		return append(b, make([]byte, 32)...)[:32]
+	}
+	number := func(field string) uint64 {
+		if s, ok := file.Policy[field].(string); ok {
+			d, bad := time.ParseDuration(s)
+			err = errors.Join(err, bad)
+			return uint64(d)
+		}
+		n, _ := file.Policy[field].(int64)
+		return uint64(n)
+	}
+	terms := slices.Concat(name(file.Name), key(file.Nonce), key(file.Operator), key(file.OpeningKey), key(file.DrawKey))
+	for _, field := range strings.Fields("epoch deadline overdue grace receipt_window silence probe max_age gap_budget") {
+		terms = append(terms, u64(number(field))...)
+	}
+	for _, field := range strings.Fields("samples max_body max_tokens restart_budget") {
+		terms = append(terms, u32(uint32(number(field)))...)
+	}
+	terms = slices.Concat(terms, u64(number("unanswered_budget")), u32(uint32(len(file.Model))))
+	for _, m := range file.Model {
+		terms = slices.Concat(terms, name(m.Name), key(m.Digest))
+	}
+	terms = append(terms, u32(uint32(len(file.Node)))...)
+	for _, n := range file.Node {
+		terms = slices.Concat(terms, name(n.Name), name(n.Role), key(n.Key), name(n.Addr), name(n.Public), u32(uint32(len(n.Gateways))))
+		for _, gateway := range n.Gateways {
+			terms = append(terms, name(gateway)...)
+		}
+	}
+	a := &Accord{
+		ID: sum(tag("accord"), terms), Nodes: file.Node, drawKey: key(file.DrawKey),
+		epoch: number("epoch"), samples: uint32(number("samples")), maxTokens: uint32(number("max_tokens")),
+	}
+	return a, err
+}
+
+func (a *Accord) domain(x string) []byte { return append(tag(x), a.ID[:]...) }
+
+func (a *Accord) isMajority(signers map[string]bool) bool {
+	replicas := 0
+	for _, n := range a.Nodes {
+		if n.Role == "replica" {
+			replicas++
+		}
+	}
+	return len(signers) > replicas/2
+}
+
+func (a *Accord) signs(role, signer string, message, signature []byte) bool {
+	i := slices.IndexFunc(a.Nodes, func(n Node) bool { return n.Name == signer && n.Role == role })
+	if i < 0 {
+		return false
+	}
+	key, _ := hex.DecodeString(a.Nodes[i].Key)
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
+}
+
+// signed reads and checks the signature of the statement whose body began at from.
+func (a *Accord) signed(r *reader, from int, kind, role string) (signer string) {
+	signer = r.name()
+	message := append(a.domain(kind), r.since(from)...)
+	r.require(a.signs(role, signer, message, r.take(64)), "a "+kind+" is not signed by a "+role)
+	return signer
+}
+
+func (a *Accord) checkpointText(epoch uint64, root Hash) string {
+	return fmt.Sprintf("tapseal/%x\n%d\n%s\n", a.ID, epoch, base64.StdEncoding.EncodeToString(root[:]))
+}
+
+// Checkpoint checks a signed note, and returns the root that a majority of replicas signed.
+func (a *Accord) Checkpoint(note string) (epoch uint64, root Hash, _ error) {
+	text, signatures, _ := strings.Cut(note, "\n\n")
+	if lines := strings.Split(text, "\n"); len(lines) == 3 {
+		epoch, _ = strconv.ParseUint(lines[1], 10, 64)
+		b, _ := base64.StdEncoding.DecodeString(lines[2])
+		copy(root[:], b)
+	}
+	if text+"\n" != a.checkpointText(epoch, root) {
+		return 0, root, errors.New("not a checkpoint of this accord")
+	}
+	signers := map[string]bool{}
+	for line := range strings.Lines(signatures) {
+		if words := strings.Fields(line); len(words) == 3 {
+			if b, _ := base64.StdEncoding.DecodeString(words[2]); len(b) == 68 && a.signs("replica", words[1], []byte(text+"\n"), b[4:]) {
+				signers[words[1]] = true
+			}
+		}
+	}
+	if !a.isMajority(signers) {
+		return 0, root, errors.New("no majority signed the checkpoint")
+	}
+	return epoch, root, nil
+}

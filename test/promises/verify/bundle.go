@@ -1,0 +1,281 @@
+package verify
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/big"
+	"math/bits"
+	"slices"
+
+	vrf "filippo.io/mostly-harmless/vrf-r255"
+)
+
+// Totals count exchanges with output, and bytes of output.
+type Totals struct{ Exchanges, Bytes uint64 }
+
+// An Entry is a lane's part of an epoch: the records from FromSize up to Size.
+type Entry struct {
+	Lane           Lane
+	FromSize, Size uint64
+	From, To       Totals
+	Root           Hash
+	Closed         bool
+}
+
+// A Seal is a published cut.
+type Seal struct {
+	Epoch, Length  uint64
+	Previous, Root Hash
+	Entries        []Entry
+}
+
+// A Record is what a challenge's proof shows of its lane.
+type Record struct {
+	Kind, Ending uint8
+	Number       uint64
+	Size         uint32
+	Digest       Hash
+	Totals       Totals
+}
+
+// A Challenge is a sample and how it ended.
+type Challenge struct {
+	Lane            Lane
+	ByByte          bool
+	Position, Index uint64
+	Record          Record
+	Blob            Hash
+	Votes           map[string]Reason
+	Verdict         Reason
+}
+
+// A Reason is the code in a vote.
+type Reason uint8
+
+// Outcome is match, mismatch or reveal-missed.
+func (r Reason) Outcome() string {
+	return []string{"pending", "match", "mismatch", "mismatch", "mismatch", "mismatch", "reveal-missed", "reveal-missed"}[r]
+}
+
+// A Bundle is the evidence of a closed epoch.
+type Bundle struct {
+	Seal
+	Seed       []byte
+	At, Due    uint64
+	Challenges []Challenge
+}
+
+// The parts of a bundle that can be unsound. Every error of [Accord.Bundle] wraps one.
+var (
+	ErrSeal    = errors.New("the seal")
+	ErrDraw    = errors.New("the draw")
+	ErrVerdict = errors.New("the verdicts")
+)
+
+// Bundle checks an exported bundle whole.
+func (a *Accord) Bundle(data []byte) (*Bundle, error) {
+	r, b := &reader{data: data}, new(Bundle)
+	r.require(r.name() == "bundle", "not a bundle")
+	body := r.at
+	r.require(r.u8() == 1, "unknown version")
+	r.require(r.u32() == 0, "amendments are not supported")
+	previous := Seal{Root: a.ID}
+	if r.bool() {
+		previous = a.published(r)
+	}
+	if b.Seal = a.published(r); r.err == nil {
+		r.err = b.Follows(previous)
+	}
+	if r.err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrSeal, r.err)
+	}
+	a.draw(r, b)
+	r.require(uint64(r.u32()) == a.sampleCount(b.Seal), "the number of challenges is wrong")
+	for i := uint32(0); r.err == nil && uint64(i) < a.sampleCount(b.Seal); i++ {
+		c := b.prove(r, i)
+		if r.err != nil {
+			break
+		}
+		if a.judge(r, b.Epoch, i, &c); r.err != nil {
+			return nil, fmt.Errorf("%w: challenge %d: %v", ErrVerdict, i, r.err)
+		}
+		b.Challenges = append(b.Challenges, c)
+	}
+	if a.signed(r, body, "bundle", "replica"); r.end() != nil {
+		return nil, fmt.Errorf("%w: %v", ErrDraw, r.err)
+	}
+	return b, nil
+}
+
+func (r *reader) totals() Totals { return Totals{r.u64(), r.u64()} }
+
+func (a *Accord) published(r *reader) (s Seal) {
+	body := r.at
+	s.Epoch, s.Previous, s.Length, _ = r.u64(), r.hash(), r.u64(), r.u64()
+	leaves := [][]byte{append(tag("epoch"), r.since(body)...)}
+	r.each(func() {
+		head := r.at
+		e := Entry{Lane: r.lane()}
+		afterLane := r.at
+		e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
+		r.take(6 * 8) // the rest of the tally
+		if e.Size == 0 {
+			r.take(1 + 64)
+			r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
+		} else {
+			r.require(a.signed(r, head, "head", "tap") == e.Lane.Tap, "a head is signed by another tap")
+		}
+		e.FromSize, e.From, e.Closed = r.u64(), r.totals(), r.bool()
+		s.Entries, leaves = append(s.Entries, e), append(leaves, r.since(head))
+	})
+	a.signed(r, body, "seal", "replica")
+	s.Root = treeRoot(leaves)
+	signers := map[string]bool{}
+	r.each(func() {
+		r.require(r.u64() == s.Epoch && r.hash() == s.Root, "a cosignature is for another root")
+		signer := r.name()
+		r.require(!signers[signer] && a.signs("replica", signer, []byte(a.checkpointText(s.Epoch, s.Root)), r.take(64)), "a cosignature is wrong or repeated")
+		signers[signer] = true
+	})
+	r.require(a.isMajority(signers), "no majority cosigned")
+	return s
+}
+
+func treeRoot(leaves [][]byte) Hash {
+	if len(leaves) == 1 {
+		return sum([]byte{0}, leaves[0])
+	}
+	half := 1 << (bits.Len(uint(len(leaves)-1)) - 1)
+	left, right := treeRoot(leaves[:half]), treeRoot(leaves[half:])
+	return sum([]byte{1}, left[:], right[:])
+}
+
+// Follows checks that s takes up every lane exactly where the previous seal left it.
+func (s Seal) Follows(previous Seal) error {
+	if s.Epoch != previous.Epoch+1 || s.Previous != previous.Root {
+		return fmt.Errorf("epoch %d does not name the root of epoch %d", s.Epoch, previous.Epoch)
+	}
+	before := map[Lane]Entry{}
+	for _, e := range previous.Entries {
+		before[e.Lane] = e
+	}
+	for i, e := range s.Entries {
+		was := before[e.Lane]
+		delete(before, e.Lane)
+		if last := s.Entries[max(i-1, 0)].Lane; i > 0 && cmp.Or(cmp.Compare(last.Tap, e.Lane.Tap), cmp.Compare(last.Number, e.Lane.Number)) >= 0 {
+			return fmt.Errorf("lane %s is out of order", e.Lane)
+		}
+		if was.Closed || e.FromSize != was.Size || e.From != was.To || e.Size < e.FromSize || e.To.Bytes < e.From.Bytes || e.To.Exchanges < e.From.Exchanges {
+			return fmt.Errorf("lane %s does not go on from where it was", e.Lane)
+		}
+	}
+	for _, e := range before {
+		if !e.Closed {
+			return fmt.Errorf("lane %s vanished while open", e.Lane)
+		}
+	}
+	return nil
+}
+
+// Totals is how much the epoch holds.
+func (s Seal) Totals() (t Totals) {
+	for _, e := range s.Entries {
+		t.Exchanges += e.To.Exchanges - e.From.Exchanges
+		t.Bytes += e.To.Bytes - e.From.Bytes
+	}
+	return t
+}
+
+func (a *Accord) draw(r *reader, b *Bundle) {
+	body := r.at
+	r.require(r.u64() == b.Epoch && r.hash() == b.Root, "it is for another root")
+	proof, badProof := vrf.NewProof(r.take(80))
+	key, err := vrf.NewPublicKey(a.drawKey)
+	if err = errors.Join(badProof, err); err == nil {
+		b.Seed, err = key.Verify(proof, slices.Concat(a.domain("vrf"), u64(b.Epoch), b.Root[:]))
+	}
+	r.require(err == nil, "its proof is not the VRF of the sealed root")
+	b.At, b.Due = r.u64(), r.u64()
+	a.signed(r, body, "draw", "replica")
+}
+
+func (a *Accord) sampleCount(s Seal) uint64 {
+	if s.Totals() == (Totals{}) {
+		return 0
+	}
+	n := new(big.Int).SetUint64(min(max(s.Length, a.epoch), 64*a.epoch))
+	return n.Div(n.Mul(n, big.NewInt(int64(a.samples))), new(big.Int).SetUint64(a.epoch)).Uint64()
+}
+
+// prove works out sample i, and reads the proof of the record that holds it.
+func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
+	all := b.Totals()
+	c.ByByte = all.Exchanges == 0 || i%2 == 1 && all.Bytes > 0
+	count := func(t Totals) uint64 {
+		if c.ByByte {
+			return t.Bytes
+		}
+		return t.Exchanges
+	}
+	var k uint64
+	for try, n := uint32(0), count(all); ; try++ {
+		h := sum(tag("sample"), b.Seed, u32(i), u32(try))
+		if v := binary.BigEndian.Uint64(h[:]); v/n < math.MaxUint64/n {
+			k = v % n
+			break
+		}
+	}
+	var e Entry
+	for _, e = range b.Entries {
+		share := count(e.To) - count(e.From)
+		if k < share {
+			break
+		}
+		k -= share
+	}
+	c.Lane, c.Position, c.Index = e.Lane, count(e.From)+k, r.u64()
+
+	leaf, x := r.at, &c.Record
+	x.Kind, x.Ending = r.u8(), r.u8()
+	r.take(1 + 4 + 8 + 8) // by, conn, first and frame
+	x.Number, x.Size, x.Digest, x.Totals = r.u64(), r.u32(), r.hash(), r.totals()
+	record := r.since(leaf)
+	r.require(includes(e.Root, e.Size, c.Index, record, r.path()), "a record is not under its lane's root")
+	if c.ByByte {
+		r.require(x.Kind == 1 && x.Totals.Bytes-uint64(x.Size) <= c.Position && c.Position < x.Totals.Bytes, "a record does not hold the drawn byte")
+	} else {
+		r.require(x.Kind == 2 && x.Size > 0 && x.Totals.Exchanges == c.Position+1, "a record is not the drawn exchange")
+	}
+	return c
+}
+
+// judge reads a challenge's reveal and votes.
+func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
+	r.require(r.bool(), "it has no reveal")
+	body, revealer := r.at, "vault"
+	r.require(r.u64() == epoch && r.u32() == index, "its reveal is another's")
+	if c.Blob = r.hash(); c.Blob == (Hash{}) {
+		revealer = "replica"
+	}
+	a.signed(r, body, "reveal", revealer)
+	c.Votes = map[string]Reason{}
+	var last string
+	var given [8]int
+	r.each(func() {
+		body := r.at
+		r.require(r.u64() == epoch && r.u32() == index && r.hash() == c.Blob, "a vote is for another reveal")
+		reason := Reason(r.u8())
+		r.require(1 <= reason && reason <= 7, "a vote has an unknown reason")
+		signer := a.signed(r, body, "vote", "checker")
+		if r.require(signer > last, "votes are out of order, or repeated"); r.err == nil {
+			last, c.Votes[signer] = signer, reason
+			if given[reason]++; given[reason] == 2 {
+				c.Verdict = reason
+			}
+		}
+	})
+	r.require(c.Verdict != 0, "no two votes agree")
+}

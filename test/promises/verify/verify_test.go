@@ -1,0 +1,102 @@
+package verify
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+)
+
+type vectors struct {
+	AccordID                 string `json:"accord_id"`
+	AccordTOML               string `json:"accord_toml"`
+	EpochRoot                string `json:"epoch_root"`
+	FrameRoot                string `json:"frame_root"`
+	Bundle, Checkpoint, Seed string
+	Exchanges                []struct{ Request, Answer, Receipt string }
+	Invalid                  []struct{ Bundle, Why string }
+	Samples                  []sample
+}
+
+type sample struct {
+	By, Lane         string
+	Position, Record uint64
+}
+
+func load(t testing.TB) (v vectors, a *Accord) {
+	data, err := os.ReadFile("../../../docs/vectors.json")
+	if err == nil {
+		err = json.Unmarshal(data, &v)
+	}
+	if err == nil {
+		a, err = ParseAccord([]byte(v.AccordTOML))
+	}
+	if err != nil || fmt.Sprintf("%x", a.ID) != v.AccordID {
+		t.Fatalf("the accord of the vectors has another identity, or: %v", err)
+	}
+	return v, a
+}
+
+func unhex(s string) []byte {
+	b, _ := hex.DecodeString(s)
+	return b
+}
+
+func TestTheDocumentIsEnoughToCheckReceipts(t *testing.T) {
+	v, a := load(t)
+	for i, x := range v.Exchanges {
+		request, err := a.Request([]byte(x.Request))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if r, err := a.Receipt(x.Receipt, request, []byte(x.Answer)); err != nil || fmt.Sprintf("%x", r.Root) != v.FrameRoot {
+			t.Errorf("receipt %d: root %x, %v", i, r.Root, err)
+		}
+		if _, err := a.Receipt(x.Receipt, request, []byte(x.Answer+".")); err == nil {
+			t.Errorf("receipt %d covers another text", i)
+		}
+		for at := range x.Receipt {
+			changed := []byte(x.Receipt)
+			changed[at] ^= 1
+			if _, err := a.Receipt(string(changed), request, []byte(x.Answer)); err == nil {
+				t.Errorf("receipt %d is good with byte %d changed", i, at)
+			}
+		}
+	}
+}
+
+func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {
+	v, a := load(t)
+	b, err := a.Bundle(unhex(v.Bundle))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var samples []sample
+	for _, c := range b.Challenges {
+		samples = append(samples, sample{map[bool]string{false: "request", true: "byte"}[c.ByByte], c.Lane.String(), c.Position, c.Index})
+	}
+	if fmt.Sprintf("%x %x", b.Root, b.Seed) != v.EpochRoot+" "+v.Seed || !slices.Equal(samples, v.Samples) {
+		t.Errorf("root %x, seed %x, samples %v", b.Root, b.Seed, samples)
+	}
+	if epoch, root, err := a.Checkpoint(v.Checkpoint); err != nil || epoch != b.Epoch || root != b.Root {
+		t.Errorf("the checkpoint has epoch %d, root %x, %v", epoch, root, err)
+	}
+	for _, bad := range v.Invalid {
+		_, err := a.Bundle(unhex(bad.Bundle))
+		if t.Logf("%s: %v", bad.Why, err); err == nil {
+			t.Errorf("accepted a bundle with %s", bad.Why)
+		}
+	}
+}
+
+func FuzzOnlyTheSignedBundleIsAccepted(f *testing.F) {
+	v, a := load(f)
+	f.Add(unhex(v.Bundle))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := a.Bundle(data); (err == nil) != slices.Equal(data, unhex(v.Bundle)) {
+			t.Fatal(err)
+		}
+	})
+}
