@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
+	"github.com/tapseal/tapseal/internal/moment"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -33,6 +34,9 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	replies, err := b.surveyMajority(ctx, edges)
 	if err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(edges, func(e Edge) bool { return e.Fence }) {
+		moment.At("fence")
 	}
 	claims := make([][]claim, len(edges)) // for each lane, the heads left to try
 	for _, r := range replies {

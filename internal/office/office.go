@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/console"
 )
@@ -118,6 +119,7 @@ func (o *office) step(ctx context.Context) error {
 	}
 	o.accept(seal)
 	o.report(nil)
+	moment.At("accept")
 	return o.draw(ctx, seal)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/moment"
 )
 
 // An epoch leaves the ledger in three steps, each one transaction, each in the order of epochs.
@@ -119,6 +120,7 @@ func (r *replica) judge() duty {
 				closedAt[epoch] = b.now()
 			}
 			if epoch == next && b.finished(epoch, c, b.now()-closedAt[epoch]) {
+				moment.At("freeze")
 				txns, next = append(txns, freeze(epoch)), next+1
 			}
 		}
@@ -142,6 +144,7 @@ func (r *replica) archive(ctx context.Context, b book) error {
 		if err != nil {
 			return err
 		}
+		moment.At("archive")
 		if err := r.commit(ctx, b.archive(epoch, sha256.Sum256(data), stored)...); err != nil {
 			return err
 		}
@@ -205,6 +208,7 @@ func (r *replica) tidy() duty {
 		closed = b.sealed()
 		expired := b.expired(0)
 		if heads := b.heads(pruned, expired, false); len(heads) > 0 {
+			moment.At("prune")
 			if err := r.lanes.Prune(heads...); err != nil {
 				return err
 			}

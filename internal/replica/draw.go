@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/moment"
 )
 
 // samples notes what a draw picked, so that nobody need expand it again.
@@ -117,6 +118,7 @@ func (r *replica) draw(ctx context.Context, b book, d *audit.Draw) (*audit.Draw,
 		if held := b.draw(d.Epoch); held != nil {
 			return held, nil
 		}
+		moment.At("draw")
 		if err := r.commit(ctx, b.stampDraw(*d, picked, stored)); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/moment"
 )
 
 const (
@@ -155,6 +156,7 @@ func (r *replica) seal(ctx context.Context, b book) error {
 	if err != nil {
 		return err
 	}
+	moment.At("seal")
 	if later := r.age(b); later-age > heldUp {
 		age = later
 	}
@@ -169,6 +171,9 @@ func (r *replica) seal(ctx context.Context, b book) error {
 func (r *replica) cosign(ctx context.Context, b book) error {
 	r.age(b) // so that a seal is sighted as it arrives
 	txns, refusal := b.cosignatures(r.self.Name)
+	if len(txns) > 0 {
+		moment.At("cosign")
+	}
 	if err := r.commit(ctx, txns...); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -167,6 +168,7 @@ func (r *replica) submit(ctx context.Context, b book, offers []offer) ([]error, 
 			return nil, err
 		}
 	}
+	moment.At("admit")
 	outcomes, err := r.ledger.Commit(ctx, txns...)
 	for j, outcome := range outcomes {
 		if i := admitted[j]; !outcome.OK {

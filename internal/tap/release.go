@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
@@ -20,6 +21,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 		}
 		return
 	}
+	moment.At("release")
 	c.boot.committed(m.received)
 	defer c.boot.released(time.Now())
 	var receipt audit.Receipt

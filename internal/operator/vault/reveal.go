@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
@@ -202,6 +203,7 @@ func (r *revealer) post(ctx context.Context, epoch uint64, slow time.Duration, r
 			waiting = append(waiting, <-ready)
 		}
 		batch, began := waiting[:min(limit, len(waiting))], time.Now()
+		moment.At("reveal")
 		results, err := r.ledger.Reveal(ctx, epoch, batch...)
 		if err != nil || time.Since(began) > slow {
 			limit = max(len(batch)/8, 1)

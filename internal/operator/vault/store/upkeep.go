@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -33,6 +34,7 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) error {
 		s.finishActive()
 	}
 	for _, f := range s.filter(func(f *file) bool { return f != s.active && s.dead(f) }) {
+		moment.At("drop")
 		if err := s.remove(f); err != nil {
 			return err
 		}

@@ -1,0 +1,79 @@
+//go:build linux
+
+package promises
+
+import (
+	"sync"
+	"time"
+)
+
+// absences says when replicas were certainly of no use. An absence begins once its fault is in
+// force and ends before the fault is undone, so a busy machine can only make it look shorter.
+type absences struct {
+	replicas int
+
+	mu      sync.Mutex
+	spans   []*span
+	started map[string]time.Time // when each replica's last dead spell ended
+}
+
+// A span is a time in which a replica could say nothing to a tap, or to anyone if tap is empty.
+type span struct {
+	replica, tap string
+	from, to     time.Time // to is zero while it lasts
+}
+
+// begin starts an absence. If the replica is dead, it must catch up when the absence ends.
+func (a *absences) begin(replica, tap string, dead bool) (end func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := &span{replica: replica, tap: tap, from: time.Now()}
+	a.spans = append(a.spans, s)
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if s.to = time.Now(); dead {
+			if a.started == nil {
+				a.started = map[string]time.Time{}
+			}
+			a.started[replica] = s.to
+		}
+	}
+}
+
+// forget drops what ended long ago, which can only excuse a violation.
+func (a *absences) forget() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for len(a.spans) > 0 && !a.spans[0].to.IsZero() && time.Since(a.spans[0].to) > time.Minute {
+		a.spans = a.spans[1:]
+	}
+}
+
+// throughout returns the replicas that were absent for the whole of a time.
+func (a *absences) throughout(from, to time.Time, tap string) map[string]bool {
+	absent := map[string]bool{}
+	for _, s := range a.spans {
+		if (s.tap == "" || s.tap == tap) && s.from.Before(from) && (s.to.IsZero() || s.to.After(to)) {
+			absent[s.replica] = true
+		}
+	}
+	return absent
+}
+
+// useless returns the replicas that cannot have acknowledged or answered anything between two
+// times: the absent, and those that have had too few peers to catch up from ever since they started.
+// It also says whether that leaves no majority.
+func (a *absences) useless(from, to time.Time, tap string) (useless map[string]bool, noMajority bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	minority := a.replicas / 2
+	useless = a.throughout(from, to, tap)
+	for replica, started := range a.started {
+		peers := a.throughout(started, to, "")
+		if delete(peers, replica); started.Before(from) && len(peers) >= minority {
+			useless[replica] = true
+		}
+	}
+	return useless, len(useless) > minority
+}

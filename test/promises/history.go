@@ -1,0 +1,415 @@
+//go:build linux
+
+package promises
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/verify"
+)
+
+// A history is all that the cluster has said. Each method checks one new report against it.
+//
+// Reports overlap, so each thing is kept with the time when it was first heard. A report that
+// was asked for later must not be ignorant of it. One that was asked for earlier may be.
+type history struct {
+	*record
+	cheat bool
+
+	mu       sync.Mutex
+	epochs   map[uint64]*epoch
+	last     verify.Seal // of the last bundle that was audited
+	lanes    map[verify.Lane]*lane
+	findings map[findingRow]time.Time
+	kept     []*exchange // some whole exchanges, to be asked about later
+}
+
+type epoch struct {
+	heard, heardClosed time.Time
+	root               string
+	closed             epochRow
+	challenges         []challenge
+}
+
+type challenge struct {
+	by      string
+	verdict heard
+	votes   map[string]heard
+}
+
+type heard struct {
+	what string
+	when time.Time
+}
+
+// A lane is the frames that clients hold receipts for, and the parts that audited epochs hold.
+type lane struct {
+	frames   map[uint64]*frame
+	unplaced map[uint64]uint64 // released bytes, by the index of a frame that is in no part yet
+	parts    []part
+}
+
+type frame struct {
+	pieces uint32
+	root   verify.Hash
+}
+
+type part struct {
+	verify.Entry
+	epoch    uint64
+	released uint64
+}
+
+type epochRow struct {
+	Epoch, Exchanges, Bytes     uint64
+	Root, State                 string
+	Challenges, Match, Mismatch int
+	Missed                      int `json:"reveal_missed"`
+}
+
+type challengeRow struct {
+	By, Verdict string
+	Votes       map[string]string
+}
+
+type findingRow struct {
+	Kind, Subject, Cause, Detail, Time string
+	Epoch                              uint64
+}
+
+func newHistory(r *record, accord verify.Hash, cheat bool) *history {
+	return &history{
+		record: r, cheat: cheat, last: verify.Seal{Root: accord},
+		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingRow]time.Time{},
+	}
+}
+
+func (h *history) lock() (unlock func()) {
+	h.mu.Lock()
+	return h.mu.Unlock
+}
+
+// published returns the last epoch that was known, before a time, to be published.
+func (h *history) published(before time.Time) (last uint64) {
+	defer h.lock()()
+	for n, e := range h.epochs {
+		if e.heard.Before(before) {
+			last = max(last, n)
+		}
+	}
+	return last
+}
+
+func (h *history) audited() uint64 {
+	defer h.lock()()
+	return h.last.Epoch
+}
+
+func (h *history) isClosed(n uint64) bool {
+	defer h.lock()()
+	return h.epochs[n] != nil && !h.epochs[n].heardClosed.IsZero()
+}
+
+func (h *history) sawRoot(who string, n uint64, root string) {
+	defer h.lock()()
+	h.root(who, n, root)
+}
+
+func (h *history) root(who string, n uint64, root string) *epoch {
+	h.count("reports of a root", 1)
+	e := h.epochs[n]
+	if e == nil {
+		e = &epoch{heard: time.Now(), root: root}
+		h.epochs[n] = e
+		h.note("%s: epoch %d has the root %.16s", who, n, root)
+	}
+	if e.root != root {
+		h.violate("P2", "%s says that epoch %d has the root %s, and it had %s", who, n, root, e.root)
+	}
+	return e
+}
+
+// sawEpochs takes a list of all published epochs from some number on.
+func (h *history) sawEpochs(who string, asked time.Time, from uint64, rows []epochRow) {
+	if known := h.published(asked); from+uint64(len(rows)) <= known {
+		h.violate("P2", "%s, asked at %s, knows %d epochs from %d on, and epoch %d was published", who, stamp(asked), len(rows), from, known)
+	}
+	defer h.lock()()
+	for i, row := range rows {
+		if row.Epoch != from+uint64(i) {
+			h.violate("P2", "%s lists epoch %d in place of %d", who, row.Epoch, from+uint64(i))
+		}
+		h.summary(who, asked, row)
+	}
+}
+
+// sawSummary takes a report that may be of any age.
+func (h *history) sawSummary(who string, row epochRow) {
+	defer h.lock()()
+	h.summary(who, time.Time{}, row)
+}
+
+func (h *history) summary(who string, asked time.Time, row epochRow) {
+	e := h.root(who, row.Epoch, row.Root)
+	switch closed := row.State == "closed"; {
+	case closed && row.Match+row.Mismatch+row.Missed != row.Challenges:
+		h.violate("P3", "%s says that an epoch is closed, with verdicts lacking: %+v", who, row)
+	case closed && e.heardClosed.IsZero():
+		e.closed, e.heardClosed = row, time.Now()
+		h.note("%s: epoch %d is closed with %d match, %d mismatch, %d missed", who, row.Epoch, row.Match, row.Mismatch, row.Missed)
+	case !e.heardClosed.IsZero() && (closed || e.heardClosed.Before(asked)) && row != e.closed:
+		h.violate("P4", "%s says %+v, and it was %+v", who, row, e.closed)
+	}
+}
+
+// sawChallenges takes all the challenges of a published epoch, or none if it is not drawn.
+func (h *history) sawChallenges(asked time.Time, n uint64, rows []challengeRow) {
+	defer h.lock()()
+	h.challenges(asked, n, rows)
+}
+
+func (h *history) challenges(asked time.Time, n uint64, rows []challengeRow) {
+	e := h.epochs[n]
+	if e.challenges == nil {
+		for _, row := range rows {
+			e.challenges = append(e.challenges, challenge{by: row.By, verdict: heard{"pending", time.Now()}, votes: map[string]heard{}})
+		}
+	}
+	if len(rows) != len(e.challenges) {
+		if len(rows) > 0 || e.challenges[0].verdict.when.Before(asked) {
+			h.violate("P3", "epoch %d has %d challenges, and had %d", n, len(rows), len(e.challenges))
+		}
+		return
+	}
+	for i, row := range rows {
+		c, agreeing := &e.challenges[i], 0
+		if c.by != row.By {
+			h.violate("P3", "challenge %d/%d is by %s, and was by %s", n, i, row.By, c.by)
+		}
+		for checker, vote := range row.Votes {
+			if c.votes[checker].what == "" {
+				c.votes[checker] = heard{vote, time.Now()}
+			}
+			if vote == row.Verdict {
+				agreeing++
+			}
+		}
+		for checker, was := range c.votes {
+			if vote, has := row.Votes[checker]; vote != was.what && (has || was.when.Before(asked)) {
+				h.violate("P4", "the vote of %s on challenge %d/%d is %q, and was %q", checker, n, i, vote, was.what)
+			}
+		}
+		switch decided := row.Verdict != "pending"; {
+		case decided && agreeing < 2:
+			h.violate("P4", "challenge %d/%d has the verdict %s from the votes %v", n, i, row.Verdict, row.Votes)
+		case c.verdict.what != "pending" && row.Verdict != c.verdict.what && (decided || c.verdict.when.Before(asked)):
+			h.violate("P4", "challenge %d/%d is %s, and was %s", n, i, row.Verdict, c.verdict.what)
+		case c.verdict.what == "pending" && decided:
+			c.verdict = heard{row.Verdict, time.Now()}
+		}
+	}
+}
+
+// sawBundle takes a sound bundle, of the next epoch to be audited or of an earlier one.
+func (h *history) sawBundle(asked time.Time, b *verify.Bundle) {
+	defer h.lock()()
+	row := epochRow{Epoch: b.Epoch, Root: fmt.Sprintf("%x", b.Root), State: "closed", Exchanges: b.Totals().Exchanges, Bytes: b.Totals().Bytes, Challenges: len(b.Challenges)}
+	var rows []challengeRow
+	for _, c := range b.Challenges {
+		votes := map[string]string{}
+		for checker, reason := range c.Votes {
+			votes[checker] = reason.Outcome()
+		}
+		rows = append(rows, challengeRow{map[bool]string{false: "request", true: "byte"}[c.ByByte], c.Verdict.Outcome(), votes})
+		*map[string]*int{"match": &row.Match, "mismatch": &row.Mismatch, "reveal-missed": &row.Missed}[c.Verdict.Outcome()]++
+	}
+	h.summary("the bundle", asked, row)
+	h.challenges(asked, b.Epoch, rows)
+	if b.Epoch <= h.last.Epoch {
+		h.count("bundles checked again later", 1)
+		return
+	}
+	if err := b.Follows(h.last); err != nil && h.last.Root != (verify.Hash{}) {
+		h.violate("P6", "epoch %d: %v", b.Epoch, err)
+	}
+	h.last = b.Seal
+	h.count("epochs", 1)
+	for _, e := range b.Entries {
+		h.extend(b.Epoch, e)
+	}
+	for i, c := range b.Challenges {
+		h.judge(fmt.Sprintf("challenge %d/%d, of record %d of lane %v,", b.Epoch, i, c.Index, c.Lane), c)
+	}
+}
+
+// skip gives up on an epoch whose bundle is unsound, so that the run can go on.
+func (h *history) skip(n uint64) {
+	defer h.lock()()
+	if n > h.last.Epoch {
+		h.last = verify.Seal{Epoch: n}
+	}
+}
+
+func (h *history) judge(name string, c verify.Challenge) {
+	h.count("challenges", 1)
+	h.count("challenges: "+c.Verdict.Outcome(), 1)
+	if f := h.lane(c.Lane).frames[c.Index]; f != nil {
+		h.count("challenges of a frame that a client has a receipt for", 1)
+		if !c.ByByte || c.Record.Digest != f.root || c.Record.Number != uint64(f.pieces) {
+			h.violate("P1", "%s is not the frame that a receipt puts there", name)
+		}
+	}
+	// Another model can begin an answer just as the declared one would, but cannot end in its state.
+	const stop, length = 1, 2
+	cheated, whole := h.cheat && c.Lane.Tap == cheatingLink, !c.ByByte && (c.Record.Ending == stop || c.Record.Ending == length)
+	switch outcome := c.Verdict.Outcome(); {
+	case outcome == "reveal-missed" || outcome == "mismatch" && !cheated:
+		h.violate("P7", "%s is %s: %v", name, outcome, c.Votes)
+	case outcome == "match" && cheated && whole:
+		h.violate("cheats", "%s is a match, though another model served it", name)
+	}
+	for checker, reason := range c.Votes {
+		if reason != c.Verdict && !(h.cheat && checker == lyingChecker) {
+			h.violate("agreement", "%s has the votes %v", name, c.Votes)
+		}
+	}
+}
+
+func (h *history) lane(id verify.Lane) *lane {
+	if h.lanes[id] == nil {
+		h.lanes[id] = &lane{frames: map[uint64]*frame{}, unplaced: map[uint64]uint64{}}
+	}
+	return h.lanes[id]
+}
+
+func (h *history) extend(n uint64, e verify.Entry) {
+	l := h.lane(e.Lane)
+	if len(l.parts) > 0 && l.parts[len(l.parts)-1].Closed {
+		h.violate("P6", "lane %v is in epoch %d, after it was closed", e.Lane, n)
+	}
+	if e.Closed {
+		h.count("lanes closed", 1)
+		h.note("epoch %d closes lane %v at %d", n, e.Lane, e.Size)
+	}
+	l.parts = append(l.parts, part{Entry: e, epoch: n})
+	for index := range l.unplaced {
+		h.place(l, index)
+	}
+}
+
+// released takes a sound receipt.
+func (h *history) released(r verify.Receipt) {
+	defer h.lock()()
+	l, f := h.lane(r.Lane), frame{r.Pieces, r.Root}
+	if l.frames[r.Index] == nil {
+		l.frames[r.Index] = &f
+	}
+	if *l.frames[r.Index] != f {
+		h.violate("P1", "two receipts differ about record %d of lane %v", r.Index, r.Lane)
+	}
+	l.unplaced[r.Index] += uint64(r.Size)
+	h.place(l, r.Index)
+}
+
+func (l *lane) part(index uint64) *part {
+	if i, _ := slices.BinarySearchFunc(l.parts, index+1, func(p part, size uint64) int { return cmp.Compare(p.Size, size) }); i < len(l.parts) {
+		return &l.parts[i]
+	}
+	return nil
+}
+
+// place counts a frame's released bytes against the one epoch that holds it, if that has been audited.
+func (h *history) place(l *lane, index uint64) {
+	if p := l.part(index); p != nil {
+		p.released += l.unplaced[index]
+		h.count("bytes traced from a receipt to a draw", int(l.unplaced[index]))
+		if index >= p.FromSize && p.released > p.To.Bytes-p.From.Bytes {
+			h.violate("P6", "clients got %d bytes of lane %v in epoch %d, whose draw is over %d", p.released, p.Lane, p.epoch, p.To.Bytes-p.From.Bytes)
+		}
+		delete(l.unplaced, index)
+	} else if len(l.parts) > 0 && l.parts[len(l.parts)-1].Closed {
+		p := l.parts[len(l.parts)-1]
+		h.violate("P1", "a client has a receipt for record %d of lane %v, which epoch %d closed at %d", index, p.Lane, p.epoch, p.Size)
+		delete(l.unplaced, index)
+	}
+}
+
+// unplaced returns an error while some released frame is in no audited epoch.
+func (h *history) unplaced() error {
+	defer h.lock()()
+	for id, l := range h.lanes {
+		for index := range l.unplaced {
+			return fmt.Errorf("record %d of lane %v is in none", index, id)
+		}
+	}
+	return nil
+}
+
+func (h *history) keep(x *exchange) {
+	defer h.lock()()
+	h.kept = append(h.kept, x)
+}
+
+// takeKept returns the kept exchanges, each with its epoch or 0. Some are kept on, to be asked about when they are old.
+func (h *history) takeKept() (kept []*exchange, epochs []uint64) {
+	defer h.lock()()
+	kept, h.kept = h.kept, nil
+	for i, x := range kept {
+		epochs = append(epochs, 0)
+		if p := h.lane(x.release.Lane).part(x.release.Index); p != nil {
+			epochs[i] = p.epoch
+		}
+		if epochs[i] == 0 || i%3 == 0 {
+			h.kept = append(h.kept, x)
+		}
+	}
+	return kept, epochs
+}
+
+func (h *history) sawFindings(asked time.Time, rows []findingRow) {
+	defer h.lock()()
+	missing := maps.Clone(h.findings)
+	for _, f := range rows {
+		if delete(missing, f); !h.findings[f].IsZero() {
+			continue
+		}
+		h.findings[f] = time.Now()
+		h.count("findings: "+f.Cause, 1)
+		h.note("finding: %s, %s, epoch %d: %s", f.Cause, f.Subject, f.Epoch, f.Detail)
+		if f.Kind == "concealment" {
+			h.violate("P7", "a finding of concealment: %+v", f)
+		}
+		if f.Kind == "dissent" && !(h.cheat && f.Subject == lyingChecker) {
+			h.violate("agreement", "a finding against an honest checker: %+v", f)
+		}
+	}
+	for f, when := range missing {
+		if when.Before(asked) {
+			h.violate("findings", "this was rewritten or deleted: %+v", f)
+			delete(h.findings, f)
+		}
+	}
+}
+
+// unexplained returns an error unless every lane that was closed has become an outage.
+func (h *history) unexplained() error {
+	defer h.lock()()
+	gaps := map[string]int{}
+	for id, l := range h.lanes {
+		if len(l.parts) > 0 && l.parts[len(l.parts)-1].Closed {
+			gaps[id.Tap]++
+		}
+	}
+	for f := range h.findings {
+		if f.Kind == "outage" {
+			gaps[f.Subject]--
+		}
+	}
+	maps.DeleteFunc(gaps, func(_ string, n int) bool { return n == 0 })
+	return unless(len(gaps) == 0, "closed lanes less outages are %v", gaps)
+}

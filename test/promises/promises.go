@@ -1,0 +1,249 @@
+//go:build linux
+
+// Package promises holds a real cluster to what docs/promises.md lists, under load and seeded faults.
+//
+// A run is a series of rounds. Each is a storm of faults and then a calm, in which service must
+// resume and every challenge end. Clients and watchers record all that they are told, and each
+// report is checked against all before it. No safety check depends on how long anything takes.
+// The package imports nothing of the product: it knows only its documents and its commands.
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+	"github.com/tapseal/tapseal/test/promises/verify"
+)
+
+// A Config describes one run.
+type Config struct {
+	Dir      string        // a new folder, for the cluster, its logs and the timeline
+	Binary   string        // from rig.Build
+	Seed     uint64        // chooses the faults and the requests
+	Duration time.Duration // no round starts after this
+	Storm    time.Duration // for how long each round starts faults
+	Patience time.Duration // how long a calm may wait for any one sign of progress
+	Replicas int
+	Rate     float64  // mean requests a second
+	Cheat    bool     // the last link's gateways serve another model, and the last checker lies
+	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
+	FailFast bool     // stop at the first violation
+	Out      io.Writer
+}
+
+const (
+	taps          = 3
+	cheatingLink  = "tap-2"
+	lyingChecker  = "checker-2"
+	receiptWindow = 40 * time.Second
+	silence       = 2 * time.Second
+
+	// The deadline is far longer than a storm, so that no vault is ever out of reach for all of it.
+	deadline = 2 * time.Minute
+)
+
+type run struct {
+	Config
+	*record
+	rig      *rig.Rig
+	accord   *verify.Accord
+	absences *absences
+	secrets  *secrets
+	history  *history
+	claims   claims
+	served   [taps]latest // when the last request that each link answered whole was sent
+}
+
+// Run makes a cluster, and returns how many violations it found. Call [rig.Enter] first.
+func Run(c Config) (violations int, _ error) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	r, err := start(c, stop)
+	if err != nil {
+		return 0, err
+	}
+	var watching, loading sync.WaitGroup
+	load, stopLoad := context.WithCancel(ctx)
+	r.watch(ctx, &watching)
+	loading.Go(func() { r.load(load) })
+
+	alive := r.calm(ctx, true)
+	for round, began := 1, time.Now(); alive && time.Since(began) < c.Duration; round++ {
+		r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round))))
+		alive = r.calm(ctx, true)
+		r.checkOldEvidence(ctx)
+		r.checkPrivacy(round%10 == 0)
+		fmt.Fprintf(c.Out, "round %d ended at %v: %s\n", round, time.Since(began).Round(time.Second), r.totals("faults", "exchanges", "epochs", "challenges", "violations"))
+	}
+	stopLoad()
+	loading.Wait()
+	if alive && r.calm(ctx, false) {
+		r.checkEnding(ctx)
+	}
+	stop()
+	watching.Wait()
+	for _, n := range r.rig.Nodes {
+		n.End(syscall.SIGKILL)
+	}
+	r.checkPrivacy(true)
+	fmt.Fprintf(c.Out, "seed %d, %d replicas: %s\n", c.Seed, c.Replicas, r.totals())
+	return r.total("violations"), r.close()
+}
+
+func start(c Config, stop func()) (*run, error) {
+	var names []string
+	for _, role := range []struct {
+		name  string
+		count int
+	}{{"replica", c.Replicas}, {"vault", 9}, {"gateway", 2 * taps}, {"tap", taps}, {"office", 1}, {"checker", 3}, {"replayer", 3}} {
+		for i := range role.count {
+			names = append(names, fmt.Sprint(role.name, "-", i))
+		}
+	}
+	flags := []string{
+		"--epoch=2s", "--samples=20", "--pace=100", fmt.Sprint("--deadline=", deadline), fmt.Sprint("--receipt-window=", receiptWindow),
+		fmt.Sprint("--policy=silence=", silence), "--policy=grace=8s", "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
+	}
+	if c.Cheat {
+		flags = append(flags, "--cheat=lying-checker=0.3", "--node-flag=gateway-4=--cheat=other-model=1", "--node-flag=gateway-5=--cheat=other-model=1")
+	}
+	if !c.FailFast {
+		stop = func() {}
+	}
+	r := &run{Config: c, secrets: newSecrets()}
+	var err error
+	if r.record, err = newRecord(c.Dir, c.Out, stop); err != nil {
+		return nil, err
+	}
+	if r.rig, err = rig.New(c.Dir, c.Binary, names, flags); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(c.Dir, "accord.toml"))
+	if err != nil {
+		return nil, err
+	}
+	if r.accord, err = verify.ParseAccord(text); err != nil {
+		return nil, err
+	}
+	r.history, r.absences = newHistory(r.record, r.accord.ID, c.Cheat), &absences{replicas: c.Replicas}
+	r.note("seed %d, %d replicas, cheating %v", c.Seed, c.Replicas, c.Cheat)
+	for _, n := range r.rig.Nodes {
+		n.Start()
+	}
+	return r, nil
+}
+
+// calm checks progress while no fault is in force, and reports whether the run can go on.
+func (r *run) calm(ctx context.Context, loaded bool) bool {
+	began := time.Now()
+	r.note("calm")
+	ok := r.await(ctx, "every node is ready", func() (err error) {
+		for _, n := range r.rig.Nodes {
+			_, unready := n.Get("/readyz")
+			err = errors.Join(err, unready)
+		}
+		return err
+	})
+	for link := range r.served {
+		ok = ok && (!loaded || r.await(ctx, "service resumes", func() error {
+			return unless(r.served[link].get().After(began), "tap-%d answers nothing whole", link)
+		}))
+	}
+	r.longest("longest wait for service, ms", time.Since(began))
+	// The next seal may have made its cut already. The one after has not.
+	next := r.history.published(time.Now()) + 2
+	ok = ok && r.await(ctx, "every challenge ends", func() error {
+		return unless(r.history.audited() >= next, "epoch %d is not closed", r.history.audited()+1)
+	})
+	for _, vault := range r.claims.repairing() {
+		from := vault.Gauge("tapseal_vault_repair_rounds")
+		ok = ok && r.await(ctx, "a vault is repaired", func() error {
+			return unless(vault.Gauge("tapseal_vault_repair_rounds") > from+1 && vault.Gauge("tapseal_vault_repair_backlog") == 0, "%s lacks shards", vault)
+		})
+	}
+	r.longest("longest calm, ms", time.Since(began))
+	return ok
+}
+
+// await reports a lack of progress unless done returns nil within the run's patience.
+func (r *run) await(ctx context.Context, what string, done func() error) bool {
+	for began := time.Now(); ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
+		r.restartCrashed()
+		err := done()
+		if err == nil {
+			return true
+		}
+		if time.Since(began) > r.Patience {
+			r.violate("progress", "%v after the last fault, it is not so that %s: %v", r.Patience, what, err)
+			r.dump()
+			return false
+		}
+	}
+	return false
+}
+
+// restartCrashed does what a supervisor would for nodes that ended by themselves.
+func (r *run) restartCrashed() {
+	for _, n := range r.rig.Nodes {
+		if !n.Running() && r.claims.claim(n) {
+			if !n.Running() {
+				r.count("exits of a node by itself", 1)
+				r.note("%s ended by itself", n)
+				n.Start()
+			}
+			r.claims.release(n)
+		}
+	}
+}
+
+// dump leaves every node's metrics and stacks beside its log.
+func (r *run) dump() {
+	for _, n := range r.rig.Nodes {
+		page, _ := n.Get("/metrics")
+		stacks, _ := n.Get("/debug/pprof/goroutine?debug=1")
+		os.WriteFile(n.Log+".state", []byte(page+stacks), 0o644)
+	}
+}
+
+func unless(ok bool, format string, args ...any) error {
+	if ok {
+		return nil
+	}
+	return fmt.Errorf(format, args...)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+type latest struct {
+	mu sync.Mutex
+	at time.Time
+}
+
+func (l *latest) set(t time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if t.After(l.at) {
+		l.at = t
+	}
+}
+
+func (l *latest) get() time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.at
+}

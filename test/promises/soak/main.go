@@ -1,0 +1,88 @@
+//go:build linux
+
+// Soak holds a cluster to its promises under load and seeded faults, for as long as it is told.
+// It exits with 1 if it finds a violation. It leaves a folder with the timeline and the logs.
+//
+// It needs root. Run it inside the repository, or give it a binary that it built there:
+//
+//	go run ./test/promises/soak --seed 1 --duration 1h --replicas 5 --cheat
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tapseal/tapseal/test/promises"
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+var flags struct {
+	Seed     uint64        `default:"1" help:"Chooses the faults and the requests."`
+	Duration time.Duration `default:"1h" help:"No round starts after this long."`
+	Replicas int           `default:"3" enum:"3,5" help:"3 or 5."`
+	Rate     float64       `default:"100" help:"Mean requests a second."`
+	Cheat    bool          `help:"One link serves another model, and one checker lies."`
+	Faults   []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
+	Storm    time.Duration `default:"20s" help:"For how long each round starts faults."`
+	Patience time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
+	FailFast bool          `help:"Stop at the first violation."`
+	Dir      string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
+	Binary   string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
+	Bug      string        `type:"existingfile" help:"A patch to build with."`
+}
+
+func main() {
+	kong.Parse(&flags, kong.Vars{"kinds": strings.Join(promises.Kinds(), ", ")})
+	violations, err := soak()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "soak:", err)
+		os.Exit(2)
+	}
+	os.Exit(min(violations, 1))
+}
+
+func soak() (violations int, err error) {
+	if flags.Binary == "" {
+		// Build before entering the rig, from which no module can be downloaded.
+		return 0, build()
+	}
+	if err := rig.Enter(os.Args[1:]); err != nil {
+		return 0, err
+	}
+	dir, err := folder()
+	if err != nil {
+		return 0, err
+	}
+	fmt.Println("the timeline and the logs are in", dir)
+	violations, err = promises.Run(promises.Config{
+		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience,
+		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Faults: flags.Faults, FailFast: flags.FailFast, Out: os.Stdout,
+	})
+	return violations, err
+}
+
+func folder() (string, error) {
+	if flags.Dir == "" {
+		return os.MkdirTemp("", "tapseal-soak")
+	}
+	return flags.Dir, os.MkdirAll(flags.Dir, 0o755)
+}
+
+// build builds the product into the run's folder, and starts over with that binary.
+func build() error {
+	dir, err := folder()
+	if err != nil {
+		return err
+	}
+	binary := filepath.Join(dir, "tapseal")
+	if err := rig.Build(binary, flags.Bug); err != nil {
+		return err
+	}
+	return rig.Enter(slices.Concat(os.Args[1:], []string{"--dir", dir, "--binary", binary}))
+}

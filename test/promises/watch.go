@@ -1,0 +1,231 @@
+//go:build linux
+
+package promises
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+	"github.com/tapseal/tapseal/test/promises/verify"
+)
+
+// watch keeps asking every replica and the office, until ctx ends. It is no fault for them not to answer.
+func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
+	every := func(pause time.Duration, do func(context.Context)) {
+		watching.Go(func() {
+			for sleep(ctx, pause/2+rand.N(pause)) {
+				do(ctx)
+			}
+		})
+	}
+	for _, n := range r.rig.Role("replica") {
+		every(600*time.Millisecond, func(ctx context.Context) {
+			if from := max(r.history.audited(), 4) - 3; rand.N(40) > 0 {
+				r.askEpochs(ctx, n.Name, from)
+			} else {
+				r.askEpochs(ctx, n.Name, 1)
+			}
+		})
+	}
+	every(400*time.Millisecond, r.askChallenges)
+	every(500*time.Millisecond, r.askUnpublished)
+	every(time.Second, r.askOffice)
+	every(3*time.Second, r.askFindings)
+	every(100*time.Millisecond, func(ctx context.Context) {
+		for next := r.history.audited() + 1; r.history.isClosed(next) && r.audit(ctx, next); next++ {
+		}
+	})
+}
+
+// ask runs a command that prints an object a line, and says whether it succeeded.
+func ask[Row any](ctx context.Context, r *run, stdin []byte, args ...string) (rows []Row, ok bool) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	stdout, stderr, exit := r.rig.Ask(ctx, stdin, append(args, "--json", "--dir", r.Dir)...)
+	r.checkText("the output of tapseal "+args[0], append(stderr, stdout...))
+	for line := range bytes.Lines(stdout) {
+		var row Row
+		if err := json.Unmarshal(line, &row); err != nil && exit == 0 {
+			r.violate("commands", "tapseal %v printed %.200q", args, line)
+		}
+		rows = append(rows, row)
+	}
+	if exit == 1 && args[0] != "receipt" {
+		r.violate("commands", "tapseal %v found something unsound: %s", args, stderr)
+	}
+	return rows, exit == 0 || exit == 1 && args[0] == "receipt"
+}
+
+func (r *run) askEpochs(ctx context.Context, replica string, from uint64) bool {
+	asked := time.Now()
+	rows, ok := ask[epochRow](ctx, r, nil, "epochs", "--replica", replica, "--from", fmt.Sprint(from))
+	if !ok {
+		return false
+	}
+	if useless, noMajority := r.absences.useless(asked, time.Now(), ""); noMajority || useless[replica] {
+		r.violate("catch-up", "%s, asked at %s, answered though none of %v can have voted or answered", replica, stamp(asked), useless)
+	}
+	r.history.sawEpochs(replica, asked, from, rows)
+	return true
+}
+
+// askChallenges asks about an epoch that is being judged, or was lately.
+func (r *run) askChallenges(ctx context.Context) {
+	asked := time.Now()
+	last := r.history.published(asked)
+	if n := min(last, max(r.history.audited(), 1)+rand.N[uint64](3)); n > 0 {
+		if rows, ok := ask[challengeRow](ctx, r, nil, "challenges", "--epoch", fmt.Sprint(n)); ok {
+			r.count("reports of challenges", 1)
+			r.history.sawChallenges(asked, n, rows)
+		}
+	}
+}
+
+// askUnpublished looks for challenges of an epoch that is still not published afterwards.
+func (r *run) askUnpublished(ctx context.Context) {
+	n := fmt.Sprint(r.history.published(time.Now()) + 1)
+	if rows, _ := ask[challengeRow](ctx, r, nil, "challenges", "--epoch", n); len(rows) > 0 {
+		if epochs, ok := ask[epochRow](ctx, r, nil, "epochs", "--from", n); ok && len(epochs) == 0 {
+			r.violate("P3", "epoch %s has challenges, and is not published", n)
+		}
+	}
+}
+
+func (r *run) askFindings(ctx context.Context) {
+	asked := time.Now()
+	if rows, ok := ask[findingRow](ctx, r, nil, "findings"); ok {
+		r.history.sawFindings(asked, rows)
+	}
+}
+
+var console = &http.Client{Timeout: 3 * time.Second}
+
+func (r *run) page(ctx context.Context, path string) ([]byte, bool) {
+	request, _ := http.NewRequestWithContext(ctx, "GET", r.rig.Console+path, nil)
+	request.Header.Set("Authorization", "Bearer "+rig.Token)
+	response, err := console.Do(request)
+	if err != nil {
+		return nil, false
+	}
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	r.checkText("the console's "+path, page)
+	return page, err == nil && response.StatusCode == http.StatusOK
+}
+
+// askOffice takes the office's word, which may be old but must not be wrong.
+func (r *run) askOffice(ctx context.Context) {
+	if page, ok := r.page(ctx, "/checkpoint"); ok {
+		if n, root, err := r.accord.Checkpoint(string(page)); err != nil {
+			r.violate("P2", "the office's checkpoint %q: %v", page, err)
+		} else {
+			r.history.sawRoot("the office's checkpoint", n, fmt.Sprintf("%x", root))
+		}
+	}
+	var list struct{ Epochs []epochRow }
+	if page, ok := r.page(ctx, "/api/v1/epochs?limit=8"); ok && json.Unmarshal(page, &list) == nil {
+		r.count("reports by the office", 1)
+		for _, row := range list.Epochs {
+			r.history.sawSummary("the office", row)
+		}
+	}
+	r.page(ctx, []string{"/", "/api/v1/findings", fmt.Sprint("/api/v1/epochs/", r.history.audited())}[rand.N(3)])
+	if _, err := r.rig.Role("office")[0].Get("/readyz"); err != nil && bytes.Contains([]byte(err.Error()), []byte("contradicts")) {
+		r.violate("P2", "%v", err)
+	}
+}
+
+// audit exports and checks the bundle of a closed epoch, and reports whether it could be had.
+func (r *run) audit(ctx context.Context, n uint64) bool {
+	asked, file := time.Now(), filepath.Join(r.Dir, fmt.Sprintf("epoch-%d-%d.bundle", n, rand.Uint32()))
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	if _, _, exit := r.rig.Ask(ctx, nil, "export", "--dir", r.Dir, "--epoch", fmt.Sprint(n), "--out", file); exit != 0 {
+		return false
+	}
+	data, _ := os.ReadFile(file)
+	r.checkText(file, data)
+	b, err := r.accord.Bundle(data)
+	if err == nil && b.Epoch == n {
+		r.history.sawBundle(asked, b)
+		os.Remove(file)
+		return true
+	}
+	promise := "P2"
+	if errors.Is(err, verify.ErrDraw) {
+		promise = "P3"
+	} else if errors.Is(err, verify.ErrVerdict) {
+		promise = "P4"
+	}
+	r.violate(promise, "%s: %v", file, err)
+	r.history.skip(n)
+	return true
+}
+
+// checkOldEvidence checks, in a calm, that receipts and some old bundles can still be had and have not changed.
+func (r *run) checkOldEvidence(ctx context.Context) {
+	for range min(5, r.history.audited()) {
+		r.auditAgain(ctx, 1+rand.N(r.history.audited()))
+	}
+	kept, epochs := r.history.takeKept()
+	var lines bytes.Buffer
+	for _, x := range kept {
+		json.NewEncoder(&lines).Encode(map[string]any{"request": x.body, "response": x.response, "receipt": x.receipt})
+	}
+	type standing struct {
+		Status string
+		Epoch  uint64
+	}
+	var rows []standing
+	r.await(ctx, "receipts can be checked", func() error {
+		rows, _ = ask[standing](ctx, r, lines.Bytes(), "receipt", "verify", "-")
+		return unless(len(rows) == len(kept), "tapseal receipt verify gives %d lines for %d", len(rows), len(kept))
+	})
+	for i, row := range rows[:min(len(rows), len(kept))] {
+		r.count("receipts that the replicas call "+row.Status, 1)
+		switch age := time.Since(kept[i].sent); {
+		case row.Status == "sealed" && (epochs[i] == 0 || row.Epoch == epochs[i]):
+		case row.Status == "committed" && epochs[i] == 0:
+		case row.Status == "expired" && age > receiptWindow:
+		default:
+			r.violate("P1", "the receipt for %v, %v old and of epoch %d, is %+v", kept[i], age, epochs[i], row)
+		}
+	}
+}
+
+func (r *run) auditAgain(ctx context.Context, n uint64) bool {
+	return r.await(ctx, "evidence is kept", func() error { return unless(r.audit(ctx, n), "epoch %d cannot be exported", n) })
+}
+
+// checkEnding checks what can only be said once the load has stopped.
+func (r *run) checkEnding(ctx context.Context) {
+	r.await(ctx, "every released frame is in an epoch", r.history.unplaced)
+	r.await(ctx, "every gap has its finding", r.history.unexplained)
+	r.checkOldEvidence(ctx)
+	for _, n := range r.rig.Role("replica") {
+		r.await(ctx, "every replica answers", func() error { return unless(r.askEpochs(ctx, n.Name, 1), "%s does not", n) })
+	}
+	for n, last := uint64(1), r.history.audited(); n <= last && r.auditAgain(ctx, n); n++ {
+	}
+	if r.Cheat && ctx.Err() == nil && (r.total("challenges: mismatch") == 0 || r.total("findings: dissented") == 0) {
+		r.violate("cheats", "the cheating link or the lying checker was never caught")
+	}
+	for _, n := range r.rig.Role("replica", "vault") {
+		n.End(syscall.SIGTERM)
+		if out, _, exit := r.rig.Ask(ctx, nil, "fsck", "--accord", filepath.Join(r.Dir, "accord.toml"), n.Data); exit != 0 && ctx.Err() == nil {
+			r.violate("repair", "%s is still damaged: %s", n, out)
+		}
+	}
+}
