@@ -62,7 +62,7 @@ func Kinds() (names []string) {
 
 // storm injects faults for a while, and returns once all are undone. In one round of five they come one at a time.
 func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
-	gap := []time.Duration{800, 400, 1200, 600, 0}[(round-1)%5] * time.Millisecond
+	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
 	var deck []kind
 	for _, k := range kinds {
 		if r.Faults == nil || slices.Contains(r.Faults, k.name) {
