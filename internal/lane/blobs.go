@@ -98,7 +98,8 @@ func (b *boot) lendBlobs(q *pb.GetBlobs, a *pb.Answer) {
 }
 
 // fillBlobs copies the blobs of each epoch for which an inventory's sum differs from this replica's.
-func (b *boot) fillBlobs(ctx context.Context, from reply) error {
+// Permanent blobs pile up for years, so of those that it lacks it copies only the ones that urgent picks.
+func (b *boot) fillBlobs(ctx context.Context, from reply, urgent picker) error {
 	own := map[uint64][]byte{}
 	for _, s := range b.blobs.Summaries() {
 		own[s.Epoch] = s.Sum[:]
@@ -107,24 +108,65 @@ func (b *boot) fillBlobs(ctx context.Context, from reply) error {
 		if b.dropped(s.Epoch) || bytes.Equal(own[s.Epoch], s.Sum) {
 			continue
 		}
-		r, err := b.askOne(ctx, from.from, &pb.Question{Kind: &pb.Question_ListBlobs{ListBlobs: &pb.ListBlobs{Epoch: s.Epoch}}}, briefly)
+		hashes, err := b.listBlobs(ctx, from, s.Epoch)
 		if err != nil {
 			return err
 		}
-		if r.Life != from.Life {
-			return fmt.Errorf("replica %d restarted", r.from)
+		if s.Epoch == Permanent {
+			hashes = urgent(b.lacking(Permanent, hashes))
 		}
-		if err := b.pullBlobs(ctx, r.from, s.Epoch, splitHashes(r.Data)); err != nil {
+		if err := b.pullBlobs(ctx, from.from, s.Epoch, hashes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+type picker func([]audit.Hash) []audit.Hash
+
+// aFew picks enough for one round of upkeep, so that years of blobs never hold up the lanes.
+func (b *boot) aFew(hashes []audit.Hash) []audit.Hash {
+	const few = 16
+	if len(hashes) > few {
+		signal(b.behind)
+	}
+	return hashes[:min(len(hashes), few)]
+}
+
+// scarce returns a picker of the permanent blobs that the sources alone do not hold a majority of.
+// A replica that joins can lack the others, just as one that was slow to receive them does.
+func (b *boot) scarce(ctx context.Context, sources []reply) (picker, error) {
+	holders := map[audit.Hash]int{}
+	for _, r := range sources {
+		hashes, err := b.listBlobs(ctx, r, Permanent)
+		if err != nil {
+			return nil, err
+		}
+		for _, hash := range hashes {
+			holders[hash]++
+		}
+	}
+	return func(hashes []audit.Hash) []audit.Hash {
+		return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return b.isMajority(holders[hash]) })
+	}, nil
+}
+
+// listBlobs lists an epoch's blobs at the sender of a reply, in the same life.
+func (b *boot) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit.Hash, error) {
+	again, err := b.askAgain(ctx, []reply{from}, &pb.Question{Kind: &pb.Question_ListBlobs{ListBlobs: &pb.ListBlobs{Epoch: epoch}}})
+	if err != nil {
+		return nil, err
+	}
+	return splitHashes(again[0].Data), nil
+}
+
+func (b *boot) lacking(epoch uint64, hashes []audit.Hash) []audit.Hash {
+	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return b.blobs.Has(epoch, hash) })
+}
+
 func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
 	for before := len(hashes) + 1; ; before = len(hashes) {
-		hashes = slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return b.blobs.Has(epoch, hash) })
-		switch len(hashes) {
+		switch hashes = b.lacking(epoch, hashes); len(hashes) {
 		case 0:
 			return nil
 		case before:

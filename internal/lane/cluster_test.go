@@ -240,6 +240,9 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 		if err != nil {
 			c.fatalf("replica %d rejects a batch: %v", r.index, err)
 		}
+		if ack.Status == pb.Ack_HELD && !b.ready() {
+			c.fatalf("replica %d acknowledges before it has caught up", r.index)
+		}
 		s.working = max(s.working, c.now) + c.upTo(time.Millisecond)
 		s.to.in(s.working-c.now, func() {
 			if ack.Boots, err = b.settle(); err != nil {

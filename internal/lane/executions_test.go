@@ -420,3 +420,18 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	}
 	s.want(s.fenced, "a forgotten lane took a batch")
 }
+
+func TestAWipedReplicaServesBeforeItHasBundlesThatAreSafeWithoutIt(t *testing.T) {
+	s := newScript(t, 3)
+	must(t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), Permanent) }))
+	has := func(i int) bool { return s.replica(i).boot.blobs.Has(Permanent, s.cluster.blobs[0].hash) }
+	s.wipe(A)
+	s.wait()
+	s.want(s.replica(A).ready() && !has(A), "A should leave for later what B and C both have")
+	s.wipe(B)
+	s.wait()
+	s.want(s.replica(B).ready() && has(B), "B must copy what only C has")
+	s.tending = true
+	s.wait()
+	s.want(has(A), "A should have copied it in the background")
+}

@@ -18,7 +18,7 @@ func (b *boot) tend(ctx context.Context) error {
 	for r := range b.ask(ctx, b.others(), inventory, briefly) {
 		states, err := b.adopt(r)
 		if err == nil {
-			err = b.fill(ctx, r, states)
+			err = b.fill(ctx, r, states, b.aFew)
 		}
 		errs = append(errs, err)
 	}
@@ -62,7 +62,7 @@ func (b *boot) adopt(r reply) ([]shelf.State, error) {
 }
 
 // fill copies the records and blobs that an inventory lists, and fails if it still lacks some.
-func (b *boot) fill(ctx context.Context, r reply, states []shelf.State) error {
+func (b *boot) fill(ctx context.Context, r reply, states []shelf.State, urgent picker) error {
 	heads := make([]*audit.Head, len(states))
 	for i := range states {
 		heads[i] = &states[i].Head
@@ -77,7 +77,7 @@ func (b *boot) fill(ctx context.Context, r reply, states []shelf.State) error {
 			return fmt.Errorf("replica %d did not give lane %s up to %d", r.from, heads[i].Lane, heads[i].Size)
 		}
 	}
-	return b.fillBlobs(ctx, r)
+	return b.fillBlobs(ctx, r, urgent)
 }
 
 // pull copies from one replica what this one lacks of the given heads, and says how far it got with each.

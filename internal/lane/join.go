@@ -104,7 +104,7 @@ func (b *boot) askAgain(ctx context.Context, sources []reply, q *pb.Question) (a
 	return again, nil
 }
 
-// copyAll copies everything that the sources' inventories list.
+// copyAll copies what the sources' inventories list, but for permanent blobs that are safe without it.
 func (b *boot) copyAll(ctx context.Context, sources []reply) error {
 	lists := make([][]shelf.State, len(sources))
 	for i, r := range sources {
@@ -120,12 +120,16 @@ func (b *boot) copyAll(ctx context.Context, sources []reply) error {
 			b.shelf.Forget(damage.Lane)
 		}
 	}
+	scarce, err := b.scarce(ctx, sources)
+	if err != nil {
+		return err
+	}
 	// A source with a damaged tile cannot give all that it lists, but another can fill in.
 	var errs []error
 	for range 2 {
 		errs = nil
 		for i, r := range sources {
-			errs = append(errs, b.fill(ctx, r, lists[i]))
+			errs = append(errs, b.fill(ctx, r, lists[i], scarce))
 		}
 		if errors.Join(errs...) == nil {
 			break

@@ -55,6 +55,14 @@ func TestALargeStore(t *testing.T) {
 	}
 	r.stops[2]()
 	timed(fmt.Sprint("restarting with ", bundles, " small bundles"), restart)
+	r.stops[1]()
+	must(t, os.RemoveAll(r.stores[1].self.Dir))
+	timed("catching up from nothing, with the bundles", func() { r.start(1); r.ready() })
+	timed("copying the bundles afterwards", func() {
+		for len(r.stores[1].boot.Load().blobs.List(Permanent)) < bundles && t.Context().Err() == nil {
+			time.Sleep(time.Second)
+		}
+	})
 	r.stops[2]()
 	report, err := Check(r.stores[2].self.Dir, r.Accord)
 	if err != nil || len(report.Problems) > 0 || report.Records != records || report.BlobBytes < bundles*4000 {

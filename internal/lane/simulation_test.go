@@ -71,8 +71,9 @@ func simulationKeys(t *testing.T) [2]*nodetest.Cluster {
 // A schedule is a cluster with random work and random faults.
 type schedule struct {
 	*cluster
-	calm    bool // the faults are over
-	idle    bool // and so is the work
+	calm    bool    // the faults are over
+	idle    bool    // and so is the work
+	hasty   float64 // how often a sealer fences a lane for no reason
 	writers [2]*simLane
 	backups [][]*disktest.Disk
 }
@@ -128,7 +129,7 @@ func (s *schedule) work(r *replica) {
 	}
 	every(4*time.Second, func() {
 		s.seal(r, func(l *simLane, silent time.Duration) bool {
-			return silent > time.Second && !s.calm || !slices.Contains(s.writers[:], l) || !s.calm && s.chance(0.1)
+			return !slices.Contains(s.writers[:], l) || !s.calm && (silent > time.Second || s.chance(s.hasty))
 		})
 	})
 	every(3*time.Second, func() {
@@ -183,7 +184,7 @@ func (s *schedule) read(b *boot, l *simLane) error {
 // storm injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
 func (s *schedule) storm(d time.Duration) {
 	s.loss, s.dawdle = pick(s.world, 0, 0, 0.003, 0.03), pick(s.world, 0, 0.01, 0.05, 0.2)
-	s.tending = s.chance(0.6)
+	s.tending, s.hasty = s.chance(0.6), pick(s.world, 0, 0.1, 0.6)
 	var faults []func(*replica)
 	for len(faults) == 0 {
 		for _, fault := range []func(*replica){s.restart, s.tamper, s.tamper, s.blackout, s.pause, s.failDisk, s.fillDisk, s.rot, s.sever, s.sever, s.isolateTap, s.killTap} {
@@ -200,6 +201,12 @@ func (s *schedule) storm(d time.Duration) {
 	s.onReply = func(r *replica, slow bool) {
 		if s.chance(spite) || slow && s.chance(0.15) {
 			s.in(0, func() { s.tamper(r) })
+		}
+	}
+	// A tap that never hears from one replica never hears that it was fenced there.
+	for _, l := range s.writers {
+		if s.chance(0.4) {
+			s.severFor(d, l.node, s.rand.IntN(len(s.replicas)))
 		}
 	}
 	gap := pick(s.world, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second)

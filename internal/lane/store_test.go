@@ -232,6 +232,7 @@ func TestThousandsOfBlobs(t *testing.T) {
 		t.Fatalf("a blob that was never put gives %v", err)
 	}
 	must(t, r.stores[0].DropBlobs(6))
+	eventually(t, "the bundle is copied", func() bool { return r.stores[2].boot.Load().blobs.Has(Permanent, bundle[0]) })
 	r.stops[0]()
 	r.stops[1]()
 	for i, hash := range hashes {
@@ -258,6 +259,14 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		return s.next(0, 0)
 	}
 	h.more(3)
+	miscount := func(change func([]audit.Record, *audit.Tally)) func(*pb.Batch) {
+		records, tally := new(history).more(3)
+		change(records, &tally)
+		s := newSender(firstLane, 3, r.Self("tap-0").Sign, usualLimits)
+		s.add(records, tally, 0)
+		signed := s.next(0, 0)
+		return func(b *pb.Batch) { b.Head, b.Records = signed.Head, signed.Records }
+	}
 	send := func(from string, batch *pb.Batch) (*pb.Ack, error) {
 		call, err := pb.NewLanesClient(r.Self(from).Dial("replica-0")).Append(t.Context())
 		must(t, err)
@@ -275,6 +284,9 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		"half a head":      {"tap-0", func(b *pb.Batch) { b.Head = b.Head[:50] }, codes.InvalidArgument},
 		"half a record":    {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:100] }, codes.InvalidArgument},
 		"too many records": {"tap-0", func(b *pb.Batch) { b.From = 1 }, codes.InvalidArgument},
+		"a false tally":    {"tap-0", miscount(func(_ []audit.Record, t *audit.Tally) { t.Bytes++ }), codes.InvalidArgument},
+		"false totals":     {"tap-0", miscount(func(r []audit.Record, _ *audit.Tally) { r[0].Totals.Exchanges++ }), codes.InvalidArgument},
+		"an unknown kind":  {"tap-0", miscount(func(r []audit.Record, _ *audit.Tally) { r[0].Kind = 99 }), codes.InvalidArgument},
 		"too few records":  {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:audit.RecordSize] }, codes.OK},
 		"a changed record": {"tap-0", func(b *pb.Batch) { b.Records[40] ^= 1 }, codes.OK},
 	} {

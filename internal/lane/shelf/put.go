@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/tile"
@@ -10,7 +11,7 @@ import (
 var (
 	// ErrFenced reports a batch for a fenced lane, or a head beyond its close.
 	ErrFenced = errors.New("the lane is fenced")
-	// ErrMisfit reports records that cannot belong to the head that they came with.
+	// ErrMisfit reports records that cannot belong to the head that they came with, or that count falsely.
 	ErrMisfit = errors.New("the records do not fit their head")
 )
 
@@ -68,6 +69,7 @@ func (s *Shelf) put(l *lane, head *audit.Head, p Piece) (Outcome, error) {
 		if tree, err = tree.Resume(p.From/tile.Records, p.Start); err != nil {
 			return Outcome{}, err
 		}
+		tree.Base = p.From / tile.Records * tile.Records
 	}
 	grow := entry{kind: recordsEntry, lane: l.id, at: tree.Size()}
 	if p.From <= grow.at && grow.at < p.From+count {
@@ -96,6 +98,10 @@ func (s *Shelf) put(l *lane, head *audit.Head, p Piece) (Outcome, error) {
 		return out, nil
 	}
 
+	if err := l.checkTotals(&tree, &grow, head); err != nil {
+		return Outcome{}, err
+	}
+
 	if skip {
 		marks := l.Marks
 		marks.Pruned = max(marks.Pruned, p.From)
@@ -113,6 +119,54 @@ func (s *Shelf) put(l *lane, head *audit.Head, p Piece) (Outcome, error) {
 		s.journal.add(&grow)
 	}
 	return Outcome{Held: held, Have: l.tree.Size()}, nil
+}
+
+// maxOutput bounds what one record may count, so that an epoch's totals cannot overflow. No frame is larger.
+const maxOutput = 64 << 20
+
+// checkTotals requires that the new records of a tree, and head if it has been reached, count truly.
+// One false total under a tap's key would otherwise stop every later seal, or every later draw.
+func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error {
+	totals, known, err := l.totalsAt(tree, grow.at)
+	if err != nil {
+		return err
+	}
+	for data := range slices.Chunk(grow.data, audit.RecordSize) {
+		r, err := audit.ParseRecord(data)
+		if err != nil || r.Size > maxOutput || known && r.Totals != totals.After(&r) {
+			return ErrMisfit
+		}
+		totals, known = r.Totals, true
+	}
+	if head.Size > tree.Size() {
+		return nil
+	}
+	if head.Size < tree.Size() {
+		totals, known, err = l.totalsAt(tree, head.Size)
+	}
+	if known && totals != head.Tally.Totals {
+		return ErrMisfit
+	}
+	return err
+}
+
+// totalsAt returns the totals at a size. They are unknown only where another replica has pruned,
+// after it checked them.
+func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known bool, err error) {
+	switch size {
+	case 0:
+		return audit.Totals{}, true, nil
+	case l.Head.Size:
+		return l.Head.Tally.Totals, true, nil
+	case tree.Base:
+		return audit.Totals{}, false, nil
+	}
+	data, err := tree.Range(size-1, size)
+	if err != nil {
+		return audit.Totals{}, false, err
+	}
+	r, err := audit.ParseRecord(data)
+	return r.Totals, err == nil, err
 }
 
 // fork tries to prove that head contradicts the lane's own. That takes the longer one's records
