@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime/debug"
+	"runtime"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
@@ -87,7 +87,10 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		defer func() { err = errors.Join(err, file.Close()) }()
 		config.History = file
 	}
-	debug.SetGCPercent(800) // its live heap is small, and its collections would count as latency
+	defer runtime.KeepAlive(make([]byte, 2*ballast))
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.Threads()))
+	}
 	return load.Run(ctx, config)
 }
 
@@ -105,9 +108,15 @@ func (c *loadCmd) target(config *load.Config) (err error) {
 		}
 	}
 	if c.Accord != "" {
-		config.Accord, err = accord.Load(c.Accord)
-	} else if config.Links == nil {
-		err = errors.New("say where to send the load, with --dir, --accord or --links")
+		if config.Accord, err = accord.Load(c.Accord); err != nil {
+			return err
+		}
+		if config.Links == nil {
+			config.Links = load.Links(config.Accord)
+		}
 	}
-	return err
+	if len(config.Links) == 0 {
+		return errors.New("say where to send the load, with --dir, --accord or --links")
+	}
+	return nil
 }

@@ -54,7 +54,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		roles[n.PID] = n.Role
 	}
 	maps.Copy(roles, p.Watch)
-	start := time.Now().Add(300 * time.Millisecond)
+	start := time.Now().Add(500 * time.Millisecond) // by when the generators have connected
 	var commands []*exec.Cmd
 	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
 	for i := range generators {

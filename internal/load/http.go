@@ -63,12 +63,12 @@ func (c *conn) extend(now time.Time) {
 	}
 }
 
-// stale reports whether the server closed the connection while it was idle.
+// stale reports whether the server closed the connection while it was idle, or is about to.
 // Requests are never sent twice, so this is the only second chance.
 func (c *conn) stale(now time.Time) bool {
 	c.extend(now)
-	if now.Sub(c.heard) < 100*time.Millisecond {
-		return false
+	if idle := now.Sub(c.heard); idle < 100*time.Millisecond || idle > time.Minute {
+		return idle > time.Minute // soon after which a tap closes it
 	}
 	raw, err := c.tcp.SyscallConn()
 	if err == nil {

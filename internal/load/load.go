@@ -21,9 +21,15 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
+// A run starts with connections for requests that take this long, up to a number for each link.
+const (
+	overlap   = 40 * time.Millisecond
+	maxOpened = 2000
+)
+
 // A Config describes a run.
 type Config struct {
-	Links  []string      // base URLs; the default is those of the accord's taps
+	Links  []string      // base URLs
 	Accord *audit.Accord // against which receipts are checked; nil for a bare server
 	TLS    *tls.Config   // for https links; nil trusts the system's roots
 
@@ -50,6 +56,29 @@ type Config struct {
 
 	History  io.Writer    // receives an [Entry] for each response that had a receipt
 	Progress func(Counts) // called once a second with the totals so far, warm-up included
+}
+
+// Links returns the URLs of an accord's taps.
+func Links(a *audit.Accord) (links []string) {
+	for _, n := range a.Nodes {
+		if n.Role == audit.Tap {
+			links = append(links, n.Public)
+		}
+	}
+	return links
+}
+
+// Threads returns how many threads the run can use, with about twice the room that it needs.
+// With more, the runtime spends its time waking them.
+func (c *Config) Threads() int {
+	cost := 200 * time.Microsecond // for a request
+	if c.Pace > 0 {
+		cost += AnswerMean * 25 * time.Microsecond
+	}
+	if c.EveryRelease || c.History != nil || c.Long > 0 {
+		cost *= 2
+	}
+	return 2 + int(newSchedule(c).rate*cost.Seconds())
 }
 
 // An Entry is one line of a history.
@@ -80,13 +109,6 @@ type generator struct {
 // returns what it has measured. Requests that were under way are not counted,
 // but streams among them add how long they had waited to the latencies.
 func Run(ctx context.Context, c Config) (*Result, error) {
-	if c.Links == nil && c.Accord != nil {
-		for _, n := range c.Accord.Nodes {
-			if n.Role == audit.Tap {
-				c.Links = append(c.Links, n.Public)
-			}
-		}
-	}
 	switch {
 	case len(c.Links) == 0:
 		return nil, errors.New("there are no links to send load to")
@@ -113,6 +135,11 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	var opening sync.WaitGroup
+	for i, weight := range linkWeights(len(c.Links)) {
+		opening.Go(func() { orderly[i].open(int(min(c.Rate*weight*overlap.Seconds(), maxOpened))) })
+	}
+	opening.Wait()
 	g.Start = time.Now() // keeps the monotonic clock
 	if !c.Start.IsZero() {
 		g.Start = g.Start.Add(c.Start.Sub(g.Start))

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -158,6 +159,25 @@ func TestSilenceTimesOutAndARunCanBeStopped(t *testing.T) {
 	c.Duration, c.Timeout, c.Progress = time.Hour, time.Hour, func(Counts) { stop() }
 	if r, err := Run(ctx, c); err != nil || r.Counts().Sent > 0 || r.Seconds > 100 || r.Group(Ordinary).FirstToken.At(100) < 500*time.Millisecond {
 		t.Errorf("%+v, with a longest wait of %v", r, r.Group(Ordinary).FirstToken.At(100))
+	}
+}
+
+func TestIdleConnectionsThatTheServerClosedCostNoRequest(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusTooManyRequests)
+	}))
+	var accepted atomic.Int32
+	server.Config.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateNew && accepted.Add(1) <= 4 { // those opened ahead of the run
+			c.Close()
+		}
+	}
+	server.Start()
+	defer server.Close()
+	c := Config{Links: []string{server.URL}, Rate: 101, Start: time.Now().Add(2 * time.Second), Duration: 200 * time.Millisecond}
+	if got := run(t, c).Group(Ordinary); got.Refused != got.Sent {
+		t.Errorf("%+v: %v", got.Counts, got.Reasons)
 	}
 }
 

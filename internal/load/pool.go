@@ -19,6 +19,10 @@ import (
 // ephemeral ports, past which finding a free one takes milliseconds.
 const portsPerSource = 14_000
 
+// maxJoining bounds a pool's dials at any moment. A connection costs both ends more than a request,
+// so one for every arrival during a short stall would turn it into a lasting overload.
+const maxJoining = 16
+
 // A pool is the clients of one link. It grows to its limit as requests overlap.
 // Past the limit arrivals wait, and their wait counts as latency.
 type pool struct {
@@ -31,6 +35,7 @@ type pool struct {
 
 	mu      sync.Mutex
 	size    int
+	joining int       // of size, those still connecting
 	idle    []*client // the latest is used first, while its memory is warm
 	backlog []arrival
 	closed  bool
@@ -79,6 +84,23 @@ func (g *generator) tapAt(link string) string {
 	return ""
 }
 
+// open connects clients ahead of the run, enough for the given number of overlapping requests.
+// Clients that cannot connect try again when they have something to send.
+func (p *pool) open(n int) {
+	for range min(n, p.limit) {
+		c := p.newClient()
+		var err error
+		if c.conn, err = p.connect(); err != nil {
+			return
+		}
+		p.size++
+		p.idle = append(p.idle, c)
+		p.clients.Go(c.run)
+	}
+}
+
+func (p *pool) newClient() *client { return &client{pool: p, work: make(chan arrival, 1)} }
+
 func (p *pool) submit(a arrival) {
 	p.pending.Add(1)
 	p.mu.Lock()
@@ -87,16 +109,31 @@ func (p *pool) submit(a arrival) {
 	case last >= 0:
 		p.idle[last].work <- a
 		p.idle = p.idle[:last]
-	case p.size < p.limit:
-		p.size++
-		c := &client{pool: p, work: make(chan arrival, 1)}
-		c.work <- a
-		p.clients.Go(c.run)
-	case a.group == Unruly: // a queue of them would hold up the end of the run
+	case a.group == Unruly && p.size == p.limit: // a queue of them would hold up the end of the run
 		p.finish(&a, &sample{outcome: failed, reason: errLate.Error()})
 	default:
 		p.backlog = append(p.backlog, a)
+		p.grow()
 	}
+}
+
+// grow adds a client for the backlog, if there is room. The caller holds p.mu.
+func (p *pool) grow() {
+	if p.joining >= min(len(p.backlog), maxJoining) || p.size == p.limit {
+		return
+	}
+	p.size++
+	p.joining++
+	p.clients.Go(func() {
+		c := p.newClient()
+		c.conn, _ = p.connect() // if this fails, its first request tries again and reports why
+		p.free(c)
+		p.mu.Lock()
+		p.joining--
+		p.grow()
+		p.mu.Unlock()
+		c.run()
+	})
 }
 
 // free gives a client its next arrival, or keeps it until there is one.
@@ -139,15 +176,21 @@ func (p *pool) dial() (net.Conn, *net.TCPConn, error) {
 	}
 	tcp := conn.(*net.TCPConn)
 	_ = tcp.SetLinger(0) // so that closed connections hold no ports
-	if p.url.Scheme == "https" {
-		config := new(tls.Config)
-		if p.TLS != nil {
-			config = p.TLS.Clone()
-		}
-		config.ServerName = p.url.Hostname()
-		conn = tls.Client(conn, config)
+	_ = tcp.SetDeadline(time.Now().Add(p.Timeout))
+	if p.url.Scheme == "http" {
+		return tcp, tcp, nil
 	}
-	return conn, tcp, conn.SetDeadline(time.Now().Add(p.Timeout))
+	config := new(tls.Config)
+	if p.TLS != nil {
+		config = p.TLS.Clone()
+	}
+	config.ServerName = p.url.Hostname()
+	secure := tls.Client(tcp, config)
+	if err := secure.HandshakeContext(p.ctx); err != nil {
+		tcp.Close()
+		return nil, nil, err
+	}
+	return secure, tcp, nil
 }
 
 // source picks the next source address, when one loopback address has too few ports.

@@ -12,15 +12,15 @@ import (
 // Zipf's frequencies. Every prompt is drawn afresh, never cut from a corpus, so
 // a compressor gains only what it gains on real text.
 type lexicon struct {
-	entries []entry
-	draw    [1 << 16]uint16 // 16 random bits name an entry
+	text []byte         // every distinct entry, packed so as to stay in a core's cache
+	draw [1 << 16]entry // 16 random bits name one
 }
 
-// An entry has a fixed size so that appending it is one unconditional copy.
-type entry struct {
-	text [31]byte
-	size uint8
-}
+// An entry is an offset in the lexicon's text, then five bits of length.
+type entry uint32
+
+// A window is longer than any entry, so that appending one is an unconditional copy.
+type window [32]byte
 
 var english = sync.OnceValue(newLexicon)
 
@@ -62,15 +62,15 @@ func newLexicon() *lexicon {
 		ranked = append(ranked, s)
 	}
 
-	l := &lexicon{entries: make([]entry, len(ranked))}
-	for i, s := range ranked {
-		e := &l.entries[i]
-		e.size = uint8(copy(e.text[:], s+" "))
-	}
-	ranks := zipf(len(ranked), 0.85)
+	l, ranks, entries := new(lexicon), zipf(len(ranked), 0.85), map[string]entry{}
 	for i := range l.draw {
-		l.draw[i] = uint16(ranks.at((float64(i) + 0.5) / float64(len(l.draw))))
+		s := ranked[ranks.at((float64(i)+0.5)/float64(len(l.draw)))] + " "
+		if entries[s] == 0 {
+			entries[s], l.text = entry(len(l.text)<<5|len(s)), append(l.text, s...)
+		}
+		l.draw[i] = entries[s]
 	}
+	l.text = append(l.text, make([]byte, len(window{}))...)
 	return l
 }
 
@@ -79,14 +79,15 @@ func capital(word string) string { return strings.ToUpper(word[:1]) + word[1:] }
 // append adds exactly n bytes of prose, all ASCII.
 func (l *lexicon) append(dst []byte, n int, r *rand.PCG) []byte {
 	at, end := len(dst), len(dst)+n
-	const slack = 4 * len(entry{}.text)
+	const slack = 4 * len(window{})
 	dst = slices.Grow(dst, n+slack)[:end+slack]
 	for at < end {
 		bits := r.Uint64()
 		for range 4 {
-			e := &l.entries[l.draw[uint16(bits)]]
-			*(*[len(e.text)]byte)(dst[at:]) = e.text
-			at += int(e.size)
+			e := l.draw[uint16(bits)]
+			w := window(l.text[e>>5:])
+			*(*window)(dst[at:]) = w
+			at += int(e & 31)
 			bits >>= 16
 		}
 	}

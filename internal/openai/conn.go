@@ -42,7 +42,7 @@ func (s *server) serveConn(ctx context.Context, tcp *net.TCPConn) net.Conn {
 	}
 	c := &conn{TCPConn: tcp, server: s, raw: raw}
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
-	_ = c.SetReadDeadline(time.Now().Add(s.Patience))
+	c.arm()
 	for open := true; open; {
 		buf, n := c.receive()
 		if buf == nil {
