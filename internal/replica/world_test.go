@@ -55,8 +55,12 @@ func (s *script) tree(size uint64) audit.Tree {
 // newWorld has epochs of a minute, with 4 samples and a deadline of 100 seconds.
 func newWorld(t testing.TB, taps int, edits ...func(*audit.Terms)) *world {
 	policy := func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Minute, 4, 100*time.Second) }
+	return worldOf(t, nodetest.New(t, nodetest.Counts{audit.Tap: taps}, slices.Insert(edits, 0, policy)...))
+}
+
+func worldOf(t testing.TB, nodes *nodetest.Cluster) *world {
 	w := &world{
-		Cluster: nodetest.New(t, nodetest.Counts{audit.Tap: taps}, slices.Insert(edits, 0, policy)...), t: t,
+		Cluster: nodes, t: t,
 		keys: map[string]ed25519.PrivateKey{}, lanes: map[audit.LaneID]*script{}, proofs: map[uint64][]audit.Proof{},
 	}
 	for name, secrets := range w.Secrets {
@@ -138,9 +142,14 @@ func (w *world) open(tap string) audit.LaneID {
 func (w *world) kill(id audit.LaneID) { w.lanes[id].dead, w.lanes[id].heard = true, w.book().now() }
 
 func (w *world) head(id audit.LaneID) audit.Head {
-	s, head := w.lanes[id], audit.Head{Lane: id}
-	if head.Size = uint64(len(s.records)); head.Size > 0 {
-		head.Root, head.Tally = s.tree(head.Size).Root(), s.tally
+	return w.headAt(id, uint64(len(w.lanes[id].records)))
+}
+
+func (w *world) headAt(id audit.LaneID, size uint64) audit.Head {
+	s, head := w.lanes[id], audit.Head{Lane: id, Size: size}
+	if size > 0 {
+		head.Root, head.Tally = s.tree(size).Root(), s.tally
+		head.Tally.Totals = s.records[size-1].Totals
 		w.sign(&head, id.Tap)
 	}
 	return head

@@ -1,0 +1,323 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// The simulation runs the real rules for ledger time, lane openings, fencing, gaps, seals and cosignatures.
+// Each replica applies them to its own lagging view, and its transactions arrive late or never. Two things
+// are models: the ledger is one list of transactions, and a replica's lanes are sizes and fences that
+// survive. The simulations of internal/lane and the tests of internal/ledger/member show that they may be.
+
+var (
+	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
+	schedules = flag.Int("schedules", scale(24, longSchedules), "how many schedules of the simulation to run")
+)
+
+const (
+	longSchedules = 4000
+	simEpoch      = 2 * time.Second
+	simSilence    = 3 * time.Second
+	heartbeat     = 250 * time.Millisecond
+)
+
+// TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
+func TestSimulation(t *testing.T) {
+	keys := simulationKeys(t)
+	if *oneSeed >= 0 {
+		simulate(t, keys, *oneSeed, t.Logf)
+		return
+	}
+	workers := runtime.GOMAXPROCS(0)
+	for worker := range workers {
+		t.Run(fmt.Sprint(worker), func(share *testing.T) {
+			share.Parallel()
+			for seed := worker; seed < *schedules && !t.Failed(); seed += workers {
+				simulate(share, keys, seed, nil)
+			}
+		})
+	}
+}
+
+func TestASeedGivesOneSchedule(t *testing.T) {
+	t.Parallel()
+	for seed := range 2 {
+		if simulate(t, simulationKeys(t), seed, nil) != simulate(t, simulationKeys(t), seed, nil) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
+
+func simulationKeys(t *testing.T) (keys [2]*world) {
+	for i := range keys {
+		keys[i] = worldOf(t, nodetest.New(t, nodetest.Counts{audit.Replica: 3 + 2*i, audit.Tap: 2}, func(terms *audit.Terms) {
+			terms.Policy = accord.DefaultPolicy(simEpoch, 4, time.Minute)
+			terms.Policy.Silence.Duration, terms.Policy.Overdue.Duration = simSilence, 2*simEpoch
+		}))
+	}
+	return keys
+}
+
+// A schedule is one run. Everything in it happens on one thread, in an order that its seed decides.
+type schedule struct {
+	*world
+	seed   int
+	rand   *rand.Rand
+	now    time.Duration
+	events []event // the next is last
+	trace  uint64
+	logf   func(string, ...any)
+
+	loss, dawdle float64 // the shares of messages that are lost, and that take up to seconds
+	calm         bool    // the faults are over
+
+	replicas []*simReplica
+	writers  []*simWriter // every one that there has been
+	roots    []audit.Hash // of each epoch, as first seen
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+// simulate runs one schedule, and returns a hash of its events.
+func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any)) uint64 {
+	w := *keys[seed%2]
+	w.t, w.lanes = t, map[audit.LaneID]*script{}
+	s := &schedule{world: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
+	for _, name := range s.Accord.Names(audit.Replica) {
+		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
+		s.replicas = append(s.replicas, r)
+		s.start(r)
+	}
+	for _, tap := range s.Accord.Names(audit.Tap) {
+		s.boot(tap)
+	}
+	s.storm(20 * time.Second)
+	s.recover()
+	return s.trace
+}
+
+func (s *schedule) fatalf(format string, args ...any) {
+	s.t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/replica -v -run TestSimulation -seed %d", s.seed, s.now, fmt.Sprintf(format, args...), s.seed)
+}
+
+func (s *schedule) log(format string, args ...any) {
+	line, h := fmt.Sprintf("%9.3f ", s.now.Seconds())+fmt.Sprintf(format, args...), fnv.New64a()
+	fmt.Fprint(h, s.trace, line)
+	if s.trace = h.Sum64(); s.logf != nil {
+		s.logf("%s", line)
+	}
+}
+
+func (s *schedule) in(d time.Duration, do func()) {
+	at := s.now + d
+	s.events = slices.Insert(s.events, sort.Search(len(s.events), func(i int) bool { return s.events[i].at <= at }), event{at, do})
+}
+
+func (s *schedule) run(d time.Duration) {
+	end := s.now + d
+	for n := len(s.events); n > 0 && s.events[n-1].at <= end; n = len(s.events) {
+		e := s.events[n-1]
+		s.now, s.events = e.at, s.events[:n-1]
+		e.do()
+	}
+	s.now = end
+}
+
+func (s *schedule) chance(p float64) bool { return s.rand.Float64() < p }
+
+func (s *schedule) upTo(d time.Duration) time.Duration {
+	return 1 + time.Duration(s.rand.Int64N(int64(d)))
+}
+
+func pick[T any](s *schedule, from ...T) T { return from[s.rand.IntN(len(from))] }
+
+func (s *schedule) span() time.Duration {
+	return s.upTo(pick(s, 300*time.Millisecond, 2*time.Second, 8*time.Second))
+}
+
+// send delivers a message, soon, late or never.
+func (s *schedule) send(deliver func()) {
+	switch {
+	case s.chance(s.loss):
+	case s.chance(s.dawdle):
+		s.in(s.span(), deliver)
+	default:
+		s.in(s.upTo(10*time.Millisecond), deliver)
+	}
+}
+
+// A process can be paused and killed.
+type process struct {
+	dead    bool
+	resumes time.Duration
+}
+
+// on returns do, made to wait out p's pauses and to vanish with it.
+func (s *schedule) on(p *process, do func()) func() {
+	return func() {
+		switch {
+		case p.dead:
+		case s.now < p.resumes:
+			s.in(p.resumes-s.now, s.on(p, do))
+		default:
+			do()
+		}
+	}
+}
+
+// propose sends transactions to the ledger, which applies them even if their sender has died since.
+func (s *schedule) propose(txns []member.Txn, then func([]member.Result)) {
+	s.send(func() {
+		before := s.book()
+		results := s.commit(txns...)
+		s.check(before, s.book())
+		for _, r := range s.replicas {
+			view := s.view
+			s.send(s.on(r.process, func() { s.learn(r, view) }))
+		}
+		if then != nil {
+			then(results)
+		}
+	})
+}
+
+// storm injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
+func (s *schedule) storm(d time.Duration) {
+	s.loss, s.dawdle = pick(s, 0, 0.01, 0.1), pick(s, 0, 0.02, 0.1, 0.3)
+	writer := func() *simWriter { return s.writers[max(0, len(s.writers)-1-s.rand.IntN(2))] }
+	var faults []func(*simReplica)
+	for len(faults) == 0 {
+		for _, fault := range []func(*simReplica){
+			s.restart,
+			func(r *simReplica) { r.resumes = max(r.resumes, s.now+s.span()) },
+			func(r *simReplica) { r.deafUntil = s.now + s.span() },
+			func(*simReplica) { // the whole machine stands still
+				until := s.now + s.span()
+				for _, r := range s.replicas {
+					r.resumes = max(r.resumes, until)
+				}
+			},
+			func(*simReplica) { writer().resumes = s.now + s.span() },
+			func(*simReplica) { s.replace(writer(), s.chance(0.7)) },
+		} {
+			if s.chance(0.5) {
+				faults = append(faults, fault)
+			}
+		}
+	}
+	gap := pick(s, time.Second, 3*time.Second, 6*time.Second)
+	for s.run(time.Second); s.now < d; s.run(s.upTo(gap)) {
+		if r, i := pick(s, s.replicas...), s.rand.IntN(len(faults)); len(s.writers) > 0 {
+			s.log("fault %d, near %s", i, r.name)
+			faults[i](r)
+		}
+	}
+}
+
+// check holds each change of the ledger to the promises.
+func (s *schedule) check(before, b book) {
+	if b.now() < before.now() || b.now() > s.now {
+		s.fatalf("ledger time went from %v to %v", before.now(), b.now())
+	}
+	for e := range b.Since(before.Revision()) {
+		switch f, _ := audit.ParseFact(e.Value); f := f.(type) {
+		case *audit.Seal:
+			if f.Epoch != uint64(len(s.roots))+1 || f.Follows(b.seal(f.Epoch-1)) != nil {
+				s.fatalf("the seal of epoch %d does not follow that of %d", f.Epoch, len(s.roots))
+			}
+			s.roots = append(s.roots, f.Root())
+			for _, e := range f.Cut {
+				s.log("epoch %d has %s at %d, closed: %v", f.Epoch, e.Head.Lane, e.Head.Size, e.Closed)
+			}
+		case *audit.Cosignature:
+			if f.Root != s.roots[f.Epoch-1] {
+				s.fatalf("%s cosigned another root for epoch %d", f.Signer, f.Epoch)
+			}
+		case *audit.Finding:
+			if s.log("%s", f.Key()); f.Kind() == "concealment" || f.Verify(s.Accord) != nil {
+				s.fatalf("a false finding: %s", f.Key())
+			}
+		}
+	}
+	for _, w := range s.writers {
+		s.checkClose(w)
+		if gap := laneKey("gap", w.id); b.has(gap) && !before.has(gap) && before.has(laneKey("closed", w.id)) {
+			s.fatalf("%s has a new gap after its close, which will be counted twice", w.id)
+		}
+	}
+}
+
+func (s *schedule) checkClose(w *simWriter) {
+	if cl := new(closing); s.book().note(laneKey("closed", w.id), cl) && cl.size < w.released {
+		s.fatalf("%s released %d records, and is closed at %d", w.id, w.released, cl.size)
+	}
+}
+
+// recover ends the faults, and requires that everything is accounted for without help.
+func (s *schedule) recover() {
+	s.log("the faults end")
+	s.calm, s.loss, s.dawdle = true, 0, 0
+	for deadline := s.now + time.Minute; s.unsettled() != nil; s.run(time.Second) {
+		if s.now > deadline {
+			s.fatalf("a minute after the last fault, %v", s.unsettled())
+		}
+	}
+	b := s.book()
+	seals := make([]*audit.Seal, b.sealed()+1)
+	for i, root := range s.roots {
+		p := b.cosigned(uint64(i + 1))
+		if seals[i+1] = &p.Seal; p.Seal.Root() != root || len(p.Cosignatures) < s.Accord.Majority() {
+			s.fatalf("the root of epoch %d has changed, or was never published", i+1)
+		}
+	}
+	for _, w := range s.writers {
+		for index := range w.released {
+			var in []uint64
+			for _, seal := range seals[1:] {
+				if e := seal.Entry(w.id); e != nil && e.FromSize <= index && index < e.Head.Size {
+					in = append(in, seal.Epoch)
+				}
+			}
+			if p := b.locate(w.id, index, func(epoch uint64) *audit.Seal { return seals[epoch] }); len(in) != 1 || p.epoch != in[0] {
+				s.fatalf("record %d of %s is in epochs %v, and is looked for in %d", index, w.id, in, p.epoch)
+			}
+		}
+	}
+}
+
+func (s *schedule) unsettled() error {
+	b := s.book()
+	if b.published() != b.sealed() || b.Count("gap/") > 0 {
+		return fmt.Errorf("%d epochs of %d are published, and %d gaps are open", b.published(), b.sealed(), b.Count("gap/"))
+	}
+	last := b.seal(b.sealed())
+	for _, tap := range s.Accord.Names(audit.Tap) {
+		latest := audit.LaneID{Tap: tap, Number: b.latestLane(tap)}
+		i := slices.IndexFunc(s.writers, func(w *simWriter) bool { return w.id == latest })
+		if i < 0 || s.writers[i].dead || s.writers[i].released == 0 || lastHead(last, latest).Size < uint64(len(s.lanes[latest].records)) {
+			return fmt.Errorf("%s is not serving, or its records are not sealed", tap)
+		}
+		for id := (audit.LaneID{Tap: tap, Number: 1}); id != latest; id = successor(id) {
+			if b.has(laneKey("open", id)) || !b.found(id, audit.TapReturned) {
+				return fmt.Errorf("%s has ended, and is not closed with an outage", id)
+			}
+		}
+	}
+	return nil
+}
