@@ -17,10 +17,10 @@ import (
 )
 
 type drillCmd struct {
-	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat that sampling catches)."`
+	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
 	Share    float64       `default:"0.01" help:"The share for cheats that are given none."`
 	Samples  int           `default:"200" help:"Challenges in each epoch."`
-	Epochs   int           `default:"20" help:"Epochs for each cheat."`
+	Epochs   int           `default:"20" help:"Epochs for each cheat; for bypass, crashes, up to 8."`
 	Epoch    time.Duration `default:"1s" help:"Their length."`
 	Model    string        `default:"small" enum:"nano,small" help:"The model to ask for."`
 	Parallel int           `default:"2" help:"Clusters to run at once."`
@@ -77,9 +77,7 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if len(c.Cheats) == 0 {
 		c.Cheats = []string{string(drill.Honest)}
 		for _, kind := range cheat.Kinds {
-			if kind != cheat.Bypass {
-				c.Cheats = append(c.Cheats, string(kind))
-			}
+			c.Cheats = append(c.Cheats, string(kind))
 		}
 	}
 	for _, flag := range c.Cheats {
@@ -94,9 +92,6 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 		}
 		for d.Kind, d.Share = range set {
 			drills = append(drills, d)
-		}
-		if d.Kind == cheat.Bypass {
-			return nil, errors.New("bypass is caught by probes, not samples: try up --cheat bypass, kill a tap, and see findings")
 		}
 	}
 	return drills, nil

@@ -51,6 +51,9 @@ const (
 
 // Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
 func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error) {
+	if d.Kind == cheat.Bypass {
+		return d.bypass(ctx)
+	}
 	// No probes, so that all requests are of a size; and time to reveal on a busy machine.
 	flags := []string{
 		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",

@@ -216,6 +216,13 @@ func TestADrillAgreesWithTheOddsAndPlotsThem(t *testing.T) {
 	}
 }
 
+func TestADrillOfBypassCatchesEveryCrash(t *testing.T) {
+	t.Parallel()
+	if r := runDrill(t, "bypass", "--epochs=2")[0]; r.Epochs != 2 || r.Caught != 2 {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func long(t *testing.T) {
 	if os.Getenv("TAPSEAL_LONG") == "" {
 		t.Skip("set TAPSEAL_LONG=1 to run it")
