@@ -13,6 +13,10 @@ import (
 )
 
 const (
+	// orderGap is the least time between messages to a gateway. A quiet link never
+	// notices it; a busy one would otherwise wake the gateway for every request.
+	orderGap = time.Millisecond
+
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
 )
@@ -84,6 +88,7 @@ func (c *conn) send(ctx context.Context) error {
 		if err := c.stream.Send(&linkpb.Message{Data: data}); err != nil {
 			return err
 		}
+		time.Sleep(orderGap)
 		select {
 		case <-c.ordered:
 		case <-ctx.Done():

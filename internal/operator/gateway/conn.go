@@ -15,19 +15,13 @@ import (
 )
 
 const (
-	// frameInterval is the length of a round, in which each connection cuts at most one frame. Busy
-	// ones all cut as a round begins, and so share their messages to the vaults. This is the only
-	// wait for a batch to fill on a request's whole path; later stages batch just what has piled up.
-	frameInterval = 4 * time.Millisecond
-
 	// A frame of fewer than thinFrame pieces, none of which begins or ends an answer, may wait
 	// thinPatience for more. On a quiet link at a real model's pace, frames of a few tokens
 	// would otherwise cost the vaults more than all the text does.
 	thinFrame    = 96
 	thinPatience = 10 * time.Millisecond
 
-	// maxRetaining is how many frames may wait for the vaults. Beyond it the next frame grows
-	// instead, so a machine that is short of time gets fewer, larger and cheaper frames.
+	// maxRetaining is how many frames may wait for the vaults. Beyond it the next frame grows instead.
 	maxRetaining = 2
 
 	maxFrame = 16 << 20 // bytes of pieces, after which the rest wait for the next frame
@@ -212,7 +206,7 @@ func (c *conn) cut(ctx context.Context) {
 				return
 			}
 		}
-		time.Sleep(frameInterval - start.Sub(c.started)%frameInterval - time.Since(start))
+		time.Sleep(time.Until(c.rounds.after(start)))
 	}
 }
 
@@ -231,6 +225,7 @@ func (c *conn) send(ctx context.Context) error {
 			if c.retaining.Add(-1); err != nil {
 				return err
 			}
+			c.rounds.observe(time.Since(f.cut))
 			if c.retained(f.cut); f.last {
 				<-c.slots
 			}

@@ -28,7 +28,7 @@ type gateway struct {
 	engine    link.Engine
 	capacity  uint32
 	retention *retention.Client
-	started   time.Time // rounds are counted from here
+	rounds    rounds
 
 	encoded, retained func(cut time.Time)
 
@@ -46,9 +46,10 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int)
 	if err != nil {
 		return err
 	}
-	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), started: time.Now(), retention: client}
+	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), rounds: rounds{origin: time.Now()}, retention: client}
 	g.encoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards.")
 	g.retained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
+	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })
 	self.SetReady(g.ready)
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
 	self.Gauge("gateway_retaining_frames", "Frames waiting for the vaults.", func() float64 { return float64(g.retaining.Load()) })

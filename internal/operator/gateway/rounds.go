@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	shortestRound = 4 * time.Millisecond
+	longestRound  = 3 * shortestRound
+)
+
+// rounds say when frames may be cut: on each connection, once a round. Busy connections all
+// cut as a round begins, and so share their messages to the vaults. This is the one real wait
+// for a batch to fill on a request's path; later stages batch just what has piled up.
+//
+// A frame costs the cluster about as much as ten requests do, whatever its size. So a round
+// lasts about as long as retaining a frame has lately taken. While the vaults are quick it
+// is short, and a cluster that is pressed for time gets fewer, larger and cheaper frames.
+type rounds struct {
+	origin    time.Time
+	retention atomic.Int64 // a moving average; a race between connections loses only one sample
+}
+
+// observe notes how long a frame took to retain.
+func (r *rounds) observe(took time.Duration) {
+	mean := time.Duration(r.retention.Load())
+	r.retention.Store(int64(mean + (min(took, longestRound)-mean)/16))
+}
+
+func (r *rounds) length() time.Duration {
+	return min(time.Duration(r.retention.Load()).Truncate(shortestRound)+shortestRound, longestRound)
+}
+
+// after returns when the round after the one that holds t begins.
+func (r *rounds) after(t time.Time) time.Time {
+	length := r.length()
+	return t.Add(length - t.Sub(r.origin)%length)
+}
