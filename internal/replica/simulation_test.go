@@ -55,7 +55,7 @@ func TestSimulation(t *testing.T) {
 func TestASeedGivesOneSchedule(t *testing.T) {
 	t.Parallel()
 	for seed := range 2 {
-		if simulate(t, simulationKeys(t), seed, nil) != simulate(t, simulationKeys(t), seed, nil) {
+		if first := simulate(t, simulationKeys(t), seed, nil); first != simulate(t, simulationKeys(t), seed, nil) {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
 	}
