@@ -215,7 +215,7 @@ func TestALargePoolDialsFromSeveralAddresses(t *testing.T) {
 	}
 	defer l.Close()
 	address := l.Addr().String()
-	p := &pool{generator: &generator{ctx: t.Context(), Config: Config{Timeout: time.Minute}}, url: &url.URL{Host: address}, address: address, limit: 50_000}
+	p := &pool{generator: &generator{ctx: t.Context(), Config: Config{Timeout: time.Minute}}, url: &url.URL{Scheme: "http", Host: address}, address: address, limit: 50_000}
 	sources := map[string]bool{}
 	for range 8 {
 		conn, _, err := p.dial()
