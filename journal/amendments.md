@@ -53,6 +53,12 @@ amendments count too. Someone who has only the first terms still cannot tell, wh
 lane lacks is concealment. A test replaced a tap's key and then complained with a receipt forged under the old one: the complaint was
 accepted. Replicas now refuse it from the stated epoch on. The price is that a true complaint under the old key must come before then.
 
+**A retired replica signed on.** The test that replaces every kind of key passed until it was run on two cores. There, the old replica
+lived for a few epochs after the amendment. Callers were checked when a call began, so its consensus streams stayed open, and it wrote a
+cosignature that verified under no key for that epoch: a write-once fact, which broke `tapseal epochs` for good. It was meant to exit,
+but learnt of amendments by a call that its own retirement now refused. Now a replica commits nothing once it knows that it is retired (it
+must know before it can see such an epoch), a node exits however it hears, and the others cut a retired key's connections.
+
 **A restarted node forgets.** It reads the file that it was installed with, and a replica cannot pass its start-up guard without
 reaching the one that moved. Nodes therefore keep the amended accord in their data folder. It is signed, so it needs no trust.
 

@@ -1,8 +1,8 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
 
@@ -28,29 +28,28 @@ func Remembered(a *audit.Accord, data string) *audit.Accord {
 }
 
 // Follow keeps self up with the ledger's amendments and its open epoch, until ctx
-// ends. It returns sooner if an amendment gives the node another key or
-// address, since only a new process can take those up.
+// ends or the node loses its [node.Self.Standing], and then says which.
 func Follow(ctx context.Context, self *node.Self) error {
-	started, saved := self.Node(), self.Accord()
-	var replaced error
-	_, err := New(self).Await(ctx, func(status Status) bool {
-		self.SetSealed(status.Sealed)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer context.AfterFunc(self.Standing(), stop)()
+	saved := self.Accord()
+	save := func() {
 		if a := self.Accord(); a != saved {
 			saved = a
 			self.Log.Info("the accord was amended", "amendments", len(a.Amendments()))
 			if err := remember(a, self.Dir); err != nil {
 				self.Log.Warn("cannot save the amended accord", "error", err)
 			}
-			if now := self.Node(); now.Key != started.Key || now.Addr != started.Addr || now.Public != started.Public {
-				replaced = fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", self.Name)
-			}
 		}
-		return replaced != nil
-	})
-	if replaced != nil {
-		return replaced
 	}
-	return err
+	defer save()
+	_, err := New(self).Await(ctx, func(status Status) bool {
+		self.SetSealed(status.Sealed)
+		save()
+		return false
+	})
+	return cmp.Or(context.Cause(self.Standing()), err)
 }
 
 func remember(a *audit.Accord, data string) error {

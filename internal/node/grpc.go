@@ -49,7 +49,7 @@ func (s *Self) Dial(name string) *grpc.ClientConn {
 func (s *Self) DialNew(name string) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+name,
 		grpc.WithContextDialer(s.dialTCP),
-		grpc.WithTransportCredentials(credentials.NewTLS(s.TLS(name))),
+		grpc.WithTransportCredentials(s.credentials(name)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
 			MinConnectTimeout: 3 * time.Second,
@@ -102,7 +102,7 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 		return context.WithValue(ctx, callerKey{}, n), nil
 	}
 	srv := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(s.TLS(""))),
+		grpc.Creds(s.credentials("")),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),

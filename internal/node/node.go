@@ -5,6 +5,7 @@
 package node
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
@@ -37,6 +38,10 @@ type Self struct {
 	ready  atomic.Pointer[func() error]
 	cert   tls.Certificate
 
+	standing context.Context
+	replace  context.CancelCauseFunc // ends standing
+	peers    sync.Map                // a set of *peerConn
+
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
 }
@@ -53,6 +58,7 @@ func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *
 		Metrics: prometheus.NewRegistry(), conns: map[string]*grpc.ClientConn{},
 	}
 	s.accord.Store(a)
+	s.standing, s.replace = context.WithCancelCause(context.Background())
 	var err error
 	s.cert, err = selfSigned(s.Key)
 	return s, err
@@ -60,9 +66,6 @@ func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *
 
 // Accord returns the accord, with every amendment that the node has heard of.
 func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
-
-// SetAccord replaces the accord with an amended one.
-func (s *Self) SetAccord(a *audit.Accord) { s.accord.Store(a) }
 
 // Epoch returns the open epoch, or an earlier one if the node has not heard of the last seals.
 func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }

@@ -196,8 +196,17 @@ func (r *replica) await(ctx context.Context, b book, done func(book) bool) (book
 
 // commit applies a rule's transactions. One whose conditions fail was overtaken, which is no error.
 func (r *replica) commit(ctx context.Context, txns ...member.Txn) error {
-	_, err := r.ledger.Commit(ctx, txns...)
+	_, err := r.apply(ctx, txns...)
 	return err
+}
+
+// apply is the one way into the ledger. It refuses once this replica's key is retired, since a fact that
+// does not verify would stay for ever. The book that the facts came from has brought the accord up to date.
+func (r *replica) apply(ctx context.Context, txns ...member.Txn) ([]member.Result, error) {
+	if err := context.Cause(r.self.Standing()); err != nil {
+		return nil, err
+	}
+	return r.ledger.Commit(ctx, txns...)
 }
 
 var errUnopened = errors.New("this replica has not seen the lane opened")

@@ -169,7 +169,7 @@ func (r *replica) submit(ctx context.Context, b book, offers []offer) ([]error, 
 		}
 	}
 	moment.At("admit")
-	outcomes, err := r.ledger.Commit(ctx, txns...)
+	outcomes, err := r.apply(ctx, txns...)
 	for j, outcome := range outcomes {
 		if i := admitted[j]; !outcome.OK {
 			results[i] = collision(facts[i], outcome.Conflict)

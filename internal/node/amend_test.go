@@ -1,0 +1,65 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
+	c := nodetest.New(t, nil)
+	server := c.Self("replica-0")
+	echo := grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true, Handler: func(_ any, s grpc.ServerStream) error {
+		for m := new(emptypb.Empty); s.RecvMsg(m) == nil; {
+			s.SendMsg(m)
+		}
+		return nil
+	}}
+	srv := server.Server(node.Access{"/test/Echo": {audit.Replica}})
+	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{echo}}, nil)
+	go server.Serve(t.Context(), srv)
+	open := func(self *node.Self) (echoes func() bool) {
+		stream, err := self.Dial("replica-0").NewStream(t.Context(), &echo, "/test/Echo", grpc.WaitForReady(true))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return func() bool {
+			return stream.SendMsg(new(emptypb.Empty)) == nil && stream.RecvMsg(new(emptypb.Empty)) == nil
+		}
+	}
+	retired, bystander := c.Self("replica-1"), c.Self("replica-2")
+	retiredEchoes, bystanderEchoes := open(retired), open(bystander)
+	if !retiredEchoes() || !bystanderEchoes() {
+		t.Fatal("no echo before the amendment")
+	}
+
+	m := &audit.Amendment{Number: 1, From: 2, Terms: c.Accord.Terms}
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	m.Terms.Nodes[slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == retired.Name })].Key = audit.Key{1}
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	amended, err := c.Accord.Amend(m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.SetAccord(amended)
+	for deadline := time.Now().Add(30 * time.Second); retiredEchoes(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a stream outlives its key")
+		}
+	}
+	if !bystanderEchoes() {
+		t.Error("another node's stream was cut")
+	}
+	if retired.SetAccord(amended); retired.Standing().Err() == nil || server.Standing().Err() != nil {
+		t.Error("the retired node, and only that one, should have lost its standing")
+	}
+}
