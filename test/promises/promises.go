@@ -32,6 +32,7 @@ type Config struct {
 	Duration time.Duration // no round starts after this
 	Storm    time.Duration // for how long each round starts faults
 	Patience time.Duration // how long a calm may wait for any one sign of progress
+	Deadline time.Duration // for reveals: longer than any vault can be kept out of reach
 	Replicas int
 	Rate     float64  // mean requests a second
 	Cheat    bool     // the last link's gateways serve another model, and the last checker lies
@@ -46,9 +47,6 @@ const (
 	lyingChecker  = "checker-2"
 	receiptWindow = 40 * time.Second
 	silence       = 2 * time.Second
-
-	// The deadline is far longer than a storm, so that no vault is ever out of reach for all of it.
-	deadline = 2 * time.Minute
 )
 
 type run struct {
@@ -110,7 +108,7 @@ func start(c Config, stop func()) (*run, error) {
 		}
 	}
 	flags := []string{
-		"--epoch=2s", "--samples=20", "--pace=100", fmt.Sprint("--deadline=", deadline), fmt.Sprint("--receipt-window=", receiptWindow),
+		"--epoch=2s", "--samples=20", "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
 		fmt.Sprint("--policy=silence=", silence), "--policy=grace=8s", "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
 	}
 	if c.Cheat {

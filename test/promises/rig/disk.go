@@ -124,17 +124,19 @@ func (n *Node) Corrupt(rng *rand.Rand) string {
 	return "found nothing to damage"
 }
 
-// Fill takes all the free space on the node's disk, until free is called.
-func (n *Node) Fill() (free func()) {
+// Fill takes all but so many bytes of the free space on the node's disk, until free is called.
+func (n *Node) Fill(leave int64) (free func()) {
 	filler, err := os.Create(filepath.Join(n.disk(), "filler"))
 	must(err)
 	defer filler.Close()
-	for at, step := int64(0), int64(1<<30); step >= 4096; {
+	var at int64
+	for step := int64(1 << 30); step >= 4096; {
 		if unix.Fallocate(int(filler.Fd()), 0, at, step) == nil {
 			at += step
 		} else {
 			step /= 2
 		}
 	}
+	must(filler.Truncate(max(0, at-leave)))
 	return func() { must(os.Remove(filler.Name())) }
 }

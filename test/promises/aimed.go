@@ -1,0 +1,137 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+// restartWhileShort restarts a replica while too few others are there for it to catch up.
+func (f *fault) restartWhileShort() {
+	these := f.take(f.rig.Role("replica"), f.Replicas/2+1)
+	if len(these) < 2 {
+		return
+	}
+	defer f.suspend(these[1:])()
+	f.note("%v paused", these[1:])
+	f.hold = 0
+	started, ok := func() {}, false
+	var how func(*rig.Node)
+	if f.rng.IntN(3) > 0 {
+		if started, ok = f.mayDamage(these[0]); ok {
+			how = []func(*rig.Node){(*rig.Node).Wipe, (*rig.Node).Restore}[f.rng.IntN(2)]
+		}
+	}
+	if f.kill(these[:1], syscall.SIGKILL, how); how != nil {
+		started()
+	}
+	sleep(f.ctx, f.between(3*time.Second, 6*time.Second))
+}
+
+// nearlyFull is free space in which a replica keeps the ledger going, but takes no records.
+const nearlyFull = 100 << 20
+
+// lastCopy leaves a dead tap's last records on one slow replica. A minority never had room for them,
+// and the rest lose their disks and come back out of its reach. Together those are a majority.
+func (f *fault) lastCopy() {
+	replicas, tap := f.take(f.rig.Role("replica"), f.Replicas), f.take(f.rig.Role("tap")[:1], 1)
+	if len(replicas) < f.Replicas || tap == nil {
+		return
+	}
+	last, full, wiped := replicas[:1], replicas[1:1+f.Replicas/2], replicas[1+f.Replicas/2:]
+	for _, n := range wiped {
+		started, ok := f.mayDamage(n)
+		if !ok {
+			return
+		}
+		defer started()
+	}
+	f.hold = silence + 6*time.Second
+	defer f.strike(fmt.Sprint("on ", last, ", with ", full, " full and ", wiped, " wiped"), append(tap, replicas...)...)()
+	for _, n := range full {
+		defer n.Fill(nearlyFull)()
+	}
+	sleep(f.ctx, 2*time.Second)
+	each(append(tap, wiped...), func(n *rig.Node) { n.End(syscall.SIGKILL) })
+	back := f.absent(wiped, "", true)
+	each(wiped, (*rig.Node).Wipe)
+	defer f.drop(last, wiped)()
+	defer f.rig.Delay(last[0], 30*time.Millisecond)()
+	back()
+	each(wiped, (*rig.Node).Start)
+	sleep(f.ctx, f.hold)
+	tap[0].Start()
+}
+
+// catch returns the node that next comes to a moment, paused there and claimed.
+func (f *fault) catch(moment string, within time.Duration) nodes {
+	if _, busy := aimed.LoadOrStore(moment, true); busy {
+		return nil
+	}
+	defer aimed.Delete(moment)
+	ctx, cancel := context.WithTimeout(f.ctx, within)
+	defer cancel()
+	n := f.rig.Aim(ctx, moment)
+	if n == nil {
+		return nil
+	}
+	caught := f.take(nodes{n}, 1)
+	if caught == nil { // another fault has it, and may have paused it too
+		for !f.claims.claim(n) {
+			time.Sleep(10 * time.Millisecond)
+		}
+		n.Signal(syscall.SIGCONT)
+		f.claims.release(n)
+	}
+	return caught
+}
+
+var aimed sync.Map // the moments that some fault is waiting for
+
+func (f *fault) aim(moment string) {
+	if caught := f.catch(moment, 4*time.Second); caught != nil {
+		f.name = "at " + moment
+		f.hit(caught)
+	}
+}
+
+// hit does one of the faults that matter to a node that is paused in the middle of a step.
+func (f *fault) hit(caught nodes) {
+	defer caught[0].Signal(syscall.SIGCONT)
+	switch how := f.rng.IntN(5); how {
+	case 0:
+		f.kill(caught, syscall.SIGKILL, (*rig.Node).LosePower)
+	case 1:
+		f.damage(caught, (*rig.Node).Wipe)
+	case 2:
+		defer f.drop(caught, f.rig.Nodes)()
+		defer f.strike(fmt.Sprint(caught, " goes on, mute"), caught...)()
+		caught[0].Signal(syscall.SIGCONT)
+		sleep(f.ctx, f.hold)
+	default:
+		f.pause(caught)
+	}
+}
+
+// zombie cuts a tap off until its lane is being closed, and lets it back in at just that moment.
+func (f *fault) zombie() {
+	tap := f.take(f.rig.Role("tap"), 1)
+	if tap == nil {
+		return
+	}
+	resume := f.suspend(tap)
+	defer resume()
+	f.hold = silence + 6*time.Second
+	defer f.strike(tap, tap...)()
+	if sealer := f.catch("fence", f.hold); sealer != nil {
+		resume()
+		f.name, f.hold = "at fence", f.between(300*time.Millisecond, 1500*time.Millisecond)
+		f.hit(sealer)
+	}
+}

@@ -1,0 +1,123 @@
+//go:build linux
+
+package promises
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+func needLong(t *testing.T) {
+	if os.Getenv("TAPSEAL_LONG") != "1" {
+		t.Skip("needs TAPSEAL_LONG=1")
+	}
+}
+
+// soak runs the command of that name. If the test fails, its folder stays.
+func soak(t *testing.T, flags ...string) (output string, exit int) {
+	if err := rig.Possible(); err != nil && os.Getenv("CI") != "" && os.Geteuid() == 0 {
+		t.Fatal(err)
+	} else if err != nil {
+		t.Skip(err)
+	}
+	dir, err := os.MkdirTemp("", "tapseal-soak")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if !t.Failed() {
+			os.RemoveAll(dir)
+		}
+	})
+	binary := filepath.Join(dir, "soak")
+	if out, err := exec.Command("go", "build", "-o", binary, "./soak").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	cmd := exec.Command(binary, append(flags, "--dir", dir, fmt.Sprint("--rate=", min(100, 10*runtime.NumCPU())))...)
+	var out bytes.Buffer
+	cmd.Stdout = io.MultiWriter(&out, t.Output())
+	cmd.Stderr = cmd.Stdout
+	runtime.LockOSThread() // the soak dies with this thread
+	defer runtime.UnlockOSThread()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Run()
+	return out.String(), cmd.ProcessState.ExitCode()
+}
+
+func wantKept(t *testing.T, flags ...string) {
+	out, exit := soak(t, flags...)
+	if exit != 0 {
+		t.Fatalf("soak %v: exit status %d", flags, exit)
+	}
+	for _, total := range []string{"faults", "challenges", "bytes traced from a receipt to a draw", "reports by the office", "reports of challenges"} {
+		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {
+			t.Errorf("the run shows nothing, since it had no %s", total)
+		}
+	}
+}
+
+func TestPromisesHoldThroughOneStorm(t *testing.T) {
+	wantKept(t, "--seed=1", "--duration=1s", "--storm=12s")
+}
+
+func TestPromisesHoldWithThreeReplicas(t *testing.T) {
+	needLong(t)
+	t.Parallel()
+	wantKept(t, "--seed=3", "--duration=10m", "--replicas=3")
+}
+
+func TestPromisesHoldWithFiveReplicasAndCheats(t *testing.T) {
+	needLong(t)
+	t.Parallel()
+	wantKept(t, "--seed=5", "--duration=10m", "--replicas=5", "--cheat")
+}
+
+// eachBug runs a subtest for each planted bug, with the words of its header's fields.
+func eachBug(t *testing.T, test func(t *testing.T, patch string, field func(string) []string)) {
+	patches, _ := filepath.Glob("bugs/*.patch")
+	if len(patches) == 0 {
+		t.Fatal("there are no planted bugs")
+	}
+	for _, patch := range patches {
+		t.Run(strings.TrimSuffix(filepath.Base(patch), ".patch"), func(t *testing.T) {
+			text, err := os.ReadFile(patch)
+			if err != nil {
+				t.Fatal(err)
+			}
+			test(t, patch, func(name string) []string {
+				_, rest, _ := strings.Cut(string(text), "\n"+name+":")
+				line, _, _ := strings.Cut(rest, "\n")
+				return strings.Fields(line)
+			})
+		})
+	}
+}
+
+func TestEveryPlantedBugStillApplies(t *testing.T) {
+	eachBug(t, func(t *testing.T, patch string, _ func(string) []string) {
+		if _, _, err := rig.Patch(t.TempDir(), patch); err != nil {
+			t.Errorf("plant it again in the code as it now is: %v", err)
+		}
+	})
+}
+
+func TestEveryPlantedBugIsCaught(t *testing.T) {
+	needLong(t)
+	eachBug(t, func(t *testing.T, patch string, field func(string) []string) {
+		out, exit := soak(t, append(field("Run"), "--bug", patch, "--fail-fast", "--duration=10m")...)
+		if breaks := strings.Join(field("Breaks"), "|"); exit != 1 || !regexp.MustCompile(`VIOLATION (`+breaks+`):`).MatchString(out) {
+			t.Errorf("exit status %d, and no violation of %s", exit, breaks)
+		}
+	})
+}

@@ -1,0 +1,166 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+type nodes = []*rig.Node
+
+// A kind of fault is drawn with a weight. Its function injects it, holds it, and undoes it.
+type kind struct {
+	name   string
+	weight int
+	inject func(*fault)
+}
+
+var kinds = []kind{
+	{"kill", 8, func(f *fault) { f.kill(f.pick(), syscall.SIGKILL, nil) }},
+	{"restart", 4, func(f *fault) { f.kill(f.pick(), syscall.SIGTERM, nil) }},
+	{"pause", 8, func(f *fault) { f.pause(f.pick()) }},
+	{"power-loss", 6, func(f *fault) { f.kill(f.pick("replica", "vault", "office"), syscall.SIGKILL, (*rig.Node).LosePower) }},
+	{"kill-role", 2, func(f *fault) { f.kill(f.take(f.rig.Role(f.role()), 99), syscall.SIGKILL, nil) }},
+	{"kill-all", 1, func(f *fault) { f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, nil) }},
+	{"blackout", 2, func(f *fault) { f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, (*rig.Node).LosePower) }},
+	{"isolate", 5, func(f *fault) { f.cut(nodes{f.any()}, f.rig.Nodes, true) }},
+	{"mute", 3, func(f *fault) { f.cut(nodes{f.any()}, f.rig.Nodes, false) }},
+	{"deafen", 3, func(f *fault) { f.cut(f.rig.Nodes, nodes{f.any()}, false) }},
+	{"split", 3, func(f *fault) { f.split(f.rig.Nodes) }},
+	{"split-replicas", 4, func(f *fault) { f.split(f.rig.Role("replica", "tap")) }},
+	{"delay", 6, (*fault).delay},
+	{"clock", 6, (*fault).clock},
+	{"old-disk", 5, func(f *fault) { f.damage(f.pick("replica", "vault", "office"), (*rig.Node).Restore) }},
+	{"empty-disk", 5, func(f *fault) { f.damage(f.pick(), (*rig.Node).Wipe) }},
+	{"corrupt-disk", 5, (*fault).corrupt},
+	{"full-disk", 4, (*fault).fill},
+	{"majority-away", 2, func(f *fault) { f.pause(f.take(f.rig.Role("replica"), f.Replicas/2+1)) }},
+	{"restart-while-short", 2, (*fault).restartWhileShort},
+	{"last-copy", 2, (*fault).lastCopy},
+	{"zombie-tap", 3, (*fault).zombie},
+	{"aim", 16, func(f *fault) { f.aim(moments[f.rng.IntN(len(moments))]) }},
+}
+
+// moments are the product's pause points, but for "fence", which only a zombie tap brings about.
+var moments = []string{"release", "seal", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune"}
+
+// Kinds lists the kinds of fault.
+func Kinds() (names []string) {
+	for _, k := range kinds {
+		names = append(names, k.name)
+	}
+	return names
+}
+
+// storm injects faults for a while, and returns once all are undone. In one round of five they come one at a time.
+func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
+	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
+	var deck []kind
+	for _, k := range kinds {
+		if r.Faults == nil || slices.Contains(r.Faults, k.name) {
+			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
+		}
+	}
+	r.note("round %d", round)
+	r.absences.forget()
+	r.backUp(rng)
+	var faults sync.WaitGroup
+	for began := time.Now(); time.Since(began) < r.Storm && ctx.Err() == nil; r.restartCrashed() {
+		k := deck[rng.IntN(len(deck))]
+		f := &fault{run: r, ctx: ctx, name: k.name, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+		// Half are over in a second, and the rest outlast a silence, an election or an epoch.
+		f.hold = f.between(0, time.Second)
+		if f.rng.IntN(2) == 0 {
+			f.hold = f.between(time.Second, 7*time.Second)
+		}
+		faults.Go(func() {
+			k.inject(f)
+			r.claims.release(f.claimed...)
+		})
+		if gap == 0 || r.Faults != nil {
+			faults.Wait()
+			sleep(ctx, 700*time.Millisecond)
+		}
+		sleep(ctx, time.Duration(rng.ExpFloat64()*float64(gap)))
+	}
+	faults.Wait()
+}
+
+// backUp renews some nodes' backups, so that an old disk is from seconds to many minutes old.
+func (r *run) backUp(rng *rand.Rand) {
+	for _, n := range r.rig.Nodes {
+		if n.HasDisk() && rng.IntN(3) == 0 {
+			n.Pause()
+			n.BackUp()
+			n.Signal(syscall.SIGCONT)
+		}
+	}
+}
+
+// claims keeps two faults off one process, and keeps lost disks within what is promised:
+// a minority of replicas until they are ready again, and one vault until it is repaired.
+type claims struct {
+	mu            sync.Mutex
+	held, damaged map[*rig.Node]int
+	damages       int
+}
+
+func (c *claims) claim(n *rig.Node) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.held == nil {
+		c.held, c.damaged = map[*rig.Node]int{}, map[*rig.Node]int{}
+	}
+	free := c.held[n] == 0
+	c.held[n] = 1
+	return free
+}
+
+func (c *claims) release(these ...*rig.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range these {
+		delete(c.held, n)
+	}
+}
+
+// damage reports whether n may lose its disk, given how many of its role may.
+// Calling mended says that it is whole again, unless it has been damaged since.
+func (c *claims) damage(n *rig.Node, limit int) (mended func(), ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for other := range c.damaged {
+		if other != n && other.Role == n.Role {
+			limit--
+		}
+	}
+	if limit <= 0 {
+		return nil, false
+	}
+	c.damages++
+	this := c.damages
+	c.damaged[n] = this
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.damaged[n] == this {
+			delete(c.damaged, n)
+		}
+	}, true
+}
+
+// repairing returns the vaults that lost a disk, and forgets all damage. Only a calm may call it.
+func (c *claims) repairing() nodes {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer clear(c.damaged)
+	return slices.DeleteFunc(slices.Collect(maps.Keys(c.damaged)), func(n *rig.Node) bool { return n.Role != "vault" })
+}
