@@ -104,8 +104,16 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 				victim, others := c.leader()
 				end := test.fault(c, victim)
 				c.waitEpochs(test.epochs)
-				if test.name != "none" && test.name != "bits flipped while running" && c.askRoots(victim) {
-					t.Error("the fault did not bite")
+				switch test.name {
+				case "none", "bits flipped while running":
+				case "disk full": // its ledger may live on in the space that old blobs give up
+					if c.askRoots(victim) && c.metric(victim, "tapseal_lanes_disk_full") != 1 {
+						t.Error("the replica has not noticed")
+					}
+				default:
+					if c.askRoots(victim) {
+						t.Error("the fault did not bite")
+					}
 				}
 				end()
 				began := time.Now()
