@@ -1,0 +1,16 @@
+package node
+
+import (
+	"google.golang.org/grpc/experimental"
+	"google.golang.org/grpc/mem"
+)
+
+// gRPC's own pool has no size between 32 KiB and 1 MiB, and clears the whole of each buffer that it
+// hands out. Busy batches fall in that gap. The codec's pool can be set only here.
+func init() {
+	pool, err := mem.NewBinaryTieredBufferPool(8, 12, 14, 15, 16, 17, 18, 19, 20)
+	if err != nil {
+		panic(err)
+	}
+	experimental.SetDefaultBufferPool(pool)
+}
