@@ -25,7 +25,7 @@ const (
 
 var encoders = sync.Pool{New: func() any {
 	e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(segmentSize), zstd.WithEncoderCRC(false))
+		zstd.WithWindowSize(segmentSize), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 	if err != nil {
 		panic(err) // only bad options fail here
 	}
