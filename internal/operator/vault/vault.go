@@ -119,8 +119,10 @@ func (v *Vault) scrub(ctx context.Context) {
 	var next uint64
 	for pause := time.Duration(0); sleep(ctx, pause); {
 		losses := v.store.Stats().Losses
-		var read int64
-		read, next = v.store.Scrub(next)
+		read, after, err := v.store.Scrub(next)
+		if next = after; err != nil {
+			v.self.Log.Error("cannot check a file", "err", err)
+		}
 		pause = time.Duration(read) * time.Second / scrubRate
 		if next == 0 {
 			pause = scrubRest

@@ -78,29 +78,32 @@ func (*stuck) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 	return nil
 }
 
-func pause(t *testing.T, ring *vaulttest.Ring, i int) *stuck {
+func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 	ring.Stop(i)
 	self, s := ring.Self(fmt.Sprint("vault-", i)), new(stuck)
 	srv := self.Server(node.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}, vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
 	vaultpb.RegisterVaultServer(srv, s)
 	go func() { _ = self.Serve(t.Context(), srv) }()
 	vaulttest.Eventually(t, "the stand-in to greet", s.greeted.Load)
-	return s
 }
 
 func TestAPausedVaultIsNotWaitedForWhileAnotherIsDown(t *testing.T) {
-	t.Parallel()
-	ring := vaulttest.Start(t, 9)
-	l := ring.Link(ring.Client(), 1)
-	ring.Stop(2)
-	pause(t, ring, 5)
-	for range 10 { // more than the paused vault's window and backlog hold
-		_, ahead := l.Ask(noise(8 << 20))
-		confirm(t, ahead)
+	for _, vaults := range []int{4, 9} {
+		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
+			t.Parallel()
+			ring := vaulttest.Start(t, vaults)
+			l := ring.Link(ring.Client(), 1)
+			ring.Stop(0)
+			pause(t, ring, 1)
+			for range 2 { // over four vaults, more than the paused one's window and backlog hold
+				_, ahead := l.Ask(noise(8 << 20))
+				confirm(t, ahead)
+			}
+			chat(t, l, 1, 20, 4000)
+			ring.Stop(2) // a confirmed write can lose one more
+			mustOpen(t, ring, l.Draws)
+		})
 	}
-	chat(t, l, 1, 20, 4000)
-	ring.Stop(7) // a confirmed write can lose one more
-	mustOpen(t, ring, l.Draws)
 }
 
 func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {

@@ -30,12 +30,16 @@ func (s *Store) withIndex(f *file, use func(*index)) {
 	if f.index == nil {
 		s.mu.Unlock()
 		x, err := readIndex(s.path(f, indexSuffix))
-		if err != nil {
-			x = s.rescan(f)
+		saved := err == nil
+		if !saved {
+			x, err = s.rescan(f)
 		}
-		s.mu.Lock()
+		if s.mu.Lock(); err != nil {
+			use(newIndex()) // for this once
+			return
+		}
 		if f.index == nil {
-			f.index, f.saved = x, err == nil
+			f.index, f.saved = x, saved
 		}
 	}
 	if f.saved {

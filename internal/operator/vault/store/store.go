@@ -23,12 +23,13 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
 const (
-	shardsSuffix = ".shards"
+	shardsSuffix = ".shards" // a new shard.Version needs a new suffix, or older code would take it for damage
 	indexSuffix  = ".index"
 )
 
@@ -84,7 +85,9 @@ func Open(dir string) (*Store, error) {
 		s.next = number + 1
 		x, err := readIndex(s.path(f, indexSuffix))
 		if f.saved = err == nil; !f.saved {
-			x = s.rescan(f)
+			if x, err = s.rescan(f); err != nil {
+				return nil, err
+			}
 			f.index = x
 		}
 		f.size, f.shards, f.spans = x.size, x.shards, x.spans()
@@ -121,11 +124,22 @@ func (s *Store) Close() {
 
 // rescan indexes what can be read of a file. It syncs first: a process that
 // crashed may have left shards in the page cache, and they are about to count as stored.
-func (s *Store) rescan(f *file) *index {
+func (s *Store) rescan(f *file) (*index, error) {
 	path := s.path(f, shardsSuffix)
 	_ = syncPath(path) // a disk that cannot sync can still be read from
-	b, _ := os.ReadFile(path)
-	return scan(b)
+	b, err := salvage(path)
+	return scan(b), err
+}
+
+// salvage returns what is left of a file. An error means that nothing is known
+// about it: a wrong owner or a lack of descriptors must not pass for lost shards,
+// or the file would be removed as empty, perhaps on every vault at once.
+func salvage(path string) ([]byte, error) {
+	b, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		err = nil
+	}
+	return b, err
 }
 
 func syncPath(path string) error {

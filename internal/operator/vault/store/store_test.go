@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"maps"
 	"os"
@@ -122,7 +123,9 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	}
 	s = open(t, dir)
 	defer s.Close()
-	s.Scrub(0)
+	if _, _, err := s.Scrub(0); err != nil {
+		t.Fatal(err)
+	}
 	if held, _ := s.Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
 		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
 	}
@@ -141,6 +144,32 @@ func TestAFailedWriteIsNotAcknowledgedAndTheNextGoesOn(t *testing.T) {
 	put(t, s, 2, 3, 5)
 	if got := blocks(s, 2); !slices.Equal(got, []uint64{2}) {
 		t.Errorf("got blocks %v", got)
+	}
+}
+
+func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	put(t, s, 0, 3, 5)
+	s.Close()
+	s = open(t, dir)
+	defer s.Close()
+	path := filepath.Join(dir, "000000000000.shards")
+	err := errors.Join(os.Rename(path, path+".aside"), os.Symlink(path, path), os.Remove(filepath.Join(dir, "000000000000.index")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Open(dir); err == nil {
+		t.Error("the store opened")
+	}
+	if _, _, err := s.Scrub(0); err == nil || len(blocks(s, 2)) > 0 {
+		t.Error("the file was read")
+	}
+	if err := errors.Join(s.SaveIndexes(), s.Prune(func(audit.LaneID) uint64 { return 0 }), os.Rename(path+".aside", path)); err != nil {
+		t.Fatal(err)
+	}
+	if got := blocks(s, 2); len(got) != 3 {
+		t.Errorf("once it can be opened again, it gives blocks %v", got)
 	}
 }
 

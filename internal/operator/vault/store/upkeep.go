@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -68,43 +67,41 @@ func (s *Store) Lanes() map[audit.LaneID]bool {
 // Scrub reads the first file numbered from or higher, and forgets any shard in
 // it that is damaged or gone, so that repair replaces it. It returns how many
 // bytes it read and where to go on, which is 0 after the last file.
-func (s *Store) Scrub(from uint64) (read int64, next uint64) {
+func (s *Store) Scrub(from uint64) (read int64, next uint64, err error) {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	s.mu.Lock()
 	i, _ := s.find(from)
 	if i == len(s.files) {
 		s.mu.Unlock()
-		return 0, 0
+		return 0, 0, nil
 	}
 	f := s.files[i]
 	size, shards := f.size, f.shards
 	s.mu.Unlock()
 
-	if countIntact(s.path(f, shardsSuffix), size) < shards {
-		s.finishActive()
-		x := s.rescan(f)
-		_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start scrubs this file again
-		s.mu.Lock()
-		s.bytes += x.size - f.size
-		f.size, f.shards, f.spans, f.index, f.saved = x.size, x.shards, x.spans(), x, false
-		s.losses++
-		s.mu.Unlock()
+	b, err := salvage(s.path(f, shardsSuffix))
+	walk(b[:min(int64(len(b)), size)], func(*shard.Shard, int, int) { shards-- })
+	if err == nil && shards > 0 {
+		err = s.forgetDamage(f)
 	}
-	return size, f.number + 1
+	return size, f.number + 1, err
 }
 
-// countIntact counts the intact shards in a file's first size bytes.
-func countIntact(path string, size int64) (shards int) {
-	handle, err := os.Open(path)
+// forgetDamage indexes a file afresh. The caller holds upkeep.
+func (s *Store) forgetDamage(f *file) error {
+	s.finishActive()
+	x, err := s.rescan(f)
 	if err != nil {
-		return 0
+		return err
 	}
-	defer handle.Close()
-	b := make([]byte, size)
-	n, _ := io.ReadFull(handle, b)
-	walk(b[:n], func(*shard.Shard, int, int) { shards++ })
-	return shards
+	_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bytes += x.size - f.size
+	f.size, f.shards, f.spans, f.index, f.saved = x.size, x.shards, x.spans(), x, false
+	s.losses++
+	return nil
 }
 
 // Free returns the bytes left on the store's file system, and its size.
