@@ -78,3 +78,23 @@ func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
 		mustOpen(t, ring, l.Draws)
 	}
 }
+
+// A power loss leaves a stripe too short to rebuild. A vault that holds nothing of that lane, and
+// starts after it was closed, must still look for the seal, or its backlog stays for ever.
+func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 5)
+	l := ring.Link(ring.Client(), 1)
+	filler(t, l, 1)
+	closing, _ := l.Cut()
+	closing.Closed = true
+	vaulttest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Puzzled(4) })
+	ring.Wipe(0, 1, 2, 3)
+	ring.Restart(0)
+	vaulttest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
+	if !ring.Puzzled(0) {
+		t.Fatal("it would not look for the seal")
+	}
+	ring.Settled(closing)
+	vaulttest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.Puzzled(0) })
+}

@@ -181,6 +181,11 @@ func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
 		})
 	}
 	_ = workers.Wait() // they return no errors
+	lanes := map[audit.LaneID]bool{}
+	for segment := range r.owed {
+		lanes[segment.Track.Conn.Lane] = true
+	}
+	r.owedLanes.Store(&lanes)
 	r.backlog.Store(int64(len(r.owed)))
 }
 

@@ -51,8 +51,15 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 // are settled, so that it may drop what the cut covers.
 func (v *Vault) Settled(seal *audit.Seal) { v.horizon.pass(seal) }
 
+// Puzzled reports whether the vault holds shards, or lacks some that it cannot rebuild, of a lane
+// that was in no seal that it has been told of. Only such a seal can say that they are not needed.
+func (v *Vault) Puzzled() bool {
+	owed := v.owedLanes.Load()
+	return !v.horizon.knows(v.store.Lanes()) || owed != nil && !v.horizon.knows(*owed)
+}
+
 // followSeals passes every seal from the last settled one on. A closed lane is in
-// no later seal, so it also goes back, for as long as the store has a lane that it has not met.
+// no later seal, so it also goes back, for as long as the vault is puzzled.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 	pass := func(epoch uint64) {
 		for {
@@ -78,7 +85,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 		for ; last < status.Settled && ctx.Err() == nil; last++ {
 			pass(last + 1)
 		}
-		for n := 0; n < lookBack && first > 1 && !v.horizon.knows(v.store.Lanes()); n++ {
+		for n := 0; n < lookBack && first > 1 && v.Puzzled(); n++ {
 			first--
 			pass(first)
 		}

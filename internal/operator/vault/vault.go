@@ -40,11 +40,12 @@ const (
 
 // Vault stores and repairs shards. It knows the audit only through its horizon.
 type Vault struct {
-	self     *node.Self
-	store    *store.Store
-	capacity int64
-	boot     uint64
-	horizon  horizon
+	self      *node.Self
+	store     *store.Store
+	capacity  int64
+	boot      uint64
+	horizon   horizon
+	owedLanes atomic.Pointer[map[audit.LaneID]bool] // of the segments that repair cannot complete
 
 	pruned  atomic.Uint64
 	room    atomic.Int32

@@ -177,3 +177,6 @@ func Eventually(t testing.TB, what string, done func() bool) {
 		}
 	}
 }
+
+// Puzzled reports whether a running vault would go looking for older seals.
+func (r *Ring) Puzzled(number int) bool { return r.nodes[number].vault.Puzzled() }
