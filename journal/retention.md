@@ -1,0 +1,129 @@
+# Retention: a 6+3 code at write
+
+Text that an honest operator loses looks exactly like cheating, so it must be safe before it is released. An hour at the
+reference load is 144 million exchanges and 0.8 TB, of which 3,000 exchanges are ever read. The store is therefore built for
+writing. It must survive lost disks, add little to each request, and take at most 0.75 of the raw text.
+
+All figures are from a 32-core Xeon VM at 2.3 GHz with one virtual disk under all the vaults. **It was badly overloaded
+throughout** (load average 50 to 250). Sizes are exact; times show only which of two things is larger, and not always that.
+
+## Coding at write, or three copies
+
+Both are built. `experiments/retentioncodes` runs the real writer and nine real vaults in one process, with TLS and syncs, and four
+connections that each cut a frame every 2 ms (`go test ./retentioncodes -bench . -benchtime 1x`). A write is confirmed when it can lose
+one more vault: at two of three copies, or at one shard more than the data. Each shard crosses the network once, so bytes sent are bytes
+stored. Ranges are over two runs; the 40,000/s column is one.
+
+| Data + parity | Stored / text | p50 to confirm, ms | p50 with one vault down and one 50-100 ms late | CPU, µs a request at 10,000/s | at 40,000/s | Repair, MB/s | Repair, CPU ms/MB |
+|---|---|---|---|---|---|---|---|
+| three copies | 1.20 | 2.0-2.6 | 77-81 | 286-396 | 138 | 192-279 | 17-23 |
+| 4+2 | 0.61 | 3.0-3.9 | 76-77 | 339-495 | 143 | 37-40 | 62-72 |
+| 7+2 | 0.53 | 4.5-6.5 | 76-77 | 337-507 | 164 | 23-25 | 132-163 |
+| 3+3 | 0.81 | 2.5-3.2 | 2.1-2.6 | 409-428 | 156 | 61-68 | 54-65 |
+| **6+3** | **0.62** | 3.1-3.7 | **3.3-4.4** | 462-468 | 155 | 24-30 | 128-141 |
+| 5+4 | 0.73 | 2.7-2.8 | 2.6-5.1 | 450-531 | 163 | 28-43 | 102-137 |
+
+p99 lay between 11 and 52 ms for every row, in no order: that was the machine.
+
+Three copies win on time: about a millisecond sooner, a little less CPU, and a lost disk is back about four times as fast (eight times the
+rate, twice the bytes). They lose on the one hard limit, by taking 1.2 times the text, and on the network by as much. Coding the copies later would
+bring the size down, and was not built: it pays for three copies and then for the code as well, on every byte, for data that lives half
+an hour on average, and it needs vaults to agree on when the copies may go. Coding at write needs no agreement at all.
+
+The fourth column chose the shape. With two parity shards, a vault that is down leaves none to spare, and every request waits for the
+slowest of the rest. Three copies have the same flaw. (With more vaults than a stripe is wide, new segments avoid a dead vault; the test
+leaves no such room.) So three parity shards: one for the loss that a confirmed write must survive, one for a vault that is down, one for a vault that is
+slow. Of those shapes 3+3 is too large, and 5+4 leaves no margin under 0.75. Fewer than nine vaults get fewer data shards, and take more
+space. More than nine share stripes of nine, so capacity grows with them.
+
+## Compression
+
+The code multiplies by 1.5, so text and metadata must shrink to half. Prompts alone, in blocks of five:
+
+| | Size / text | CPU, µs a request |
+|---|---|---|
+| Huffman only | 0.54 | 16 |
+| S2 | 0.58 | 27 |
+| S2, then Huffman | 0.48 | 33 |
+| zstd fastest, each block alone | 0.39 | 51 |
+| **zstd fastest, 1 MiB of history** | **0.34** | 44 |
+| the same with 256 KiB; with 4 MiB | 0.343; 0.334 | 44; 43 |
+| zstd default, 1 MiB | 0.30 | 56 |
+
+Answers, salts and metadata add about 0.06 to that, so nothing cheaper than zstd fits. A segment is one zstd stream, flushed at each block:
+history makes it smaller and faster too, and a frame of three tokens still finds its words.
+
+| On running processes, as `du` counts | Stored / text |
+|---|---|
+| Reference load, 8,000 requests/s | 0.60 |
+| the same, 1,000/s on one link with 1 s epochs | 0.62-0.66 |
+| the same, 200/s over four links | 0.79 |
+| Paced at 20 tokens/s, 800 requests/s | 0.88 |
+| the same, 200/s | 1.11, and 1.92 before thin frames waited |
+| Prompts of random bytes; of random base64 (in the experiment) | 1.46; 1.17 |
+
+A stripe costs about 300 bytes in headers, nonce, tag and index, however little it holds. That is why **a nearly idle cluster misses both limits**,
+by a few tens of KB a second on each link. At a real model's pace a quiet link made frames of twenty tokens; now a frame that neither begins nor ends an
+answer may wait 10 ms to reach 96. Pieces are stored as columns, since a one-token piece has more metadata than text.
+
+## Finding an exchange with no index of them
+
+A record names a connection and a frame, and frames are stored under their numbers. An exchange's first piece in each segment says where its
+previous piece is, or its request; if there was a previous piece, it also carries the running hashes, so that a frame's leaves need no earlier
+segment of frames. Requests lie in a track of their own, or following one long stream would read everybody's prompts. A reader asks every vault
+and uses the first that suffice, so nobody records where a segment went.
+
+`TAPSEAL_LONG=1 go test -run RevealCost ./internal/operator/vault`, with small exchanges so that they fit the disk:
+
+| Exchanges retained | On disk | 3,000 openings | Live heap, nine vaults and a gateway |
+|---|---|---|---|
+| 1 million | 188 MB | 13.8 s | 56 MB |
+| 10 million | 1,883 MB | 13.2 s | 74 MB |
+
+Memory is not quite constant: it holds about a hundred bytes for each track in each file, and a large store's files are 64 MiB. An opening does cost
+more the longer its stream lasted and the busier its link was, since it reads the link's frames over that time.
+
+## Dropping
+
+Every shard carries a limit, the writer's promise that its segment holds only exchanges numbered below it. A segment is dead once a settled
+cut's oldest open exchange has reached the limit, or the lane is closed, and a file goes when all in it are dead.
+
+The first idea was to go by the highest exchange number *seen* in a segment. That loses data twice over. A segment still being written can be
+behind a settled cut and then grow, compressed against blocks that are gone; and a vault that missed the later blocks underestimates it. Hence a promise made
+up front, lowered to the exact figure by an end mark.
+
+Three mistakes followed, all of which kept too much, and all found by tests that wait for the disk to fall:
+- A file remembered only its last segment's limit, and the last one is nearly always unfinished. Pruning ran thousands of exchanges late.
+- Segments ended by size alone, so one quiet connection kept every file it had touched, with everybody's data. They now end by age as well.
+- The promise was a fixed 4,096 ahead, so a gateway that died on a quiet link kept its last files for hours. It now follows the link's rate.
+
+One that would have lost data was found by reading. A file that could not be opened scanned as empty, and an empty file is dead: a wrong owner
+after a restore would have erased every vault at once. Only a missing file or an I/O error now counts as loss.
+
+With 5 s epochs at 2,000 requests/s, over eight epochs, the disks peaked at 1.32-1.52 epochs' worth and fell to 0.40-0.50. The remainder is the
+time to reveal, and the segments and files that straddle the cut. One long stream keeps all files from its start, so the accord's `max_age` bounds the worst case.
+
+## What shorter epochs would save
+
+The peak is one epoch, plus the time to reveal it, plus the oldest open stream. At 40,000 requests/s the vaults take in 131 MB/s. By arithmetic,
+allowing a minute for the last two:
+
+| Epoch | Peak on disk | To refill one of nine vaults at 27 MB/s |
+|---|---|---|
+| 1 hour | 480 GB | 33 min |
+| 10 minutes | 87 GB | 6 min |
+| 1 minute | 16 GB | 1 min |
+
+Users' text would also be kept for less time, and the chance of catching a cheat depends only on samples an hour. The price is that each reveal
+deadline is a chance for an outage to look like a refusal, and a permanent seal and bundle for each epoch. Ten minutes has most of the gain.
+
+## What missed, and what is not known
+
+- **CPU.** The aim was 50 µs a request; it is about 155 here. Compression is about 40% of that. Most of the rest is per frame, not per byte: nine messages, nine syncs
+  and their wake-ups, about 300 µs for each sync in a vault. Fewer frames are the remedy.
+- **Recycled files.** With nine writers of 15 KB, a sync cost 168-179 µs of CPU on a growing file, 133-159 on a preallocated one and 67-76 on a reused one.
+  Neither is used: space held in reserve is disk that does not fall, and an hour's epoch has nothing to reuse until it ends.
+- **Repair's effect on latency** is bounded by design, at three segments at a time, and no request failed during it. It has not been timed on a quiet machine.
+- **Changing the set of vaults** shifts the ring. Older stripes stay readable, but repair may give one a shard that a neighbour has already, so until their epoch
+  is dropped they can bear one loss fewer.
+- There is one retention key, with no rotation.
