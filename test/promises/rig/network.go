@@ -21,9 +21,9 @@ type network struct {
 	delays [256]atomic.Int64 // by host
 }
 
-const router = "10.77.0.1"
+const router = "10.213.0.1"
 
-func address(host int) string { return fmt.Sprint("10.77.1.", host+1) }
+func address(host int) string { return fmt.Sprint("10.213.1.", host+1) }
 
 func (w *network) build(names []string) error {
 	script := "link set lo up\naddress add " + router + "/32 dev lo\n" +
