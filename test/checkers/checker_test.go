@@ -141,17 +141,18 @@ func TestThreeThousandVerdictsTakeUnderTenSeconds(t *testing.T) {
 // addReplayer starts another for a checker, on one core.
 func (c *trial) addReplayer(checker, number int) {
 	argv := c.Node(fmt.Sprint("replayer-", checker)).Argv
-	c.StartByHand(fmt.Sprintf("replayer-%d-%d", checker, number), slices.Concat([]string{"env", "GOMAXPROCS=1"}, argv, []string{"--monitor=127.0.0.1:0"}))
+	c.StartByHand(fmt.Sprintf("replayer-%d-%d", checker, number), append(argv, "--threads=1", "--monitor=127.0.0.1:0"))
 }
 
 // The three checkers drain the same backlog in turn, with one, two and four replayers.
+// Every challenge is on one long answer, so that replaying is what takes the time.
 func TestThroughputGrowsWithReplayers(t *testing.T) {
 	if onlyLong(t); runtime.NumCPU() < 8 {
 		t.Skip("needs 8 cores")
 	}
 	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")
 	c.Kill("replayer-0", "replayer-1", "replayer-2")
-	clustertest.WaitAnswer(t, c.Links[0], strings.Replace(clustertest.Request("a long answer", 500, false), "nano", "small", 1))
+	clustertest.WaitAnswer(t, c.Links[0], strings.Replace(clustertest.Request("a long answer", 8000, false), "nano", "small", 1))
 	last := c.status().Sealed + 2
 	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
 

@@ -99,7 +99,7 @@ type Replica struct {
 
 // watchReplicas runs apart from watch, so that a paused replica does not make the rest stale.
 func (c *console) watchReplicas(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, 2*refresh) {
+	for ; ctx.Err() == nil; sleep(ctx, refresh) {
 		replicas := slices.Clone(*c.replicas.Load())
 		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 		var wg sync.WaitGroup
