@@ -34,7 +34,7 @@ import (
 // so at most fetchers blobs lie outside openingBytes.
 const (
 	window       = 2048      // challenges taken from the queue whose votes have not been handed on
-	fetchers     = 8         // blobs being fetched
+	fetchers     = 32        // blobs being fetched; a checker judges at most this many in a round trip
 	openingBytes = 128 << 20 // of the blobs being judged
 	keptEpochs   = 4         // whose challenges are remembered
 )
