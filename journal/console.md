@@ -1,0 +1,29 @@
+# The console must not take silence for good news
+
+**The problem.** Inspectors will read one line: is the operator in compliance? The obvious rule is green unless something bad was
+found. That is green when the office is cut off, when two checkers are away, and when a tap is dead, which are the very
+states that a cheat would arrange. Amodo's prototype met the same thing, when a blind tap looked like an idle link.
+
+**The choice.** There are three standings. *Unconfirmed* covers every way of being blind, and is worded so as not to accuse. A known violation
+outranks it. `TestTheStandingIsNeverBetterThanTheEvidence` lists the cases. One was missed at first: a tap that has never started has no
+lane, so it has no gap either, and its timeline was drawn green.
+
+The headline assurance stops at the last closed epoch. Pending challenges count as failures, so including the epoch being checked would make
+the figure leap after every draw, and inspectors would learn to ignore it. An epoch that stays open too long makes the standing unconfirmed instead.
+
+Looking at the pages found what tests did not. A column headed "Bad requests" showed "3%" beside "All 200 match", and read as an accusation.
+It now says "at most", and the page says that it is a limit and not an estimate. Shares are rounded up, never to the nearest.
+
+## Pages are made by the office
+
+| Option | |
+|---|---|
+| An application in the browser, over the API | A build step, a second language, and printing, links and focus to get right by hand. Not built. |
+| **Templates over the API's own values** | Pages and JSON cannot drift apart. Links, the keyboard and printing are the browser's. Fifty lines of script fetch the page again and patch what differs. |
+
+The office keeps one checked summary for each epoch in memory, and rereads only those that can still change. Evidence bundles are fetched
+when somebody opens an epoch. With 8,760 epochs, 64 links and 3,328 outages, the default overview takes 7 ms to make, the whole year 93 ms, and a page of
+epochs 2 ms (`go test -bench . ./internal/office/console`, on a busy 32-core Xeon VM at 2.3 GHz). That is the making of pages from summaries
+already read. Reading a year from the replicas, which happens once at each start, has not been timed.
+
+The picture in the README comes from a real cluster: `go test ./test/console -run SixtyFour -screenshot $PWD/docs/console.png`.
