@@ -1,0 +1,115 @@
+//go:build linux
+
+package promises
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/verify"
+)
+
+// The planted bugs show that the main checks can fail on a real cluster. This shows it for the rest.
+func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
+	lane, before := verify.Lane{Tap: cheatingLink, Number: 1}, time.Now()
+	root, agreed := "01"+strings.Repeat("00", 31), map[string]verify.Reason{"checker-0": 1, "checker-1": 1}
+	bundle := func(n uint64, e verify.Entry, challenges ...verify.Challenge) *verify.Bundle {
+		e.Lane = lane
+		return &verify.Bundle{Seal: verify.Seal{Epoch: n, Previous: verify.Hash{byte(n - 1)}, Root: verify.Hash{byte(n)}, Entries: []verify.Entry{e}}, Challenges: challenges}
+	}
+	ten := verify.Totals{Bytes: 10}
+	second := func(h *history, c verify.Challenge) {
+		h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 5, Size: 6, From: ten, To: ten}, c))
+	}
+	receipt := func(index uint64, size uint32) verify.Receipt {
+		return verify.Receipt{Release: verify.Release{Lane: lane, Index: index, Pieces: 1}, Size: size}
+	}
+	votes := func(h *history, asked time.Time, verdict string, votes map[string]string) {
+		h.sawChallenges(asked, 1, []challengeRow{{"request", verdict, votes}})
+	}
+	for name, test := range map[string]struct {
+		breaks string
+		report func(*history)
+	}{
+		"an answer that was asked for earlier knows less": {"", func(h *history) {
+			h.sawEpochs("replica-1", before, 1, nil)
+			votes(h, before, "pending", nil)
+			h.sawFindings(before, nil)
+		}},
+		"two receipts differ":     {"P1", func(h *history) { h.released(verify.Receipt{Release: verify.Release{Lane: lane, Index: 4, Pieces: 2}}) }},
+		"another record is there": {"P1", func(h *history) { second(h, verify.Challenge{Lane: lane, Index: 4, Votes: agreed, Verdict: 1}) }},
+		"a root changes":          {"P2", func(h *history) { h.sawRoot("replica-1", 1, "other") }},
+		"an epoch is forgotten":   {"P2", func(h *history) { h.sawEpochs("replica-1", time.Now(), 1, nil) }},
+		"a challenge is dropped":  {"P3", func(h *history) { h.sawChallenges(time.Now(), 1, nil) }},
+		"closed too soon":         {"P3", func(h *history) { h.sawSummary("the office", epochRow{Epoch: 2, State: "closed", Challenges: 1}) }},
+		"a verdict is withdrawn": {"P4", func(h *history) {
+			votes(h, time.Now(), "pending", map[string]string{"checker-0": "match", "checker-1": "match"})
+		}},
+		"a vote vanishes": {"P4", func(h *history) {
+			votes(h, time.Now(), "match", map[string]string{"checker-0": "match", "checker-2": "match"})
+		}},
+		"an epoch reopens": {"P4", func(h *history) {
+			h.sawEpochs("replica-1", time.Now(), 1, []epochRow{{Epoch: 1, Root: root, State: "drawn"}})
+		}},
+		"bytes dodge the draw": {"P6", func(h *history) { h.released(receipt(3, 1)) }},
+		"a record is skipped": {"P6", func(h *history) {
+			h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 6, Size: 6, From: ten, To: ten}))
+		}},
+		"a false mismatch": {"P7", func(h *history) {
+			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
+		}},
+		"a false concealment":  {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment"}}) }},
+		"an honest dissent":    {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
+		"a finding is deleted": {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
+		"a cheat passes": {"cheats", func(h *history) {
+			second(h, verify.Challenge{Lane: lane, Record: verify.Record{Ending: 1}, Votes: agreed, Verdict: 1})
+		}},
+	} {
+		r, err := newRecord(t.TempDir(), io.Discard, func() {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer r.close()
+		h := newHistory(r, verify.Hash{}, true)
+		h.released(receipt(4, 10))
+		h.sawBundle(time.Now(), bundle(1, verify.Entry{Size: 5, To: ten}, verify.Challenge{Votes: agreed, Verdict: 1}))
+		h.sawFindings(time.Now(), []findingRow{{Kind: "outage"}})
+		time.Sleep(time.Millisecond) // so that what follows is asked later, by any clock
+		test.report(h)
+		if got, want := r.total("violations"), min(1, len(test.breaks)); got != want || r.total("violations of "+test.breaks) != want {
+			t.Errorf("%s: want only a violation of %q, and got %s", name, test.breaks, r.totals())
+		}
+	}
+}
+
+func TestOnlyACertainAbsenceCounts(t *testing.T) {
+	a := &absences{replicas: 3}
+	now := func() time.Time {
+		time.Sleep(time.Millisecond)
+		defer time.Sleep(time.Millisecond)
+		return time.Now()
+	}
+	want := func(from time.Time, tap string, want bool) {
+		t.Helper()
+		if useless, got := a.useless(from, now(), tap); got != want {
+			t.Errorf("no majority is %v, with %v", got, useless)
+		}
+	}
+	early := now()
+	resume, heal := a.begin("replica-0", "", false), a.begin("replica-1", "tap-0", false)
+	sent := now()
+	want(early, "tap-0", false)
+	want(sent, "tap-0", true)
+	want(sent, "tap-1", false)
+	heal()
+	want(sent, "tap-0", false)
+
+	a.begin("replica-1", "", true)() // it starts, with only one peer to catch up from
+	want(sent, "tap-1", false)
+	sent = now()
+	want(sent, "tap-1", true)
+	resume()
+	want(sent, "tap-1", false)
+}
