@@ -19,7 +19,7 @@ import (
 // was asked for later must not be ignorant of it. One that was asked for earlier may be.
 type history struct {
 	*record
-	cheat bool
+	cheat, withhold bool // as in Config
 
 	mu       sync.Mutex
 	epochs   map[uint64]*epoch
@@ -82,9 +82,9 @@ type findingRow struct {
 	Epoch                              uint64
 }
 
-func newHistory(r *record, accord verify.Hash, cheat bool) *history {
+func newHistory(r *record, accord verify.Hash) *history {
 	return &history{
-		record: r, cheat: cheat, last: verify.Seal{Root: accord},
+		record: r, last: verify.Seal{Root: accord},
 		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingRow]time.Time{},
 	}
 }
@@ -264,10 +264,13 @@ func (h *history) judge(name string, c verify.Challenge) {
 			h.violate("P1", "%s is not the frame that a receipt puts there", name)
 		}
 	}
+	const stop, length, deadlinePassed = 1, 2, 6 // two endings, and a reason
 	// Another model can begin an answer just as the declared one would, but cannot end in its state.
-	const stop, length = 1, 2
 	cheated, whole := h.cheat && c.Lane.Tap == cheatingLink, !c.ByByte && (c.Record.Ending == stop || c.Record.Ending == length)
 	switch outcome := c.Verdict.Outcome(); {
+	case (c.Blob == verify.Hash{}) != (c.Verdict == deadlinePassed):
+		h.violate("P3", "%s has the reveal %x and the votes %v", name, c.Blob, c.Votes)
+	case c.Verdict == deadlinePassed && h.withhold:
 	case outcome == "reveal-missed" || outcome == "mismatch" && !cheated:
 		h.violate("P7", "%s is %s: %v", name, outcome, c.Votes)
 	case outcome == "match" && cheated && whole:

@@ -15,9 +15,9 @@ import (
 func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 	lane, before := verify.Lane{Tap: cheatingLink, Number: 1}, time.Now()
 	root, agreed := "01"+strings.Repeat("00", 31), map[string]verify.Reason{"checker-0": 1, "checker-1": 1}
-	bundle := func(n uint64, e verify.Entry, challenges ...verify.Challenge) *verify.Bundle {
-		e.Lane = lane
-		return &verify.Bundle{Seal: verify.Seal{Epoch: n, Previous: verify.Hash{byte(n - 1)}, Root: verify.Hash{byte(n)}, Entries: []verify.Entry{e}}, Challenges: challenges}
+	bundle := func(n uint64, e verify.Entry, c verify.Challenge) *verify.Bundle {
+		e.Lane, c.Blob = lane, verify.Hash{1}
+		return &verify.Bundle{Seal: verify.Seal{Epoch: n, Previous: verify.Hash{byte(n - 1)}, Root: verify.Hash{byte(n)}, Entries: []verify.Entry{e}}, Challenges: []verify.Challenge{c}}
 	}
 	ten := verify.Totals{Bytes: 10}
 	second := func(h *history, c verify.Challenge) {
@@ -55,7 +55,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		}},
 		"bytes dodge the draw": {"P6", func(h *history) { h.released(receipt(3, 1)) }},
 		"a record is skipped": {"P6", func(h *history) {
-			h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 6, Size: 6, From: ten, To: ten}))
+			h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 6, Size: 6, From: ten, To: ten}, verify.Challenge{Votes: agreed, Verdict: 1}))
 		}},
 		"a false mismatch": {"P7", func(h *history) {
 			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
@@ -72,7 +72,8 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer r.close()
-		h := newHistory(r, verify.Hash{}, true)
+		h := newHistory(r, verify.Hash{})
+		h.cheat = true
 		h.released(receipt(4, 10))
 		h.sawBundle(time.Now(), bundle(1, verify.Entry{Size: 5, To: ten}, verify.Challenge{Votes: agreed, Verdict: 1}))
 		h.sawFindings(time.Now(), []findingRow{{Kind: "outage"}})

@@ -36,6 +36,7 @@ type Config struct {
 	Replicas int
 	Rate     float64  // mean requests a second
 	Cheat    bool     // the last link's gateways serve another model, and the last checker lies
+	Withhold bool     // the vaults withhold some openings, so that deadlines pass among the faults
 	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
 	FailFast bool     // stop at the first violation
 	Out      io.Writer
@@ -114,6 +115,9 @@ func start(c Config, stop func()) (*run, error) {
 	if c.Cheat {
 		flags = append(flags, "--cheat=lying-checker=0.3", "--node-flag=gateway-4=--cheat=other-model=1", "--node-flag=gateway-5=--cheat=other-model=1")
 	}
+	if c.Withhold {
+		flags = append(flags, "--cheat=withhold=0.03")
+	}
 	if !c.FailFast {
 		stop = func() {}
 	}
@@ -132,8 +136,9 @@ func start(c Config, stop func()) (*run, error) {
 	if r.accord, err = verify.ParseAccord(text); err != nil {
 		return nil, err
 	}
-	r.history, r.absences = newHistory(r.record, r.accord.ID, c.Cheat), &absences{replicas: c.Replicas}
-	r.note("seed %d, %d replicas, cheating %v", c.Seed, c.Replicas, c.Cheat)
+	r.history, r.absences = newHistory(r.record, r.accord.ID), &absences{replicas: c.Replicas}
+	r.history.cheat, r.history.withhold = c.Cheat, c.Withhold
+	r.note("seed %d, %d replicas, flags %v", c.Seed, c.Replicas, flags)
 	for _, n := range r.rig.Nodes {
 		n.Start()
 	}

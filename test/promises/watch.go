@@ -222,6 +222,9 @@ func (r *run) checkEnding(ctx context.Context) {
 	if r.Cheat && ctx.Err() == nil && (r.total("challenges: mismatch") == 0 || r.total("findings: dissented") == 0) {
 		r.violate("cheats", "the cheating link or the lying checker was never caught")
 	}
+	if r.Withhold && ctx.Err() == nil && r.total("challenges: reveal-missed") == 0 {
+		r.violate("cheats", "no withheld opening was missed")
+	}
 	for _, n := range r.rig.Role("replica", "vault") {
 		n.End(syscall.SIGTERM)
 		if out, _, exit := r.rig.Ask(ctx, nil, "fsck", "--accord", filepath.Join(r.Dir, "accord.toml"), n.Data); exit != 0 && ctx.Err() == nil {

@@ -28,6 +28,7 @@ var flags struct {
 	Replicas int           `default:"3" enum:"3,5" help:"3 or 5."`
 	Rate     float64       `default:"100" help:"Mean requests a second."`
 	Cheat    bool          `help:"One link serves another model, and one checker lies."`
+	Withhold bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
 	Faults   []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
 	Storm    time.Duration `default:"20s" help:"For how long each round starts faults."`
 	Patience time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
@@ -63,7 +64,7 @@ func soak() (violations int, err error) {
 	fmt.Println("the timeline and the logs are in", dir)
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience, Deadline: flags.Deadline,
-		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Faults: flags.Faults, FailFast: flags.FailFast, Out: os.Stdout,
+		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Faults: flags.Faults, FailFast: flags.FailFast, Out: os.Stdout,
 	})
 	return violations, err
 }

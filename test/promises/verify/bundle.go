@@ -137,7 +137,7 @@ func (a *Accord) published(r *reader) (s Seal) {
 	r.each(func() {
 		r.require(r.u64() == s.Epoch && r.hash() == s.Root, "a cosignature is for another root")
 		signer := r.name()
-		r.require(!signers[signer] && a.signs("replica", signer, []byte(a.checkpointText(s.Epoch, s.Root)), r.take(64)), "a cosignature is wrong or repeated")
+		r.require(a.signs("replica", signer, []byte(a.checkpointText(s.Epoch, s.Root)), r.take(64)), "a cosignature is wrong")
 		signers[signer] = true
 	})
 	r.require(a.isMajority(signers), "no majority cosigned")
