@@ -37,3 +37,18 @@ func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInterruptedTrialMeasuresStreamsThatAreStillOpen(t *testing.T) {
+	c, err := Setup{Binary: clustertest.Binary(t)}.Start(t.Context(), "--taps=1", "--bare", "--pace=2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	trial, err := c.Run(t.Context(), Plan{Rate: 20, Duration: 4 * time.Second, Pace: 2, Interrupt: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if trial.Answered() != 1 || trial.P99().Gap < 400*time.Millisecond {
+		t.Error(trial)
+	}
+}
