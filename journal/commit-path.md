@@ -1,0 +1,87 @@
+# The commit path: a log for each tap, and no leader
+
+**The problem.** Every answer waits until its record is synced on a majority of replicas. That is 40,000 records a second, and losing a
+replica may raise the worst second's p99 by at most 100 ms.
+
+## Which log
+
+Prototypes came first: 64 writers, three replicas, on a shared 32-core machine.
+
+| Option | p99 at 40,000/s, ms | Most records/s | Longest stall with a replica killed, ms |
+|---|---|---|---|
+| etcd, a put for each record | overloaded | 24,000-28,000 | |
+| etcd, a put for each batch | 15-17 | 1.4-1.6 million | 1,232-3,302; tuned, 364-590 |
+| NATS JetStream, always syncing | 21-36 | 1.1-1.4 million | 4,336-5,735 |
+| Tessera's POSIX log, one copy | 83-458 | 67,000-83,000 | |
+| **Lanes**, over gRPC | 9-12 | 3.4-4.0 million | 22-43 |
+
+We expected throughput to decide, and it did not: anything that batches carries the load many times over. The stall decided. A consensus log orders
+writers against each other, and needs an election when its leader dies. Taps need no common order, only a cut now and then. A log with
+one writer has nothing to agree on, so a majority is just the first two answers.
+
+The prototype had no tree, catch-up or fences. The real code is measured by `go run ./commitpath` in `experiments/`, against etcd with a 300 ms
+election timeout (and no TLS, signatures or tree) and against Tessera v1.0.4.
+
+**These runs were on a saturated machine**: a 32-core Xeon VM at 2.3 GHz with one virtual disk, at a load average of 200 to 350 from other work. All
+processes together got 2 to 7 cores, and syncs sometimes stalled for hundreds of milliseconds. Compare rows, and do not quote them. Each cell has two runs of 5 s.
+
+| 64 writers | Records/s | p50, ms | p99, ms | Worst, ms |
+|---|---|---|---|---|
+| Lanes | 40,000 | 24, 44 | 75, 134 | 145, 209 |
+| etcd | 40,000 | 32, 50 | 78, 140 | 129, 205 |
+| Lanes, one replica killed | 40,000 | 19, 22 | 58, 80 | 137, 144 |
+| Lanes, one paused | 40,000 | 18, 24 | 59, 73 | 102, 117 |
+| etcd, leader killed | 40,000 | 25, 42 | 473, 506 | 520, 565 |
+| etcd, leader paused | 40,000 | 25, 29 | 299, 635 | 346, 709 |
+| Lanes, flat out | 1,110,000; 848,000 | 52, 72 | 171, 223 | 303, 369 |
+| etcd, flat out | 1,136,000; 1,185,000 | 56, 57 | 183, 151 | 348, 218 |
+| Tessera, flat out | 37,000; 46,000 | 1,884; 1,614 | 2,064; 1,835 | 3,818; 3,326 |
+| Lanes, offered 25 times that | 975,000; 1,221,000 | 379, 438 | 1,139; 1,163 | 1,393; 1,499 |
+
+Losing a replica does not show in the lanes' figures at all. Flat out they are no faster than etcd, which does less for each record. They
+reached 30 and 19 times Tessera's rate, at about a tenth of its p99, so these runs do not settle the target of 25 times. With 1,024 lanes, 400,000 records a
+second went through, at a p99 of 0.5 to 1.4 s on six or seven cores. Each replica then took 800 MB; gRPC's buffers alone are set to 512 KiB a connection.
+
+## One sync for all lanes
+
+Making one batch from each of 64 lanes durable (`go test -bench . ./internal/lane/disk`, three runs, also busy):
+
+| | Overwriting zeros | Growing the file |
+|---|---|---|
+| A file for each lane | 2.6-2.7 ms | 2.6-2.8 ms |
+| **One journal** | **0.20-0.35 ms** | 0.35-0.75 ms |
+
+So batches go to one journal, in two files that are reused in turn, and from there into each lane's tiles, which are synced only at a checkpoint. Every record is
+written twice, which at the Accord's load is 7 MB a second. In return a lane's records lie together, pruning is deleting files, and memory needs no index:
+each tile starts with the tree's spine, so any hash in a proof is one read away. Finding and proving a sampled byte among five million records took 0.6 to 0.9 ms.
+
+## How many batches in flight
+
+A replica's CPU follows batches. At 40,000 records a second from 64 writers, 55% of it checks Ed25519 signatures and 5% stores records.
+A writer never waits on a timer: while its window is full, records gather into the next batch. We began with a window of two, sure that more in
+flight meant less waiting. With replicas short of CPU it was the opposite: windows of 1, 2 and 4 gave a p50 of 11, 17 and 26 ms. A second batch only joins the queue.
+
+And across a distance a larger window did nearly nothing, because its batches left in a bunch and came back in a bunch. The mean wait for a record a
+millisecond, in simulated time (`go test -v -run Batches ./internal/lane` gives the last row):
+
+| | 40 ms away, idle | 1 ms away, 20 ms of work a batch |
+|---|---|---|
+| Window of 1 | 60 ms | 29 ms |
+| Window of 2 | 59 ms | 45 ms |
+| Window of 4 | 57 ms | 81 ms |
+| **Up to 4, spread over the round trip; 1 while commits take twice the fastest seen** | **45 ms** | **29 ms** |
+
+On real processes the machine's noise hid any difference between this and a window of 1 or 2, and any effect of holding records back for a fixed 5 ms (`--linger 5ms`).
+A replica that lags gets several batches as one, under the last signature.
+
+We kept the signature check, though TLS has already shown that the same key is at the other end. A lane can be sealed only at a signed head. If a dead tap's last
+head were bad, released records could never be drawn, and that has to come out before they are released. Replicas check the running totals for a like reason:
+one false total under a stolen key would stop every later seal or draw.
+
+One surprise in the profile: gRPC's buffer pool has no size between 32 KiB and 1 MiB, and clears all of each buffer. That was 9% of a replica running flat out, and
+is 1% with the sizes in between (`internal/node/buffers.go`).
+
+## When a replica is gone
+
+A writer keeps what is not yet committed, and at most 16,384 committed records (1.4 MB) for a replica that lags. One that falls further behind copies from the others.
+After 1.3 s without a majority the tap refuses. It resumes when the same batches, sent again, commit.
