@@ -18,15 +18,14 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
 // TestCompare runs each trial in a process of its own, since some end it. Run it as root (the
 // full disk is a tmpfs) with TAPSEAL_LONG=1 go test -v ./etcdserver.
 func TestCompare(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") != "1" {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	outcome := regexp.MustCompile(`outcome: (.*)`)
 	cause := regexp.MustCompile(`(?m)"msg":"([^"]*)"|^(panic|fatal error):`)
 	for _, trial := range []struct {

@@ -231,7 +231,7 @@ func persist[T any](ctx context.Context, c *checker, do func() (T, error)) (none
 		if c.fault(err); errors.Is(err, ledger.ErrRejected) {
 			break
 		}
-		sleep(ctx, pause)
+		node.Sleep(ctx, pause)
 	}
 	return none, false
 }
@@ -241,13 +241,6 @@ func (c *checker) fault(err error) {
 	c.faults.Inc()
 	if now := time.Now().Unix(); c.complained.Swap(now) != now {
 		c.self.Log.Warn("a step of checking failed", "error", err)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
 

@@ -70,7 +70,7 @@ func (p *prober) run(ctx context.Context) {
 		// Pick among all links at the rate of a gap, and thin out the picks of healthy ones.
 		a := p.self.Accord()
 		mean := float64(a.Policy.Probe.Duration) / gapHaste / float64(len(a.Names(audit.Tap)))
-		sleep(ctx, time.Duration(rand.ExpFloat64()*mean))
+		node.Sleep(ctx, time.Duration(rand.ExpFloat64()*mean))
 		if links := *p.links.Load(); len(links) > 0 {
 			if link := links[rand.N(len(links))]; link.Gap || rand.N(gapHaste) == 0 {
 				wg.Go(func() { p.probe(ctx, link) })
@@ -85,7 +85,7 @@ func (p *prober) watch(ctx context.Context) {
 		if p.heard.Store(err == nil); err == nil {
 			p.links.Store(&links)
 		}
-		sleep(ctx, 500*time.Millisecond)
+		node.Sleep(ctx, 500*time.Millisecond)
 	}
 }
 
@@ -137,7 +137,7 @@ func (p *prober) insist(ctx context.Context, do func() error) bool {
 		if err := do(); !errors.Is(err, ledger.ErrUnavailable) {
 			return err == nil
 		}
-		sleep(ctx, time.Second)
+		node.Sleep(ctx, time.Second)
 	}
 	return false
 }

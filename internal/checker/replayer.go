@@ -57,7 +57,7 @@ func (r *replayer) run(ctx context.Context, slots int) error {
 			for ctx.Err() == nil {
 				err := r.serveSlot(ctx, checker)
 				r.self.Log.Debug("a slot ended", "error", err)
-				sleep(ctx, 100*time.Millisecond)
+				node.Sleep(ctx, 100*time.Millisecond)
 			}
 		})
 	}

@@ -1,22 +1,16 @@
 package lane
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
-	"strings"
 	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,
 // and requires that random schedules alone notice.
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") == "" {
-		t.Skip("builds and runs the simulation many times; set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"commit at a minority", "sender.go", "held[len(held)/2])", "held[len(held)/2+1])"},
 		{"keep an ack from an old boot", "sender.go", "f.held > 0 && f.boot < id", "false && f.boot < id"},
@@ -36,25 +30,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"name a file before syncing it", "disk/disk.go", "err = d.Sync(draft)", "_ = draft"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
-			file, err := filepath.Abs(p.file)
-			must(t, err)
-			source, err := os.ReadFile(file)
-			must(t, err)
-			if strings.Count(string(source), p.right) != 1 {
-				t.Fatalf("%s should have %q once", p.file, p.right)
-			}
-			broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
-			must(t, os.WriteFile(broken, []byte(strings.Replace(string(source), p.right, p.wrong, 1)), 0o600))
-			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{file: broken}})
-			must(t, err)
-			must(t, os.WriteFile(overlay, replace, 0o600))
-
-			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-timeout=1h", "-run", "^TestSimulation$", ".", fmt.Sprint("-schedules=", longSchedules)).CombinedOutput()
-			caught := regexp.MustCompile(`seed \d+, at .*`).Find(out)
-			if caught == nil {
-				t.Fatalf("not caught:\n%s", out)
-			}
-			t.Logf("%s", caught)
+			longtest.WantCaught(t, p.file, p.right, p.wrong, fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
 }

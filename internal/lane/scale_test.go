@@ -9,13 +9,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // TestALargeStore logs what size costs: five million records, and a year of hourly bundles.
 func TestALargeStore(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") == "" {
-		t.Skip("writes over a gigabyte; set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	const records, bundles, samples = 5_000_000, 365 * 24, 3000
 	r := newRig(t, 3, Hooks{})
 	timed := func(what string, do func()) {

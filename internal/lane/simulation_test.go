@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/lane/blob"
 	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
@@ -29,7 +29,7 @@ const longSchedules = 4000
 // TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
 func TestSimulation(t *testing.T) {
 	n := 24
-	if os.Getenv("TAPSEAL_LONG") != "" {
+	if longtest.On() {
 		n = longSchedules
 	}
 	if *schedules > 0 {

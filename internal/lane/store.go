@@ -77,7 +77,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := s.live(ctx); ctx.Err() == nil {
 			s.report(err)
-			sleep(ctx, time.Second)
+			node.Sleep(ctx, time.Second)
 		}
 	}
 	return nil
@@ -104,7 +104,7 @@ func (s *Store) live(ctx context.Context) error {
 	var workers sync.WaitGroup
 	repeat := func(pause time.Duration, work func() error) {
 		workers.Go(func() {
-			for ; ctx.Err() == nil; sleep(ctx, pause) {
+			for ; ctx.Err() == nil; node.Sleep(ctx, pause) {
 				if err := work(); err != nil {
 					cancel(err)
 				}
@@ -153,7 +153,7 @@ func pace(ctx context.Context, rate int64) func(bytes int64) bool {
 	var owed time.Duration
 	return func(bytes int64) bool {
 		if owed += time.Duration(bytes) * time.Second / time.Duration(rate); owed > tick/5 {
-			sleep(ctx, owed)
+			node.Sleep(ctx, owed)
 			owed = 0
 		}
 		return ctx.Err() == nil

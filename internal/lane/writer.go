@@ -179,7 +179,7 @@ func (w *Writer) follow(ctx context.Context, i int, client pb.LanesClient) {
 	for ctx.Err() == nil {
 		w.converse(ctx, i, client)
 		w.step(func(time.Duration) { w.sender.broke(i) })
-		sleep(ctx, retryAfter)
+		node.Sleep(ctx, retryAfter)
 	}
 }
 
@@ -215,12 +215,5 @@ func (w *Writer) converse(ctx context.Context, i int, client pb.LanesClient) {
 		case <-ctx.Done():
 			return
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
 	}
 }

@@ -117,3 +117,12 @@ func (s *Self) Close() {
 	}
 	clear(s.conns)
 }
+
+// Sleep waits for d, or until ctx ends, and reports whether ctx is still alive.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -71,7 +71,7 @@ func (o *office) follow(ctx context.Context) {
 		if err := o.step(ctx); err != nil && ctx.Err() == nil {
 			o.self.Log.Error("cannot draw", "accepted", o.accepted.Load(), "error", err)
 			o.report(err)
-			sleep(ctx, time.Second)
+			node.Sleep(ctx, time.Second)
 		}
 	}
 }
@@ -168,13 +168,6 @@ func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 		case !errors.Is(err, ledger.ErrNotYet):
 			return err
 		}
-		sleep(ctx, 50*time.Millisecond) // the vault is still answering the epoch before
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+		node.Sleep(ctx, 50*time.Millisecond) // the vault is still answering the epoch before
 	}
 }

@@ -109,7 +109,7 @@ func (l lossy) RecvMsg(m any) error {
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
 	for !done() {
-		if sleep(c.ctx, 20*time.Millisecond); c.ctx.Err() != nil {
+		if node.Sleep(c.ctx, 20*time.Millisecond); c.ctx.Err() != nil {
 			c.t.Fatal("gave up waiting until " + what)
 		}
 	}

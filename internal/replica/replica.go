@@ -128,9 +128,9 @@ func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, 
 			r.self.Log.Info(name + " goes on")
 		}
 		if failing = err != nil; failing {
-			sleep(ctx, tickEvery/2)
+			node.Sleep(ctx, tickEvery/2)
 		}
-		sleep(ctx, pause)
+		node.Sleep(ctx, pause)
 	}
 }
 
@@ -140,13 +140,6 @@ func (r *replica) asSteward(do duty) duty {
 			return nil
 		}
 		return do(ctx, b)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
 

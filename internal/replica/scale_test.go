@@ -12,19 +12,13 @@ import (
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
-// scale returns the first number, or with TAPSEAL_LONG=1 the second.
-func scale(short, long int) int {
-	if os.Getenv("TAPSEAL_LONG") == "1" {
-		return long
-	}
-	return short
-}
-
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
-	epochs, taps := scale(50, 365*24), scale(4, 64)
+	epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
 	w := newWorld(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
 	for _, tap := range w.Accord.Names(audit.Tap) {
 		w.lanes[w.open(tap)].add(1)
@@ -77,11 +71,11 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 }
 
 func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
-	epochs, samples := scale(2, 10), scale(200, 3000)
+	epochs, samples := longtest.Pick(2, 10), longtest.Pick(200, 3000)
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Samples = uint32(samples) })
 	tap, backlog, last := c.tap("tap-0"), 0, uint64(0)
 	for range epochs {
-		last = c.sealed(tap.serve(scale(100, 50_000)))
+		last = c.sealed(tap.serve(longtest.Pick(100, 50_000)))
 		c.drawThrough(last - 1)
 		start := time.Now()
 		c.drawThrough(last)
@@ -108,14 +102,12 @@ func TestABacklogDrainsWithNoneSkippedAndNoneMissed(t *testing.T) {
 }
 
 func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
-	if scale(0, 1) == 0 {
-		t.Skip("a measurement; set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	c := newCluster(t, nodetest.Counts{audit.Tap: 64}, func(p *audit.Policy) { p.Epoch.Duration = time.Second })
 	for _, name := range c.Accord.Names(audit.Tap) {
 		tap := c.tap(name)
 		go func() {
-			for ; c.ctx.Err() == nil; sleep(c.ctx, 20*time.Millisecond) {
+			for ; c.ctx.Err() == nil; node.Sleep(c.ctx, 20*time.Millisecond) {
 				tap.writer.Append(tap.add(12), tap.tally)
 			}
 		}()

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/moment"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 const (
@@ -148,7 +149,7 @@ func (r *replica) seal(ctx context.Context, b book) error {
 		wait += standIn
 	}
 	if wait > 0 {
-		sleep(ctx, min(wait, tickEvery))
+		node.Sleep(ctx, min(wait, tickEvery))
 		return nil
 	}
 	age, edges := r.age(b), b.edges()

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
@@ -24,7 +25,7 @@ import (
 
 var (
 	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
-	schedules = flag.Int("schedules", scale(24, longSchedules), "how many schedules of the simulation to run")
+	schedules = flag.Int("schedules", longtest.Pick(24, longSchedules), "how many schedules of the simulation to run")
 )
 
 const (

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/drill"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/operator/cheat"
 )
 
@@ -223,14 +224,8 @@ func TestADrillOfBypassCatchesEveryCrash(t *testing.T) {
 	}
 }
 
-func long(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") == "" {
-		t.Skip("set TAPSEAL_LONG=1 to run it")
-	}
-}
-
 func TestThreeThousandSamplesCatchOneInAThousand(t *testing.T) {
-	long(t)
+	longtest.Only(t)
 	r := runDrill(t, "other-model=0.001", "--samples=3000", "--epoch=2s", "--epochs=100")[0]
 	if low, high := r.Interval(0.9999); audit.Odds(0.001, 3000) < low || audit.Odds(0.001, 3000) > high {
 		t.Errorf("caught in %d of %d epochs", r.Caught, r.Epochs)
@@ -238,7 +233,7 @@ func TestThreeThousandSamplesCatchOneInAThousand(t *testing.T) {
 }
 
 func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
-	long(t)
+	longtest.Only(t)
 	if r := runDrill(t, "exfiltrate=0.001", "--samples=200", "--epochs=40")[0]; r.ByByte < 35 || r.ByRequest > 15 {
 		t.Errorf("caught by byte in %d epochs of 40, and by request in %d", r.ByByte, r.ByRequest)
 	}
@@ -246,7 +241,7 @@ func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
 
 // The reference load, unlike a drill's, has streams, long answers and changing batches.
 func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
-	long(t)
+	longtest.Only(t)
 	c := clustertest.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
 	c.Run("load", "--rate=3000", "--duration=80s", "--unruly=0.05")
 	for epoch := range len(c.Epochs()) { // a busy machine may have a backlog, which need only shrink

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // crawl lets nodes run for a hundredth of the time.
@@ -52,7 +53,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 				clustertest.NeedIsolation(t)
 			}
 			flags, rate, epochs := []string{"--samples=20"}, "--rate=20", 3
-			if long {
+			if longtest.On() {
 				flags, rate, epochs = []string{"--samples=200", "--taps=4"}, "--rate=300", 7
 			}
 			c := start(t, flags...)
@@ -92,7 +93,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	t.Parallel()
 	backlog, flags := 200, []string{"--samples=50"}
-	if long {
+	if longtest.On() {
 		backlog, flags = 30_000, []string{"--samples=3000", "--epoch=3s", "--deadline=1m"}
 	}
 	c := start(t, flags...)
@@ -120,13 +121,13 @@ func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	if sum.match != sum.challenges || sum.dissents != [3]int{} {
 		t.Errorf("an honest operator got %+v", sum)
 	}
-	if long && memory > 400 {
+	if longtest.On() && memory > 400 {
 		t.Errorf("the checker took %d MiB", memory)
 	}
 }
 
 func TestThreeThousandVerdictsTakeUnderTenSeconds(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	c := start(t, "--samples=3000", "--epoch=10s", "--taps=4")
 	stopLoad := c.StartLoad("--rate=300")
 	lags := c.lags(3)
@@ -147,7 +148,7 @@ func (c *trial) addReplayer(checker, number int) {
 // The three checkers drain the same backlog in turn, with one, two and four replayers.
 // Every challenge is on one long answer, so that replaying is what takes the time.
 func TestThroughputGrowsWithReplayers(t *testing.T) {
-	if onlyLong(t); runtime.NumCPU() < 8 {
+	if longtest.Only(t); runtime.NumCPU() < 8 {
 		t.Skip("needs 8 cores")
 	}
 	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")

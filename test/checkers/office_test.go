@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
@@ -29,7 +30,7 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 		t.Fatal(err)
 	}
 	rounds := 9
-	if long {
+	if longtest.On() {
 		rounds = 60
 	}
 	seen, rng := map[uint64]audit.Draw{}, rand.New(rand.NewPCG(1, 2))

@@ -17,19 +17,12 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-var long = os.Getenv("TAPSEAL_LONG") == "1"
-
-func onlyLong(t *testing.T) {
-	if !long {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
-}
-
 func TestMain(m *testing.M) {
-	if long {
+	if longtest.On() {
 		clustertest.Isolate()
 	}
 	os.Exit(m.Run())

@@ -16,6 +16,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 var screenshot = flag.String("screenshot", "", "write a picture of the overview, with 64 links, to this file")
@@ -189,7 +190,7 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 }
 
 func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") != "1" && *screenshot == "" {
+	if !longtest.On() && *screenshot == "" {
 		t.Skip("set TAPSEAL_LONG=1")
 	}
 	chromium := findChromium(t)

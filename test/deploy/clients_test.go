@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // curl sends a chat request, which must get a whole answer.
@@ -40,9 +41,7 @@ func TestCurlWorks(t *testing.T) {
 }
 
 func TestTheOfficialNpmClientWorks(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") == "" {
-		t.Skip("it downloads a package; set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	t.Parallel()
 	dir := t.TempDir()
 	script := filepath.Join(dir, "client.mjs")

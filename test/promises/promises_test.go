@@ -15,14 +15,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/promises/rig"
 )
-
-func needLong(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") != "1" {
-		t.Skip("needs TAPSEAL_LONG=1")
-	}
-}
 
 // soak runs the command of that name. If the test fails, its folder stays.
 func soak(t *testing.T, flags ...string) (output string, exit int) {
@@ -72,19 +67,19 @@ func TestPromisesHoldThroughOneStorm(t *testing.T) {
 }
 
 func TestPromisesHoldWithThreeReplicas(t *testing.T) {
-	needLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	wantKept(t, "--seed=3", "--duration=10m", "--replicas=3")
 }
 
 func TestPromisesHoldWithFiveReplicasAndCheats(t *testing.T) {
-	needLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	wantKept(t, "--seed=5", "--duration=10m", "--replicas=5", "--cheat")
 }
 
 func TestPromisesHoldWhileDeadlinesPass(t *testing.T) {
-	needLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	wantKept(t, "--seed=7", "--duration=4m", "--withhold", "--deadline=5s")
 }
@@ -132,7 +127,7 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 }
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
-	needLong(t)
+	longtest.Only(t)
 	eachBug(t, func(t *testing.T, patch string, field func(string) []string) {
 		out, exit := soak(t, append(field("Run"), "--bug", patch, "--fail-fast", "--duration=10m")...)
 		if breaks := strings.Join(field("Breaks"), "|"); exit != 1 || !regexp.MustCompile(`VIOLATION (`+breaks+`):`).MatchString(out) {

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // flood takes a tap's place, and returns a function that commits so many records, at no more than
@@ -47,7 +48,7 @@ func (c *trial) peaks(measure func(name string) float64, steps int, f func()) (p
 }
 
 func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 2}, "--epoch=1h")
 	tr := c.startTraffic("--links", c.Links[0])
@@ -63,7 +64,7 @@ func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 }
 
 func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 2}, "--policy=receipt_window=3s")
 	first := c.Chat(1)

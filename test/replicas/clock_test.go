@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // skewedPrefix builds tapseal on a standard library whose wall clock is up to twelve hours out,
@@ -49,7 +50,7 @@ func skewedPrefix(t *testing.T) string {
 
 // Every node has such a clock here, not only the taps.
 func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	const epoch, slack = 2 * time.Second, time.Second
 	prefix := skewedPrefix(t)
 	for _, n := range []int{3, 5} {

@@ -17,16 +17,17 @@ import (
 
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func TestMain(m *testing.M) {
-	if long {
+	if longtest.On() {
 		clustertest.Isolate()
 	}
 	os.Exit(m.Run())
 }
 
-func onlyIsolated(t *testing.T) { clustertest.NeedIsolation(t) }
+func onlyIsolated(t testing.TB) { clustertest.NeedIsolation(t) }
 
 // inGroup returns the prefix of a command that the firewall can tell from others.
 func inGroup(group int) string {

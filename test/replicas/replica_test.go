@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // A fault befalls a replica. What it returns ends the fault, with no repair of any kind.
@@ -77,15 +78,15 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 		name   string
 		fault  fault
 		epochs int // for which it lasts
-		needs  func(*testing.T)
+		needs  func(testing.TB)
 	}{
-		{"none", func(*trial, string) func() { return func() {} }, 8, onlyLong}, // if this fails, the machine is too busy
-		{"old copy", restored, 1, func(*testing.T) {}},
-		{"killed", killed, 8, onlyLong},
-		{"paused", paused, 8, onlyLong},
-		{"wiped", wiped, 3, onlyLong},
-		{"bits flipped at rest", flippedAtRest, 1, onlyLong},
-		{"bits flipped while running", flippedWhileRunning, 3, onlyLong},
+		{"none", func(*trial, string) func() { return func() {} }, 8, longtest.Only}, // if this fails, the machine is too busy
+		{"old copy", restored, 1, func(testing.TB) {}},
+		{"killed", killed, 8, longtest.Only},
+		{"paused", paused, 8, longtest.Only},
+		{"wiped", wiped, 3, longtest.Only},
+		{"bits flipped at rest", flippedAtRest, 1, longtest.Only},
+		{"bits flipped while running", flippedWhileRunning, 3, longtest.Only},
 		{"cut off", cutOff(bothWays), 20, onlyIsolated}, // until its connections time out
 		{"cut off briefly", cutOff(bothWays), 4, onlyIsolated},
 		{"cannot call", cutOff(cannotCall), 8, onlyIsolated},
@@ -177,7 +178,7 @@ func (c *trial) wantServing() {
 }
 
 func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "cut off": cutOff(bothWays), "disks full": diskFull} {
 		t.Run(name, func(t *testing.T) {
@@ -210,7 +211,7 @@ func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 
 // The newest records and roots are on a bare majority. All of those die, and all but one lose them.
 func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 2})
 		remembers, forgetful, behind := c.replicas[0], c.replicas[1:n/2+1], c.replicas[n/2+1:]
@@ -236,7 +237,7 @@ func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
 }
 
 func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 4}, "--restart", "--pace=400")
 		tr := c.startTraffic("--every-release")
@@ -273,7 +274,7 @@ func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
 }
 
 func TestReplicasThatAreAllWipedDoNotStartAgain(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 1})
 	c.waitEpochs(2)

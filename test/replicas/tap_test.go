@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
@@ -88,7 +89,7 @@ func (c *trial) wantOnlyAccused(tap string) {
 }
 
 func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 2}, "--pace=400", "--cheat=bypass")
 		tr := c.startTraffic("--links", c.Links[0]) // the load would take answers with no receipt for wrong
@@ -103,7 +104,7 @@ func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 }
 
 func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 2})
 		tr := c.startTraffic()
@@ -132,7 +133,7 @@ func (c *trial) receipt(link int) *audit.Receipt {
 }
 
 func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 3})
 		tr := c.startTraffic("--links", c.Links[0])
@@ -167,7 +168,7 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 }
 
 func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
-	onlyLong(t)
+	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 4}, "--restart", "--pace=400", "--policy=probe=300ms", "--policy=restart_budget=0")
 		tr := c.startTraffic("--every-release")

@@ -23,16 +23,9 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
 )
-
-var long = os.Getenv("TAPSEAL_LONG") == "1"
-
-func onlyLong(t *testing.T) {
-	if !long {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
-}
 
 // withThreeAndFive runs a test once for each size of cluster.
 func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
@@ -40,7 +33,7 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 	for _, n := range []int{3, 5} {
 		t.Run(fmt.Sprint(n), func(t *testing.T) {
 			if n > 3 {
-				onlyLong(t)
+				longtest.Only(t)
 			}
 			t.Parallel()
 			test(t, n)
@@ -190,7 +183,7 @@ type traffic struct {
 
 func (c *trial) startTraffic(flags ...string) traffic {
 	history, rate := filepath.Join(c.t.TempDir(), "history"), "--rate=40"
-	if long {
+	if longtest.On() {
 		rate = "--rate=300"
 	}
 	tr := traffic{history, c.StartLoad(append([]string{rate, "--seed=1", "--history", history}, flags...)...)}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // A fault harms one vault under load, calls meanwhile, and leaves the vault running.
@@ -94,7 +95,7 @@ func TestAnyOneVaultCanFailUnderLoad(t *testing.T) {
 // The office is away, so all that was served must outlast all the faults. At the end
 // three vaults are gone: every block then needs each shard that the others rebuilt.
 func TestVaultsCanBeLostOneAfterAnother(t *testing.T) {
-	long(t)
+	longtest.Only(t)
 	c := clustertest.Start(t, "--taps=2", "--epoch=4s", "--samples=100")
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=500", "--seed=2", "--long=0.002")

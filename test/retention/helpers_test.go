@@ -5,7 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -15,12 +14,6 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/load"
 )
-
-func long(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") == "" {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
-}
 
 func check(t *testing.T, err error) {
 	t.Helper()

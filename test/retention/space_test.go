@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func wantRatio(t *testing.T, c *clustertest.Cluster, most float64) {
@@ -34,7 +35,7 @@ func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
 }
 
 func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
-	long(t)
+	longtest.Only(t)
 	c := clustertest.Start(t, "--taps=4", "--pace=20", "--epoch=10s")
 	c.Stop("office-0")
 	wantAllAnswered(t, c.Load("--rate=800", "--duration=20s", "--pace=20", "--timeout=2m", "--seed=6"))
@@ -44,7 +45,7 @@ func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 }
 
 func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
-	long(t)
+	longtest.Only(t)
 	const epochs = 8
 	c := clustertest.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
 	stop := c.StartLoad("--rate=2000", "--seed=7")

@@ -11,9 +11,10 @@ import (
 	"sync"
 	"testing"
 	"time"
-)
 
-var long = os.Getenv("TAPSEAL_LONG") == "1"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node"
+)
 
 // A history checks every answer against all that were given before its question was asked.
 type history struct {
@@ -85,7 +86,7 @@ func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
 			t.Parallel()
 			rounds := 12
-			if long {
+			if longtest.On() {
 				rounds = 300
 			}
 			randomFaults(t, n, rounds)
@@ -109,13 +110,13 @@ func randomFaults(t *testing.T, n, rounds int) {
 	for i := range 2 * n {
 		clients.Go(func() {
 			rng := rand.New(rand.NewPCG(uint64(i), 1))
-			for sleep(ctx, 2*time.Millisecond) {
+			for node.Sleep(ctx, 2*time.Millisecond) {
 				record.step(ctx, c.hosts[i%n].member.Load(), rng)
 			}
 		})
 	}
 	rng := rand.New(rand.NewPCG(uint64(n), 2))
-	pause := func() { sleep(ctx, time.Duration(rng.IntN(300))*time.Millisecond) }
+	pause := func() { node.Sleep(ctx, time.Duration(rng.IntN(300))*time.Millisecond) }
 	done := map[string]int{}
 	for range rounds {
 		c.serving(c.hosts...) // so every disk is good again

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -43,7 +44,7 @@ func (m *Member) guard(ctx context.Context) bool {
 			return true
 		}
 		m.setStatus(status{err: fmt.Errorf("%w: starting: %w", ErrUnavailable, err)})
-		if !sleep(ctx, guardRetry) {
+		if !node.Sleep(ctx, guardRetry) {
 			return false
 		}
 	}
@@ -84,7 +85,7 @@ func (m *Member) recoverPromises(ctx context.Context) error {
 	im = im.applyTo(im.commit, nil)
 	im.term, im.vote = max(term, im.term), m.id
 	if err := m.disk.rewrite(im); err != nil {
-		sleep(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
+		node.Sleep(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
 		return err
 	}
 	m.held.Store(&im)

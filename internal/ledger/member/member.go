@@ -226,13 +226,3 @@ func request[T any](ctx context.Context, m *Member, queue chan<- T, req T, done 
 		}
 	}
 }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // Each epoch leaves a seal of 64 lanes, its cosignatures and a freeze behind for ever. Its
@@ -12,9 +14,7 @@ import (
 // since what is deleted leaves no trace either way.
 func TestAYearOfHourlyEpochsStaysSmall(t *testing.T) {
 	const epochs, sealBytes = 365 * 24, 64 * 280
-	if !long {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	c := startCluster(t, 3)
 	leader, followers := c.roles()
 	for e := range epochs {

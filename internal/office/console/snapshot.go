@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 const (
@@ -33,7 +34,7 @@ type snapshot struct {
 // watch keeps the snapshot current. Pages are made from it alone, so no reader can load the replicas
 // except by opening an epoch, and a year of epochs is fetched once.
 func (c *console) watch(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; sleep(ctx, refresh) {
+	for failing := false; ctx.Err() == nil; node.Sleep(ctx, refresh) {
 		next, err := c.snapshot.Load().next(ctx, c.ledger)
 		if err == nil {
 			c.snapshot.Store(next)
@@ -99,7 +100,7 @@ type Replica struct {
 
 // watchReplicas runs apart from watch, so that a paused replica does not make the rest stale.
 func (c *console) watchReplicas(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, refresh) {
+	for ; ctx.Err() == nil; node.Sleep(ctx, refresh) {
 		replicas := slices.Clone(*c.replicas.Load())
 		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 		var wg sync.WaitGroup
@@ -149,11 +150,4 @@ func (b *bundles) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (
 	}
 	b.kept = append(slices.Delete(b.kept, 0, len(b.kept)/keptBundles), keptBundle{bundle, facts})
 	return bundle, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
 }

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 // A webhook posts each finding at least once, oldest first. It lists those that were taken in
@@ -41,7 +43,7 @@ func newWebhook(c *console) (*webhook, error) {
 }
 
 func (h *webhook) run(ctx context.Context) {
-	for pause := refresh; ctx.Err() == nil; sleep(ctx, pause) {
+	for pause := refresh; ctx.Err() == nil; node.Sleep(ctx, pause) {
 		if err := h.deliver(ctx); err == nil {
 			pause = refresh
 		} else if ctx.Err() == nil {

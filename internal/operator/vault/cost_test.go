@@ -2,13 +2,13 @@ package vault_test
 
 import (
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 )
@@ -16,9 +16,7 @@ import (
 // One ring holds a million exchanges and another ten million. They are small, so
 // that all fit in 3 GB; the count is what an index would feel.
 func TestRevealCostAndMemoryDoNotFollowTheEpoch(t *testing.T) {
-	if os.Getenv("TAPSEAL_LONG") == "" {
-		t.Skip("set TAPSEAL_LONG=1")
-	}
+	longtest.Only(t)
 	const samples, perFrame = 3000, 200
 	r := rand.New(rand.NewPCG(1, 2))
 	fill := func(exchanges int) (ring *vaulttest.Ring, drawn []vaulttest.Draw, heap float64) {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -74,14 +75,14 @@ func (r *repair) run(ctx context.Context) {
 			dues, r.owed = r.owed, dues
 		}
 		cursors, more := r.survey(ctx, dues)
-		if !sleep(ctx, inFlight) {
+		if !node.Sleep(ctx, inFlight) {
 			return
 		}
 		r.mend(ctx, dues)
 		if len(r.owed) > maxOwed { // most peers are away, or the disk is full: come this way again
 			clear(r.owed)
 			clear(r.cursors)
-			sleep(ctx, retryEvery*inFlight)
+			node.Sleep(ctx, retryEvery*inFlight)
 			continue
 		}
 		if maps.Copy(r.cursors, cursors); !more && len(cursors) > 0 {

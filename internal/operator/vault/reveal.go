@@ -83,7 +83,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
-		if errors.Is(err, ledger.ErrFrozen) || !sleep(ctx, ledgerRetry) {
+		if errors.Is(err, ledger.ErrFrozen) || !node.Sleep(ctx, ledgerRetry) {
 			return
 		}
 		r.self.Log.Warn("cannot read a draw; trying on", "epoch", epoch, "err", err)
@@ -117,7 +117,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 				work.Go(func() { r.open(ctx, t, place, turns.step(), ready) })
 			}
 		}
-		if !sleep(ctx, turns.step()) {
+		if !node.Sleep(ctx, turns.step()) {
 			return
 		}
 	}
@@ -163,7 +163,7 @@ func (r *revealer) open(ctx context.Context, t *task, first place, step time.Dur
 		if r.failed.Add(1); attempt == 0 {
 			r.self.Log.Warn("cannot open a sample; trying on", "epoch", t.Epoch, "index", t.Index, "err", err)
 		}
-		sleep(ctx, step/2)
+		node.Sleep(ctx, step/2)
 	}
 }
 
@@ -222,7 +222,7 @@ func (r *revealer) post(ctx context.Context, epoch uint64, slow time.Duration, r
 			}
 		}
 		if waiting = again; err != nil {
-			if !sleep(ctx, ledgerRetry) {
+			if !node.Sleep(ctx, ledgerRetry) {
 				return
 			}
 			r.self.Log.Warn("cannot post openings; trying on", "epoch", epoch, "err", err)

@@ -67,7 +67,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			if err == nil {
 				v.Settled(&p.Seal)
 			}
-			if err == nil || !sleep(ctx, ledgerRetry) {
+			if err == nil || !node.Sleep(ctx, ledgerRetry) {
 				return
 			}
 		}
@@ -100,7 +100,7 @@ const lookBack = 256
 func await(ctx context.Context, client *ledger.Client, done func(ledger.Status) bool) (ledger.Status, bool) {
 	for {
 		status, err := client.Await(ctx, done)
-		if err == nil || !sleep(ctx, ledgerRetry) {
+		if err == nil || !node.Sleep(ctx, ledgerRetry) {
 			return status, ctx.Err() == nil
 		}
 	}

@@ -101,7 +101,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 
 func (v *Vault) upkeep(ctx context.Context) {
 	var failing bool
-	for sleep(ctx, upkeepEvery) {
+	for node.Sleep(ctx, upkeepEvery) {
 		epoch := v.horizon.epoch.Load()
 		err := v.store.Prune(v.horizon.oldest)
 		if err == nil {
@@ -118,7 +118,7 @@ func (v *Vault) upkeep(ctx context.Context) {
 
 func (v *Vault) scrub(ctx context.Context) {
 	var next uint64
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); node.Sleep(ctx, pause); {
 		losses := v.store.Stats().Losses
 		read, after, err := v.store.Scrub(next)
 		if next = after; err != nil {
@@ -166,15 +166,4 @@ func (v *Vault) writeFailed(err error) {
 	if room(v.room.Swap(int32(full))) != full {
 		v.self.Log.Error("the disk refused a write", "err", err)
 	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-	case <-timer.C:
-	}
-	return ctx.Err() == nil
 }
