@@ -108,6 +108,7 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),
 		grpc.MaxRecvMsgSize(MaxMessage),
+		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
 		grpc.UnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			ctx, err := admit(ctx, info.FullMethod)
 			if err != nil {
