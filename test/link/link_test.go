@@ -32,6 +32,7 @@ type rig struct {
 	*nodetest.Cluster
 	t            *testing.T
 	url          string
+	nodes        map[string]*node.Self
 	stopReplicas []func()
 	started      chan order
 	cancelled    chan uint64
@@ -98,10 +99,11 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	t.Parallel()
-	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, started: make(chan order, 16), cancelled: make(chan uint64, 16)}
+	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan order, 16), cancelled: make(chan uint64, 16)}
 	run := func(name string, role func(context.Context, *node.Self) error) (stop func()) {
 		ctx, cancel := context.WithCancel(context.Background())
 		self, done := r.Self(name), make(chan error, 1)
+		r.nodes[name] = self
 		go func() { done <- role(ctx, self) }()
 		stop = sync.OnceFunc(func() {
 			if cancel(); <-done != nil {
@@ -282,6 +284,9 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 
 func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
 	r := newRig(t)
+	for _, name := range r.Accord.Names(audit.Replica) { // one that has yet to catch up is no part of a majority
+		nodetest.Eventually(t, name+" to be ready", func() bool { return r.nodes[name].Ready() == nil })
+	}
 	c, o := r.ask(true)
 	r.stopReplicas[0]()
 	o.answer("two", audit.Open)

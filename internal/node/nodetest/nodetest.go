@@ -78,3 +78,14 @@ func (c *Cluster) Self(name string) *node.Self {
 func (c *Cluster) Sign(s audit.Statement, name string) {
 	audit.Sign(c.Accord, s, name, c.Secrets[name].SigningKey())
 }
+
+// Eventually waits until done returns true, and fails the test if that takes
+// a minute. What completes the phrase "waiting for".
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
