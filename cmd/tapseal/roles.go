@@ -89,11 +89,7 @@ func (f roleFlags) publicTLS(n audit.Node) (*tls.Config, error) {
 }
 
 func runBare(ctx context.Context, self *node.Self, options model.Options, publicTLS *tls.Config) error {
-	public, err := url.Parse(self.Node().Public)
-	if err != nil {
-		return err
-	}
-	listener, err := node.Listen(public.Host)
+	listener, err := self.ListenPublic()
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -149,9 +150,9 @@ func BenchmarkHealthy(b *testing.B) {
 		held := ring.Gauge(fullest, "bytes")
 		ring.Wipe(fullest)
 		ring.Restart(fullest)
-		vaulttest.Eventually(b, "repair to begin", func() bool { return ring.Gauge(fullest, "bytes") > 0 })
+		nodetest.Eventually(b, "repair to begin", func() bool { return ring.Gauge(fullest, "bytes") > 0 })
 		began, before := time.Now(), cpu()
-		vaulttest.Eventually(b, "repair to end", func() bool { return ring.Gauge(fullest, "repair_rounds") > 0 })
+		nodetest.Eventually(b, "repair to end", func() bool { return ring.Gauge(fullest, "repair_rounds") > 0 })
 		b.ReportMetric(held/1e6/time.Since(began).Seconds(), "repair-MB/s")
 		b.ReportMetric((cpu()-before).Seconds()*1000/(held/1e6), "repair-cpu-ms/MB")
 	})

@@ -2,15 +2,12 @@ package main
 
 import (
 	"context"
-	"log/slog"
 	"math"
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/bench"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 )
 
 // seal times two epochs of 3,000 samples under the highest load. An epoch is due
@@ -24,7 +21,7 @@ func (t *table) seal(ctx context.Context) error {
 	trial, err := t.trial(ctx, "seal", p, func(c *bench.Cluster) error {
 		ctx, cancel := context.WithTimeout(ctx, 2*p.Duration)
 		defer cancel()
-		self, err := office(c)
+		self, err := c.Dir.As("office-0")
 		if err != nil {
 			return err
 		}
@@ -72,17 +69,4 @@ func (t *table) seal(ctx context.Context) error {
 	t.row("Then to 3,000 verdicts", "under 10 s", slices.Max(judged) < 10*time.Second && verdicts >= 3000,
 		"%.1f s for %d or more; meanwhile p99 was %v", slices.Max(judged).Seconds(), verdicts, trial.P99())
 	return nil
-}
-
-// office returns an identity that the cluster's replicas will answer.
-func office(c *bench.Cluster) (*node.Self, error) {
-	a, err := accord.Load(c.Dir.Accord())
-	if err != nil {
-		return nil, err
-	}
-	secrets, err := accord.LoadSecrets(c.Dir.Key("office-0"))
-	if err != nil {
-		return nil, err
-	}
-	return node.New(a, "office-0", secrets, "", slog.New(slog.DiscardHandler))
 }

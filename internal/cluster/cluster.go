@@ -8,9 +8,13 @@ package cluster
 
 import (
 	"encoding/json"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 // A Dir is the folder of a cluster, or of one host's share of it.
@@ -88,4 +92,17 @@ func writeJSON(path string, v any) error {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+// As returns a second holder of the named node's key, with which to ask the others. The caller closes it.
+func (d Dir) As(name string) (*node.Self, error) {
+	a, err := accord.Load(d.Accord())
+	if err != nil {
+		return nil, err
+	}
+	secrets, err := accord.LoadSecrets(d.Key(name))
+	if err != nil {
+		return nil, err
+	}
+	return node.New(a, name, secrets, "", slog.New(slog.DiscardHandler))
 }

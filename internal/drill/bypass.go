@@ -24,7 +24,7 @@ func (d Drill) bypass(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	defer c.Close()
-	office, err := asOffice(c.Dir)
+	office, err := c.Dir.As("office-0")
 	if err != nil {
 		return nil, err
 	}

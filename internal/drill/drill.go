@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"net/http"
 	"strings"
@@ -18,11 +17,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/bench"
-	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/cheat"
 )
 
@@ -67,7 +63,7 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 		return nil, err
 	}
 	defer c.Close()
-	office, err := asOffice(c.Dir)
+	office, err := c.Dir.As("office-0")
 	if err != nil {
 		return nil, err
 	}
@@ -94,19 +90,6 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 		}
 	}
 	return r, nil
-}
-
-func asOffice(dir cluster.Dir) (*node.Self, error) {
-	a, err := accord.Load(dir.Accord())
-	if err != nil {
-		return nil, err
-	}
-	name := a.Names(audit.Office)[0]
-	secrets, err := accord.LoadSecrets(dir.Key(name))
-	if err != nil {
-		return nil, err
-	}
-	return node.New(a, name, secrets, "", slog.New(slog.DiscardHandler))
 }
 
 // finished waits until all three checkers have voted on an epoch, and returns its evidence.

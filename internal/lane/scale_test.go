@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
 // TestALargeStore logs what size costs: five million records, and a year of hourly bundles.
@@ -50,7 +51,7 @@ func TestALargeStore(t *testing.T) {
 
 	for i := range bundles {
 		data := fmt.Appendf(nil, "%04000d", i)
-		eventually(t, "a bundle is stored", func() bool { _, err := r.stores[0].PutBlobs(t.Context(), Permanent, data); return err == nil })
+		nodetest.Eventually(t, "a bundle is stored", func() bool { _, err := r.stores[0].PutBlobs(t.Context(), Permanent, data); return err == nil })
 	}
 	r.stops[2]()
 	timed(fmt.Sprint("restarting with ", bundles, " small bundles"), restart)

@@ -59,7 +59,7 @@ func (r *rig) start(i int) {
 func (r *rig) ready() {
 	r.t.Helper()
 	for _, s := range r.stores {
-		eventually(r.t, s.self.Name+" catches up", func() bool { return s.Err() == nil })
+		nodetest.Eventually(r.t, s.self.Name+" catches up", func() bool { return s.Err() == nil })
 	}
 }
 
@@ -67,15 +67,6 @@ func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timed out until " + what)
-		}
 	}
 }
 
@@ -101,13 +92,13 @@ func (h *history) more(n int) ([]audit.Record, audit.Tally) {
 func commit(t *testing.T, w *Writer, h *history, n int) {
 	t.Helper()
 	size := w.Append(h.more(n)) + uint64(n)
-	eventually(t, "the records commit", func() bool { return w.Wait(t.Context(), size) == nil })
+	nodetest.Eventually(t, "the records commit", func() bool { return w.Wait(t.Context(), size) == nil })
 }
 
 func (r *rig) cut(replica int, e Edge) audit.Head {
 	r.t.Helper()
 	var heads []audit.Head
-	eventually(r.t, "a cut succeeds", func() bool {
+	nodetest.Eventually(r.t, "a cut succeeds", func() bool {
 		heads, _ = r.stores[replica].Cut(r.t.Context(), []Edge{e})
 		return heads != nil
 	})
@@ -158,7 +149,7 @@ func TestAWriterRefusesWithoutAMajorityAndResumes(t *testing.T) {
 
 	r.start(0)
 	r.start(1)
-	eventually(t, "the writer resumes", func() bool { return w.Err() == nil })
+	nodetest.Eventually(t, "the writer resumes", func() bool { return w.Err() == nil })
 	must(t, w.Wait(t.Context(), 21))
 }
 
@@ -195,7 +186,7 @@ func TestAStoreStartsOverWhenItsFolderVanishes(t *testing.T) {
 	was := r.stores[0].boot.Load()
 	must(t, os.Rename(r.stores[0].self.Dir, filepath.Join(t.TempDir(), "gone")))
 	commit(t, w, h, 1)
-	eventually(t, "it has a new boot", func() bool { b, _ := r.stores[0].ready(); return b != nil && b != was })
+	nodetest.Eventually(t, "it has a new boot", func() bool { b, _ := r.stores[0].ready(); return b != nil && b != was })
 	r.stops[1]()
 	commit(t, w, h, 1)
 }
@@ -206,7 +197,7 @@ func TestAFenceStopsTheWriter(t *testing.T) {
 	commit(t, w, h, 7)
 	head := r.cut(4, Edge{Previous: audit.Head{Lane: firstLane}, Fence: true})
 	w.Append(h.more(1))
-	eventually(t, "the writer hears of it", func() bool { return w.Wait(t.Context(), 8) == ErrFenced })
+	nodetest.Eventually(t, "the writer hears of it", func() bool { return w.Wait(t.Context(), 8) == ErrFenced })
 	if _, committed := w.Sizes(); head.Size != 7 || committed != 7 {
 		t.Fatalf("fenced at %d, with %d committed", head.Size, committed)
 	}
@@ -232,7 +223,7 @@ func TestThousandsOfBlobs(t *testing.T) {
 		t.Fatalf("a blob that was never put gives %v", err)
 	}
 	must(t, r.stores[0].DropBlobs(6))
-	eventually(t, "the bundle is copied", func() bool { return r.stores[2].boot.Load().blobs.Has(Permanent, bundle[0]) })
+	nodetest.Eventually(t, "the bundle is copied", func() bool { return r.stores[2].boot.Load().blobs.Has(Permanent, bundle[0]) })
 	r.stops[0]()
 	r.stops[1]()
 	for i, hash := range hashes {

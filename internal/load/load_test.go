@@ -80,7 +80,7 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 			if err := json.Unmarshal(line, &e); err != nil || bytes.Contains(e.Response, []byte("tapseal-receipt")) {
 				t.Fatalf("%v in %s", err, e.Response)
 			}
-			if _, err := openai.CheckReceipt(c.Accord, e.Request, e.Response, e.Receipt); err != nil {
+			if _, err := openai.NewVerifier(c.Accord).CheckBodies(e.Request, e.Response, e.Receipt); err != nil {
 				t.Fatal(err)
 			}
 		}

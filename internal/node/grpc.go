@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -160,4 +161,13 @@ func Listen(addr string) (net.Listener, error) {
 		host = ""
 	}
 	return net.Listen("tcp", net.JoinHostPort(host, port))
+}
+
+// ListenPublic listens at the URL that the accord gives a tap's clients, or the console's readers.
+func (s *Self) ListenPublic() (net.Listener, error) {
+	u, err := url.Parse(s.Node().Public)
+	if err != nil {
+		return nil, err
+	}
+	return Listen(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
 }

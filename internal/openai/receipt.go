@@ -7,12 +7,6 @@ import (
 	"github.com/tapseal/tapseal/internal/link"
 )
 
-// CheckReceipt checks that a tap of the accord gave the receipt for the bodies of this request and
-// response. Whether the tap's lane holds what it promised is a question for the replicas.
-func CheckReceipt(a *audit.Accord, request, response []byte, receipt string) (*audit.Receipt, error) {
-	return NewVerifier(a).CheckBodies(request, response, receipt)
-}
-
 // A Verifier checks receipts. One signature covers a whole frame, and costs ten times the rest of a
 // check, so it remembers those that it has seen lately. It is safe for concurrent use.
 type Verifier struct {
@@ -30,7 +24,8 @@ func NewVerifier(a *audit.Accord) *Verifier {
 	return &Verifier{accord: a, recent: map[audit.Release]func() error{}}
 }
 
-// CheckBodies is [CheckReceipt].
+// CheckBodies checks that a tap of the accord gave the receipt for the bodies of this request and
+// response. Whether the tap's lane holds what it promised is a question for the replicas.
 func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit.Receipt, error) {
 	q, _, err := ParseRequest(request, int(v.accord.Policy.MaxTokens))
 	if err != nil {

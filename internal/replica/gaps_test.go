@@ -18,7 +18,7 @@ func crashed(t *testing.T) (*world, audit.LaneID) {
 	return w, id
 }
 
-// Half of execution 6: a tap that refuses a probe has served nothing, and the probe says only "dark".
+// A tap that refuses a probe has served nothing, and the probe says only "dark".
 func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
 	w, id := crashed(t)
 	w.probe(0, id, audit.ProbeDark) // the replicas still hear the tap

@@ -93,7 +93,7 @@ func TestTwinsNeverGetTheSameLane(t *testing.T) {
 	}
 }
 
-// The other half of execution 6. The tap signs a head that covers the batch, but never a release.
+// The tap signs a head that covers the batch, but never a release.
 func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 3 * time.Second })
@@ -172,7 +172,6 @@ func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
 	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lane.ErrNoMajority)
 }
 
-// Execution 9.
 func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 4 * time.Second })
@@ -195,7 +194,6 @@ func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
 	c.sealed(release)
 }
 
-// Execution 10.
 func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Overdue.Duration, p.Silence.Duration = 2*time.Second, 4*time.Second })
@@ -220,7 +218,6 @@ func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
 	}
 }
 
-// Execution 14.
 func TestReplicasThatAreAllWipedNeverPublishASecondEpochOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, nil)

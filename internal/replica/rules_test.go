@@ -145,7 +145,6 @@ func TestADrawThatWasHeldUpDoesNotEatTheVaultsTime(t *testing.T) {
 	}
 }
 
-// Execution 13.
 func TestAnOfficeBackFromAnOutageCannotDrawEveryEpochAtOnce(t *testing.T) {
 	w := newWorld(t, 1)
 	lane := w.lanes[w.open("tap-0")]
@@ -168,7 +167,6 @@ func TestAnOfficeBackFromAnOutageCannotDrawEveryEpochAtOnce(t *testing.T) {
 	w.wantFindings(audit.DrawOverdue)
 }
 
-// Execution 7.
 func TestTheOperatorCannotRevealToOnlyOneChecker(t *testing.T) {
 	w := newWorld(t, 1)
 	epoch := w.drawn()
@@ -192,7 +190,6 @@ func TestTheOperatorCannotRevealToOnlyOneChecker(t *testing.T) {
 	}
 }
 
-// Execution 8.
 func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	w := newWorld(t, 1)
 	epoch := w.drawn()
@@ -220,7 +217,6 @@ func TestLedgerTimeNeitherCountsAnOutageNorRunsTwice(t *testing.T) {
 	}
 }
 
-// Execution 2.
 func TestAVoteValidatedBeforeAPauseCannotLandAfterTheArchive(t *testing.T) {
 	w := newWorld(t, 1)
 	epoch := w.drawn()

@@ -12,7 +12,6 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
-	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -41,11 +40,7 @@ type tap struct {
 
 // Run serves the tap's link until ctx ends.
 func Run(ctx context.Context, self *node.Self, opts Options) error {
-	public, err := url.Parse(self.Node().Public)
-	if err != nil {
-		return err
-	}
-	listener, err := node.Listen(public.Host)
+	listener, err := self.ListenPublic()
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ import (
 func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--epoch=500ms", "--samples=10")
-	office, data, old := c.as("office-0"), c.Node("office-0").Data, filepath.Join(t.TempDir(), "old")
+	office, data, old := c.As("office-0"), c.Node("office-0").Data, filepath.Join(t.TempDir(), "old")
 	stopLoad := c.StartLoad("--rate=20")
 	c.await("a draw", func(s ledger.Status) bool { return s.Drawn > 0 })
 	c.Kill("office-0")
@@ -105,7 +105,7 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 	for b = c.bundle(last); len(b.Challenges) == 0 || len(b.Challenges[0].Votes) != 2; {
 		b = c.bundle(b.Draw.Epoch - 1)
 	}
-	office, seal, epoch := c.as("office-0"), &b.Published.Seal, b.Draw.Epoch
+	office, seal, epoch := c.As("office-0"), &b.Published.Seal, b.Draw.Epoch
 	want := func(what string, err, want error) {
 		t.Helper()
 		if !errors.Is(err, want) {
@@ -113,7 +113,7 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 		}
 	}
 	draw := func(as string, seal *audit.Seal, secret audit.Key) error {
-		d, err := ledger.New(c.as(as)).Draw(ctx, must(audit.NewDraw(office.Accord(), seal, secret)))
+		d, err := ledger.New(c.As(as)).Draw(ctx, must(audit.NewDraw(office.Accord(), seal, secret)))
 		if err == nil && *d != b.Draw {
 			t.Errorf("epoch %d got a second draw", epoch)
 		}
@@ -131,8 +131,8 @@ func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 	blob := b.Challenges[0].Reveal.Blob
 	vote := func(signer, sender string, v audit.Vote) error {
 		v.Reason = audit.TextDiffers
-		c.as(signer).Sign(&v)
-		results, err := ledger.New(c.as(sender)).Submit(ctx, &v)
+		c.As(signer).Sign(&v)
+		results, err := ledger.New(c.As(sender)).Submit(ctx, &v)
 		return errors.Join(append(results, err)...)
 	}
 	want("a vote in an undrawn epoch", vote("checker-2", "checker-2", audit.Vote{Epoch: last + 1000, Blob: blob}), ledger.ErrRejected)

@@ -3,7 +3,6 @@ package checkers
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"regexp"
 	"slices"
@@ -13,12 +12,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
 )
 
 func TestMain(m *testing.M) {
@@ -39,7 +35,7 @@ type trial struct {
 func start(t *testing.T, flags ...string) *trial {
 	t.Helper()
 	c := &trial{Cluster: clustertest.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
-	c.ledger = ledger.New(c.as("office-0"))
+	c.ledger = ledger.New(c.As("office-0"))
 	return c
 }
 
@@ -48,14 +44,6 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
-}
-
-// as returns a second holder of a node's key.
-func (c *trial) as(name string) *node.Self {
-	dir := cluster.Dir(c.Dir)
-	self := must(node.New(must(accord.Load(dir.Accord())), name, must(accord.LoadSecrets(dir.Key(name))), "", slog.New(slog.DiscardHandler)))
-	c.t.Cleanup(self.Close)
-	return self
 }
 
 // ask repeats a question until the ledger answers it.

@@ -271,7 +271,7 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 	}
 	o.answer("yes", audit.Stop)
 	resp, body := c.rest()
-	if _, err := openai.CheckReceipt(r.Accord, []byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
+	if _, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
 		t.Error(err)
 	}
 

@@ -70,7 +70,7 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
 	c := clustertest.Start(t, "--vaults=3")
-	office := impersonate(t, c, "office-0")
+	office := c.As("office-0")
 	for _, method := range allMethods(t) {
 		if slices.Contains(allowed, method) {
 			continue
@@ -102,7 +102,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 	epoch := drawnEpoch(t, c)
 	c.WaitClosed(int(epoch))
 
-	office, checker := impersonate(t, c, "office-0"), impersonate(t, c, "checker-0")
+	office, checker := c.As("office-0"), c.As("checker-0")
 	a, asOffice := office.Accord(), ledger.New(office)
 	reveal := must(asOffice.Reveals(t.Context(), epoch))[0]
 	sample := must(asOffice.Challenges(t.Context(), epoch)).Samples[reveal.Index]
@@ -114,7 +114,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 		t.Fatal("a checker cannot read the opening either")
 	}
 	for _, self := range []string{"office-0", "replica-0"} {
-		s := impersonate(t, c, self).Secrets
+		s := c.As(self).Secrets
 		for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
 			if _, err := link.DecryptOpening(a, key, sample, blob); err == nil {
 				t.Errorf("a key of %s decrypts an opening", self)
@@ -128,7 +128,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, "--vaults=3", "--policy=probe=1000h")
-	office := impersonate(t, c, "office-0")
+	office := c.As("office-0")
 	a, body := office.Accord(), question(`"seed":1,`)
 	request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
 	if err != nil {

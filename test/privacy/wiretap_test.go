@@ -3,7 +3,6 @@ package privacy
 import (
 	"crypto/tls"
 	"io"
-	"log/slog"
 	"net"
 	"strings"
 	"sync"
@@ -20,14 +19,6 @@ func must[T any](v T, err error) T {
 		panic(err)
 	}
 	return v
-}
-
-// impersonate returns the named node's identity, from its key file.
-func impersonate(t *testing.T, c *clustertest.Cluster, name string) *node.Self {
-	dir := cluster.Dir(c.Dir)
-	self := must(node.New(must(accord.Load(dir.Accord())), name, must(accord.LoadSecrets(dir.Key(name))), "", slog.New(slog.DiscardHandler)))
-	t.Cleanup(self.Close)
-	return self
 }
 
 // A wiretap holds every node's key, and so can sit inside their mutual TLS. It
@@ -57,7 +48,7 @@ func (f *flow) Write(p []byte) (int, error) {
 func newWiretap(t *testing.T, c *clustertest.Cluster, names ...string) *wiretap {
 	w := &wiretap{selves: map[string]*node.Self{}}
 	for _, n := range must(accord.Load(cluster.Dir(c.Dir).Accord())).Nodes {
-		w.selves[n.Name] = impersonate(t, c, n.Name)
+		w.selves[n.Name] = c.As(n.Name)
 	}
 	for _, name := range names {
 		// The same port on another loopback address is sure to be free.

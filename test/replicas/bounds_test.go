@@ -17,7 +17,7 @@ import (
 // 100,000 a second. They are heartbeats, which cost a replica what any record does and are never drawn.
 func (c *trial) flood(tap string) func(records int) {
 	c.Kill(tap)
-	self := c.as(tap)
+	self := c.As(tap)
 	id, err := ledger.New(self).OpenLane(c.t.Context())
 	c.must(err)
 	w := lane.NewWriter(c.t.Context(), self, id)
@@ -53,7 +53,7 @@ func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 	c := start(t, shape{replicas: 3, taps: 2}, "--epoch=1h")
 	tr := c.startTraffic("--links", c.Links[0])
 	commit := c.flood("tap-1")
-	resident := func(name string) float64 { return c.metric(name, "process_resident_memory_bytes") }
+	resident := func(name string) float64 { return c.Metric(name, "process_resident_memory_bytes") }
 	early := c.peaks(resident, 10, func() { commit(100_000) })
 	late := c.peaks(resident, 40, func() { commit(100_000) })
 	c.wantNoFailure(tr)

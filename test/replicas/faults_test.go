@@ -27,8 +27,6 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func onlyIsolated(t testing.TB) { clustertest.NeedIsolation(t) }
-
 // inGroup returns the prefix of a command that the firewall can tell from others.
 func inGroup(group int) string {
 	if !clustertest.Isolated {

@@ -87,14 +87,14 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 		{"wiped", wiped, 3, longtest.Only},
 		{"bits flipped at rest", flippedAtRest, 1, longtest.Only},
 		{"bits flipped while running", flippedWhileRunning, 3, longtest.Only},
-		{"cut off", cutOff(bothWays), 20, onlyIsolated}, // until its connections time out
-		{"cut off briefly", cutOff(bothWays), 4, onlyIsolated},
-		{"cannot call", cutOff(cannotCall), 8, onlyIsolated},
-		{"cannot be called", cutOff(cannotBeCalled), 8, onlyIsolated},
-		{"unheard", cutOff(unheard), 8, onlyIsolated},
-		{"cut off from the taps", cutOff(fromTaps), 12, onlyIsolated},
-		{"disk full", diskFull, 8, onlyIsolated},
-		{"restarted on a full disk", restartedOnAFullDisk, 5, onlyIsolated},
+		{"cut off", cutOff(bothWays), 20, clustertest.NeedIsolation}, // until its connections time out
+		{"cut off briefly", cutOff(bothWays), 4, clustertest.NeedIsolation},
+		{"cannot call", cutOff(cannotCall), 8, clustertest.NeedIsolation},
+		{"cannot be called", cutOff(cannotBeCalled), 8, clustertest.NeedIsolation},
+		{"unheard", cutOff(unheard), 8, clustertest.NeedIsolation},
+		{"cut off from the taps", cutOff(fromTaps), 12, clustertest.NeedIsolation},
+		{"disk full", diskFull, 8, clustertest.NeedIsolation},
+		{"restarted on a full disk", restartedOnAFullDisk, 5, clustertest.NeedIsolation},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			test.needs(t)
@@ -108,7 +108,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 				switch test.name {
 				case "none", "bits flipped while running":
 				case "disk full": // its ledger may live on in the space that old blobs give up
-					if c.askRoots(victim) && c.metric(victim, "tapseal_lanes_disk_full") != 1 {
+					if c.askRoots(victim) && c.Metric(victim, "lanes_disk_full") != 1 {
 						t.Error("the replica has not noticed")
 					}
 				default:
@@ -142,7 +142,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 func (c *trial) waitConnected(name string) {
 	for _, tap := range c.Nodes("tap") {
 		clustertest.Eventually(c.t, tap.Name+" to hear from "+name, func() bool {
-			return c.metric(tap.Name, "tapseal_tap_replicas_in_step") == float64(len(c.replicas))
+			return c.Metric(tap.Name, "tap_replicas_in_step") == float64(len(c.replicas))
 		})
 	}
 }
@@ -183,7 +183,7 @@ func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "cut off": cutOff(bothWays), "disks full": diskFull} {
 		t.Run(name, func(t *testing.T) {
 			if name == "cut off" || name == "disks full" {
-				onlyIsolated(t)
+				clustertest.NeedIsolation(t)
 			}
 			withThreeAndFive(t, func(t *testing.T, n int) {
 				c := start(t, shape{replicas: n, taps: 2, smallDisks: name == "disks full"})
@@ -258,7 +258,7 @@ func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
 
 // Whoever can stop the sealing, but not the commits, must not get to serve unaudited.
 func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
-	onlyIsolated(t)
+	clustertest.NeedIsolation(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 2}, "--policy=overdue=3s")
 	tr := c.startTraffic()

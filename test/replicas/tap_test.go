@@ -40,7 +40,7 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 1}, "--pace=20", "--policy=gap_budget=1s")
 		history := filepath.Join(t.TempDir(), "history")
 		tr := traffic{history, c.StartLoad("--rate=40", "--seed=1", "--history", history, "--every-release", "--unstreamed=0")}
-		clustertest.Eventually(t, "streams to be open", func() bool { return c.metric("tap-0", "tapseal_tap_open_exchanges") >= 60 })
+		clustertest.Eventually(t, "streams to be open", func() bool { return c.Metric("tap-0", "tap_open_exchanges") >= 60 })
 		c.Kill("tap-0")
 		c.waitFinding(audit.TapSilent, "tap-0")
 		c.waitEpochs(2)
@@ -73,7 +73,7 @@ func (c *trial) wantConcealment(cause audit.Cause, tap string) {
 	clustertest.Must(c.t, verify...)
 
 	f.Subject = "tap-0" // and not even a replica can pin it on another tap
-	c.as(f.Signer).Sign(&f)
+	c.As(f.Signer).Sign(&f)
 	c.must(os.WriteFile(path, audit.Marshal(&f), 0o644))
 	if result := clustertest.Run(c.t, verify...); result.Exit != 1 {
 		c.t.Errorf("forged evidence: %+v", result)
@@ -109,7 +109,7 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 2})
 		tr := c.startTraffic()
 		receipt := c.receipt(1)
-		clone := lane.NewWriter(t.Context(), c.as("tap-1"), receipt.Release.Lane)
+		clone := lane.NewWriter(t.Context(), c.As("tap-1"), receipt.Release.Lane)
 		totals := audit.Totals{Bytes: 9}
 		clone.Append([]audit.Record{{Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: audit.Hash{1}, Totals: totals}}, audit.Tally{Totals: totals, Oldest: 1})
 		c.wantConcealment(audit.LaneForked, "tap-1")
@@ -154,7 +154,7 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 		} {
 			tap, r := fmt.Sprint("tap-", link), c.receipt(link)
 			forge(&r.Release)
-			c.as(tap).Sign(&r.Release)
+			c.As(tap).Sign(&r.Release)
 			if exit := complain(r); exit != 1 {
 				t.Errorf("a complaint about %s: exit status %d", tap, exit)
 			}

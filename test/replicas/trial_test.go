@@ -1,17 +1,13 @@
 package replicas
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
-	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -24,7 +20,6 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
 )
 
 // withThreeAndFive runs a test once for each size of cluster.
@@ -80,7 +75,7 @@ func start(t *testing.T, s shape, flags ...string) *trial {
 	var err error
 	c.accord, err = accord.Load(cluster.Dir(c.Dir).Accord())
 	c.must(err)
-	c.ledger = ledger.New(c.as("office-0"))
+	c.ledger = ledger.New(c.As("office-0"))
 
 	var watchers sync.WaitGroup
 	t.Cleanup(watchers.Wait)
@@ -99,16 +94,6 @@ func (c *trial) must(err error) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-}
-
-// as returns an identity with a node's key.
-func (c *trial) as(name string) *node.Self {
-	secrets, err := accord.LoadSecrets(cluster.Dir(c.Dir).Key(name))
-	c.must(err)
-	self, err := node.New(c.accord, name, secrets, "", slog.New(slog.DiscardHandler))
-	c.must(err)
-	c.t.Cleanup(self.Close)
-	return self
 }
 
 func (c *trial) published() int {
@@ -150,26 +135,11 @@ func (c *trial) waitEpochs(n int) {
 	clustertest.Eventually(c.t, fmt.Sprint("epoch ", want), func() bool { return c.published() >= want })
 }
 
-func (c *trial) metric(name, metric string) float64 {
-	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(c.Node(name).Monitor + "/metrics")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if text, ok := strings.CutPrefix(lines.Text(), metric+" "); ok {
-			value, _ := strconv.ParseFloat(text, 64)
-			return value
-		}
-	}
-	return 0
-}
-
 // leader returns the replica that leads the ledger, and so has most to lose, and the others.
 func (c *trial) leader() (leader string, others []string) {
 	i := -1
 	clustertest.Eventually(c.t, "a leader", func() bool {
-		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.metric(name, "tapseal_member_leader") == 1 })
+		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.Metric(name, "member_leader") == 1 })
 		return i >= 0
 	})
 	return c.replicas[i], slices.Delete(slices.Clone(c.replicas), i, i+1)

@@ -49,7 +49,7 @@ var faults = []fault{
 				scribble(file)
 			}
 			meanwhile()
-			return gauge(c, name, "vault_damaged_files") > 0
+			return c.Metric(name, "vault_damaged_files") > 0
 		})
 		clustertest.Eventually(t, "every file to be scrubbed", func() bool {
 			return clustertest.Run(t, "fsck", "--accord", filepath.Join(c.Dir, "accord.toml"), c.Node(name).Data).Exit == 0
@@ -57,7 +57,7 @@ var faults = []fault{
 	}},
 	{"full", func(t *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
 		c.RestartWith(name, "--capacity=1")
-		clustertest.Eventually(t, name+" to be full", func() bool { return gauge(c, name, "vault_room") == 2 })
+		clustertest.Eventually(t, name+" to be full", func() bool { return c.Metric(name, "vault_room") == 2 })
 		meanwhile()
 		c.Restart(name)
 	}},

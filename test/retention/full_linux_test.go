@@ -19,7 +19,7 @@ func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
 		check(t, unix.Prlimit(c.Node(vault(0)).PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
 	}
 	limit(10)
-	clustertest.Eventually(t, "a write to fail", func() bool { return gauge(c, vault(0), "vault_room") == 2 })
+	clustertest.Eventually(t, "a write to fail", func() bool { return c.Metric(vault(0), "vault_room") == 2 })
 	awaitTraffic(t, c, 50)
 	wantAllAnswered(t, stop())
 

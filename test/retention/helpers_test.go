@@ -2,12 +2,8 @@ package retention
 
 import (
 	"fmt"
-	"io"
 	"io/fs"
-	"net/http"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -24,27 +20,10 @@ func check(t *testing.T, err error) {
 
 func vault(i int) string { return fmt.Sprint("vault-", i) }
 
-// gauge reads a node's metric, named without the common prefix. It is 0 if the node does not answer.
-func gauge(c *clustertest.Cluster, node, name string) float64 {
-	response, err := http.Get(c.Node(node).Monitor + "/metrics")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body)
-	for line := range strings.Lines(string(text)) {
-		if value, ok := strings.CutPrefix(line, "tapseal_"+name+" "); ok {
-			v, _ := strconv.ParseFloat(strings.TrimSpace(value), 64)
-			return v
-		}
-	}
-	return 0
-}
-
 // total sums a metric over a role's nodes.
 func total(c *clustertest.Cluster, role, name string) (sum float64) {
 	for _, n := range c.Nodes(role) {
-		sum += gauge(c, n.Name, name)
+		sum += c.Metric(n.Name, name)
 	}
 	return sum
 }
@@ -67,9 +46,9 @@ func disk(c *clustertest.Cluster) (bytes float64) {
 // awaitRepair waits until a vault has compared itself with its peers afresh, and lacks nothing.
 func awaitRepair(t *testing.T, c *clustertest.Cluster, name string) {
 	t.Helper()
-	rounds := gauge(c, name, "vault_repair_rounds")
+	rounds := c.Metric(name, "vault_repair_rounds")
 	clustertest.Eventually(t, "the repair of "+name, func() bool {
-		return gauge(c, name, "vault_repair_rounds") >= rounds+2 && gauge(c, name, "vault_repair_backlog") == 0
+		return c.Metric(name, "vault_repair_rounds") >= rounds+2 && c.Metric(name, "vault_repair_backlog") == 0
 	})
 }
 

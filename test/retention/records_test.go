@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"strings"
 	"sync"
@@ -16,8 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/model"
@@ -78,7 +75,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	clients.Wait()
 	awaitEpochs(t, c, 3)
 
-	office, reader, replica := identity(t, c, "office-0"), identity(t, c, vault(2)), identity(t, c, "replica-1")
+	office, reader, replica := c.As("office-0"), c.As(vault(2)), c.As("replica-1")
 	book, stored := ledger.New(office), disk(c)
 	endings, spanning, frames := map[audit.Ending]int{}, 0, 0
 	status, err := book.Status(t.Context())
@@ -115,7 +112,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 		check(t, err)
 		clustertest.Eventually(t, "the draw", func() bool { _, err := book.Draw(t.Context(), draw); return err == nil })
 		for _, i := range []int{0, 2, 3, 4} {
-			clustertest.Eventually(t, "pruning", func() bool { return gauge(c, vault(i), "vault_pruned_epoch") >= float64(epoch) })
+			clustertest.Eventually(t, "pruning", func() bool { return c.Metric(vault(i), "vault_pruned_epoch") >= float64(epoch) })
 		}
 	}
 
@@ -154,19 +151,6 @@ func ask(ctx context.Context, link, body string, patience time.Duration) {
 	if err != nil || response.StatusCode != http.StatusOK {
 		time.Sleep(50 * time.Millisecond)
 	}
-}
-
-// identity lets the test call others as one of the cluster's nodes.
-func identity(t *testing.T, c *clustertest.Cluster, name string) *node.Self {
-	dir := cluster.Dir(c.Dir)
-	a, err := accord.Load(dir.Accord())
-	check(t, err)
-	secrets, err := accord.LoadSecrets(dir.Key(name))
-	check(t, err)
-	self, err := node.New(a, name, secrets, "", slog.New(slog.DiscardHandler))
-	check(t, err)
-	t.Cleanup(self.Close)
-	return self
 }
 
 // record fetches one record of a lane, as a replica would from another.

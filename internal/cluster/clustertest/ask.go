@@ -1,15 +1,22 @@
 package clustertest
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 // A Result is what a command printed, and its exit status.
@@ -182,4 +189,29 @@ func (c *Cluster) Receipts(history string) map[string]int {
 		counts[row.Status]++
 	}
 	return counts
+}
+
+// As returns a second holder of a node's key.
+func (c *Cluster) As(name string) *node.Self {
+	c.t.Helper()
+	self, err := cluster.Dir(c.Dir).As(name)
+	c.check(err)
+	c.t.Cleanup(self.Close)
+	return self
+}
+
+// Metric reads a node's metric, named without the prefix "tapseal_". It is 0 if the node does not answer.
+func (c *Cluster) Metric(node, name string) float64 {
+	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(c.Node(node).Monitor + "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if text, ok := strings.CutPrefix(strings.TrimPrefix(lines.Text(), "tapseal_"), name+" "); ok {
+			value, _ := strconv.ParseFloat(text, 64)
+			return value
+		}
+	}
+	return 0
 }

@@ -79,13 +79,12 @@ func (c *Cluster) Sign(s audit.Statement, name string) {
 	audit.Sign(c.Accord, s, name, c.Secrets[name].SigningKey())
 }
 
-// Eventually waits until done returns true, and fails the test if that takes
-// a minute. What completes the phrase "waiting for".
+// Eventually waits until done returns true, and fails the test if that takes a minute.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
+			t.Fatalf("gave up waiting: %s", what)
 		}
 	}
 }

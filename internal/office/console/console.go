@@ -16,9 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"html/template"
-	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -75,11 +73,14 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	if o.Token != "" && len(o.Token) < shortestToken {
 		return fmt.Errorf("the console's token could be guessed: use at least %d random characters", shortestToken)
 	}
-	l, err := listen(self.Node().Public, o.TLS)
+	l, err := self.ListenPublic()
 	if err != nil {
 		return fmt.Errorf("the console: %w", err)
 	}
 	defer l.Close()
+	if o.TLS != nil {
+		l = tls.NewListener(l, o.TLS)
+	}
 	c := newConsole(self, o, alarm)
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().read.Unix(), 0))
@@ -105,18 +106,6 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 		return err
 	}
 	return nil
-}
-
-func listen(public string, config *tls.Config) (net.Listener, error) {
-	u, err := url.Parse(public)
-	if err != nil {
-		return nil, err
-	}
-	l, err := node.Listen(net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)))
-	if err != nil || config == nil {
-		return l, err
-	}
-	return tls.NewListener(l, config), nil
 }
 
 // A view makes one value, which is served both as a page and as JSON.

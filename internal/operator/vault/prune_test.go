@@ -4,12 +4,13 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 )
 
 func awaitBelow(t *testing.T, ring *vaulttest.Ring, bytes int64) {
 	t.Helper()
-	vaulttest.Eventually(t, "the vaults to prune", func() bool { return ring.Bytes() < bytes })
+	nodetest.Eventually(t, "the vaults to prune", func() bool { return ring.Bytes() < bytes })
 }
 
 // A stream is open at a cut, and ends before the vaults prune that epoch. Going
@@ -73,7 +74,7 @@ func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
 		cut, _ := l.Cut()
 		ring.Settled(cut)
 		rounds := ring.Gauge(0, "repair_rounds")
-		vaulttest.Eventually(t, "time to prune", func() bool { return ring.Gauge(0, "repair_rounds") > rounds })
+		nodetest.Eventually(t, "time to prune", func() bool { return ring.Gauge(0, "repair_rounds") > rounds })
 		filler(t, l, 1)
 		mustOpen(t, ring, l.Draws)
 	}
@@ -88,13 +89,13 @@ func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
 	filler(t, l, 1)
 	closing, _ := l.Cut()
 	closing.Closed = true
-	vaulttest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Puzzled(4) })
+	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Puzzled(4) })
 	ring.Wipe(0, 1, 2, 3)
 	ring.Restart(0)
-	vaulttest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
+	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
 	if !ring.Puzzled(0) {
 		t.Fatal("it would not look for the seal")
 	}
 	ring.Settled(closing)
-	vaulttest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.Puzzled(0) })
+	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.Puzzled(0) })
 }

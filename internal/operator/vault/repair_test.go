@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 )
@@ -45,7 +46,7 @@ func TestAHarmedVaultMendsItself(t *testing.T) {
 		return b
 	}
 	noticed := func(t *testing.T, ring *vaulttest.Ring) {
-		vaulttest.Eventually(t, "the damage to be noticed", func() bool { return ring.Gauge(0, "damaged_files") > 0 })
+		nodetest.Eventually(t, "the damage to be noticed", func() bool { return ring.Gauge(0, "damaged_files") > 0 })
 	}
 	for name, harm := range map[string]func(*testing.T, *vaulttest.Ring, string){
 		"an old copy": func(t *testing.T, ring *vaulttest.Ring, old string) {
@@ -112,7 +113,7 @@ func TestRepairWaitsForPeersThatAreAway(t *testing.T) {
 	ring.Stop(1, 2, 3)
 	ring.Wipe(0)
 	ring.Restart(0)
-	vaulttest.Eventually(t, "a backlog", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
+	nodetest.Eventually(t, "a backlog", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
 	if ring.Open(l.Draws[0]) == nil {
 		t.Fatal("five shards opened a sample")
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -84,7 +85,7 @@ func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 	srv := self.Server(node.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}, vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
 	vaultpb.RegisterVaultServer(srv, s)
 	go func() { _ = self.Serve(t.Context(), srv) }()
-	vaulttest.Eventually(t, "the stand-in to greet", s.greeted.Load)
+	nodetest.Eventually(t, "the stand-in to greet", s.greeted.Load)
 }
 
 func TestAPausedVaultIsNotWaitedForWhileAnotherIsDown(t *testing.T) {
@@ -129,7 +130,7 @@ func TestWithTooFewVaultsNothingIsConfirmed(t *testing.T) {
 	}
 
 	ring.Restart(0, 1)
-	vaulttest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
+	nodetest.Eventually(t, "the client to admit again", func() bool { return client.Err() == nil })
 	if l.Send(l.Piece(number, "", audit.Cancelled)).Wait(t.Context()) == nil {
 		t.Error("a frame was confirmed after one that failed")
 	}
@@ -165,12 +166,12 @@ func TestNearlyFullVaultsFinishStreamsAndAdmitAgainOncePruned(t *testing.T) {
 		}
 		confirm(t, l.Send(l.Piece(number, "done", audit.Stop)))
 	}
-	vaulttest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
+	nodetest.Eventually(t, "refusals", func() bool { return errors.Is(client.Err(), retention.ErrNearlyFull) })
 	confirm(t, l.Send(l.Piece(stream, "just in time", audit.Stop)))
 	cut, draws := l.Cut()
 	mustOpen(t, ring, draws[len(draws)-2:])
 	ring.Settled(cut)
-	vaulttest.Eventually(t, "room", func() bool { return client.Err() == nil })
+	nodetest.Eventually(t, "room", func() bool { return client.Err() == nil })
 }
 
 func TestNoPlaintextReachesADisk(t *testing.T) {

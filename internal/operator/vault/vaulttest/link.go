@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
@@ -123,7 +124,7 @@ func (r *Ring) Open(draws ...Draw) error {
 	}
 	for i, n := range r.nodes {
 		if conn := r.reader.Dial(fmt.Sprint("vault-", i)); n.vault != nil {
-			Eventually(r.t, "a connection to "+n.self.Name, func() bool { conn.Connect(); return conn.GetState() == connectivity.Ready })
+			nodetest.Eventually(r.t, "a connection to "+n.self.Name, func() bool { conn.Connect(); return conn.GetState() == connectivity.Ready })
 		}
 	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), time.Minute)

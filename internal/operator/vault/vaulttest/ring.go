@@ -143,7 +143,7 @@ func (r *Ring) AwaitRepair(numbers ...int) {
 		before = append(before, r.Gauge(i, "repair_rounds"))
 	}
 	for k, i := range numbers {
-		Eventually(r.t, fmt.Sprint("the repair of vault ", i), func() bool {
+		nodetest.Eventually(r.t, fmt.Sprint("the repair of vault ", i), func() bool {
 			return r.Gauge(i, "repair_rounds") >= before[k]+2 && r.Gauge(i, "repair_backlog") == 0
 		})
 	}
@@ -155,7 +155,7 @@ func (r *Ring) Client() *retention.Client {
 	self := r.Self("gateway-0")
 	c, err := retention.NewClient(r.t.Context(), self)
 	r.check(err)
-	Eventually(r.t, "the vaults to greet", func() bool {
+	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
 		return c.Err() == nil && r.gauge(self, "retention_vaults_storing") == float64(len(r.nodes))
 	})
 	return c
@@ -165,16 +165,6 @@ func (r *Ring) check(err error) {
 	r.t.Helper()
 	if err != nil {
 		r.t.Fatal(err)
-	}
-}
-
-// Eventually waits until done returns true, and fails the test after a minute.
-func Eventually(t testing.TB, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
 	}
 }
 
