@@ -46,7 +46,13 @@ type extent struct {
 func (e *extent) over(c *Client, least int) bool {
 	maxAge := min(segmentAge, c.self.Accord().Policy.Epoch.Duration/4)
 	return e.blocks >= segmentBlocks || !e.place.usable() ||
-		e.size >= least && (e.size >= segmentSize || time.Since(e.began) > maxAge)
+		e.size >= least && (e.full() || time.Since(e.began) > maxAge)
+}
+
+// full reports whether the segment has grown large enough. A busy connection's end sooner: their
+// blocks are large enough to compress well anyway, and they are the ones that most samples fall in.
+func (e *extent) full() bool {
+	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < tick
 }
 
 // segment is one zstd stream, flushed at the end of each block. So even a block

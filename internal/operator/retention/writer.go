@@ -110,7 +110,7 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 		w.requests = background(w.client.begin(w.segment(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
 	}
 	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
-	if w.requests.add(request); w.requests.size >= segmentSize {
+	if w.requests.add(request); w.requests.full() {
 		w.endRequests()
 	}
 	return nil

@@ -21,6 +21,10 @@ import (
 // and must not take the processors that writes need.
 const openers = 2
 
+// maxSpread is the longest that a vault takes over a fresh draw by choice. Opened flat out, the samples
+// would hit vaults, replicas and checkers all at once, and requests would queue behind them.
+const maxSpread = 3 * time.Second
+
 // revealer answers draws. It keeps nothing on disk: its work is the challenges
 // that have no reveal in the ledger.
 type revealer struct {
@@ -75,6 +79,7 @@ type task struct {
 	Challenge
 	settled atomic.Bool // the ledger has a reveal for it
 	taken   bool
+	rest    time.Time // until when its opener rests afterwards
 }
 
 // answer reveals this vault's share of an epoch, and what others leave undone,
@@ -102,6 +107,8 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 	})
 	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
 
+	spread := min(maxSpread, min(turns.window, r.self.Accord().Policy.Epoch.Duration)/3)
+
 	var work sync.WaitGroup
 	defer work.Wait()
 	ready := make(chan ledger.Opening, len(tasks))
@@ -110,12 +117,13 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 		active := r.look(ctx, epoch, tasks)
 		quiet := func(vault string) bool { return look > 0 && !active[vault] }
 		elapsed := now - drawn.Draw.At + time.Since(began)
-		for _, t := range inOrder {
-			if !t.taken && !t.settled.Load() && turns.mine(t.Sample, elapsed, quiet) {
-				t.taken = true
-				place := r.backlog.join(epoch)
-				work.Go(func() { r.open(ctx, t, place, turns.step(), ready) })
-			}
+		mine := slices.DeleteFunc(slices.Clone(inOrder), func(t *task) bool {
+			return t.taken || t.settled.Load() || !turns.mine(t.Sample, elapsed, quiet)
+		})
+		for i, t := range mine {
+			t.taken, t.rest = true, time.Now().Add((spread-elapsed)*time.Duration(i+1)/time.Duration(len(mine)))
+			place := r.backlog.join(epoch)
+			work.Go(func() { r.open(ctx, t, place, turns.step(), ready) })
 		}
 		if !node.Sleep(ctx, turns.step()) {
 			return
@@ -173,7 +181,7 @@ func (r *revealer) read(ctx context.Context, t *task, first place, patience time
 	opener := new(retention.Opener)
 	if first != nil {
 		opener = <-first
-		defer r.backlog.leave(opener)
+		defer func() { time.AfterFunc(time.Until(t.rest), func() { r.backlog.leave(opener) }) }()
 	} else {
 		r.retries <- struct{}{}
 		defer func() { <-r.retries }()
