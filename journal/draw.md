@@ -47,6 +47,12 @@ the count of bad ones varies, and 3,000 samples should catch 90% of epochs, not 
 evenly spaced requests, all answers have one length, and the prediction uses each epoch's real size. The drill compares
 failed challenges as well as caught epochs, because a draw with one half broken would still catch most epochs.
 
-Our first run at 3,000 samples caught the cheat in 145 epochs of 145, which is too good. Most of the failures were missed reveals. On an overloaded machine,
-a draw every half epoch is more than the vaults can answer, and the backlog outgrows any fixed deadline. Waiting half an epoch guards against a burst of late draws,
-but not against a steady rate that is too high.
+Our first run at 3,000 samples caught the cheat in 145 epochs of 145, which is too good. Most of the failures were missed reveals by honest vaults.
+With [that fault](reveal-fact.md#slow-is-not-silent) mended, the same drill caught it in 94 epochs of 100, where 95.1 were predicted.
+
+## When the next draw is accepted
+
+The first rule accepted a draw once the previous epoch was settled, or half an epoch after its draw. That guards against a burst of late
+draws, but not against a steady rate that is too high. Now the half epoch counts from the last opening, so draws come at the vaults'
+pace, and a vault that withholds goes quiet and holds up nothing. The wait ends in any case when the previous epoch's openings are due. So where
+the deadline is shorter than the epoch, as it should be, no vault can make the draws fall behind.

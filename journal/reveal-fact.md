@@ -27,8 +27,42 @@ Ledger time was not enough by itself. Reading the code as a replica that pauses 
 - **The client tells slow from dead.** A paused replica need not stop ledger time, so the time that a vault takes to give up on it comes out of the
   deadline. The first client waited a fixed time, two seconds for large calls, because anything shorter would send a slow upload to every replica.
   Now it asks for the replica's status every 400 ms during a call, and moves on when that goes unanswered for 400 ms.
+- **Ledger time slows down with the replicas.** Starved ones still managed a tick now and then, while vaults got no answer for 40 s.
+  A tick whose sync and commit take ten times 400 ms now counts for a tenth as much.
 
 One case is left, and cannot be removed: a vault that reaches no working replica for a whole deadline looks exactly like one that refuses.
+
+## Slow is not silent
+
+All of that was about outages, and overload is not one. With 3,000 samples every two seconds on a starved machine, an honest operator got
+26,090 missed reveals in 97,099. Draws came faster than openings, and the backlog outgrew a deadline of a minute.
+
+We suspected the replicas. The gauges showed the vaults: 6,542 openings waited in one vault after 19 s, while ledger time kept pace.
+But in other starved runs it was the replicas that could not take what the vaults sent. So the rule must not depend on who is slow.
+
+| Option, on paper | What goes wrong |
+|---|---|
+| Draw only when the previous epoch is settled | One withheld opening costs a whole deadline for each epoch. A single epoch can still be too slow. |
+| Lengthen the deadline by the backlog | It still assumes a speed, and a withholder's backlog buys it time. |
+| Stop the clock while a replica works on an upload | It misses time spent in queues, and lets the operator stop the clock by uploading. |
+| **Miss only after a whole deadline with no opening** | Chosen. It assumes no speed, but an operator can trickle. |
+
+An opening counts for its own epoch and all later ones, and vaults work on the oldest first, so nothing is missed while it waits its turn.
+It does not count for earlier ones, or honest work on new epochs would shelter a withheld opening for ever.
+
+No rule can both excuse every slow vault and put a short limit on a trickling one, because they are the same from outside. So trickling is
+made worthless instead. An opening that comes after it is due is a finding. If they are still coming `overdue` later, replicas refuse taps, as for a
+late seal. In the rules' test, an operator that posted one opening each deadline served 21 epochs of 150, with a finding for each.
+
+| Two cores shared with 40 busy loops for two minutes, 200 samples a second, a deadline of 10 s | Matches | Missed |
+|---|---|---|
+| A fixed deadline | 6,805 | 5,520 |
+| A deadline of silence | 10,877 | 0, and 37 `overdue` findings |
+
+The vaults were also wasteful. In an epoch of 6,000 exchanges, 3,000 samples share a few dozen segments, and each opening fetched and decompressed
+its own. Opening them in order, with the last 16 segments remembered, took a vault from 420 reveals in the first 20 s to 1,851. The machine's load fell
+by half between those runs, so trust the processor time more: 125 s over all vaults before, and 83 s after for four times the reveals, writes included.
+None of that helps at an hour's scale, where samples share nothing. The checkers are now the slowest stage, and they have no deadline.
 
 ## Cost
 

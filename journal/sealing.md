@@ -56,8 +56,21 @@ Replicas hold the ledger in memory and copy it when they rejoin, and at ten-seco
 records, after the receipt window. Its root and cosignatures stay in the summary, and the seal itself in the bundle. It also made pruning
 stateless: the seals in the ledger are exactly the epochs whose records are kept.
 
-A wiped replica rejoined that ledger in 0.2 s. That test stores no bundles. A real wiped replica copies those as well, which was not measured.
+A wiped replica rejoined that ledger in 0.2 s. That test stores no bundles. A replica leaves for later those that a majority holds without it:
+with 5 million records it served after 8.1 s, and with a year's 8,760 bundles as well after 8.8 s. Those bundles were of 4 KB, and took 24 s more to copy.
 
 All figures are from one process on a very busy 32-core Xeon VM at 2.3 GHz with one virtual disk:
 
     TAPSEAL_LONG=1 go test ./internal/replica -v -run 'Year|SoonAfter'
+    TAPSEAL_LONG=1 go test ./internal/lane -v -run LargeStore
+
+## Simulating the rules
+
+The lanes' simulation has real disks and a ledger that is a list. The rules for ticks, fences, gaps, seals and cosignatures have their own, with the
+parts reversed: each replica applies the real rules to its own lagging view, its transactions arrive late or never, and a lane is a size and a fence.
+The few lines that feed the rules are mirrored there, and tested for real only on running replicas. It checks that no lane closes below
+what was released, that each released record is in one epoch, that no lane is fenced while one of a majority hears it, and that every ended lane becomes an outage.
+
+It found no fault in 4,000 schedules. To show that it could, ten faults are planted one at a time, and it catches each: nine within 13 seeds, and one at seed 359.
+
+    TAPSEAL_LONG=1 go test ./internal/replica -v -run Simulation
