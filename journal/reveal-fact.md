@@ -52,7 +52,7 @@ It does not count for earlier ones, or honest work on new epochs would shelter a
 
 No rule can both excuse every slow vault and put a short limit on a trickling one, because they are the same from outside. So trickling is
 made worthless instead. An opening that comes after it is due is a finding. If they are still coming `overdue` later, replicas refuse taps, as for a
-late seal. In the rules' test, an operator that posted one opening each deadline served 21 epochs of 150, with a finding for each.
+late seal. In the rules' test, an operator that posted one opening each deadline served 21 epochs of 45, with a finding for each.
 
 | Two cores shared with 40 busy loops for two minutes, 200 samples a second, a deadline of 10 s | Matches | Missed |
 |---|---|---|

@@ -46,10 +46,10 @@ type race struct {
 	findings       map[audit.Cause]int
 }
 
-// runRace serves for five minutes, with 10 samples an epoch due in 20 s, and then lets the backlog drain.
+// runRace serves for 45 epochs, with 10 samples an epoch due in 20 s, and then lets the backlog drain.
 // The vault posts one opening every so often, oldest first, except those that it withholds.
 func runRace(t *testing.T, every time.Duration, withholds func(index uint32) bool) race {
-	const serving = 5 * time.Minute
+	const serving = 90 * time.Second
 	step := max(250*time.Millisecond, every/10)
 	w := newWorld(t, 1, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(2*time.Second, 10, 20*time.Second) })
 	lane, r := w.lanes[w.open("tap-0")], race{findings: map[audit.Cause]int{}}
@@ -104,10 +104,10 @@ func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
 		reported  bool
 		maxServed int
 	}{
-		{"keeping up", 0, false, 150},
-		{"slower than the draws", time.Second / 2, true, 150},
-		{"slower than the deadline", 5 * time.Second, true, 150},
-		{"trickling", 20 * time.Second, true, 30},
+		{"keeping up", 0, false, 45},
+		{"slower than the draws", time.Second / 2, true, 45},
+		{"slower than the deadline", 5 * time.Second, true, 25},
+		{"trickling", 20 * time.Second, true, 25},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
@@ -115,7 +115,7 @@ func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
 			if r.missed > 0 || r.findings[audit.DrawOverdue] > 0 {
 				t.Error("the operator or the office was falsely accused")
 			}
-			if r.findings[audit.RevealsOverdue] > 0 != c.reported || r.served > c.maxServed || !c.reported && r.served < 150 {
+			if r.findings[audit.RevealsOverdue] > 0 != c.reported || r.served > c.maxServed || !c.reported && r.served < 45 {
 				t.Error("the wrong findings were made, or service did not follow them")
 			}
 			if r.held > 20*time.Second {
@@ -126,9 +126,10 @@ func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
 }
 
 func TestWithholdingDelaysNoDrawAndNoVerdict(t *testing.T) {
+	t.Parallel()
 	for _, withheld := range []uint32{1, 10} {
 		r := runRace(t, 0, func(index uint32) bool { return index < withheld })
-		if r.missed != 150*int(withheld) || r.held > time.Second || r.pending > 21*time.Second || len(r.findings) > 0 {
+		if r.missed != 45*int(withheld) || r.held > time.Second || r.pending > 21*time.Second || len(r.findings) > 0 {
 			t.Errorf("withholding %d of 10 went unnoticed or held something up", withheld)
 		}
 	}

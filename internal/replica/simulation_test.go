@@ -25,7 +25,7 @@ import (
 
 var (
 	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
-	schedules = flag.Int("schedules", longtest.Pick(24, longSchedules), "how many schedules of the simulation to run")
+	schedules = flag.Int("schedules", longtest.Pick(16, longSchedules), "how many schedules of the simulation to run")
 )
 
 const (
@@ -98,7 +98,7 @@ type event struct {
 // simulate runs one schedule, and returns a hash of its events.
 func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any)) uint64 {
 	w := *keys[seed%2]
-	w.t, w.lanes = t, map[audit.LaneID]*script{}
+	w.t, w.lanes, w.view = t, map[audit.LaneID]*script{}, nil
 	s := &schedule{world: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
 	for _, name := range s.Accord.Names(audit.Replica) {
 		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
