@@ -12,7 +12,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
@@ -65,19 +67,41 @@ func serveLanes(ctx context.Context, s Settings, index int, dir string) error {
 	return g.Wait()
 }
 
+func openUnrecorded(_ context.Context, a *audit.Accord, tap string) (*node.Self, audit.LaneID, error) {
+	self, err := newSelf(a, tap, "")
+	return self, audit.LaneID{Tap: tap, Number: uint64(time.Now().UnixMilli())}, err
+}
+
+// openInLedger opens a lane as a real tap does, so that whole replicas take and seal it.
+func (s Settings) openInLedger(ctx context.Context, a *audit.Accord, tap string) (self *node.Self, id audit.LaneID, err error) {
+	key, err := accord.LoadSecrets(cluster.Dir(s.Rehearsal).Key(tap))
+	if err == nil {
+		self, err = node.New(a, tap, key, "", slog.New(slog.DiscardHandler))
+	}
+	if err == nil {
+		id, err = ledger.New(self).OpenLane(ctx)
+	}
+	return self, id, err
+}
+
 // laneWriters starts some taps' writers. Each has its own key and its own connections, as a tap does.
 func laneWriters(ctx context.Context, s Settings, first, count int) (writers []writer, err error) {
 	a, err := newAccord(s)
+	open := openUnrecorded
+	if s.Rehearsal != "" {
+		a, err = accord.Load(cluster.Dir(s.Rehearsal).Accord())
+		open = s.openInLedger
+	}
 	if err != nil {
 		return nil, err
 	}
 	for i := first; i < first+count; i++ {
-		self, err := newSelf(a, fmt.Sprint("tap-", i), "")
+		self, id, err := open(ctx, a, fmt.Sprint("tap-", i))
 		if err != nil {
 			return nil, err
 		}
 		context.AfterFunc(ctx, self.Close)
-		w := lane.NewWriter(ctx, self, audit.LaneID{Tap: self.Name, Number: uint64(time.Now().UnixMilli())})
+		w := lane.NewWriter(ctx, self, id)
 		var tally audit.Tally
 		writers = append(writers, func(records []audit.Record) func() error {
 			for i := range records {

@@ -27,14 +27,15 @@ import (
 
 // Settings are the flags that all commands share.
 type Settings struct {
-	Writers  int           `default:"64" help:"Writers in all, each with a lane of its own."`
-	Rate     float64       `default:"40000" help:"Records a second over all writers, open loop; 0 for as many as will go."`
-	Burst    int           `default:"1" help:"Records that arrive together, as those of a frame do."`
-	Linger   time.Duration `help:"Hold records back so that a writer appends at most this often: fixed batching."`
-	Duration time.Duration `default:"10s" help:"How long to measure, after a warm-up of a fifth as long."`
-	Replicas []string      `help:"The addresses of the three servers."`
-	Dir      string        `type:"path" help:"Where to make the data folders. The default is the system's temporary folder."`
-	JSON     bool          `help:"Print JSON lines."`
+	Writers   int           `default:"64" help:"Writers in all, each with a lane of its own."`
+	Rate      float64       `default:"40000" help:"Records a second over all writers, open loop; 0 for as many as will go."`
+	Burst     int           `default:"1" help:"Records that arrive together, as those of a frame do."`
+	Linger    time.Duration `help:"Hold records back so that a writer appends at most this often: fixed batching."`
+	Duration  time.Duration `default:"10s" help:"How long to measure, after a warm-up of a fifth as long."`
+	Replicas  []string      `help:"The addresses of the three servers."`
+	Dir       string        `type:"path" help:"Where to make the data folders. The default is the system's temporary folder."`
+	Rehearsal string        `type:"path" help:"For write: a host's folder from tapseal rehearse. Writers are then its taps, and its replicas seal their lanes."`
+	JSON      bool          `help:"Print JSON lines."`
 
 	TesseraBatch uint          `default:"4096" help:"The most entries in one of Tessera's batches."`
 	TesseraAge   time.Duration `default:"20ms" help:"How long Tessera waits to fill one."`

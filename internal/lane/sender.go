@@ -12,6 +12,10 @@ import (
 const (
 	maxWindow = 4 // batches on their way at once
 
+	// The fastest commit seen ages by a millisecond each second. Otherwise a majority that has
+	// moved further away, as when a near site is lost, would look like a busy one for ever.
+	forgetting = 1000
+
 	retryAfter  = 100 * time.Millisecond  // before asking a replica again that could not take a batch
 	refuseAfter = 1300 * time.Millisecond // without a majority, before the tap refuses
 	redialAfter = 3 * time.Second         // without an answer, before a stream is given up
@@ -36,6 +40,7 @@ type sender struct {
 	fenced    bool
 
 	fastest, latest time.Duration // of the times from signing a batch to committing it
+	measured        time.Duration // when latest was
 
 	boots    []uint64 // the highest boot id heard of for each replica
 	replicas []follower
@@ -199,9 +204,11 @@ func (s *sender) commit(now time.Duration) {
 	s.committed = max(s.committed, held[len(held)/2])
 	for len(s.batches) > 1 && s.batches[1].size <= s.committed {
 		s.batches = slices.Delete(s.batches, 0, 1)
-		if s.latest = now - s.batches[0].cut; s.fastest == 0 || s.latest < s.fastest {
+		s.latest, s.fastest = now-s.batches[0].cut, s.fastest+(now-s.measured)/forgetting
+		if s.measured == 0 || s.latest < s.fastest {
 			s.fastest = s.latest
 		}
+		s.measured = now
 	}
 	base := max(s.base, held[0], s.committed-min(s.committed, s.backlog))
 	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
