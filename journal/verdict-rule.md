@@ -84,3 +84,8 @@ several threads each, and a whole drain took about as long as the test's polling
 
 A model that is retired while one of its streams is still open would give that stream `undeclared-model`, because a vote goes by the
 epoch that holds the record. That is why an amendment that withdraws a model starts later than others: see [amendments.md](amendments.md).
+
+The long form of `TestVerdictsDoNotWaitForOneFaultyChecker` fails on a starved machine. At load averages of 200 to 500, draws came 2 to 5 s
+apart in epochs of 1 s, and the time to a verdict grew past a minute, in some runs before any checker had been touched. A draw waits for the
+reveals of the epoch before, and every epoch gets its full number of samples, so a cluster whose round is longer than its epoch never catches up.
+That is far from an hour's epoch, but it is a limit on how short one can be. The test has been left as it is.
