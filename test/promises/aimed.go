@@ -34,6 +34,16 @@ func (f *fault) restartWhileShort() {
 	sleep(f.ctx, f.between(3*time.Second, 6*time.Second))
 }
 
+// longAbsence keeps a node away until what it missed has been frozen and pruned, or has piled up.
+func (f *fault) longAbsence() {
+	f.hold = receiptWindow + f.between(0, 15*time.Second)
+	if away := f.pick("replica", "office", "checker", "tap"); f.rng.IntN(3) == 0 {
+		f.kill(away, syscall.SIGKILL, nil)
+	} else {
+		f.pause(away)
+	}
+}
+
 // nearlyFull is free space in which a replica keeps the ledger going, but takes no records.
 const nearlyFull = 100 << 20
 

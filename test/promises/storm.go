@@ -42,6 +42,7 @@ var kinds = []kind{
 	{"empty-disk", 5, func(f *fault) { f.damage(f.pick(), (*rig.Node).Wipe) }},
 	{"corrupt-disk", 5, (*fault).corrupt},
 	{"full-disk", 4, (*fault).fill},
+	{"long-absence", 1, (*fault).longAbsence},
 	{"majority-away", 2, func(f *fault) { f.pause(f.take(f.rig.Role("replica"), f.Replicas/2+1)) }},
 	{"restart-while-short", 2, (*fault).restartWhileShort},
 	{"last-copy", 2, (*fault).lastCopy},
