@@ -72,7 +72,7 @@ and a checksum in every value that covers its key.
 | Modules linked | 59 | 24 |
 
 These are three runs each, on a 32-core Xeon VM at 2.3 GHz with one virtual disk, which was busy (load average 56 to 96).
-The flipped-bit trial favours the library by construction, since it answers from memory; that is the design's point. The trials do not
+The flipped-bit trial favours the library by construction, since it answers from memory; that is its point. The trials do not
 flip bits in memory, which neither design notices.
 
 The wrong answer decided it. A transaction compares a revision that is stored beside the value, where no checksum of ours can

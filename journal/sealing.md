@@ -45,7 +45,7 @@ that epoch's seal did not account for.
 
 ## What stays in the ledger
 
-The design kept every seal for ever. A year of hourly epochs with 64 lanes, and a crash a day, says otherwise:
+The first plan kept every seal for ever. A year of hourly epochs with 64 lanes, and a crash a day, says otherwise:
 
 | | Bytes |
 |---|---|

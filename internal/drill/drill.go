@@ -1,5 +1,5 @@
-// Package drill measures whether the audit would have caught them. It runs a
-// cheat against a real cluster for many epochs, and sets the share of epochs in
+// Package drill measures how often the audit catches a cheat. It runs one
+// against a real cluster for many epochs, and sets the share of epochs in
 // which it was caught beside the share that theory predicts.
 //
 // A catch is read from the signed votes, as the office would read it. The

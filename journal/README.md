@@ -1,0 +1,29 @@
+# Journal
+
+One entry for each decision that shaped Tapseal: the problem, the options with their numbers, the choice, and what we guessed wrong.
+A figure here is as it was when the decision was made, often on a busy machine, and its entry says so.
+[The architecture](../docs/architecture.md) has the result without the history.
+
+| Entry | The question | The answer |
+|---|---|---|
+| **Aim** | | |
+| [main-job](main-job.md) | What is the number that matters? | Audited requests a second, with at most 25 ms added at p99 |
+| [load](load.md) | How is it measured without flattery? | An open loop that checks every answer |
+| **Serving** | | |
+| [commitments](commitments.md) | What does a tap commit? | Two salted running hashes, records of one size, one signature a frame |
+| [streaming](streaming.md) | How can a stream release only committed bytes? | A record for each frame |
+| [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
+| [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
+| [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
+| **Surviving** | | |
+| [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
+| [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others at every start; etcd's Raft, not its server |
+| [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
+| [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch |
+| **Auditing** | | |
+| [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes |
+| [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
+| [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time |
+| [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
+| [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
+| [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
