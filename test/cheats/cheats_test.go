@@ -73,6 +73,9 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 			continue
 		}
 		t.Run(string(kind), func(t *testing.T) {
+			if kind != cheat.Refit && kind != cheat.Late { // test/e2e has two more, and package cheat replays each in one process
+				longtest.Only(t)
+			}
 			t.Parallel()
 			deadline := "--deadline=1m"
 			if want[kind][0] == "deadline-passed" {
@@ -114,6 +117,9 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 	t.Parallel()
 	for name, flags := range map[string][]string{"match": nil, "mismatch": {"--cheat=other-model"}} {
 		t.Run(name, func(t *testing.T) {
+			if name == "match" {
+				longtest.Only(t)
+			}
 			c := start(t, append(flags, "--cheat=lying-checker")...)
 			for _, ch := range ask(t, c, 10) {
 				if ch.Verdict != name || ch.Votes["checker-2"] == name {

@@ -48,6 +48,9 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "dead" {
+				longtest.Only(t)
+			}
 			t.Parallel()
 			if name == "cut off" {
 				clustertest.NeedIsolation(t)
@@ -204,6 +207,7 @@ func (c *trial) pastDeadline() (epoch uint64) {
 }
 
 func TestPausedCheckersThatWakePastTheDeadlineVoteMatch(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := start(t, "--deadline=8s")
 	c.Pause("checker-0", "checker-1")

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 )
@@ -107,6 +108,7 @@ func askFor(name string) string {
 }
 
 func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := startAmendable(t, "--models=nano", "--policy=max_age=3s")
 	c.Chat(10)

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func must[T any](v T, err error) T {
@@ -185,6 +186,7 @@ func TestARehearsalRunsHostByHost(t *testing.T) {
 }
 
 func TestReplicasMayFirstStartFarApart(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := clustertest.New(t)
 	hosts := write(filepath.Join(t.TempDir(), "hosts"), `

@@ -128,7 +128,11 @@ func TestEveryPlantedBugStillApplies(t *testing.T) {
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	longtest.Only(t)
+	turns := make(chan struct{}, max(1, runtime.NumCPU()/8)) // a soak keeps about three cores busy
 	eachBug(t, func(t *testing.T, patch string, field func(string) []string) {
+		t.Parallel()
+		turns <- struct{}{}
+		defer func() { <-turns }()
 		out, exit := soak(t, append(field("Run"), "--bug", patch, "--fail-fast", "--duration=10m")...)
 		if breaks := strings.Join(field("Breaks"), "|"); exit != 1 || !regexp.MustCompile(`VIOLATION (`+breaks+`):`).MatchString(out) {
 			t.Errorf("exit status %d, and no violation of %s", exit, breaks)

@@ -119,6 +119,7 @@ func TestVaultsCanBeLostOneAfterAnother(t *testing.T) {
 }
 
 func TestOneVaultDownAndAnotherPausedFailNothing(t *testing.T) {
+	longtest.Only(t)
 	t.Parallel()
 	c := clustertest.Start(t)
 	stop := c.StartLoad("--rate=50", "--seed=3")
