@@ -62,7 +62,7 @@ func (r *revealer) run(ctx context.Context) {
 		for epoch := max(known.Drawn, status.Settled) + 1; epoch <= status.Drawn; epoch++ {
 			ctx, stop := context.WithCancel(ctx)
 			stops[epoch] = stop
-			epochs.Go(func() { r.answer(ctx, epoch, status.Time) })
+			epochs.Go(func() { r.answer(ctx, epoch, status) })
 		}
 		for epoch, stop := range stops {
 			if epoch <= status.Settled {
@@ -83,8 +83,8 @@ type task struct {
 }
 
 // answer reveals this vault's share of an epoch, and what others leave undone,
-// until ctx ends. now is the ledger's time.
-func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) {
+// until ctx ends. status is the ledger's, as of now.
+func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Status) {
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
@@ -108,6 +108,9 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
 
 	spread := min(maxSpread, min(turns.window, r.self.Accord().Policy.Epoch.Duration)/3)
+	if status.Published > epoch {
+		spread = 0 // the next draw is waiting for this one
+	}
 
 	var work sync.WaitGroup
 	defer work.Wait()
@@ -116,7 +119,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, now time.Duration) 
 	for look := 0; ; look++ {
 		active := r.look(ctx, epoch, tasks)
 		quiet := func(vault string) bool { return look > 0 && !active[vault] }
-		elapsed := now - drawn.Draw.At + time.Since(began)
+		elapsed := status.Time - drawn.Draw.At + time.Since(began)
 		mine := slices.DeleteFunc(slices.Clone(inOrder), func(t *task) bool {
 			return t.taken || t.settled.Load() || !turns.mine(t.Sample, elapsed, quiet)
 		})
