@@ -99,6 +99,7 @@ type event struct {
 func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any)) uint64 {
 	w := *keys[seed%2]
 	w.t, w.lanes, w.view = t, map[audit.LaneID]*script{}, nil
+	w.commit(create(member.Entry{Key: formatKey, Value: []byte(format)}))
 	s := &schedule{world: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
 	for _, name := range s.Accord.Names(audit.Replica) {
 		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
