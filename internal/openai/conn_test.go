@@ -112,3 +112,25 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 		}
 	}
 }
+
+// Behind a proxy that shares connections, the answer to such a request would go to another client.
+func TestTheRestOfARefusedBodyIsNeverTakenForARequest(t *testing.T) {
+	const patience, smuggled = 100 * time.Millisecond, "GET /v1/models HTTP/1.1\r\nHost: x\r\n\r\n"
+	for name, start := range map[string]string{
+		"short path": head(len(smuggled)),
+		"HTTP/1.0":   strings.Replace(head(len(smuggled)), "1.1\r\n", "1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\n", 1),
+		"net/http":   strings.Replace(head(len(smuggled)), "Host", "Not_Plain: x\r\nHost", 1),
+	} {
+		s := newStage(t, openai.Options{MaxCalls: 1, Patience: patience})
+		s.dial(head(len(streamed)) + streamed)
+		await(t, s.calls)
+		conn, in := s.dial(start)
+		s.wantError(s.read(in), http.StatusTooManyRequests, "overloaded")
+		time.Sleep(5 * patience) // if this is too short, the body is merely dropped
+		io.WriteString(conn, smuggled)
+		conn.CloseWrite()
+		if rest, _ := io.ReadAll(in); len(rest) > 0 {
+			t.Errorf("%s: the body was answered with %.20q", name, rest)
+		}
+	}
+}

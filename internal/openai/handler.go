@@ -25,15 +25,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch chat := r.URL.Path == completionsPath; {
 	case chat && r.Method == http.MethodPost:
 		if e := s.complete(w, r, control); e != nil {
-			_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
-			_ = control.EnableFullDuplex()
-			if e.closing() {
-				w.Header().Set("Connection", "close")
-			}
-			s.reject(w, e)
-			if r.ProtoMajor == 1 && e != errStalled && r.Header.Get("Expect") == "" && control.Flush() == nil {
-				_, _ = io.CopyN(io.Discard, r.Body, maxDrain)
-			}
+			s.refuse(w, r, control, e)
 		}
 	case !chat && !oneModel && r.URL.Path != "/v1/models":
 		s.reject(w, errNotFound)
@@ -115,6 +107,23 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 		}
 	}
 	return nil
+}
+
+// refuse sends an error at once, and then drops what is left of the request's body.
+func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.ResponseController, e *Error) {
+	_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
+	_ = control.EnableFullDuplex()
+	expects := r.ProtoMajor == 1 && r.Header.Get("Expect") != "" // so its body may never come
+	if e.closing() || expects {
+		w.Header().Set("Connection", "close")
+	}
+	s.reject(w, e)
+	if r.ProtoMajor != 1 || e == errStalled || expects || control.Flush() != nil {
+		return
+	}
+	if _, err := io.CopyN(io.Discard, r.Body, maxDrain); err != io.EOF && !e.closing() {
+		panic(http.ErrAbortHandler) // in full duplex, net/http would take the rest for the next request
+	}
 }
 
 func (s *server) reject(w http.ResponseWriter, e *Error) {
