@@ -23,6 +23,9 @@ func Digest(text, metadata Hash) Hash {
 	return sha256.Sum256(b[:])
 }
 
+// MaxPieces is the most pieces that a tap takes in one frame.
+const MaxPieces = 1 << 17
+
 // A Leaf stands for one piece in its frame.
 type Leaf struct {
 	Digest Hash   // of the exchange up to and including the piece

@@ -35,6 +35,12 @@ func (r *Reveal) Verify(a *Accord) error {
 	return a.checkSigned(r, r.Epoch, Vault)
 }
 
+// MaxOpening is at least the size of the largest blob that can open a sample: a whole prompt,
+// an answer of tokens with 255 bytes and a step each, a full frame's leaves, and the fixed fields.
+func (p *Policy) MaxOpening() int {
+	return int(p.MaxBody) + int(p.MaxTokens)*(255+3) + MaxPieces*36 + 1024
+}
+
 // An Outcome is how a challenge ends.
 type Outcome uint8
 

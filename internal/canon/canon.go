@@ -3,13 +3,14 @@
 //
 // A type describes its fields once, as a function of a [Coder], and that function both
 // writes and reads it. So each value has exactly one encoding, and decoding accepts
-// no other. Decoding never allocates more than a small multiple of its input.
+// no other. Decoding allocates in proportion to its input, never to a count that it claims.
 package canon
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 )
 
 // ErrMalformed is wrapped by every decoding error. Errors never quote the input.
@@ -148,7 +149,10 @@ func Enum[T ~uint8](c *Coder, v *T, last T) {
 }
 
 // List codes a four-byte count, then each item. An item must take at least one byte.
-func List[T any](c *Coder, v *[]T, item func(*T, *Coder)) {
+func List[T any](c *Coder, v *[]T, item func(*T, *Coder)) { ListUpTo(c, math.MaxUint32, v, item) }
+
+// ListUpTo is List for items that are much larger in memory than encoded. It refuses a count above most.
+func ListUpTo[T any](c *Coder, most uint32, v *[]T, item func(*T, *Coder)) {
 	n := uint32(len(*v))
 	if c.U32(&n); !c.reading {
 		for i := range *v {
@@ -157,6 +161,7 @@ func List[T any](c *Coder, v *[]T, item func(*T, *Coder)) {
 		return
 	}
 	*v = (*v)[:0]
+	c.Require(n <= most, "too many items")
 	for ; n > 0 && c.err == nil; n-- {
 		var zero T
 		*v = append(*v, zero)

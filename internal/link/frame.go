@@ -114,6 +114,6 @@ type Frame struct {
 // Code describes the frame's encoding on the link.
 func (f *Frame) Code(c *canon.Coder) {
 	c.U64(&f.Number)
-	canon.List(c, &f.Pieces, (*Piece).Code)
+	canon.ListUpTo(c, audit.MaxPieces, &f.Pieces, (*Piece).Code)
 	c.Require(len(f.Pieces) > 0, "a frame has no pieces")
 }

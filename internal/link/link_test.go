@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -89,5 +90,30 @@ func TestABlobOpensForOneKeyAndOneChallenge(t *testing.T) {
 	}
 	if _, err := DecryptOpening(c.Accord, c.Secrets["office-0"].Draw, sample, blob); err == nil || errors.Is(err, ErrBadBlob) {
 		t.Errorf("a wrong key must fail, and not as the operator's fault: %v", err)
+	}
+}
+
+func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
+	f := Frame{Pieces: make([]Piece, audit.MaxPieces+1)}
+	var got Frame
+	if canon.Decode(canon.Encode(f.Code), got.Code) == nil || len(got.Pieces) > 0 {
+		t.Errorf("%d pieces were decoded", len(got.Pieces))
+	}
+	f.Pieces = f.Pieces[1:]
+	if err := canon.Decode(canon.Encode(f.Code), got.Code); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
+	a := nodetest.New(t, nil).Accord
+	tokens := int(a.Policy.MaxTokens)
+	o := Opening{
+		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
+		Answer:   Piece{Model: audit.Hash{1}, Text: make([]byte, 255*tokens), Steps: make(Steps, StepSize*tokens), Ending: audit.Length},
+		Leaves:   make([]audit.Leaf, audit.MaxPieces),
+	}
+	if blob, err := o.Encrypt(a, audit.Sample{}); err != nil || len(blob) > a.Policy.MaxOpening() {
+		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
 	}
 }

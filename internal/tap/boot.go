@@ -16,7 +16,7 @@ import (
 
 const (
 	heartbeat = 250 * time.Millisecond
-	maxOpen   = 1 << 17 // exchanges on a connection, cancelled ones included, whatever its gateway offers
+	maxOpen   = audit.MaxPieces // exchanges on a connection, cancelled ones included, whatever its gateway offers
 
 	// A gateway that misses this many pulses gets new exchanges only as a last resort, and then none.
 	quietAfter = 4 * link.Pulse
