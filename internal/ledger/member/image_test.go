@@ -134,6 +134,7 @@ func FuzzImage(f *testing.F) {
 func FuzzMessage(f *testing.F) {
 	file, _ := sampleFile(f)
 	for _, msg := range []*raftpb.Message{
+		{Type: raftpb.MessageType(-1).Enum()},
 		{Type: raftpb.MsgSnap.Enum(), Snapshot: &raftpb.Snapshot{Data: file}},
 		{Type: raftpb.MsgProp.Enum(), Entries: []*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum()}}},
 	} {

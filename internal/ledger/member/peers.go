@@ -100,7 +100,7 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 	if err := proto.Unmarshal(b, msg); err != nil {
 		return nil, err
 	}
-	if raft.IsLocalMsg(msg.GetType()) {
+	if msg.GetType() < 0 || raft.IsLocalMsg(msg.GetType()) { // which panics on a negative type
 		return nil, errors.New("not a message between members")
 	}
 	for _, e := range msg.Entries {
