@@ -184,10 +184,10 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 		return nil, nil, err
 	}
 	defer c.fetching.Release(1)
-	if blob, err = c.ledger.Opening(ctx, reveal.Epoch, reveal.Blob); err != nil {
+	if blob, err = c.ledger.Opening(ctx, reveal); err != nil {
 		return nil, nil, err
 	}
-	size := int64(len(blob)) // at most node.MaxMessage, so it fits
+	size := int64(len(blob)) // at most Policy.MaxOpening, so it fits
 	if err := c.openings.Acquire(ctx, size); err != nil {
 		return nil, nil, err
 	}

@@ -104,10 +104,10 @@ func (c *Client) Reveals(ctx context.Context, epoch uint64) ([]audit.Reveal, err
 }
 
 // Opening returns the blob that a reveal names, or ErrFrozen. Only checkers may ask.
-func (c *Client) Opening(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+func (c *Client) Opening(ctx context.Context, reveal *audit.Reveal) ([]byte, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-		reply, err := r.Opening(ctx, &replicapb.OpeningRequest{Epoch: epoch, Hash: hash[:]})
-		if err == nil && sha256.Sum256(reply.Data) != hash {
+		reply, err := r.Opening(ctx, &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:]})
+		if err == nil && sha256.Sum256(reply.Data) != reveal.Blob {
 			err = errors.New("the blob does not have the hash asked for")
 		}
 		return reply.GetData(), err

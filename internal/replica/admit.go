@@ -10,8 +10,14 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger/member"
 )
 
-// maxDark is how many of a checker's dark probes are counted in one gap.
-const maxDark = 100
+const (
+	// maxDark is how many of a checker's dark probes are counted in one gap.
+	maxDark = 100
+
+	// maxLanes is how many lanes may be open, in equal shares for the taps. Only a seal closes one,
+	// and it is one transaction that lists them all, so too many would stop all sealing for good.
+	maxLanes = 1024
+)
 
 // An offer is a fact that somebody other than a replica wants written.
 type offer struct {
@@ -23,33 +29,31 @@ type offer struct {
 // admit decides an offer. It returns the transaction that writes it, or nil if there is nothing
 // to write, or else ledger.ErrFrozen, ledger.ErrConflict or the reason for rejecting it.
 func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
+	if len(o.data) > member.MaxTxnBytes {
+		return nil, nil, errors.New("the fact is too large for the ledger")
+	}
 	f, err := audit.ParseFact(o.data)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := f.Verify(b.accord); err != nil {
-		return nil, nil, err
-	}
 	var signer string
-	var t *member.Txn
+	var rule func() (*member.Txn, error)
 	switch f := f.(type) {
 	case *audit.LaneOpening:
-		signer = f.Signer
-		t, err = b.admitOpening(f)
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitOpening(f) }
 	case *audit.Reveal:
-		signer = f.Signer
-		t, err = b.admitReveal(f, o.blob)
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitReveal(f, o.blob) }
 	case *audit.Vote:
-		signer = f.Signer
-		t, err = b.admitVote(f)
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitVote(f) }
 	case *audit.Probe:
-		signer = f.Signer
-		t, err = b.admitProbe(f, h)
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitProbe(f, h) }
 	case *audit.Amendment:
-		signer = f.Signer
-		t, err = b.admitAmendment(f)
-	default:
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitAmendment(f) }
+	default: // not even verified: these kinds can hold any number of signatures
 		return nil, nil, errors.New("only replicas make facts of this kind")
+	}
+	if err := f.Verify(b.accord); err != nil {
+		return nil, nil, err
 	}
 	if signer != o.caller {
 		return nil, nil, fmt.Errorf("%s may not submit what %s signed", o.caller, signer)
@@ -57,6 +61,7 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 	if held, ok := b.Get(f.Key()); ok {
 		return f, nil, collision(f, held)
 	}
+	t, err := rule()
 	return f, t, err
 }
 
@@ -78,6 +83,9 @@ func (b book) admitOpening(o *audit.LaneOpening) (*member.Txn, error) {
 	if next := b.latestLane(o.Lane.Tap) + 1; o.Lane.Number != next {
 		return nil, fmt.Errorf("the next lane of %s is %d", o.Lane.Tap, next)
 	}
+	if share := max(2, maxLanes/len(b.accord.Names(audit.Tap))); b.Count("open/"+o.Lane.Tap+"/") >= share {
+		return nil, fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", o.Lane.Tap, share)
+	}
 	t := create(factEntry(o), noteEntry(laneKey("open", o.Lane), &stamp{b.now()}))
 	return &t, nil
 }
@@ -96,6 +104,9 @@ func (b book) challenged(epoch uint64, index uint32) error {
 func (b book) admitReveal(r *audit.Reveal, blob []byte) (*member.Txn, error) {
 	if err := b.challenged(r.Epoch, r.Index); err != nil {
 		return nil, err
+	}
+	if len(blob) > b.accord.Policy.MaxOpening() {
+		return nil, errors.New("the blob is larger than any opening")
 	}
 	if sha256.Sum256(blob) != r.Blob {
 		return nil, errors.New("the reveal does not name the blob that came with it")

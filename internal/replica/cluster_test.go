@@ -260,7 +260,7 @@ func (c *cluster) check(name string, n int) error {
 		for _, r := range reveals {
 			v := &audit.Vote{Epoch: r.Epoch, Index: r.Index, Blob: r.Blob, Reason: audit.DeadlinePassed}
 			if !r.Missed() {
-				blob, err := client.Opening(c.ctx, r.Epoch, r.Blob)
+				blob, err := client.Opening(c.ctx, &r)
 				if err != nil || sha256.Sum256(opening(r.Epoch, r.Index)) != sha256.Sum256(blob) {
 					return fmt.Errorf("%s got the wrong opening: %v", name, err)
 				}

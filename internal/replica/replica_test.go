@@ -30,7 +30,8 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
 			c.drawThrough(epoch)
 			n := c.reveal(epoch, 2)
 
-			_, err = c.office.Opening(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+			reveal := &audit.Reveal{Epoch: epoch, Index: 2, Blob: sha256.Sum256(opening(epoch, 2))}
+			_, err = c.office.Opening(c.ctx, reveal)
 			want(t, err, ledger.ErrRejected)
 			if b, err := c.office.Bundle(c.ctx, epoch); err != nil || b.Verify(c.Accord) == nil {
 				t.Fatalf("the bundle so far should be there, and not pass as closed: %v", err)
@@ -67,7 +68,7 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
 			if again, err := c.office.Seal(c.ctx, epoch); err != nil || again.Seal.Root() != published.Seal.Root() {
 				t.Fatal("the seal cannot be had from the bundle: ", err)
 			}
-			_, err = c.client("checker-0").Opening(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+			_, err = c.client("checker-0").Opening(c.ctx, reveal)
 			want(t, err, ledger.ErrFrozen)
 			c.eventually("the openings are deleted", func() bool {
 				_, err := c.replicas[steward].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))

@@ -268,7 +268,8 @@ func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 	})
 }
 
-// Opening consults the ledger only if it must: the caller can tell the right blob by its hash.
+// Opening gives out only a blob that a reveal names, and that will therefore be judged. A vault can leave
+// others here. It consults the ledger only if it must: the caller can tell the right blob by its hash.
 func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data, error) {
 	if len(req.Hash) != len(audit.Hash{}) {
 		return nil, coded(rejected(errors.New("not a hash")))
@@ -276,6 +277,9 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data,
 	fetch := func(b book) (*pb.Data, error) {
 		if err := b.judging(req.Epoch); err != nil {
 			return nil, err
+		}
+		if r := b.reveal(req.Epoch, req.Index); r == nil || r.Blob != audit.Hash(req.Hash) {
+			return nil, rejected(errors.New("that is not the blob of the challenge's reveal"))
 		}
 		blob, err := s.lanes.Blob(ctx, req.Epoch, audit.Hash(req.Hash))
 		return &pb.Data{Data: blob}, err

@@ -775,6 +775,7 @@ type OpeningRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // of the challenge whose reveal names the hash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +822,13 @@ func (x *OpeningRequest) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *OpeningRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type ReleasesRequest struct {
@@ -1026,10 +1034,11 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x03\x12\f\n" +
 	"\bREJECTED\x10\x04\"<\n" +
 	"\aResults\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.tapseal.replica.ResultR\aresults\":\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tapseal.replica.ResultR\aresults\"P\n" +
 	"\x0eOpeningRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"I\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"I\n" +
 	"\x0fReleasesRequest\x12\x1a\n" +
 	"\breleases\x18\x01 \x03(\fR\breleases\x12\x1a\n" +
 	"\bcomplain\x18\x02 \x01(\bR\bcomplain\"\xac\x01\n" +

@@ -106,10 +106,10 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 	a, asOffice := office.Accord(), ledger.New(office)
 	reveal := must(asOffice.Reveals(t.Context(), epoch))[0]
 	sample := must(asOffice.Challenges(t.Context(), epoch)).Samples[reveal.Index]
-	if _, err := asOffice.Opening(t.Context(), epoch, reveal.Blob); !errors.Is(err, ledger.ErrRejected) {
+	if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("the office asked for an opening, and got %v", err)
 	}
-	blob := must(ledger.New(checker).Opening(t.Context(), epoch, reveal.Blob))
+	blob := must(ledger.New(checker).Opening(t.Context(), &reveal))
 	if o := must(link.DecryptOpening(a, checker.Secrets.Opening, sample, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
 		t.Fatal("a checker cannot read the opening either")
 	}
