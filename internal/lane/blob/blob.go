@@ -8,7 +8,6 @@ package blob
 import (
 	"bytes"
 	"crypto/sha256"
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"maps"
@@ -40,7 +39,7 @@ type Store struct {
 type epochBlobs struct {
 	packs  map[string][]item
 	byHash map[audit.Hash]item
-	sum    audit.Hash // of the names, by exclusive or
+	sum    audit.Hash // of the names in order, or zero if they have changed since
 }
 
 // A Summary tells cheaply whether two replicas hold the same blobs of an epoch.
@@ -88,10 +87,7 @@ func (s *Store) index(epoch uint64, pack string, items []item) {
 	}
 	e.packs[pack] = items
 	for _, it := range items {
-		if _, known := e.byHash[it.hash]; !known {
-			subtle.XORBytes(e.sum[:], e.sum[:], it.hash[:])
-		}
-		e.byHash[it.hash] = it
+		e.byHash[it.hash], e.sum = it, audit.Hash{}
 	}
 }
 
@@ -161,7 +157,16 @@ func (s *Store) Summaries() (all []Summary) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, epoch := range slices.Sorted(maps.Keys(s.epochs)) {
-		all = append(all, Summary{epoch, s.epochs[epoch].sum})
+		e := s.epochs[epoch]
+		if e.sum == (audit.Hash{}) {
+			// A running exclusive or would be cheaper, but a vault could choose blobs whose names cancel.
+			h := sha256.New()
+			for _, name := range inOrder(slices.Collect(maps.Keys(e.byHash))) {
+				h.Write(name[:])
+			}
+			h.Sum(e.sum[:0])
+		}
+		all = append(all, Summary{epoch, e.sum})
 	}
 	return all
 }
@@ -173,6 +178,10 @@ func (s *Store) List(epoch uint64) (hashes []audit.Hash) {
 		hashes = slices.Collect(maps.Keys(e.byHash))
 	}
 	s.mu.Unlock()
+	return inOrder(hashes)
+}
+
+func inOrder(hashes []audit.Hash) []audit.Hash {
 	slices.SortFunc(hashes, func(a, b audit.Hash) int { return bytes.Compare(a[:], b[:]) })
 	return hashes
 }
@@ -255,7 +264,7 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 	s.mu.Lock()
 	for _, hash := range lost {
 		if e.byHash[hash].pack == p.File {
-			subtle.XORBytes(e.sum[:], e.sum[:], hash[:])
+			e.sum = audit.Hash{}
 			delete(e.byHash, hash)
 		}
 	}

@@ -3,6 +3,8 @@ package blob
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -91,4 +93,35 @@ func FuzzPack(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestChosenBlobsCannotHideFromASummary(t *testing.T) {
+	// Among any 257 names, Gaussian elimination finds some whose exclusive or is zero.
+	type row struct{ sum, members big.Int }
+	var r *row
+	pivots := map[int]*row{}
+	for i := 0; r == nil || r.sum.Sign() != 0; i++ {
+		name := sha256.Sum256(fmt.Append(nil, i))
+		r = new(row)
+		r.sum.SetBytes(name[:])
+		r.members.SetBit(&r.members, i, 1)
+		for p := pivots[r.sum.BitLen()]; p != nil; p = pivots[r.sum.BitLen()] {
+			r.sum.Xor(&r.sum, &p.sum)
+			r.members.Xor(&r.members, &p.members)
+		}
+		pivots[r.sum.BitLen()] = r
+	}
+	var cancelling [][]byte
+	for i := range r.members.BitLen() {
+		if r.members.Bit(i) == 1 {
+			cancelling = append(cancelling, fmt.Append(nil, i))
+		}
+	}
+	s, _, err := Open(disktest.New())
+	if err != nil || s.Put(1, [][]byte{[]byte("first")}) != nil {
+		t.Fatal("cannot store a blob: ", err)
+	}
+	if before := s.Summaries()[0]; s.Put(1, cancelling) != nil || s.Summaries()[0] == before {
+		t.Fatalf("a replica that lacks these %d blobs would never copy them", len(cancelling))
+	}
 }
