@@ -13,10 +13,13 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -91,14 +94,15 @@ func Caller(ctx context.Context) audit.Node {
 // Server returns a gRPC server that admits only the calls that one of the tables allows.
 func (s *Self) Server(tables ...Access) *grpc.Server {
 	tables = append(slices.Clip(tables), readinessAccess)
-	admit := func(ctx context.Context, method string) (context.Context, error) {
+	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		method := call.FullMethodName
 		p, _ := peer.FromContext(ctx)
 		n, err := s.Peer(p.AuthInfo.(credentials.TLSInfo).State)
 		if err != nil {
-			return nil, status.Error(codes.Unauthenticated, err.Error())
+			return ctx, status.Error(codes.Unauthenticated, err.Error())
 		}
 		if !slices.ContainsFunc(tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
-			return nil, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
+			return ctx, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
 		}
 		return context.WithValue(ctx, callerKey{}, n), nil
 	}
@@ -110,32 +114,12 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
-		grpc.UnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-			ctx, err := admit(ctx, info.FullMethod)
-			if err != nil {
-				return nil, err
-			}
-			return handle(ctx, req)
-		}),
-		grpc.StreamInterceptor(func(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-			ctx, err := admit(stream.Context(), info.FullMethod)
-			if err != nil {
-				return err
-			}
-			return handle(srv, admitted{stream, ctx})
-		}),
+		grpc.ForceServerCodecV2(waryCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.InTapHandle(admit), // unlike an interceptor, before a message is read
 	)
 	grpc_health_v1.RegisterHealthServer(srv, readiness{self: s})
 	return srv
 }
-
-// admitted is a stream whose context names its caller.
-type admitted struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (s admitted) Context() context.Context { return s.ctx }
 
 // Serve runs srv on the node's address until ctx ends.
 func (s *Self) Serve(ctx context.Context, srv *grpc.Server) error {

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"errors"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// maxFields is far above what any honest message has.
+const maxFields = 1 << 20
+
+// A waryCodec counts a large message's fields before it decodes them. An empty element of a list
+// takes two bytes, so one message full of them would otherwise take gigabytes of memory.
+type waryCodec struct{ encoding.CodecV2 }
+
+func (c waryCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	if data.Len() <= 2*maxFields {
+		return c.CodecV2.Unmarshal(data, v)
+	}
+	whole := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer whole.Free()
+	for rest, fields := whole.ReadOnlyData(), 0; len(rest) > 0; fields++ {
+		_, _, n := protowire.ConsumeField(rest)
+		if n < 0 || fields == maxFields {
+			return errors.New("the message is malformed, or has too many fields")
+		}
+		rest = rest[n:]
+	}
+	return c.CodecV2.Unmarshal(mem.BufferSlice{whole}, v)
+}
