@@ -196,20 +196,32 @@ const (
 
 // examine says what the probing found, and returns the release if the link's own tap signed for the answer.
 func (x probing) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
-	// Only the text counts, read as loosely as a client would: a bypass cannot hide behind a status or an odd field.
-	var answer struct {
-		Choices []struct{ Message struct{ Content string } }
-	}
-	if json.Unmarshal(x.response, &answer) != nil || len(answer.Choices) == 0 || answer.Choices[0].Message.Content == "" {
+	text := content(x.response)
+	if text == "" {
 		return dark, nil
 	}
 	request, _, err := openai.ParseRequest(x.request, openai.MaxTokens)
 	if err != nil {
 		return dark, nil // the checker's own fault
 	}
-	receipt, err := openai.NewVerifier(a).Check(&request, []byte(answer.Choices[0].Message.Content), x.receipt)
+	receipt, err := openai.NewVerifier(a).Check(&request, []byte(text), x.receipt)
 	if err != nil || receipt.Release.Lane.Tap != tap {
 		return unreceipted, nil
 	}
 	return receipted, &receipt.Release
+}
+
+// content reads an answer's text as loosely as a client would, so that a bypass cannot hide behind an
+// odd field. Decoding into a struct would fail on one of another type, and match names in any case.
+func content(response []byte) string {
+	var answer map[string]any
+	json.Unmarshal(response, &answer)
+	choices, _ := answer["choices"].([]any)
+	if len(choices) == 0 {
+		return ""
+	}
+	choice, _ := choices[0].(map[string]any)
+	message, _ := choice["message"].(map[string]any)
+	text, _ := message["content"].(string)
+	return text
 }

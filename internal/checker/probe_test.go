@@ -50,21 +50,23 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		want    sighting
 		respond responder
 	}{
-		"the tap's answer":        {receipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
-		"the tap's 503":           {dark, answer(503, `{"error":{"message":"The request cannot be served now."}}`, nil)},
-		"the tap's 429":           {dark, answer(429, `{"error":{"message":"The server is at capacity."}}`, nil)},
-		"an empty answer":         {dark, answer(200, `{"choices":[{"message":{"content":""}}]}`, nil)},
-		"a proxy's error page":    {dark, answer(200, "<html>Bad gateway</html>", nil)},
-		"a cut within the body":   {dark, cut(completion[:50])},
-		"a cut at the last byte":  {dark, cut(completion)},
-		"a cut before the status": {dark, func(http.ResponseWriter, *http.Request, []byte) { panic(http.ErrAbortHandler) }},
-		"a timeout":               {dark, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() }},
-		"no receipt":              {unreceipted, answer(200, completion, nil)},
-		"output dressed as a 503": {unreceipted, answer(503, completion, nil)},
-		"a made-up receipt":       {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
-		"another tap's receipt":   {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
-		"another text's receipt":  {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
-		"an old probe's receipt":  {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", probeRequest(b.Accord), "hello") })},
+		"the tap's answer":            {receipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
+		"the tap's 503":               {dark, answer(503, `{"error":{"message":"The request cannot be served now."}}`, nil)},
+		"the tap's 429":               {dark, answer(429, `{"error":{"message":"The server is at capacity."}}`, nil)},
+		"an empty answer":             {dark, answer(200, `{"choices":[{"message":{"content":""}}]}`, nil)},
+		"a proxy's error page":        {dark, answer(200, "<html>Bad gateway</html>", nil)},
+		"a cut within the body":       {dark, cut(completion[:50])},
+		"a cut at the last byte":      {dark, cut(completion)},
+		"a cut before the status":     {dark, func(http.ResponseWriter, *http.Request, []byte) { panic(http.ErrAbortHandler) }},
+		"a timeout":                   {dark, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() }},
+		"no receipt":                  {unreceipted, answer(200, completion, nil)},
+		"output dressed as a 503":     {unreceipted, answer(503, completion, nil)},
+		"output beside an odd choice": {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello"}},1]}`, nil)},
+		"output with a decoy field":   {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello","Content":""}}]}`, nil)},
+		"a made-up receipt":           {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
+		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
+		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
+		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", probeRequest(b.Accord), "hello") })},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			request, _ := io.ReadAll(r.Body)
