@@ -247,6 +247,8 @@ func TestOffLoopbackTheConsoleNeedsTheToken(t *testing.T) {
 		"no token set, this machine":    {open, 200, func(*http.Request) {}},
 		"no token set, another machine": {open, 403, remote},
 		"no token set, a proxy":         {open, 403, header("X-Forwarded-For", "192.0.2.1")},
+		"no token set, a quieter proxy": {open, 403, header("X-Real-Ip", "192.0.2.1")},
+		"no token set, a bare nginx":    {open, 403, func(r *http.Request) { r.ProtoMinor = 0 }},
 		"no token set, a rebound name":  {open, 403, func(r *http.Request) { r.Host = "evil.example" }},
 		"no token set, an empty one":    {open, 403, func(r *http.Request) { remote(r); cookie(open.session(1 << 40))(r) }},
 		"nothing":                       {locked, 401, func(*http.Request) {}},
@@ -314,6 +316,24 @@ func TestTheWebhookGetsEachFindingThroughFailuresAndRestarts(t *testing.T) {
 	c.self.Dir = t.TempDir()
 	if err := restart(); err == nil || strings.Contains(err.Error(), "secret") {
 		t.Errorf("with the receiver gone, the error is %v", err)
+	}
+}
+
+func TestARedirectIsNotADelivery(t *testing.T) {
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/login" {
+			http.Redirect(w, r, "/login", http.StatusFound)
+		}
+	}))
+	defer receiver.Close()
+	w := newWorld(1)
+	w.find(audit.Bypassed, "tap-1", 1, time.Hour)
+	h, err := newWebhook(w.console(t, Options{Webhook: receiver.URL}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if h.deliver(t.Context()) == nil || len(h.delivered) > 0 {
+		t.Error("a finding that only fetched a login page counts as delivered")
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -44,8 +45,12 @@ func local(r *http.Request) bool {
 		host := (&url.URL{Host: hostPort}).Hostname()
 		return host == "localhost" || net.ParseIP(host).IsLoopback()
 	}
-	return loopback(r.RemoteAddr) && loopback(r.Host) && r.Header.Get("Forwarded")+r.Header.Get("X-Forwarded-For") == ""
+	// An nginx that was told nothing adds no header, but speaks HTTP/1.0.
+	proxied := !r.ProtoAtLeast(1, 1) || slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
+	return loopback(r.RemoteAddr) && loopback(r.Host) && !proxied
 }
+
+var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
 func (c *console) isToken(guess string) bool {
 	a, b := sha256.Sum256([]byte(guess)), sha256.Sum256([]byte(c.Token))

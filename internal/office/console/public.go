@@ -86,5 +86,8 @@ func postJSON(ctx context.Context, url string, body []byte) (*http.Response, err
 		return nil, err
 	}
 	r.Header.Set("Content-Type", "application/json")
-	return http.DefaultClient.Do(r)
+	return direct.Do(r)
 }
+
+// direct follows no redirect, which could turn a post into a GET whose success means nothing.
+var direct = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
