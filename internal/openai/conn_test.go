@@ -1,13 +1,18 @@
 package openai_test
 
 import (
+	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,4 +138,47 @@ func TestTheRestOfARefusedBodyIsNeverTakenForARequest(t *testing.T) {
 			t.Errorf("%s: the body was answered with %.20q", name, rest)
 		}
 	}
+}
+
+// FuzzConnection sends anything down one connection. The server must end it, and
+// must start no more calls than net/http's own parser finds requests in the same bytes.
+func FuzzConnection(f *testing.F) {
+	plain := head(len(unstreamed)) + unstreamed
+	f.Add(plain+plain, uint16(len(plain)))
+	f.Add(head(len(plain))+plain, uint16(len(head(len(plain)))))
+	f.Add(strings.Replace(head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)+fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed)+plain, uint16(9))
+	var started atomic.Int64
+	address := openaitest.Serve(f, func(c *openai.Call) (func(audit.Ending), error) {
+		started.Add(1)
+		c.Release([]byte("a"), 1, audit.Stop, nil)
+		return func(audit.Ending) {}, nil
+	}, openai.Options{})
+	f.Fuzz(func(t *testing.T, data string, split uint16) {
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		before, at := started.Load(), min(int(split), len(data))
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, data[:at])
+		io.WriteString(conn, data[at:])
+		conn.(*net.TCPConn).CloseWrite()
+		if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatal("the server kept the connection")
+		}
+		requests := int64(0)
+		for in := bufio.NewReader(strings.NewReader(data)); ; requests++ {
+			for next, _ := in.Peek(1); len(next) > 0 && (next[0] == '\r' || next[0] == '\n'); next, _ = in.Peek(1) {
+				in.Discard(1) // a server may skip these after a POST
+			}
+			r, err := http.ReadRequest(in)
+			if err != nil || r.Body.Close() != nil {
+				break
+			}
+		}
+		if calls := started.Load() - before; calls > requests {
+			t.Fatalf("%d calls from %d requests", calls, requests)
+		}
+	})
 }

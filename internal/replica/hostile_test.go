@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"reflect"
 	"runtime"
 	"strings"
 	"testing"
@@ -100,4 +101,48 @@ func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 	// An empty blob must be had like any other, or it would never be voted on.
 	_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(nil)})
 	must(t, err)
+}
+
+// FuzzSignedOffers is FuzzAdmit for a caller that has its key: whatever it gets in, the replicas' work goes on.
+func FuzzSignedOffers(f *testing.F) {
+	base := newWorld(f, 2)
+	lane, epoch := audit.LaneID{Tap: "tap-0", Number: 1}, base.drawn()
+	must(f, base.reveal(epoch, 0, "opening"))
+	must(f, base.vote(1, epoch, 0, audit.Replayed))
+	must(f, base.vote(2, epoch, 0, audit.Replayed))
+	blob := audit.Hash(sha256.Sum256([]byte("opening")))
+	for caller, fact := range map[string]audit.Fact{
+		"tap-0":     &audit.LaneOpening{Lane: successor(lane)},
+		"vault-0":   &audit.Reveal{Epoch: epoch, Index: 1, Blob: blob},
+		"checker-0": &audit.Vote{Epoch: epoch, Blob: blob, Reason: audit.TextDiffers},
+		"checker-1": &audit.Probe{Lane: lane, Outcome: audit.ProbeBypass},
+		"office-0":  &audit.Amendment{Number: 1, From: 3, Terms: base.Accord.Terms},
+	} {
+		base.sign(fact, caller)
+		f.Add(audit.Marshal(fact))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fact, err := audit.ParseFact(data)
+		if err != nil {
+			return
+		}
+		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
+		w.t, w.lanes = t, map[audit.LaneID]*script{lane: base.lanes[lane]}
+		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.offer(fact, caller, []byte("opening")) != nil {
+			return
+		}
+		if o, ok := fact.(*audit.LaneOpening); ok && o.Lane != lane {
+			w.lanes[o.Lane] = new(script)
+		}
+		w.pass(tickEvery)
+		w.publish()
+		b := w.book()
+		b.deadlines()
+		b.unvoted("checker-0", 0, ledger.MaxBatch)
+		must(t, b.bundle(epoch, w.proofs[epoch]).VerifySoFar(w.Accord))
+		if v := b.summary(epoch, b.count(epoch)).Verdicts(); v.Match != 1 || v.Mismatch+v.Missed > 0 || b.Count("amendment/") > 0 {
+			t.Fatalf("%s alone changed the terms or a verdict: %+v", caller, v)
+		}
+		w.wantFindings()
+	})
 }

@@ -183,3 +183,34 @@ func FuzzEntries(f *testing.F) {
 		}
 	})
 }
+
+// FuzzBatches is a writer that has its tap's key, and so can give any records a root that fits.
+// Whatever the shelf keeps of them, every sample of its head must have a record.
+func FuzzBatches(f *testing.F) {
+	frame := audit.Record{Kind: audit.FrameRecord, Size: 5, Totals: audit.Totals{Bytes: 5}}
+	exchange := audit.Record{Kind: audit.ExchangeRecord, Size: 5, Totals: audit.Totals{Exchanges: 1, Bytes: 5}}
+	f.Add(exchange.Append(frame.Append(nil)), uint64(0), uint64(1), uint64(5))
+	f.Add(exchange.Append(frame.Append(nil)), uint64(2), uint64(1), uint64(6))
+	f.Fuzz(func(t *testing.T, records []byte, from, exchanges, bytes uint64) {
+		s, w := open(t, disktest.New()), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		if err := w.commit(s, int(from%4)); err != nil {
+			t.Fatal(err)
+		}
+		w.spine.Add(records[:len(records)/audit.RecordSize*audit.RecordSize])
+		head := w.head()
+		head.Tally.Totals = audit.Totals{Exchanges: exchanges, Bytes: bytes}
+		s.Append(head, from, records)
+		state, tree := s.Lane(w.lane)
+		var totals audit.Totals
+		for i := range state.Head.Size {
+			data, _ := tree.Range(i, i+1)
+			r, err := audit.ParseRecord(data)
+			if totals = totals.After(&r); err != nil || r.Totals != totals {
+				t.Fatalf("record %d was kept, and counts falsely", i)
+			}
+		}
+		if totals != state.Head.Tally.Totals || s.Sync() != nil {
+			t.Fatal("the head counts falsely, or the shelf is spent")
+		}
+	})
+}
