@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 type commands struct {
@@ -58,7 +60,11 @@ func main() {
 		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))
-	command, err := parser.Parse(os.Args[1:])
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
 	if err != nil {
 		err = fmt.Errorf("%w; see tapseal --help", err)
 	} else {
@@ -66,6 +72,9 @@ func main() {
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "tapseal:", err)
+	}
+	if errors.Is(err, ledger.ErrUnavailable) {
+		fmt.Fprintln(os.Stderr, `Is the cluster running? "tapseal status" says what is down, and what to do.`)
 	}
 	os.Exit(exitStatus(err))
 }

@@ -32,6 +32,23 @@ type receiptRow struct {
 	Detail string `json:"detail,omitempty"` // why it is invalid
 
 	release int // the index of its release, unless it is invalid
+	alike   int // how many later rows it stands for, in a table
+}
+
+func (r receiptRow) bad() bool { return r.Status == "invalid" || r.Status == ledger.Missing.String() }
+
+// abridge keeps every bad row, and of the others the first with each status and epoch.
+func abridge(rows []receiptRow) (kept []receiptRow) {
+	first := map[receiptRow]int{}
+	for _, row := range rows {
+		kind := receiptRow{Status: row.Status, Epoch: row.Epoch}
+		if i, seen := first[kind]; seen && !row.bad() {
+			kept[i].alike++
+			continue
+		}
+		first[kind], kept = len(kept), append(kept, row)
+	}
+	return kept
 }
 
 // maxHistoryLine is well above the largest request and answer, in base64.
@@ -60,12 +77,16 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 		if row.Status == "" {
 			row.Status, row.Epoch = standings[row.release].State.String(), standings[row.release].Epoch
 		}
-		if row.Status == "invalid" || row.Status == ledger.Missing.String() {
+		if row.bad() {
 			bad++
 		}
 	}
-	err = printRows(c.outputFlags, rows, "LINE\tSTATUS\tEPOCH\tDETAIL", func(r receiptRow) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%s", r.Line, r.Status, r.Epoch, r.Detail)
+	shown := rows
+	if !c.JSON {
+		shown = abridge(rows)
+	}
+	err = printRows(c.outputFlags, shown, "RECEIPTS\tSTATUS\tEPOCH\tFIRST LINE\tDETAIL", func(r receiptRow) string {
+		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s", 1+r.alike, r.Status, r.Epoch, r.Line, r.Detail)
 	})
 	if err == nil && bad > 0 {
 		err = verificationError{fmt.Errorf("%d of %d receipts are missing or invalid", bad, len(rows))}

@@ -56,7 +56,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 			}
 		}
 	}
-	run(blocks[2], "200 OK", "Tapseal-Receipt: ")
+	run(blocks[2], "200 OK", "Tapseal-Receipt: ", " 0 wrong", "RECEIPTS")
 	c.WaitClosed(1)
 	run(blocks[3])
 }

@@ -91,9 +91,12 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 		if got := c.Receipts(history); got["invalid"] != 4 {
 			t.Errorf("got %v, want all invalid", got)
 		}
-		if exit := c.Run("receipt", "verify", history).Exit; exit != 1 {
-			t.Errorf("exit status %d, want 1", exit)
+		if result := c.Run("receipt", "verify", history); result.Exit != 1 || strings.Count(result.Stdout, " invalid ") != 4 {
+			t.Errorf("got %+v, want exit status 1 and a row for each", result)
 		}
+	}
+	if table := c.Must("receipt", "verify", c.History(answers...)); strings.Count(table, "\n") != 2 || !strings.Contains(table, "\n4 ") {
+		t.Errorf("four good receipts should be one row:\n%s", table)
 	}
 }
 
