@@ -116,7 +116,8 @@ func TestBypassHoldsADeadTapsAddress(t *testing.T) {
 	}
 	c.Kill("tap-0")
 	clustertest.Eventually(t, "an answer with no receipt", answered(false))
-	if pid := c.Node("tap-0").BypassPID; pid <= 0 || syscall.Kill(pid, syscall.SIGKILL) != nil {
+	clustertest.Eventually(t, "cluster.json to name the bypass", func() bool { return c.Node("tap-0").BypassPID > 0 })
+	if pid := c.Node("tap-0").BypassPID; syscall.Kill(pid, syscall.SIGKILL) != nil {
 		t.Fatalf("the bypass has pid %d", pid)
 	}
 	clustertest.Eventually(t, "the tap to be back", answered(true))
