@@ -1,0 +1,68 @@
+# Checking the promises from outside
+
+**The problem.** Every package had tests by someone who knew how it worked, and so shared its assumptions. Nothing had put
+all roles under overlapping faults at once, or checked the evidence with anything but the code that made it.
+[docs/promises.md](../docs/promises.md) lists the promises, the checks and the faults. This is why they are as they are, and what they found.
+
+## Choices
+
+**No safety check may look at a stopwatch.** The machine had a load average of up to 500, and fault tests with time limits were
+failing on it for no fault of the code. So an absence is counted only from when its fault is confirmed until just before it
+is undone, and a report must know only what had been heard before it was asked for. Slowness can hide a violation, but cannot make one.
+
+**Storms and calms, not a steady drizzle.** A drizzle checks progress once, at the end, and cannot say when a lost disk is whole
+again. With a calm after every 20 s of faults, progress is checked about a hundred times an hour. The only bug found was found there.
+
+**Real failures where the kernel has them.**
+
+| Fault | Chosen | Passed over, on paper |
+|---|---|---|
+| Loss of unsynced writes | ext4 on a loop device, shut down without flushing | A FUSE file system would be harsher, but puts the checker on every commit's path. A hook in the product tests only the writes that go through it |
+| Partitions | A routing rule between namespaces | A proxy in front of each node acknowledges packets, so TCP never sees the loss |
+| Delay | A rule that routes through a TUN device | This kernel has no netem |
+| Clock jumps | `go build -overlay`, with one more line in `time.Now` | A clock passed around the product misses every library's, and any call that forgets it |
+| Aiming | Thirteen one-line pause points, behind a build tag | A log line or a gauge shows a step only once it is over |
+
+## Planted bugs
+
+Each is a patch in [`test/promises/bugs`](../test/promises/bugs), run with the one kind of fault that its header names. All ten were caught in their first run.
+
+| Bug | Caught as | Faults | Seconds, with the build |
+|---|---|---|---|
+| Release after one acknowledgement | P1: text came while two of three replicas were paused | 1 | 19 |
+| Acknowledge before syncing | P1: a receipt for record 498 of a lane closed at 490 | 1 | 27 |
+| Skip catch-up | P1: a receipt for record 950 of a lane closed at 846 | 1 | 29 |
+| No start-up guard | A replica answered, with only a restarted one to vote for it | 2 | 25 |
+| Close a lane without fencing | P1: a receipt for record 759 of a lane closed at 759 | 4 | 24 |
+| Draw before the seal | P3: the proof is not the VRF of the root | 0 | 16 |
+| Prune before the reveal | P7: reveal-missed | 18 | 101 |
+| A verdict from one vote | P4 | 4 | 37 |
+| Plaintext in a log | P5: the marker, in base64 | 1 | 28 |
+| Ledger time follows the wall clock | P1: a receipt expired early | 21 | 113 |
+
+Planting them showed a hole in the first set of faults. A replica has two defences at its start, one for lanes and one for the
+ledger, and each hides the lack of the other: by the time the guard lets a replica in, background copying has filled its lanes.
+By our reading no fault then in the set could expose a skipped catch-up. That takes a minority too full for records but not for
+the ledger, the rest but one wiped and cut off from that one, and a dead tap. It is now the fault `last-copy`.
+
+"Draw before the seal" is planted as a draw that leaves the root out. The product's own verifier is given the same bug, and passes it.
+
+## What it found
+
+**A vault's repair backlog never emptied.** This came in the first storm with five replicas. A power loss left stripes too
+short to rebuild, which is harmless, since they were never confirmed. They are forgotten once a seal closes their lane. But a vault
+that started after that seal went looking for it only if it *held* shards of the lane, not if it *lacked* them. The runbook says to wait
+for an empty backlog before stopping another vault, so an operator would have waited for ever. No data was at risk.
+`TestAVaultLooksForTheSealOfALaneThatItCannotRepair` fails without the fix.
+
+**The formats document was enough, but not exact.** The second verifier passed every vector at its first run. It had to guess at
+eight things, which the document now states: the names of the accord's tables; two limits on tokens in one request; spare bits in a
+receipt's base64; the type of a checkpoint's signatures; a repeated cosignature, where it guessed wrong; the draw of an empty epoch;
+when a bundle has no previous seal; and how reason 6 relates to a missed reveal. The meaning of `due` was also missing.
+
+## What it does not show
+
+- Its load is about 100 requests a second. A fault at full load is tested elsewhere, and only one at a time.
+- ext4 forgives some missing syncs, since one file's sync commits every earlier rename and creation. The lanes' simulation has a harsher disk.
+- The second verifier does not know amendments, and does not open openings or check a finding's evidence.
+- A seed repeats the draws, but not the interleaving.
