@@ -35,9 +35,6 @@ type Request struct {
 	Prompt      []byte // the messages, each as AppendMessage writes it
 }
 
-// MessageHeader is how many bytes of a prompt precede each message's text.
-const MessageHeader = 5
-
 // AppendMessage appends one message to a prompt: the speaker, a four-byte length and the text.
 func AppendMessage(prompt []byte, speaker Speaker, text []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(prompt, byte(speaker)), uint32(len(text))), text...)

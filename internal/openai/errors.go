@@ -20,7 +20,6 @@ func (e *Error) Error() string { return e.Message }
 var (
 	ErrOverloaded   = &Error{Status: 429, Code: "overloaded", Message: "The server is at capacity. Try again shortly."}
 	ErrUnavailable  = &Error{Status: 503, Code: "unavailable", Message: "The request cannot be served now. Try again shortly."}
-	ErrUnauthorized = &Error{Status: 401, Code: "invalid_api_key", Message: "The API key was not accepted."}
 	ErrUnknownModel = &Error{Status: 404, Code: "model_not_found", Message: "That model is not declared. GET /v1/models lists those that are.", Param: "model"}
 )
 

@@ -40,7 +40,7 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 	var rule func() (*member.Txn, error)
 	switch f := f.(type) {
 	case *audit.LaneOpening:
-		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitOpening(f) }
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitLane(f) }
 	case *audit.Reveal:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitReveal(f, o.blob) }
 	case *audit.Vote:
@@ -79,7 +79,7 @@ func collision(f audit.Fact, held member.Entry) error {
 	return nil
 }
 
-func (b book) admitOpening(o *audit.LaneOpening) (*member.Txn, error) {
+func (b book) admitLane(o *audit.LaneOpening) (*member.Txn, error) {
 	if next := b.latestLane(o.Lane.Tap) + 1; o.Lane.Number != next {
 		return nil, fmt.Errorf("the next lane of %s is %d", o.Lane.Tap, next)
 	}
