@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
@@ -45,21 +46,5 @@ func saveAccepted(self *node.Self, seal *audit.Seal) error {
 	if err := os.MkdirAll(self.Dir, 0o700); err != nil {
 		return err
 	}
-	path := filepath.Join(self.Dir, acceptedFile)
-	f, err := os.Create(path + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(append(data, sum[:]...))
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(self.Dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.Replace(disk.Folder(self.Dir), acceptedFile, append(data, sum[:]...))
 }
