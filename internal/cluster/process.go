@@ -26,7 +26,7 @@ func StartProcess(argv []string, log string) (*Process, error) {
 	defer out.Close()
 	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = out, out
-	p.cmd.SysProcAttr = childAttributes()
+	p.cmd.SysProcAttr = ChildAttributes()
 
 	started := make(chan error)
 	go func() {

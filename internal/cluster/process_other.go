@@ -4,8 +4,8 @@ package cluster
 
 import "syscall"
 
-// childAttributes gives a child its own process group, so that Ctrl-C reaches
+// ChildAttributes gives a child its own process group, so that Ctrl-C reaches
 // only the parent. Only Linux can also end the child when its parent is killed.
-func childAttributes() *syscall.SysProcAttr {
+func ChildAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true}
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,6 +36,9 @@ func run(ctx context.Context, t testing.TB, args []string) Result {
 	cmd := exec.CommandContext(ctx, Binary(t), args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, Patience
+	runtime.LockOSThread() // the command dies with this thread, even if the test is killed
+	defer runtime.UnlockOSThread()
+	cmd.SysProcAttr = cluster.ChildAttributes()
 	if err := cmd.Run(); cmd.ProcessState == nil {
 		return Result{Stderr: err.Error(), Exit: -1}
 	}
