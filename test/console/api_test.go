@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
@@ -129,10 +130,11 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	receipt := must(audit.ParseReceipt(c.Chat(1)[0].Receipt))
 
 	// The complaint goes through a relay that sees what the office does.
+	var release atomic.Value // of the complaint under way
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var sent map[string][]byte
 		body := must(io.ReadAll(r.Body))
-		if json.Unmarshal(body, &sent); len(sent) != 1 || string(sent["release"]) != string(audit.Marshal(&receipt.Release)) {
+		if json.Unmarshal(body, &sent); len(sent) != 1 || string(sent["release"]) != release.Load() {
 			t.Errorf("the office is sent more than the release: %s", body)
 		}
 		response := must(http.Post(c.Console+r.URL.Path, "application/json", strings.NewReader(string(body))))
@@ -142,6 +144,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	}))
 	defer relay.Close()
 	complain := func() clustertest.Result {
+		release.Store(string(audit.Marshal(&receipt.Release)))
 		return clustertest.Run(t, "receipt", "complain", "--json", "--console", relay.URL, string(receipt.Append(nil)))
 	}
 	clustertest.Eventually(t, "an honest receipt to be sealed", func() bool {
