@@ -404,9 +404,11 @@ type Holding struct {
 	// One past the segment's last block, if the file holds its end mark.
 	End uint64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
 	// For each shard: its block less start, and where it lies in the file.
-	Blocks        []uint32 `protobuf:"varint,8,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
-	Offsets       []uint32 `protobuf:"varint,9,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
-	Sizes         []uint32 `protobuf:"varint,10,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Blocks  []uint32 `protobuf:"varint,8,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
+	Offsets []uint32 `protobuf:"varint,9,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
+	Sizes   []uint32 `protobuf:"varint,10,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// The limit that its shards carry, which an end mark does not lower.
+	Promised      uint64 `protobuf:"varint,11,opt,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Holding) GetSizes() []uint32 {
 	return nil
 }
 
+func (x *Holding) GetPromised() uint64 {
+	if x != nil {
+		return x.Promised
+	}
+	return 0
+}
+
 var File_proto_vaultpb_vault_proto protoreflect.FileDescriptor
 
 const file_proto_vaultpb_vault_proto_rawDesc = "" +
@@ -537,7 +546,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05Index\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12*\n" +
-	"\bholdings\x18\x03 \x03(\v2\x0e.vault.HoldingR\bholdings\"\xe7\x01\n" +
+	"\bholdings\x18\x03 \x03(\v2\x0e.vault.HoldingR\bholdings\"\x83\x02\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\fR\x05track\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
@@ -549,7 +558,8 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x06blocks\x18\b \x03(\rR\x06blocks\x12\x18\n" +
 	"\aoffsets\x18\t \x03(\rR\aoffsets\x12\x14\n" +
 	"\x05sizes\x18\n" +
-	" \x03(\rR\x05sizes2\x98\x01\n" +
+	" \x03(\rR\x05sizes\x12\x1a\n" +
+	"\bpromised\x18\v \x01(\x04R\bpromised2\x98\x01\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +

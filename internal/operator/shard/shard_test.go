@@ -7,7 +7,10 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"reflect"
+	"slices"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
@@ -84,6 +87,46 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 		}
 		b[i/8] ^= 1 << (i % 8)
 	}
+}
+
+// Tracks share tags, blocks come out of order, and one byte of the file is damaged.
+func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var writer Abridger
+		var file []byte
+		var written [][]byte
+		for range rapid.IntRange(1, 100).Draw(t, "shards") {
+			s := header
+			s.Segment.Track.Conn.Conn = rapid.SampledFrom([]uint32{1, 1, 2, 145, 234}).Draw(t, "conn")
+			s.Block += rapid.Uint64Range(0, 2*reach).Draw(t, "block")
+			s.Limit += rapid.Uint64Range(0, 9).Draw(t, "limit") / 9
+			s.Index, s.Padding = rapid.IntRange(0, 9).Draw(t, "index")/9, rapid.IntRange(0, 5).Draw(t, "padding")
+			s.Data = make([]byte, rapid.SampledFrom([]int{0, 1, 20, tiny - 1, tiny}).Draw(t, "size"))
+			written = append(written, s.Append(nil))
+			file = writer.Append(file, &s, s.Append(nil))
+		}
+		read := func() (found [][]byte) {
+			var reader Abridger
+			for at := 0; at < len(file); {
+				s, size, err := reader.Parse(file[at:])
+				if err == nil {
+					found = append(found, Unabridged(file[at:at+size], s))
+				}
+				at += max(size, 1)
+			}
+			return found
+		}
+		if !reflect.DeepEqual(read(), written) {
+			t.Fatal("the shards changed")
+		}
+		file[rapid.IntRange(0, len(file)-1).Draw(t, "damage")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		found := read()
+		for _, b := range found {
+			if !slices.ContainsFunc(written, func(w []byte) bool { return bytes.Equal(w, b) }) {
+				t.Fatal("a shard was found that nobody wrote")
+			}
+		}
+	})
 }
 
 func FuzzParse(f *testing.F) {

@@ -76,11 +76,9 @@ func (s *Store) commit() {
 	var group []appendRequest
 	var buf []byte
 	for first := range s.appends {
-		group, buf = append(group[:0], first), buf[:0]
+		group, buf, out.sizes = append(group[:0], first), buf[:0], out.sizes[:0]
 		for i := 0; i < len(group); i++ {
-			for _, b := range group[i].encoded {
-				buf = append(buf, b...)
-			}
+			buf = out.append(buf, group[i])
 			if len(s.appends) > 0 && len(buf) < maxGroup {
 				group = append(group, <-s.appends)
 			}
@@ -107,6 +105,19 @@ type output struct {
 	size   int64
 	full   bool
 	rooted bool // the folder's own name is durable
+
+	abridger shard.Abridger
+	sizes    []int // of the group's shards, as written
+}
+
+// append appends a request's shards in the form that they take in the active file.
+func (o *output) append(buf []byte, r appendRequest) []byte {
+	for i, b := range r.encoded {
+		at := len(buf)
+		buf = o.abridger.Append(buf, &r.shards[i], b)
+		o.sizes = append(o.sizes, len(buf)-at)
+	}
+	return buf
 }
 
 func (o *output) write(group []appendRequest, buf []byte) error {
@@ -115,6 +126,7 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 	}
 	if o.handle == nil {
 		if err := o.create(); err != nil {
+			o.finish()
 			return err
 		}
 	}
@@ -131,11 +143,11 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	f := o.active
+	f, sizes := o.active, o.sizes
 	for _, r := range group {
 		for i := range r.shards {
-			f.spans.add(r.shards[i].Segment.Track, f.index.add(&r.shards[i], o.size, len(r.encoded[i])))
-			o.size += int64(len(r.encoded[i]))
+			f.spans.add(r.shards[i].Segment.Track, f.index.add(&r.shards[i], o.size, sizes[0]))
+			o.size, sizes = o.size+int64(sizes[0]), sizes[1:]
 		}
 	}
 	f.size, f.shards = o.size, f.index.shards
@@ -176,6 +188,7 @@ func (o *output) create() error {
 }
 
 func (o *output) finish() {
+	o.abridger = shard.Abridger{} // no shard leans on another file, or on a write that failed
 	if o.handle == nil {
 		return
 	}

@@ -2,9 +2,9 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
+	"compress/gzip"
 	"errors"
-	"hash/crc32"
+	"io"
 	"os"
 
 	"google.golang.org/protobuf/proto"
@@ -31,6 +31,7 @@ func (x *index) add(s *shard.Shard, offset int64, size int) *vaultpb.Holding {
 	if len(s.Data) == 0 {
 		h.End = s.Block + 1
 	} else {
+		h.Promised = s.Limit
 		h.Blocks = append(h.Blocks, uint32(s.Block-s.Segment.Start))
 		h.Offsets = append(h.Offsets, uint32(offset))
 		h.Sizes = append(h.Sizes, uint32(size))
@@ -59,15 +60,11 @@ func (x *index) holding(s *shard.Shard) *vaultpb.Holding {
 // walk visits every intact shard in a file's bytes, stepping over whatever lies between them.
 func walk(b []byte, visit func(s *shard.Shard, offset, size int)) {
 	var s shard.Shard
-	for at := 0; ; {
-		next := bytes.IndexByte(b[at:], shard.Version)
-		if next < 0 {
-			return
-		}
-		at += next
+	var file shard.Abridger
+	for at := 0; at < len(b); {
 		var size int
 		var err error
-		if s, size, err = shard.Parse(b[at:]); err == nil {
+		if s, size, err = file.Parse(b[at:]); err == nil {
 			visit(&s, at, size)
 		}
 		at += max(size, 1)
@@ -84,12 +81,12 @@ func scan(b []byte) *index {
 	return x
 }
 
-const indexMagic = "tapseal vault index 1\n"
+const indexMagic = "tapseal vault index 2\n"
 
 var errBadIndex = errors.New("damaged index")
 
-// encode returns the magic line, a vaultpb.Index and a CRC-32 of both. Blocks and
-// offsets are written as differences, which shortens an index of tiny shards.
+// encode returns the magic line, and a vaultpb.Index in gzip, which has a checksum. Blocks
+// and offsets are written as differences, which shortens an index of tiny shards.
 func (x *index) encode() ([]byte, error) {
 	m := &vaultpb.Index{Size: x.size, Shards: uint32(x.shards)}
 	for _, list := range x.tracks {
@@ -100,16 +97,30 @@ func (x *index) encode() ([]byte, error) {
 			m.Holdings = append(m.Holdings, h)
 		}
 	}
-	b, err := proto.MarshalOptions{}.MarshalAppend([]byte(indexMagic), m)
-	return binary.BigEndian.AppendUint32(b, crc32.ChecksumIEEE(b)), err
+	b, err := proto.Marshal(m)
+	return pack(b), err
+}
+
+func pack(message []byte) []byte {
+	b := bytes.NewBufferString(indexMagic)
+	w, _ := gzip.NewWriterLevel(b, gzip.BestSpeed) // none of this fails in memory
+	_, _ = w.Write(message)
+	_ = w.Close()
+	return b.Bytes()
+}
+
+func unpack(b []byte) ([]byte, error) {
+	packed, ok := bytes.CutPrefix(b, []byte(indexMagic))
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	if !ok || err != nil {
+		return nil, errBadIndex
+	}
+	return io.ReadAll(r)
 }
 
 func decodeIndex(b []byte) (*index, error) {
-	end := len(b) - 4
 	var m vaultpb.Index
-	if end < len(indexMagic) || !bytes.HasPrefix(b, []byte(indexMagic)) ||
-		binary.BigEndian.Uint32(b[end:]) != crc32.ChecksumIEEE(b[:end]) ||
-		proto.Unmarshal(b[len(indexMagic):end], &m) != nil {
+	if b, err := unpack(b); err != nil || proto.Unmarshal(b, &m) != nil {
 		return nil, errBadIndex
 	}
 	x := newIndex()

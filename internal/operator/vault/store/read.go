@@ -96,13 +96,17 @@ func (s *Store) Read(track shard.Track, block uint64) [][]byte {
 	if !found {
 		return nil
 	}
-	type extent struct{ offset, size uint32 }
+	type extent struct {
+		offset, size uint32
+		header       shard.Shard
+	}
 	extents, over := map[*file][]extent{}, false
 	s.eachHolding(segment, func(f *file, h *vaultpb.Holding) {
 		over = over || h.End != 0 && h.End <= block
+		header := shard.Shard{Segment: segment, Limit: h.Promised, Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index)}
 		for i, b := range h.Blocks {
-			if segment.Start+uint64(b) <= block {
-				extents[f] = append(extents[f], extent{h.Offsets[i], h.Sizes[i]})
+			if header.Block = segment.Start + uint64(b); header.Block <= block {
+				extents[f] = append(extents[f], extent{h.Offsets[i], h.Sizes[i], header})
 			}
 		}
 	})
@@ -118,7 +122,7 @@ func (s *Store) Read(track shard.Track, block uint64) [][]byte {
 		for _, e := range list {
 			b := make([]byte, min(e.size, shard.MaxSize))
 			if _, err := handle.ReadAt(b, int64(e.offset)); err == nil {
-				shards = append(shards, b)
+				shards = append(shards, shard.Unabridged(b, e.header))
 			}
 		}
 		handle.Close()

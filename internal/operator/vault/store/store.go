@@ -5,10 +5,11 @@
 // it the shard is acknowledged and readable. A finished file never changes, and
 // is removed whole once nothing in it can be drawn any more.
 //
-// Files hold nothing but shards, so whatever is intact in a torn or damaged file
-// is found again by scanning it; the index beside each file only saves that
-// scan. Memory holds a few numbers for each track in each file, and nothing for
-// a segment, block or exchange. The store never claims that a shard does not
+// Files hold nothing but shards, so what is intact in a torn or damaged file is
+// found again by scanning it, except tiny shards that lean on a damaged header
+// (see [shard.Abridger]); the index beside each file only saves that scan.
+// Memory holds a few numbers for each track in each file, and nothing for a
+// segment, block or exchange. The store never claims that a shard does not
 // exist, only that it has one, so an old or empty disk cannot mislead anyone.
 package store
 

@@ -2,9 +2,7 @@ package store
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"maps"
 	"os"
 	"path/filepath"
@@ -46,6 +44,20 @@ func put(t *testing.T, s *Store, from, to uint64, size int) {
 	}
 }
 
+// fileOf returns the file that a store makes of some shards, and where each ends in it.
+func fileOf(t testing.TB, shards ...[]byte) (file []byte, ends []int) {
+	var a shard.Abridger
+	for _, b := range shards {
+		s, _, err := shard.Parse(b)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file = a.Append(file, &s, b)
+		ends = append(ends, len(file))
+	}
+	return file, ends
+}
+
 // blocks returns the intact blocks that a read gives.
 func blocks(s *Store, through uint64) (found []uint64) {
 	for _, b := range s.Read(track, through) {
@@ -58,7 +70,7 @@ func blocks(s *Store, through uint64) (found []uint64) {
 }
 
 func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
-	whole, size := slices.Concat(sample(0, 5), sample(1, 5), sample(2, 5)), len(sample(0, 5))
+	whole, ends := fileOf(t, sample(0, 5), sample(1, 5), sample(2, 5))
 	for cut := range len(whole) {
 		dir := t.TempDir()
 		if err := os.WriteFile(filepath.Join(dir, "000000000004.shards"), whole[:cut], 0o600); err != nil {
@@ -69,7 +81,8 @@ func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
 		}
 		s := open(t, dir)
 		put(t, s, 3, 4, 5)
-		if got, want := blocks(s, 3), append([]uint64{0, 1, 2}[:cut/size], 3); !slices.Equal(got, want) {
+		kept, _ := slices.BinarySearch(ends, cut+1)
+		if got, want := blocks(s, 3), append([]uint64{0, 1, 2}[:kept], 3); !slices.Equal(got, want) {
 			t.Fatalf("cut at %d: got blocks %v, want %v", cut, got, want)
 		}
 		s.Close()
@@ -147,6 +160,41 @@ func TestAFailedWriteIsNotAcknowledgedAndTheNextGoesOn(t *testing.T) {
 	}
 }
 
+// Tiny shards lean on an earlier header, which must be in the same file, and outlive an end mark's lower limit.
+func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	if err := os.Mkdir(filepath.Join(dir, "000000000000.shards"), 0o700); err != nil || s.Put(sample(0, 5)) == nil {
+		t.Fatal("the first write did not fail", err)
+	}
+	put(t, s, 0, 5, 5)
+	s.finishActive()
+	put(t, s, 5, 10, 5)
+	mark := shard.Shard{Segment: shard.Segment{Track: track}, Block: 9, Limit: 3, Shape: shard.ShapeFor(9)}
+	if err := errors.Join(s.Put(mark.Append(nil)), os.Remove(filepath.Join(dir, "000000000000.shards"))); err != nil {
+		t.Fatal(err)
+	}
+	if got, unabridged := s.Stats().Bytes, int64(10*len(sample(0, 5))); got >= unabridged*3/4 {
+		t.Errorf("%d bytes of shards take %d", unabridged, got)
+	}
+	for _, from := range []string{"memory", "the indexes", "a scan"} {
+		got := s.Read(track, 9)
+		for block := range uint64(10) {
+			if !slices.ContainsFunc(got, func(b []byte) bool { return bytes.Equal(b, sample(block, 5)) }) {
+				t.Errorf("by way of %s, block %d is lost", from, block)
+			}
+		}
+		s.Close()
+		if indexes, _ := filepath.Glob(filepath.Join(dir, "*"+indexSuffix)); from == "the indexes" {
+			for _, path := range indexes {
+				os.Remove(path)
+			}
+		}
+		s = open(t, dir)
+	}
+	s.Close()
+}
+
 func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
@@ -174,12 +222,13 @@ func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
 }
 
 func FuzzFiles(f *testing.F) {
-	file := slices.Concat(sample(0, 5), sample(11, 0))
+	file, _ := fileOf(f, sample(0, 5), sample(1, 5), sample(11, 0))
 	saved, _ := scan(file).encode()
+	message, _ := unpack(saved)
 	f.Add(file)
-	f.Add(saved[:len(saved)-4])
+	f.Add(message)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if x, err := decodeIndex(binary.BigEndian.AppendUint32(bytes.Clone(b), crc32.ChecksumIEEE(b))); err == nil {
+		if x, err := decodeIndex(pack(b)); err == nil {
 			x.spans()
 		}
 		x := scan(b)
