@@ -103,6 +103,14 @@ func (id *ConnID) Code(c *canon.Coder) {
 type Orders struct {
 	Start  []*Exchange
 	Cancel []uint64 // exchanges whose clients no longer want an answer
+	Ended  []Ended
+}
+
+// Ended says that another connection of the lane is over. Its own gateway may be dead,
+// and only the tap can say that nothing more of it will be committed.
+type Ended struct {
+	Conn  uint32
+	Limit uint64 // above the number of every exchange that it had
 }
 
 // Code describes the orders' encoding.
@@ -118,4 +126,8 @@ func (o *Orders) Code(c *canon.Coder) {
 		}
 	})
 	canon.List(c, &o.Cancel, func(number *uint64, c *canon.Coder) { c.U64(number) })
+	canon.List(c, &o.Ended, func(e *Ended, c *canon.Coder) {
+		c.U32(&e.Conn)
+		c.U64(&e.Limit)
+	})
 }

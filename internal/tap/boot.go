@@ -40,6 +40,7 @@ type boot struct {
 	open     list.List // of *exchange, oldest first
 	conns    []*conn   // in the accord's order of preference
 	lastConn uint32
+	ended    []link.Ended // the latest connections that carried anything and are over
 	appended bool // since the last heartbeat
 }
 
@@ -199,4 +200,23 @@ func (b *boot) add(c *conn) {
 	defer b.mu.Unlock()
 	b.conns = append(b.conns, c)
 	slices.SortFunc(b.conns, func(x, y *conn) int { return x.rank - y.rank })
+	c.tell(b.ended...)
+}
+
+// announce tells every gateway that a connection is over, and those that connect later, so that
+// the operator can drop the last of it even if the lane stays idle. The caller holds b.mu.
+func (b *boot) announce(over *conn) {
+	const remembered = 16
+	e := link.Ended{Conn: over.number, Limit: b.tally.Admitted + 1}
+	b.ended = append(b.ended[max(0, len(b.ended)+1-remembered):], e)
+	for _, c := range b.conns {
+		c.tell(e)
+	}
+}
+
+// tell is called under boot.mu.
+func (c *conn) tell(ended ...link.Ended) {
+	if c.orders.Ended = append(c.orders.Ended, ended...); len(ended) > 0 {
+		c.wake()
+	}
 }

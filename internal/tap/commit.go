@@ -114,6 +114,7 @@ func (c *conn) disconnect() *commit {
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		m.index, m.end = b.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
+		b.announce(c)
 	}
 	return m
 }

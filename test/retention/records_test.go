@@ -27,7 +27,7 @@ import (
 // draw, and after the vaults have pruned the epoch before, it challenges every record.
 func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--vaults=5", "--pace=20", "--samples=6")
+	c := clustertest.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
 	c.Stop("office-0")
 	ctx, quiet := context.WithCancel(t.Context())
 	var clients sync.WaitGroup

@@ -1,7 +1,9 @@
 package retention
 
 import (
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,44 @@ func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
 	c.Restart("office-0")
 	c.WantClean()
 	clustertest.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+}
+
+// At this rate nearly every request has stripes of its own, and paced it has several.
+func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
+	longtest.Only(t)
+	for pace, most := range map[string]float64{"--pace=0": 0.75, "--pace=20": 1} {
+		t.Run(pace, func(t *testing.T) {
+			c := clustertest.Start(t, "--taps=4", "--epoch=10s", pace)
+			c.Stop("office-0")
+			wantAllAnswered(t, c.Load("--rate=200", "--duration=10s", pace, "--timeout=2m", "--seed=6"))
+			wantRatio(t, c, most)
+			c.Restart("office-0")
+			c.WantClean()
+		})
+	}
+}
+
+// The gateways die with segments open, and no request follows that would move the lane on.
+// One is outlived by another gateway; the other by none, until a gateway starts.
+func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--pace=20")
+	for _, step := range []func(){
+		func() { c.Kill("gateway-0") },
+		func() { c.Kill("gateway-1"); c.Restart("gateway-0") },
+	} {
+		clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("anyone there?", 2, true))
+		endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(clustertest.Request("go on", 30_000, true)))
+		check(t, err)
+		defer endless.Body.Close()
+		awaitEpochs(t, c, 1)
+		if disk(c) == 0 {
+			t.Fatal("an open stream is not on disk")
+		}
+		step()
+		c.WantClean()
+		clustertest.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+	}
 }
 
 func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {

@@ -94,6 +94,9 @@ func (c *conn) receive(ctx context.Context) error {
 		for _, number := range orders.Cancel {
 			c.cancel(number)
 		}
+		for _, e := range orders.Ended {
+			c.writer.Ended(e)
+		}
 	}
 }
 

@@ -53,6 +53,7 @@ type Client struct {
 	now     atomic.Int64
 
 	encoding atomic.Int32 // frames being worked on
+	busy     atomic.Bool  // the last tick's text came faster than quietRate
 
 	unconfirmed, textBytes, shardBytes atomic.Int64
 }
@@ -92,13 +93,15 @@ func (c *Client) Err() error { return *c.refusal.Load() }
 func (c *Client) run() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	for {
+	for text := int64(0); ; {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		now := c.now.Add(1)
+		now, before := c.now.Add(1), text
+		text = c.textBytes.Load()
+		c.busy.Store(float64(text-before) > quietRate*tick.Seconds())
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 		}

@@ -23,14 +23,22 @@ const (
 	segmentAge = 10 * time.Second
 )
 
-var encoders = sync.Pool{New: func() any {
-	e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-		zstd.WithWindowSize(segmentSize), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
-	if err != nil {
-		panic(err) // only bad options fail here
-	}
-	return e
-}}
+// A quiet gateway has time to compress harder, and needs to: its small blocks have more overhead.
+var fastEncoders, thoroughEncoders = encoders(zstd.SpeedFastest), encoders(zstd.SpeedDefault)
+
+// quietRate is the bytes of text a second below which a gateway is quiet: about 700 requests.
+const quietRate = 4 << 20
+
+func encoders(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(segmentSize), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+		if err != nil {
+			panic(err) // only bad options fail here
+		}
+		return e
+	}}
+}
 
 // extent is what decides when a segment ends.
 type extent struct {
@@ -64,19 +72,20 @@ type segment struct {
 	header  shard.Shard // of the block being filled
 	coder   *shard.Coder
 	encoder *zstd.Encoder
+	pool    *sync.Pool   // of the encoder
 	block   bytes.Buffer // compressed
 	encoded []byte       // scratch
 	length  [binary.MaxVarintLen64]byte
 }
 
 // limits chooses the limits that a track's segments promise. One that is too low only
-// ends its segment early. One that is too high matters if the gateway dies: with no
-// end mark, the segment and its files stay until the lane's numbers get that far.
+// ends its segment early. One that is too high matters if the gateway dies and the tap's
+// word of that is lost: the segment and its files then stay until the lane's numbers get that far.
 type limits struct{ bound uint64 } // when the last segment began
 
 // next returns a limit, given one above every exchange number so far.
 func (l *limits) next(bound uint64) uint64 {
-	const least, growth = 32, 4
+	const least, growth = 1024, 4
 	used := bound - cmp.Or(l.bound, bound)
 	l.bound = bound
 	return bound + max(least, growth*used)
@@ -86,8 +95,12 @@ func (l *limits) next(bound uint64) uint64 {
 func (c *Client) begin(name shard.Segment, limit uint64) *segment {
 	s := &segment{
 		extent: extent{place: c.place(), began: time.Now(), limit: limit},
-		client: c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), encoder: encoders.Get().(*zstd.Encoder),
+		client: c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
+	if c.busy.Load() || name.Track.Kind == shard.Bulk {
+		s.pool = fastEncoders
+	}
+	s.encoder = s.pool.Get().(*zstd.Encoder)
 	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.place.shape}
 	s.encoder.Reset(&s.block)
 	return s
@@ -127,5 +140,5 @@ func (s *segment) end(limit uint64) {
 
 func (s *segment) release() {
 	s.encoder.Reset(nil)
-	encoders.Put(s.encoder)
+	s.pool.Put(s.encoder)
 }

@@ -69,6 +69,9 @@ const (
 	MaxSize = 64 << 20
 	// MaxBlocks bounds the blocks of a segment.
 	MaxBlocks = 1 << 14
+	// AfterAll is the start of a segment that follows all others and has only an end mark.
+	// Its limit covers a whole track whose writer can no longer end its last segment itself.
+	AfterAll = 1 << 62
 )
 
 // ErrDamaged means that bytes are not what a gateway wrote.

@@ -1,9 +1,11 @@
 package vault_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
 )
@@ -63,6 +65,29 @@ func TestADeadTapsTailIsKeptUntilItsLaneIsClosed(t *testing.T) {
 	awaitBelow(t, ring, 1)
 }
 
+// A gateway dies in the middle of a segment. Its connection's end says nothing of the records before it:
+// they stay until a settled cut is past them, however soon the vaults hear of that end.
+func TestAnEndedConnectionIsKeptUntilItsRecordsAreSettled(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 11)
+	ctx, kill := context.WithCancel(t.Context())
+	l := ring.Link(ring.ClientUntil(ctx), 1)
+	filler(t, l, 2)
+	first, _ := l.Cut()
+	filler(t, l, 1)
+	last, draws := l.Cut()
+	kill()
+
+	survivor := ring.Client().Writer(link.ConnID{Lane: l.Lane, Conn: 2})
+	defer survivor.Close()
+	survivor.Ended(link.Ended{Conn: 1, Limit: last.Head.Tally.Oldest})
+	ring.Settled(first)
+	ring.AwaitRepair(ring.All()...)
+	mustOpen(t, ring, draws)
+	ring.Settled(last)
+	awaitBelow(t, ring, 1)
+}
+
 // A settled cut can be beyond every exchange in a segment that is still being
 // written. Later blocks are compressed against the earlier ones, so it must stay.
 func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
@@ -85,11 +110,13 @@ func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
 func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 5)
-	l := ring.Link(ring.Client(), 1)
+	ctx, kill := context.WithCancel(t.Context())
+	l := ring.Link(ring.ClientUntil(ctx), 1)
 	filler(t, l, 1)
 	closing, _ := l.Cut()
 	closing.Closed = true
 	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Puzzled(4) })
+	kill() // or it would send the wiped vault whatever that had not yet acknowledged
 	ring.Wipe(0, 1, 2, 3)
 	ring.Restart(0)
 	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })

@@ -191,7 +191,7 @@ func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
 }
 
 func (r *repair) dead(d *due) bool {
-	return d.header.Limit <= r.horizon.oldest(d.header.Segment.Track.Conn.Lane)
+	return d.header.Limit <= r.horizon.oldest(d.header.Segment.Track.Conn.Lane) || r.store.Dropped(d.header.Segment)
 }
 
 // subtractHeld takes from d what is here already, and reports whether anything is left.

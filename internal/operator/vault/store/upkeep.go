@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"syscall"
 
@@ -20,6 +21,12 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) error {
 
 	s.mu.Lock()
 	dropped := map[shard.Track]uint64{}
+	for track, below := range s.dropped {
+		// Only this says that a dead writer's last segment need not be repaired, until its lane closes.
+		if below > shard.AfterAll && oldest(track.Conn.Lane) < math.MaxUint64 {
+			dropped[track] = below
+		}
+	}
 	for _, f := range s.files {
 		for track, span := range f.spans {
 			dropped[track] = max(dropped[track], s.dropped[track], span.deadBelow(oldest(track.Conn.Lane)))
@@ -39,6 +46,13 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) error {
 		}
 	}
 	return nil
+}
+
+// Dropped reports whether the store has found a segment to be dead. It may forget that.
+func (s *Store) Dropped(segment shard.Segment) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return segment.Start < s.dropped[segment.Track]
 }
 
 // dead is called under mu.

@@ -150,10 +150,13 @@ func (r *Ring) AwaitRepair(numbers ...int) {
 }
 
 // Client returns a new gateway's client, once it has reached every vault.
-func (r *Ring) Client() *retention.Client {
+func (r *Ring) Client() *retention.Client { r.t.Helper(); return r.ClientUntil(r.t.Context()) }
+
+// ClientUntil is Client for a gateway that dies when ctx ends.
+func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 	r.t.Helper()
 	self := r.Self("gateway-0")
-	c, err := retention.NewClient(r.t.Context(), self)
+	c, err := retention.NewClient(ctx, self)
 	r.check(err)
 	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
 		return c.Err() == nil && r.gauge(self, "retention_vaults_storing") == float64(len(r.nodes))
