@@ -51,11 +51,11 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 	}
 }
 
-// The gateways die with segments open, and no request follows that would move the lane on.
+// The gateways die with segments open, and no request or probe follows that would move the lane on.
 // One is outlived by another gateway; the other by none, until a gateway starts.
 func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--pace=20")
+	c := clustertest.Start(t, "--pace=20", "--policy=probe=1000h")
 	for _, step := range []func(){
 		func() { c.Kill("gateway-0") },
 		func() { c.Kill("gateway-1"); c.Restart("gateway-0") },

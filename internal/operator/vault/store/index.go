@@ -161,10 +161,13 @@ func readIndex(path string) (*index, error) {
 type span struct {
 	first, last uint64 // the starts of its first and last segments there
 	limit       uint64 // of the last
-	// ended is one past the start of the last segment whose end mark is there, or 0.
-	// Its limit is exact, while that of one still being written is far ahead.
-	ended, endedLimit uint64
+	// The first and last end marks there. Their limits are exact, while a segment's promise is
+	// far ahead. The first is often of a segment that began in earlier files, and frees those.
+	firstEnd, lastEnd end
 }
+
+// end says that segments which start below some block have only exchanges below limit.
+type end struct{ below, limit uint64 }
 
 // deadBelow returns the start below which the track's segments are dead, as far
 // as this file can tell. A segment's limit covers the earlier ones too.
@@ -172,8 +175,10 @@ func (s span) deadBelow(oldest uint64) uint64 {
 	switch {
 	case s.limit <= oldest:
 		return s.last + 1
-	case s.endedLimit <= oldest:
-		return s.ended
+	case s.lastEnd.limit <= oldest:
+		return s.lastEnd.below
+	case s.firstEnd.limit <= oldest:
+		return s.firstEnd.below
 	}
 	return 0
 }
@@ -190,8 +195,13 @@ func (m spans) add(track shard.Track, h *vaultpb.Holding) {
 	case h.Start == s.last:
 		s.limit = min(s.limit, h.Limit)
 	}
-	if h.End != 0 && h.Start >= s.ended {
-		s.ended, s.endedLimit = h.Start+1, h.Limit
+	if e := (end{h.Start + 1, h.Limit}); h.End != 0 {
+		if e.below > s.lastEnd.below {
+			s.lastEnd = e
+		}
+		if s.firstEnd.below == 0 || e.below < s.firstEnd.below {
+			s.firstEnd = e
+		}
 	}
 	s.first = min(s.first, h.Start)
 	m[track] = s

@@ -120,6 +120,32 @@ func TestMemoryKeepsFewIndexesAndPruningFreesWholeFiles(t *testing.T) {
 	}
 }
 
+// A segment's end mark is in the next file, with later segments' marks. That file is still being written.
+func TestLaterWritesDoNotKeepWhatIsDead(t *testing.T) {
+	s := open(t, t.TempDir())
+	defer s.Close()
+	write := func(start, limit uint64, size int) {
+		piece := shard.Shard{Segment: shard.Segment{Track: track, Start: start}, Block: start, Limit: limit, Shape: shard.ShapeFor(9), Data: make([]byte, size)}
+		if err := s.Put(piece.Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	prune := func(oldest uint64, least, most int64) {
+		t.Helper()
+		if err := s.Prune(func(audit.LaneID) uint64 { return oldest }); err != nil || s.Stats().Bytes < least || s.Stats().Bytes > most {
+			t.Fatalf("at %d, %d bytes are left: %v", oldest, s.Stats().Bytes, err)
+		}
+	}
+	write(1, 1000, minFileSize)
+	write(1, 10, 0)
+	write(2, 1000, minFileSize/2)
+	write(2, 20, 0)
+	prune(9, minFileSize*3/2, 2*minFileSize)
+	prune(10, minFileSize/2, minFileSize)
+	write(3, 1000, 100)
+	prune(20, 100, 200)
+}
+
 func TestAFlippedBitCostsOneShard(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)

@@ -33,10 +33,10 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) error {
 		}
 	}
 	s.dropped = dropped
-	idle := s.active != nil && s.active.size > 0 && s.dead(s.active)
+	stale := s.active != nil && s.stale(s.active)
 	s.mu.Unlock()
 
-	if idle {
+	if stale {
 		s.finishActive()
 	}
 	for _, f := range s.filter(func(f *file) bool { return f != s.active && s.dead(f) }) {
@@ -53,6 +53,17 @@ func (s *Store) Dropped(segment shard.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return segment.Start < s.dropped[segment.Track]
+}
+
+// stale reports whether the active file should be finished so that it can go, now or in an epoch
+// or two. A trickle of probes would otherwise keep what came before them. It is called under mu.
+func (s *Store) stale(f *file) bool {
+	for track, span := range f.spans {
+		if f.size >= minFileSize/8 && span.first < s.dropped[track] {
+			return true
+		}
+	}
+	return f.size > 0 && s.dead(f)
 }
 
 // dead is called under mu.
