@@ -95,13 +95,20 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	if err != nil {
 		return nil, err
 	}
-	for i := first; i < first+count; i++ {
-		self, id, err := open(ctx, a, fmt.Sprint("tap-", i))
-		if err != nil {
-			return nil, err
-		}
+	selves, ids := make([]*node.Self, count), make([]audit.LaneID, count)
+	var opening errgroup.Group // all at once: a lane that waited in silence for the rest would be fenced
+	for i := range count {
+		opening.Go(func() (err error) {
+			selves[i], ids[i], err = open(ctx, a, fmt.Sprint("tap-", first+i))
+			return err
+		})
+	}
+	if err := opening.Wait(); err != nil {
+		return nil, err
+	}
+	for i, self := range selves {
 		context.AfterFunc(ctx, self.Close)
-		w := lane.NewWriter(ctx, self, id)
+		w := lane.NewWriter(ctx, self, ids[i])
 		var tally audit.Tally
 		writers = append(writers, func(records []audit.Record) func() error {
 			for i := range records {
