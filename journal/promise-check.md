@@ -45,6 +45,9 @@ ledger, and each hides the lack of the other: by the time the guard lets a repli
 By our reading no fault then in the set could expose a skipped catch-up. That takes a minority too full for records but not for
 the ledger, the rest but one wiped and cut off from that one, and a dead tap. It is now the fault `last-copy`.
 
+Two patches later slid to the wrong place, and still "applied": they only added lines, and so were anchored by nothing. Now every hunk
+replaces a line, and an ordinary test compiles the result.
+
 "Draw before the seal" is planted as a draw that leaves the root out. The product's own verifier is given the same bug, and passes it.
 
 ## What it found

@@ -120,7 +120,7 @@ func eachBug(t *testing.T, test func(t *testing.T, patch string, field func(stri
 
 func TestEveryPlantedBugStillApplies(t *testing.T) {
 	eachBug(t, func(t *testing.T, patch string, _ func(string) []string) {
-		if _, _, err := rig.Patch(t.TempDir(), patch); err != nil {
+		if err := rig.Compiles(patch); err != nil {
 			t.Errorf("plant it again in the code as it now is: %v", err)
 		}
 	})

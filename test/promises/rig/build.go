@@ -79,7 +79,7 @@ func Build(binary, patch string) error {
 		return err
 	}
 	defer os.RemoveAll(scratch)
-	root, overlay, err := Patch(scratch, patch)
+	root, overlay, err := apply(scratch, patch)
 	if err != nil {
 		return err
 	}
@@ -95,17 +95,40 @@ func Build(binary, patch string) error {
 		overlay[filepath.Join(goroot, "src/time", name)] = filepath.Join(scratch, name)
 		err = errors.Join(err, os.WriteFile(filepath.Join(scratch, name), []byte(text), 0o644))
 	}
-	list, _ := json.Marshal(map[string]any{"Replace": overlay})
-	if err := errors.Join(err, os.WriteFile(filepath.Join(scratch, "overlay.json"), list, 0o644)); err != nil {
+	return errors.Join(err, buildWith(root, scratch, overlay, "-tags=faults", "-o", binary, "./cmd/tapseal"))
+}
+
+// Compiles checks that a patch applies, and that the packages which it touches then compile.
+func Compiles(patch string) error {
+	scratch, err := os.MkdirTemp("", "tapseal-overlay")
+	if err != nil {
 		return err
 	}
-	_, err = goCommand(root, "build", "-tags=faults", "-overlay", filepath.Join(scratch, "overlay.json"), "-o", binary, "./cmd/tapseal")
+	defer os.RemoveAll(scratch)
+	root, overlay, err := apply(scratch, patch)
+	if err != nil {
+		return err
+	}
+	var packages []string
+	for file := range overlay {
+		packages = append(packages, filepath.Dir(file))
+	}
+	return buildWith(root, scratch, overlay, packages...)
+}
+
+func buildWith(root, scratch string, overlay map[string]string, args ...string) error {
+	file := filepath.Join(scratch, "overlay.json")
+	list, _ := json.Marshal(map[string]any{"Replace": overlay})
+	if err := os.WriteFile(file, list, 0o644); err != nil {
+		return err
+	}
+	_, err := goCommand(root, append([]string{"build", "-overlay", file}, args...)...)
 	return err
 }
 
-// Patch applies a patch to copies, in scratch, of files of the working directory's module.
+// apply applies a patch to copies, in scratch, of files of the working directory's module.
 // It returns the module's root, and the path of each file's copy.
-func Patch(scratch, patch string) (root string, copies map[string]string, err error) {
+func apply(scratch, patch string) (root string, copies map[string]string, err error) {
 	mod, err := goCommand("", "env", "GOMOD")
 	root, copies = filepath.Dir(mod), map[string]string{}
 	if err != nil || patch == "" {
