@@ -24,6 +24,8 @@ const (
 	inFlight = 500 * time.Millisecond
 	// peerPatience bounds the wait for a peer in one step.
 	peerPatience = 2 * time.Second
+	// stragglers bounds the wait for the peers that were not needed to rebuild a stripe.
+	stragglers = 250 * time.Millisecond
 	// roundSize bounds the holdings taken from one peer in one round.
 	roundSize = 4096
 	// maxOwed bounds the segments remembered as not yet repairable, and
@@ -213,15 +215,14 @@ func (r *repair) rebuild(ctx context.Context, d *due) bool {
 		return false
 	}
 	var shards [][]byte
-	segment := d.header.Segment
+	segment, whole := d.header.Segment, 0
 	if len(d.blocks) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, peerPatience)
-		defer cancel()
-		stripes := retention.Gather(ctx, r.self, segment.Track, segment.Start+uint64(slices.Max(d.blocks)), func(s retention.Stripes) bool {
-			return !slices.ContainsFunc(d.blocks, func(b uint32) bool { return !shard.Enough(s[segment.Start+uint64(b)]) })
-		})
+		stripes := r.gather(ctx, d)
 		for _, b := range d.blocks {
-			if s, err := shard.Rebuild(stripes[segment.Start+uint64(b)], d.header.Index); err == nil {
+			stripe := stripes[segment.Start+uint64(b)]
+			if index, ok := vacancy(stripe, d.header); !ok {
+				whole++
+			} else if s, err := shard.Rebuild(stripe, index); err == nil {
 				shards = append(shards, s)
 			}
 		}
@@ -237,5 +238,36 @@ func (r *repair) rebuild(ctx context.Context, d *due) bool {
 		return false
 	}
 	r.rebuilt.Add(int64(rebuilt))
-	return rebuilt == len(d.blocks)
+	return rebuilt+whole == len(d.blocks)
+}
+
+// gather fetches enough of each stripe to rebuild it. If the ring has ever changed, the stripes may have
+// been laid on another, and d's index may be a neighbour's: so then it waits a little for the rest, to see.
+func (r *repair) gather(ctx context.Context, d *due) retention.Stripes {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	a, segment := r.self.Accord(), d.header.Segment
+	changed := slices.ContainsFunc(a.Amendments(), func(m audit.Amendment) bool {
+		return !slices.Equal(a.At(m.From-1).Names(audit.Vault), a.Names(audit.Vault))
+	})
+	waitALittle := sync.OnceFunc(func() { time.AfterFunc(stragglers, cancel) })
+	return retention.Gather(ctx, r.self, segment.Track, segment.Start+uint64(slices.Max(d.blocks)), func(s retention.Stripes) bool {
+		enough := !slices.ContainsFunc(d.blocks, func(b uint32) bool { return !shard.Enough(s[segment.Start+uint64(b)]) })
+		if enough && changed {
+			waitALittle()
+		}
+		return enough && !changed
+	})
+}
+
+// vacancy returns the index that a stripe lacks: the expected one, or else the nearest.
+func vacancy(stripe []shard.Shard, expected shard.Shard) (index int, ok bool) {
+	for distance := range expected.Shape.Width() {
+		for _, i := range []int{expected.Index - distance, expected.Index + distance} {
+			if 0 <= i && i < expected.Shape.Width() && !slices.ContainsFunc(stripe, func(s shard.Shard) bool { return s.Index == i }) {
+				return i, true
+			}
+		}
+	}
+	return 0, false
 }
