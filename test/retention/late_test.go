@@ -1,0 +1,125 @@
+package retention
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+const leaper = `package main
+
+import ("os"; "os/signal"; "runtime"; "syscall"; "time")
+
+func init() {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGUSR1)
+	go func() {
+		for range signals {
+			timer := time.After(59 * time.Minute)
+			runtime.Leap(int64(time.Hour))
+			time.Sleep(time.Millisecond) // wakes the scheduler, which slept by the old clock
+			<-timer
+			println("an hour has passed")
+		}
+	}()
+}`
+
+// leapingBinary builds tapseal on a runtime for which SIGUSR1 makes an hour pass at once: on the wall
+// clock, on the monotonic clock, and for every timer. A timer of 59 minutes then says so in the log.
+func leapingBinary(t *testing.T) string {
+	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	check(t, err)
+	dir := t.TempDir()
+	var overlay []string
+	lay := func(path, source string) {
+		laid := filepath.Join(dir, filepath.Base(path))
+		check(t, os.WriteFile(laid, []byte(source), 0o644))
+		overlay = append(overlay, fmt.Sprintf("%q: %q", path, laid))
+	}
+	patch := func(file, old, patched string) {
+		path := filepath.Join(strings.TrimSpace(string(goroot)), "src", file)
+		source, err := os.ReadFile(path)
+		if check(t, err); !strings.Contains(string(source), old) {
+			t.Fatal(file, "has changed, and this test must follow it")
+		}
+		lay(path, strings.Replace(string(source), old, patched, 1))
+	}
+	patch("runtime/time_nofake.go", "\treturn nanotime1()\n}", "\treturn nanotime1() + leapt\n}\n\nvar leapt int64\n\nfunc Leap(by int64) { leapt += by }")
+	patch("runtime/time.go", "\t\treturn sec, nsec, 0\n\t}\n\treturn time_now()", "\t\treturn sec, nsec, 0\n\t}\n\tsec, nsec, mono = time_now()\n\treturn sec + leapt/1e9, nsec, mono + leapt")
+	command, err := filepath.Abs("../../cmd/tapseal")
+	check(t, err)
+	lay(filepath.Join(command, "leaper.go"), leaper)
+
+	list, binary := filepath.Join(dir, "overlay"), filepath.Join(dir, "tapseal")
+	check(t, os.WriteFile(list, []byte(`{"Replace": {`+strings.Join(overlay, ",")+`}}`), 0o644))
+	if out, err := exec.Command("go", "build", "-overlay", list, "-o", binary, command).CombinedOutput(); err != nil {
+		if strings.Contains(string(out), "GOMODCACHE") {
+			t.Skip("a toolchain in the module cache cannot be overlaid")
+		}
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+// The office is away while hundreds of epochs are sealed, and for the operator's nodes two days pass.
+// Half-way the vaults restart, and so forget what they knew. Then all those epochs are drawn.
+func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
+	longtest.Only(t)
+	binary := leapingBinary(t)
+	c := clustertest.Start(t, "--epoch=200ms", "--samples=10")
+	c.Stop("office-0")
+	restart := func(role string) {
+		for _, n := range c.Nodes(role) {
+			c.Stop(n.Name)
+			c.StartByHand(n.Name, slices.Concat([]string{binary}, n.Argv[1:]))
+			c.WaitReady(n.Name)
+		}
+	}
+	leap := func(roles ...string) {
+		for _, n := range c.Nodes(roles...) {
+			hours := func() int {
+				log, _ := os.ReadFile(cluster.Dir(c.Dir).Log(n.Name))
+				return strings.Count(string(log), "an hour has passed")
+			}
+			before := hours()
+			check(t, syscall.Kill(n.PID, syscall.SIGUSR1))
+			clustertest.Eventually(t, "an hour to pass for "+n.Name, func() bool { return hours() > before })
+		}
+	}
+	restart("gateway")
+	restart("vault")
+	answers := []clustertest.Answer{clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("the first", 10, true))}
+
+	for hours, held := 1, 0.0; hours <= 48; hours++ {
+		answers = append(answers, clustertest.WaitAnswer(t, c.Links[0], clustertest.Request(noise(100_000), 10, true)))
+		if leap("vault", "gateway"); hours == 24 {
+			restart("vault")
+			for range 24 { // a new process has the real time
+				leap("vault")
+			}
+		}
+		awaitEpochs(t, c, 6)
+		before := held
+		if held = total(c, "vault", "vault_bytes"); held <= before {
+			t.Fatalf("after %d hours the vaults hold %.0f bytes, and before they held %.0f", hours, held, before)
+		}
+	}
+
+	stored, late := disk(c), len(c.Epochs())
+	c.Restart("office-0")
+	for epoch := 20; epoch < late; epoch += 20 {
+		c.WaitClosed(epoch)
+	}
+	t.Logf("%d epochs waited for their draws: %+v", late, c.WantClean())
+	c.WantSealed(answers...)
+	clustertest.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+}
