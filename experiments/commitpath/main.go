@@ -4,6 +4,7 @@
 //
 //	go run ./commitpath                               # the whole comparison
 //	go run ./commitpath run lanes --writers 1024 --rate 400000
+//	go run ./commitpath releases --writers 4 --rate 4000
 //
 // Across hosts, give every command the same --replicas and --writers:
 //
@@ -43,10 +44,11 @@ type Settings struct {
 
 type commands struct {
 	Settings
-	Compare compareCmd `cmd:"" default:"1" help:"Run the whole comparison on this machine."`
-	Run     runCmd     `cmd:"" help:"Measure one system on this machine."`
-	Serve   serveCmd   `cmd:"" help:"Be one server."`
-	Write   writeCmd   `cmd:"" help:"Be some of the writers, for lanes that are served elsewhere."`
+	Compare  compareCmd  `cmd:"" default:"1" help:"Run the whole comparison on this machine."`
+	Run      runCmd      `cmd:"" help:"Measure one system on this machine."`
+	Releases releasesCmd `cmd:"" help:"Compare a record for each frame with a record for each release."`
+	Serve    serveCmd    `cmd:"" help:"Be one server."`
+	Write    writeCmd    `cmd:"" help:"Be some of the writers, for lanes that are served elsewhere."`
 }
 
 func main() {
@@ -54,7 +56,7 @@ func main() {
 	defer stop()
 	var c commands
 	command := kong.Parse(&c, kong.BindTo(ctx, (*context.Context)(nil)))
-	if !c.JSON && command.Selected().Name != "serve" {
+	if !c.JSON && command.Selected().Name != "serve" && command.Selected().Name != "releases" {
 		fmt.Printf("%-34s %11s %8s %8s %9s %7s %7s\n", "", "records/s", "p50 ms", "p99 ms", "worst ms", "servers", "writers")
 	}
 	command.FatalIfErrorf(command.Run(c.Settings))

@@ -145,17 +145,21 @@ func BenchmarkHealthy(b *testing.B) {
 		b.ReportMetric(o.milliseconds(0.99), "p99-ms")
 		b.ReportMetric(float64(o.cpu.Microseconds()), "cpu-us/request")
 		b.ReportMetric(float64(ring.Bytes())/float64(o.text), "stored/text")
-
-		fullest := slices.MaxFunc(ring.All(), func(i, j int) int { return int(ring.Gauge(i, "bytes") - ring.Gauge(j, "bytes")) })
-		held := ring.Gauge(fullest, "bytes")
-		ring.Wipe(fullest)
-		ring.Restart(fullest)
-		nodetest.Eventually(b, "repair to begin", func() bool { return ring.Gauge(fullest, "bytes") > 0 })
-		began, before := time.Now(), cpu()
-		nodetest.Eventually(b, "repair to end", func() bool { return ring.Gauge(fullest, "repair_rounds") > 0 })
-		b.ReportMetric(held/1e6/time.Since(began).Seconds(), "repair-MB/s")
-		b.ReportMetric((cpu()-before).Seconds()*1000/(held/1e6), "repair-cpu-ms/MB")
+		timeRepair(b, ring)
 	})
+}
+
+// timeRepair wipes the fullest vault, and times its repair.
+func timeRepair(b *testing.B, ring *vaulttest.Ring) {
+	fullest := slices.MaxFunc(ring.All(), func(i, j int) int { return int(ring.Gauge(i, "bytes") - ring.Gauge(j, "bytes")) })
+	held := ring.Gauge(fullest, "bytes")
+	ring.Wipe(fullest)
+	ring.Restart(fullest)
+	nodetest.Eventually(b, "repair to begin", func() bool { return ring.Gauge(fullest, "bytes") > 0 })
+	began, before := time.Now(), cpu()
+	nodetest.Eventually(b, "repair to end", func() bool { return ring.Gauge(fullest, "repair_rounds") > 0 })
+	b.ReportMetric(held/1e6/time.Since(began).Seconds(), "repair-MB/s")
+	b.ReportMetric((cpu()-before).Seconds()*1000/(held/1e6), "repair-cpu-ms/MB")
 }
 
 // BenchmarkFullRate writes 80,000 requests in two seconds.

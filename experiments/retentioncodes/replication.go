@@ -1,5 +1,5 @@
 // Package retentioncodes holds the ways of retaining that lost to a 6+3 code at write:
-// three-way replication, other shapes of code, and cheaper compression.
+// three-way replication with and without later coding, other shapes of code, and cheaper compression.
 //
 //	go test ./retentioncodes -bench . -benchtime 1x
 //
