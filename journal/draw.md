@@ -53,6 +53,9 @@ With [that fault](reveal-fact.md#slow-is-not-silent) mended, the same drill caug
 ## When the next draw is accepted
 
 The first rule accepted a draw once the previous epoch was settled, or half an epoch after its draw. That guards against a burst of late
-draws, but not against a steady rate that is too high. Now the half epoch counts from the last opening, so draws come at the vaults'
-pace, and a vault that withholds goes quiet and holds up nothing. The wait ends in any case when the previous epoch's openings are due. So where
+draws, but not against a steady rate that is too high. Now a draw also waits while openings are coming for the epoch three before it, so draws come at the vaults'
+pace, and a vault that withholds goes quiet and holds up nothing. The wait ends in any case when those openings are due. So where
 the deadline is shorter than the epoch, as it should be, no vault can make the draws fall behind.
+
+We first waited for the epoch just before, and the figures in the drills are from that version. It left the vaults idle while the next draw was
+proved and read. Side by side for 40 s on a starved machine, with 600 samples a second, one epoch in flight drew 10,908 samples and three drew 13,619.

@@ -14,7 +14,7 @@ import (
 //
 //   - An epoch's reveals are missed after a whole deadline in which no opening came, for it or for an
 //     earlier epoch. Each opening can be posted only once, so that time always comes.
-//   - The next draw waits while openings are coming, but not beyond the time when they are due.
+//   - A draw waits while openings are coming for an epoch well before it, but not beyond the time when they are due.
 //   - Openings that come after they are due, or that make the draws fall behind, are a finding.
 //   - If they are still coming once they are overdue, service stops until the epoch is settled.
 
@@ -62,17 +62,24 @@ func (b book) deadline(epoch uint64) time.Duration {
 	return b.heard(epoch) + d.Due - d.At
 }
 
-// answered returns until when an epoch's openings kept the next draw waiting.
+// answered returns until when an epoch's openings kept later draws waiting.
 func (b book) answered(epoch uint64) time.Duration { return min(b.heard(epoch), b.draw(epoch).Due) }
 
-// heldUntil returns the ledger time until which an epoch's draw is held back by the one before. Otherwise
+// inFlight is how many epochs the vaults may be answering at once. With one, they would idle
+// while the next is proved and read, and short epochs could fall behind for that alone.
+const inFlight = 3
+
+// heldUntil returns the ledger time until which an epoch's draw is held back by those before. Otherwise
 // draws that come faster than openings, as from an office back from an outage, would pile up.
-func (b book) heldUntil(epoch uint64) time.Duration {
-	if b.unrevealed(epoch-1) == 0 {
-		return 0
+func (b book) heldUntil(epoch uint64) (until time.Duration) {
+	half := b.accord.At(epoch).Policy.Epoch.Duration / 2
+	if b.unrevealed(epoch-1) > 0 {
+		until = b.draw(epoch-1).At + half
 	}
-	previous, half := b.draw(epoch-1), b.accord.At(epoch).Policy.Epoch.Duration/2
-	return min(b.heard(epoch-1)+half, max(previous.Due, previous.At+half))
+	if old := epoch - inFlight; epoch > inFlight && b.unrevealed(old) > 0 {
+		until = max(until, min(b.heard(old)+half, b.draw(old).Due))
+	}
+	return until
 }
 
 // deadlines notes new openings, and settles every challenge whose deadline has passed.
@@ -110,8 +117,9 @@ func (b book) missed(epoch uint64) (txns []member.Txn) {
 func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
 	d, policy := b.draw(epoch), b.accord.At(epoch).Policy
 	taken := b.now() - d.At
-	behind := epoch == b.drawn() && epoch < b.sealed() && b.now()-b.sealedAt(epoch+1) > policy.Overdue.Duration
-	if b.now() > d.Due+longest || behind && taken > policy.Epoch.Duration { // the steward sees openings a tick late
+	next := epoch + inFlight
+	behind := b.drawn() < next && next <= b.sealed() && b.now()-b.sealedAt(next) > policy.Overdue.Duration
+	if b.now() > d.Due+longest || behind && taken > inFlight*policy.Epoch.Duration { // the steward sees openings a tick late
 		return b.find(&audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(owed)})
 	}
 	return nil

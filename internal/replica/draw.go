@@ -83,6 +83,9 @@ func (b book) drawOverdue() []member.Txn {
 		return nil
 	}
 	since := max(b.sealedAt(epoch), b.heldUntil(epoch))
+	if old := epoch - inFlight; epoch > inFlight && b.draw(old) != nil {
+		since = max(since, b.answered(old))
+	}
 	if b.draw(epoch-1) != nil {
 		since = max(since, b.answered(epoch-1))
 	} else if epoch > 1 {
