@@ -27,5 +27,6 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
+| [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
