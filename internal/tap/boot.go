@@ -41,7 +41,7 @@ type boot struct {
 	conns    []*conn   // in the accord's order of preference
 	lastConn uint32
 	ended    []link.Ended // the latest connections that carried anything and are over
-	appended bool // since the last heartbeat
+	appended bool         // since the last heartbeat
 }
 
 // An exchange lives from its admission until its record is in the lane, whatever its client does.
