@@ -26,9 +26,20 @@ stored. Ranges are over two runs; the 40,000/s column is one.
 p99 lay between 11 and 52 ms for every row, in no order: that was the machine.
 
 Three copies win on time: about a millisecond sooner, a little less CPU, and a lost disk is back about four times as fast (eight times the
-rate, twice the bytes). They lose on the one hard limit, by taking 1.2 times the text, and on the network by as much. Coding the copies later would
-bring the size down, and was not built: it pays for three copies and then for the code as well, on every byte, for data that lives half
-an hour on average, and it needs vaults to agree on when the copies may go. Coding at write needs no agreement at all.
+rate, twice the bytes). They lose on the one hard limit, by taking 1.2 times the text, and on the network by as much.
+
+Coding the copies later brings the size down, and is built too (`-bench LaterCoding`): the vault with a segment's first copy reads it
+from its own disk and sends it out as one 6+3 stripe. One run of each, side by side, at 10,000 requests/s:
+
+| | Sent / text | Stored / text, in the end | CPU, µs a request: write + recode | p50 to confirm, ms | Repair, MB/s |
+|---|---|---|---|---|---|
+| **6+3 at write** | **0.62** | 0.62 | **255** | 17 | 5 |
+| three copies, coded later | 1.83 | 0.61 | 234 + 60 | 7 | 10 |
+| the same, compressed afresh | 1.78 | 0.56 | 259 + 212 | 6 | 10 |
+
+The last two columns are mostly the machine, whose load was falling; the first table is the better guide to latency. Later coding sends and
+writes three times the bytes to save a hundredth of the text, or six hundredths for nearly twice the CPU, and holds 1.2 until it has run. And the
+experiment leaves out the hard part: vaults would have to agree on when the copies may go. Coding at write needs no agreement at all.
 
 The fourth column chose the shape. With two parity shards, a vault that is down leaves none to spare, and every request waits for the
 slowest of the rest. Three copies have the same flaw. (With more vaults than a stripe is wide, new segments avoid a dead vault; the test
@@ -53,18 +64,38 @@ The code multiplies by 1.5, so text and metadata must shrink to half. Prompts al
 Answers, salts and metadata add about 0.06 to that, so nothing cheaper than zstd fits. A segment is one zstd stream, flushed at each block:
 history makes it smaller and faster too, and a frame of three tokens still finds its words.
 
-| On running processes, as `du` counts | Stored / text |
-|---|---|
-| Reference load, 8,000 requests/s | 0.60 |
-| the same, 1,000/s on one link with 1 s epochs | 0.62-0.66 |
-| the same, 200/s over four links | 0.79 |
-| Paced at 20 tokens/s, 800 requests/s | 0.88 |
-| the same, 200/s | 1.11, and 1.92 before thin frames waited |
-| Prompts of random bytes; of random base64 (in the experiment) | 1.46; 1.17 |
+On running processes, as `du` counts, the reference load took 0.60 of its text at 8,000 requests/s, and paced at 20 tokens/s it took 0.88 at 800,
+both before the next section's changes. Prompts of random bytes take 1.46, and of random base64 1.17 (in the experiment).
 
-A stripe costs about 300 bytes in headers, nonce, tag and index, however little it holds. That is why **a nearly idle cluster misses both limits**,
-by a few tens of KB a second on each link. At a real model's pace a quiet link made frames of twenty tokens; now a frame that neither begins nor ends an
-answer may wait 10 ms to reach 96. Pieces are stored as columns, since a one-token piece has more metadata than text.
+Pieces are stored as columns, since a one-token piece has more metadata than text. At a real model's pace a quiet link made frames of twenty
+tokens, and took 1.92 times its text; now a frame that neither begins nor ends an answer may wait 10 ms to reach 96.
+
+## A quiet cluster
+
+At 200 requests/s over four links, which is what `tapseal load` sends by default, both limits were missed. Nearly every request has stripes of its own
+there, and paced it has six. Decoding every file of a ten-second run showed where the bytes went, as shares of the text:
+
+| | Unpaced | Paced |
+|---|---|---|
+| Prompts, compressed and coded | 0.471 | 0.470 |
+| Answers and their metadata, likewise | 0.155 | 0.296, of which hashes and saved transcripts 0.08 |
+| Shards' headers, 22 bytes nine times a stripe | 0.069 | 0.237 |
+| Nonces, tags and padding | 0.016 | 0.053 |
+| Indexes | 0.016 | 0.046 |
+| The unused ends of files' last blocks | 0.017 | 0.027 |
+| All, with folders | 0.76 | 1.15 |
+| **After the changes below**, two runs | **0.63, 0.63** | **0.79, 0.87** |
+
+- **A tiny shard leans on an earlier header** in its file, and keeps 8 bytes. One checksum still runs from gateway to reader. The price is
+  that a damaged header takes up to 63 more shards with it, about what one bad sector does. Shards of 1 KiB or more are stored as they were.
+- **A gateway below 4 MB of text a second compresses harder**, with zstd's default level: 0.047 less for prompts. The next level would
+  save only 0.01 more. A busy gateway still uses the fastest.
+- **Segments promise a limit 1,024 exchanges ahead**, not 32. The low promise ended a quiet link's segments early, and each new one saves every open stream's transcript.
+- **Indexes are compressed.**
+
+Counted nonces would save 0.02 when paced, which is not worth the risk of ever repeating one. The paced figure depends on the machine, which makes
+more and smaller frames the less busy it is: the two runs were at load averages of about 400 and 110. There is still a floor. A lone paced stream pays
+for a stripe with every token, some 4 KB a second. `TAPSEAL_LONG=1 go test -run AQuietCluster ./test/retention` holds the limits at 200/s.
 
 ## Finding an exchange with no index of them
 
@@ -95,13 +126,38 @@ up front, lowered to the exact figure by an end mark.
 Three mistakes followed, all of which kept too much, and all found by tests that wait for the disk to fall:
 - A file remembered only its last segment's limit, and the last one is nearly always unfinished. Pruning ran thousands of exchanges late.
 - Segments ended by size alone, so one quiet connection kept every file it had touched, with everybody's data. They now end by age as well.
-- The promise was a fixed 4,096 ahead, so a gateway that died on a quiet link kept its last files for hours. It now follows the link's rate.
+- A gateway that died left segments with no end mark, and an idle lane never reached their promise. Promising less only shortened the wait.
+  No vault can tell a dead writer from a paused one, but the tap knows: it tells the lane's other gateways, and later ones, that a connection
+  ended below some exchange number, and they write the end mark. A vault that is away until after they too have gone misses it, and waits for the lane as before.
+
+Raising the promise then uncovered two more. A file remembered only its last end mark, while its first is the one that frees the file before; and
+a trickle of probes kept the file being written alive, with all that was dead in it. Such a file is now finished early.
+
+**No clock drops anything.** `TestADrawThatComesDaysLateFindsEverything` runs vaults and gateways on a runtime whose clocks and timers leap an hour at a signal.
+The office stayed away for 48 leaps and 414 epochs, and then all 2,556 challenges matched. With a six-hour expiry planted in the vault, it fails at the sixth leap.
 
 One that would have lost data was found by reading. A file that could not be opened scanned as empty, and an empty file is dead: a wrong owner
 after a restore would have erased every vault at once. Only a missing file or an I/O error now counts as loss.
 
 With 5 s epochs at 2,000 requests/s, over eight epochs, the disks peaked at 1.32-1.52 epochs' worth and fell to 0.40-0.50. The remainder is the
 time to reveal, and the segments and files that straddle the cut. One long stream keeps all files from its start, so the accord's `max_age` bounds the worst case.
+
+## Repair
+
+A vault finds its place in a stripe from its neighbours' places on the ring. Adding a tenth vault by amendment shifts that ring under the older
+stripes, and a wiped vault could then rebuild its neighbour's shard in place of its own. Every reveal still succeeded, so the first test passed; counting
+each stripe's different shards showed that in two runs of three they fell to seven of nine, and stayed there. Where the ring has changed, repair now looks at which
+shard is missing, and all nine remained in three runs of three. A vault that is alone on its side of the new one may still skip an old stripe, which leaves eight.
+
+Serving hardly notices repair. Six vaults were wiped in turn at 2,000 requests/s, and no request failed
+(`nice -n -10 go test ./test/retention -run '^$' -bench DuringRepair -benchtime 1x`, with a load average of 110 to 270):
+
+| Total latency, ms | Seconds | The median second's p50 | Its p99 | The worst second's p99 |
+|---|---|---|---|---|
+| At rest | 13 | 16.8 | 50.2 | 102 |
+| During repair | 144 | 17.4 | 50.4 | 240 |
+
+The worst of 144 seconds is bound to exceed the worst of 13, so the last column says little.
 
 ## What shorter epochs would save
 
@@ -123,7 +179,6 @@ deadline is a chance for an outage to look like a refusal, and a permanent seal 
   and their wake-ups, about 300 µs for each sync in a vault. Fewer frames are the remedy.
 - **Recycled files.** With nine writers of 15 KB, a sync cost 168-179 µs of CPU on a growing file, 133-159 on a preallocated one and 67-76 on a reused one.
   Neither is used: space held in reserve is disk that does not fall, and an hour's epoch has nothing to reuse until it ends.
-- **Repair's effect on latency** is bounded by design, at three segments at a time, and no request failed during it. It has not been timed on a quiet machine.
-- **Changing the set of vaults** shifts the ring. Older stripes stay readable, but repair may give one a shard that a neighbour has already, so until their epoch
-  is dropped they can bear one loss fewer.
+- **Repair is gentle because it is slow.** It ran at 5 MB/s in the runs above, against 24-30 in the first table. It waits for a sync on each segment, and busy links'
+  segments have since shrunk to a quarter, which is the likely cause. At that rate an hour's epoch at the full load would be dropped before a vault was refilled.
 - There is one retention key, with no rotation.
