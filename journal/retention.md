@@ -179,6 +179,7 @@ deadline is a chance for an outage to look like a refusal, and a permanent seal 
   and their wake-ups, about 300 µs for each sync in a vault. Fewer frames are the remedy.
 - **Recycled files.** With nine writers of 15 KB, a sync cost 168-179 µs of CPU on a growing file, 133-159 on a preallocated one and 67-76 on a reused one.
   Neither is used: space held in reserve is disk that does not fall, and an hour's epoch has nothing to reuse until it ends.
-- **Repair is gentle because it is slow.** It ran at 5 MB/s in the runs above, against 24-30 in the first table. It waits for a sync on each segment, and busy links'
-  segments have since shrunk to a quarter, which is the likely cause. At that rate an hour's epoch at the full load would be dropped before a vault was refilled.
+- **Repair is slow.** It ran at 5 MB/s in the runs above, and on real machines, because a small vault rebuilt one segment at a time and each waits for peers and
+  then for a sync. It now works on six at once. With all nine vaults sharing three threads, that took it from 7.3-7.6 to 14.6-16.1 MB/s in three alternate runs; the
+  latency during repair was measured before. A vault should be small enough to refill in a fraction of an epoch, which at the full load means dozens of them.
 - There is one retention key, with no rotation.

@@ -3,7 +3,6 @@ package vault
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,8 @@ const (
 	peerPatience = 2 * time.Second
 	// stragglers bounds the wait for the peers that were not needed to rebuild a stripe.
 	stragglers = 250 * time.Millisecond
+	// menders is how many segments are rebuilt at once. Each mostly waits, for peers and then for a sync.
+	menders = 6
 	// roundSize bounds the holdings taken from one peer in one round.
 	roundSize = 4096
 	// maxOwed bounds the segments remembered as not yet repairable, and
@@ -170,7 +171,7 @@ func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
 	r.backlog.Store(int64(len(lacking) + len(r.owed)))
 	var mu sync.Mutex
 	var workers errgroup.Group
-	workers.SetLimit(min(1+runtime.GOMAXPROCS(0)/4, 3))
+	workers.SetLimit(menders)
 	for _, d := range lacking {
 		workers.Go(func() error {
 			if r.dead(d) || r.rebuild(ctx, d) {
