@@ -78,8 +78,9 @@ func Run(c Config) (violations int, _ error) {
 	alive := r.calm(ctx, true)
 	for round, began := 1, time.Now(); alive && time.Since(began) < c.Duration; round++ {
 		r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round))))
-		alive = r.calm(ctx, true)
-		r.checkOldEvidence(ctx)
+		if alive = r.calm(ctx, true); alive {
+			r.checkOldEvidence(ctx)
+		}
 		r.checkPrivacy(round%10 == 0)
 		fmt.Fprintf(c.Out, "round %d ended at %v: %s\n", round, time.Since(began).Round(time.Second), r.totals("faults", "exchanges", "epochs", "challenges", "violations"))
 	}

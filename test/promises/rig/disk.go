@@ -138,5 +138,6 @@ func (n *Node) Fill(leave int64) (free func()) {
 		}
 	}
 	must(filler.Truncate(max(0, at-leave)))
-	return func() { must(os.Remove(filler.Name())) }
+	// The folder is synced, or a power loss would bring the filler back for good.
+	return func() { must(errors.Join(os.Remove(filler.Name()), run("", "sync", n.disk()))) }
 }
