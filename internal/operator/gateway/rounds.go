@@ -18,7 +18,6 @@ const (
 // lasts about as long as retaining a frame has lately taken. While the vaults are quick it
 // is short, and a cluster that is pressed for time gets fewer, larger and cheaper frames.
 type rounds struct {
-	origin    time.Time
 	retention atomic.Int64 // a moving average; a race between connections loses only one sample
 }
 
@@ -32,8 +31,9 @@ func (r *rounds) length() time.Duration {
 	return min(time.Duration(r.retention.Load()).Truncate(shortestRound)+shortestRound, longestRound)
 }
 
-// after returns when the round after the one that holds t begins.
+// after returns when the round after the one that holds t begins. Rounds follow the wall clock, so
+// that gateways whose clocks agree reach a vault together and share its sync. A wrong clock costs only that.
 func (r *rounds) after(t time.Time) time.Time {
 	length := r.length()
-	return t.Add(length - t.Sub(r.origin)%length)
+	return t.Add(length - time.Duration(t.UnixNano())%length)
 }

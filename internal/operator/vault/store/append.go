@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -17,6 +18,8 @@ const (
 	maxFileShards = 1 << 16
 	// maxGroup is the size at which a sync takes no further appends.
 	maxGroup = 4 << 20
+	// gather is how long an append waits for the rest of its round, when several gateways are busy.
+	gather = time.Millisecond
 )
 
 // appendRequest with a nil done only asks that the active file be finished.
@@ -67,15 +70,19 @@ func (s *Store) finishActive() {
 	_ = s.Put()
 }
 
-// commit writes whatever arrived during one sync with the next. It never waits
-// for more: gateways do the batching.
+// commit writes whatever arrived during one sync with the next. Gateways do the batching, and
+// cut their frames at the same instants. So if the last append had company, the next will too.
 func (s *Store) commit() {
 	defer close(s.stopped)
 	out := output{Store: s}
 	defer out.finish()
 	var group []appendRequest
 	var buf []byte
+	var company bool
 	for first := range s.appends {
+		if company && len(s.appends) == 0 {
+			time.Sleep(gather)
+		}
 		group, buf, out.sizes = append(group[:0], first), buf[:0], out.sizes[:0]
 		for i := 0; i < len(group); i++ {
 			buf = out.append(buf, group[i])
@@ -84,6 +91,7 @@ func (s *Store) commit() {
 			}
 		}
 		err := out.write(group, buf)
+		company = len(group)+len(s.appends) > 1
 		for _, r := range group {
 			if r.done == nil {
 				out.finish()
