@@ -33,7 +33,7 @@ func StartProcess(argv []string, log string) (*Process, error) {
 		// The child dies with the thread that started it, so keep that thread.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
-		err := p.cmd.Start()
+		err := startWithSlack(p.cmd)
 		started <- err
 		if err == nil {
 			p.cmd.Wait()
