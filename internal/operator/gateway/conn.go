@@ -52,7 +52,7 @@ type exchange struct {
 
 type frame struct {
 	data      []byte
-	cut       time.Time
+	cut, sent time.Time // to the vaults
 	confirmed *retention.Confirmation
 	last      bool // of its round
 }
@@ -200,10 +200,10 @@ func (c *conn) cut(ctx context.Context) {
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
-			confirmed := c.writer.Frame(&f)
+			confirmed, sent := c.writer.Frame(&f), time.Now()
 			c.encoded(start)
 			select {
-			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), start, confirmed, len(pieces) == 0}:
+			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), start, sent, confirmed, len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
@@ -228,7 +228,7 @@ func (c *conn) send(ctx context.Context) error {
 			if c.retaining.Add(-1); err != nil {
 				return err
 			}
-			c.rounds.observe(time.Since(f.cut))
+			c.rounds.observe(time.Since(f.sent))
 			if c.retained(f.cut); f.last {
 				<-c.slots
 			}

@@ -15,13 +15,14 @@ const (
 // for a batch to fill on a request's path; later stages batch just what has piled up.
 //
 // A frame costs the cluster about as much as ten requests do, whatever its size. So a round
-// lasts about as long as retaining a frame has lately taken. While the vaults are quick it
+// lasts about as long as the vaults have lately taken to confirm one. While they are quick it
 // is short, and a cluster that is pressed for time gets fewer, larger and cheaper frames.
 type rounds struct {
 	retention atomic.Int64 // a moving average; a race between connections loses only one sample
 }
 
-// observe notes how long a frame took to retain.
+// observe notes how long a frame waited for the vaults. Its encoding does not count:
+// that grows with the round, and would hold a long round long.
 func (r *rounds) observe(took time.Duration) {
 	mean := time.Duration(r.retention.Load())
 	r.retention.Store(int64(mean + (min(took, longestRound)-mean)/16))
