@@ -95,11 +95,13 @@ func (t *table) neighbours(ctx context.Context) error {
 		share float64
 		flag  string
 		group load.Group
+		up    []string
 	}{
 		// Of four links, one at 25 times its share of a quarter of the peak is over 1.5 times the peak.
-		{"One link at 25 times its share", 0.25, "--hot=25", load.Apart},
-		{"A third of clients slow, cancelling or hostile", 1, "--unruly=0.333", load.Unruly},
-		{"One prompt in 100 of 100,000 tokens", 0.5, "--long=0.01", load.Long},
+		// Each link is limited to what the busiest takes at the peak: its neighbours share its processors.
+		{"One link at 25 times its share", 0.25, "--hot=25", load.Apart, []string{fmt.Sprintf("--node-flag=tap=--max-rate=%.0f", 0.41*t.rate)}},
+		{"A third of clients slow, cancelling or hostile", 1, "--unruly=0.333", load.Unruly, nil},
+		{"One prompt in 100 of 100,000 tokens", 0.5, "--long=0.01", load.Long, nil},
 	} {
 		calm, err := t.calm(ctx, c.share)
 		if err != nil {
@@ -110,7 +112,7 @@ func (t *table) neighbours(ctx context.Context) error {
 			time.Sleep(t.duration)
 			_, peak, err = resident(pid(c, "tap-0"))
 			return err
-		})
+		}, c.up...)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"image/color"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -20,7 +21,7 @@ type line struct {
 // palette is Okabe and Ito's, which colour-blind readers can tell apart.
 var palette = []color.RGBA{{0, 114, 178, 255}, {86, 180, 233, 255}, {213, 94, 0, 255}, {230, 159, 0, 255}, {0, 158, 115, 255}}
 
-// plot draws lines of latency on a logarithmic scale.
+// plot draws lines of latency on a logarithmic scale, and prints their points.
 func (t *table) plot(file, title, x, y string, lines []line) error {
 	p := plot.New()
 	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, x, y
@@ -29,6 +30,7 @@ func (t *table) plot(file, title, x, y string, lines []line) error {
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{230}, color.Gray{230}
 	p.Add(grid)
 	for i, l := range lines {
+		fmt.Fprintf(os.Stderr, "%s: %.1f\n", l.name, l.points)
 		// A time with no answers has no latency.
 		stroke, dots, err := plotter.NewLinePoints(slices.DeleteFunc(l.points, func(p plotter.XY) bool { return p.Y <= 0 }))
 		if err != nil {
