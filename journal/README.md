@@ -15,6 +15,10 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
 | [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
 | [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
+| **Speed** | | |
+| [baseline](baseline.md) | What is speed measured against? | The first version that did the whole job |
+| [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |
+| [batching](batching.md) | How long may a frame wait to fill? | As long as the vaults took over the last |
 | **Surviving** | | |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others at every start; etcd's Raft, not its server |
