@@ -22,24 +22,26 @@ one writer has nothing to agree on, so a majority is just the first two answers.
 The prototype had no tree, catch-up or fences. The real code is measured by `go run ./commitpath` in `experiments/`, against etcd with a 300 ms
 election timeout (and no TLS, signatures or tree) and against Tessera v1.0.4.
 
-**These runs were on a saturated machine**: a 32-core Xeon VM at 2.3 GHz with one virtual disk, at a load average of 200 to 350 from other work. All
-processes together got 2 to 7 cores, and syncs sometimes stalled for hundreds of milliseconds. Compare rows, and do not quote them. Each cell has two runs of 5 s.
+One run of 4 s for each row, on a 32-core AMD EPYC VM with one virtual disk and nothing else to do:
 
-| 64 writers | Records/s | p50, ms | p99, ms | Worst, ms |
-|---|---|---|---|---|
-| Lanes | 40,000 | 24, 44 | 75, 134 | 145, 209 |
-| etcd | 40,000 | 32, 50 | 78, 140 | 129, 205 |
-| Lanes, one replica killed | 40,000 | 19, 22 | 58, 80 | 137, 144 |
-| Lanes, one paused | 40,000 | 18, 24 | 59, 73 | 102, 117 |
-| etcd, leader killed | 40,000 | 25, 42 | 473, 506 | 520, 565 |
-| etcd, leader paused | 40,000 | 25, 29 | 299, 635 | 346, 709 |
-| Lanes, flat out | 1,110,000; 848,000 | 52, 72 | 171, 223 | 303, 369 |
-| etcd, flat out | 1,136,000; 1,185,000 | 56, 57 | 183, 151 | 348, 218 |
-| Tessera, flat out | 37,000; 46,000 | 1,884; 1,614 | 2,064; 1,835 | 3,818; 3,326 |
-| Lanes, offered 25 times that | 975,000; 1,221,000 | 379, 438 | 1,139; 1,163 | 1,393; 1,499 |
+| 64 writers | Records/s | p50, ms | p99, ms | Worst, ms | Servers' cores |
+|---|---|---|---|---|---|
+| Lanes | 40,000 | 4.1 | 9.8 | 20 | 17.2 |
+| etcd | 40,000 | 8.9 | 19 | 29 | 9.4 |
+| Tessera | 40,000 | 132 | 175 | 182 | 1.3, with its writers |
+| Lanes, one replica killed | 40,000 | 3.7 | 9.4 | 18 | 17.4 |
+| Lanes, one paused | 40,000 | 3.5 | 8.5 | 17 | 17.7 |
+| etcd, leader killed | 40,000 | 11 | 471 | 514 | 9.3 |
+| etcd, leader paused | 40,000 | 10 | 606 | 651 | 9.5 |
+| Lanes, flat out | 3,362,000 | 20 | 47 | 80 | 16.0 |
+| etcd, flat out | 2,000,000 | 28 | 100 | 135 | 4.6 |
+| Tessera, flat out | 67,000 | 987 | 1,122 | 2,114 | 1.3 |
+| Lanes, offered 25 times that | 1,688,000 | 12 | 32 | 61 | 15.0 |
 
-Losing a replica does not show in the lanes' figures at all. Flat out they are no faster than etcd, which does less for each record. They
-reached 30 and 19 times Tessera's rate, at about a tenth of its p99, so these runs do not settle the target of 25 times. With 1,024 lanes, 400,000 records a
+Losing a replica does not show in the lanes' figures at all. They pay in CPU: with no timer, 64 writers send as many small batches as the replicas can check,
+whatever the rate. In a longer run Tessera reached 110,000 a second, and lanes carried 25.5 times that at a p99 of 46 ms.
+
+A first measurement, on a machine saturated by other work, had lanes no faster than etcd. The remaining figures here are from that machine. With 1,024 lanes, 400,000 records a
 second went through, at a p99 of 0.5 to 1.4 s on six or seven cores. Each replica then took 800 MB; gRPC's buffers alone are set to 512 KiB a connection.
 
 ## One sync for all lanes
