@@ -71,6 +71,9 @@ func (s *setting) open(random uint64) (*boot, error) {
 	if b.blobs, inBlobs, err = blob.Open(s.disk); err != nil {
 		return nil, err
 	}
+	if err := disk.SyncAll(s.disk); err != nil { // it is about to vouch for files that it did not write
+		return nil, err
+	}
 	for _, problem := range append(inLanes, inBlobs...) {
 		s.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
 	}

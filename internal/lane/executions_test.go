@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
 	"github.com/tapseal/tapseal/internal/lane/tile"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
@@ -252,6 +253,38 @@ func TestARestoredBackupDoesNotRewindALane(t *testing.T) {
 	must(t, s.sealAt(C, true))
 	s.want(s.last().Size == 600, "the lane was rewound")
 	s.readAll(A)
+}
+
+// A backup is copied in, and the power fails before the kernel has written it out. The replica had
+// caught up in between, so the others were free to lose their copies.
+func TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp(t *testing.T) {
+	s := newScript(t, 3)
+	s.append(1000, A, B, C)
+	must(t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), Permanent) }))
+	r := s.replica(A)
+	for range 20 { // a power loss spares some unsynced writes
+		must(t, r.boot.shelf.Checkpoint())
+		restored := disktest.New()
+		files, _ := r.disk.List()
+		for _, file := range files {
+			data, err := disk.ReadFile(r.disk, file)
+			must(t, errors.Join(err, restored.Write(file, 0, data)))
+		}
+		r.disk = restored
+		s.start(r)
+		s.wait()
+		s.want(r.ready(), "it should have caught up")
+
+		s.crash(r)
+		r.disk.LosePower(s.cluster.rand)
+		s.start(r) // and has yet to hear from anyone
+		for _, b := range s.cluster.blobs {
+			_, whole := r.boot.blobs.Get(b.epoch, b.hash)
+			s.want(whole, "a blob that it vouched for is gone")
+		}
+		s.want(len(r.boot.damage()) == 0, "records that it vouched for are gone")
+		s.wait()
+	}
 }
 
 // Yeti's certificate log, 2021: one bit flipped in a leaf hash, and every later root was built on it.

@@ -41,6 +41,21 @@ func ReadFile(d Disk, name string) ([]byte, error) {
 	return data, d.Read(name, 0, data)
 }
 
+// SyncAll makes every file durable as it now reads. One that was copied here, as from a backup,
+// may so far be only in the kernel's memory.
+func SyncAll(d Disk) error {
+	files, err := d.List()
+	for _, file := range files {
+		if err == nil {
+			err = d.Sync(file)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return d.SyncNames()
+}
+
 // Draft ends the name of a file that Replace has not finished.
 const Draft = ".draft"
 

@@ -84,6 +84,10 @@ func Open(dir string) (*Store, error) {
 	for _, number := range numbers {
 		f := &file{number: number}
 		s.next = number + 1
+		// It will count as held, though a killed process or a restore may have left it only in memory.
+		if err := syncPath(s.path(f, shardsSuffix)); err != nil {
+			return nil, err
+		}
 		x, err := readIndex(s.path(f, indexSuffix))
 		if f.saved = err == nil; !f.saved {
 			if x, err = s.rescan(f); err != nil {
