@@ -19,17 +19,14 @@ import (
 func main() {
 	period := flag.Int("period", 60, "seconds in each row")
 	flag.Parse()
-	var sum *load.Result
+	sum := &load.Result{Groups: map[load.Group]*load.Tally{}}
 	for d := json.NewDecoder(os.Stdin); d.More(); {
 		r := new(load.Result)
 		check(d.Decode(r))
-		if r.Start = (time.Time{}); sum == nil {
-			sum = r
-		} else {
-			check(sum.Merge(r))
-		}
+		r.Start, sum.Version = time.Time{}, r.Version
+		check(sum.Merge(r))
 	}
-	if sum == nil {
+	if len(sum.Groups) == 0 {
 		log.Fatal("there are no results on standard input")
 	}
 	check(sum.Print(os.Stdout))
