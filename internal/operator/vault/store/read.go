@@ -29,7 +29,9 @@ func (s *Store) withIndex(f *file, use func(*index)) {
 	defer s.mu.Unlock()
 	if f.index == nil {
 		s.mu.Unlock()
+		s.loading.Lock()
 		x, err := readIndex(s.path(f, indexSuffix))
+		s.loading.Unlock()
 		saved := err == nil
 		if !saved {
 			x, err = s.rescan(f)

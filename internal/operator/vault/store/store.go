@@ -45,6 +45,10 @@ type Store struct {
 	// upkeep is held while files are scanned, indexed or removed, which must not hold up appends.
 	upkeep sync.Mutex
 
+	// loading is held while an index is read back. A large epoch's draw asks for thousands,
+	// and dozens at a time would take every thread from the appends.
+	loading sync.Mutex
+
 	mu      sync.Mutex
 	files   []*file // in order of number
 	active  *file   // the one being written, or nil
