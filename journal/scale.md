@@ -1,0 +1,57 @@
+# What broke at scale
+
+[docs/scale.md](../docs/scale.md) has the results. No promise broke. What did was latency, in ways that one machine had hidden.
+
+We rehearsed in three steps: 9 machines at a fifth of the load, the full 64 links for one 100 s epoch with three of the faults, and only then the hour.
+
+## Frames, not requests, set the cost
+
+Twelve links on 9 machines gave a p99 of 12 to 14 ms. Sixty-four links at the same rate each gave 90 to 130. We had sized the machines by requests. But a link at 625 requests
+a second cut 225 frames a second, each a message to nine vaults and three replicas, and the busier machines had under a third of their time left.
+
+| 64 links, 40,000 requests a second | p99 of the best machine | Of the middle one | Of the worst |
+|---|---|---|---|
+| 16 machines, rounds of 4 ms | 30 ms | 50 | 152 |
+| 16 machines, rounds of 8 ms | 23 | 42 | 79 |
+| 32 machines, rounds of 4 ms with one frame in flight | 21 | 29 | 88 |
+| 32 machines, rounds of 8 ms | 21 | 26 | 85 |
+
+Waiting longer made it faster. That is where rounds that stretch came from ([batching.md](batching.md)).
+
+The worst machine in each row was one whose host stole from it. We took that for a few bad placements, and replaced them, but the replacements were no better. Quiet hosts
+later carried three times the load at a quarter of the p99. There were more of them, perhaps with faster processors, and the code had been tuned again, so the causes are not separated.
+
+## A draw is a burst
+
+With 1,000 samples every ten seconds on small machines, the p90 was 65 ms. Our first guess was the disk, and moving to another changed nothing. It was the audit itself: every vault opened its share flat out,
+and replicas and checkers followed. Vaults now spread a fresh draw over up to three seconds, unless the next one is waiting. With that and 200 samples, the p90 was 23 ms.
+
+## The reveal of a large epoch stalled serving
+
+That was not enough for the hour. For the 30 s of its reveal, the p99 was 1 to 2 s, though nothing failed. We first blamed the deletion of 470 GB, but the stall ended before that began.
+
+An opening asks every vault, since nobody records where a segment went. Each then loads the index of whichever file might hold it. A small epoch's indexes are all in memory, but the hour left
+200 files on each vault, with 16 indexes remembered. By that reading 72 openers kept dozens of loads running on vaults of two cores, and appends waited their turn among them.
+
+We reproduced it in two minutes, with 240,000 requests a second, an epoch of 100 s, 3,000 samples, and 27 vaults held to two threads. Then a vault was made to load one index at a time. One run of each:
+
+| | p99 of the middle second, in the eight around the seal | p99 of the whole run | Seal to last verdict |
+|---|---|---|---|
+| Any number of loads at once | 231 ms | 111 ms | 6 s |
+| **One at a time** | **38 ms** | **23 ms** | 11 s |
+
+The second run still had one second at 392 ms, near its end, which we have not explained. The hour was not repeated, and its reveal will now take longer than 30 s. The better fix is for an opening to ask only the vaults that hold its segment.
+
+## A writer that took distance for a queue
+
+With the replicas 20 ms apart, a request took 30 ms longer, not 20. A writer overlaps its batches only while commits take less than twice the fastest that it has seen, so as not to pile onto busy replicas. Our lanes had
+started before the delay was set, and remembered 1 ms for ever. That was the test's doing, but losing a near site would do the same. The fastest commit now ages by a millisecond a second, and a commit takes 22 to 25 ms.
+
+## Repair was slow
+
+The replaced vault took 13 minutes to rebuild 17 minutes' worth of shards, one segment at a time. It now works on six ([retention.md](retention.md)).
+
+## What we expected to break, and did not
+
+Sealing 145 million exchanges took 0.04 s, since its work is for each lane. Finding and proving 3,000 samples among them took 4 s. No replica needed more than 240 MB. Clocks fourteen hours apart changed nothing.
+And one group of replicas took 1,024 lanes, which we had thought would need sharding.
