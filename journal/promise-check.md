@@ -11,7 +11,7 @@ failing on it for no fault of the code. So an absence is counted only from when 
 is undone, and a report must know only what had been heard before it was asked for. Slowness can hide a violation, but cannot make one.
 
 **Storms and calms, not a steady drizzle.** A drizzle checks progress once, at the end, and cannot say when a lost disk is whole
-again. With a calm after every 20 s of faults, progress is checked about a hundred times an hour. The only bug found was found there.
+again. With a calm after every 20 s of faults, progress is checked about a hundred times an hour.
 
 **Real failures where the kernel has them.**
 
@@ -52,6 +52,18 @@ replaces a line, and an ordinary test compiles the result.
 
 ## What it found
 
+**Evidence was lost for good.** After an hour and 1,883 faults with three replicas, 17 of 1,455 bundles were on no replica.
+
+1. Replica 2 was given an old copy of its folder. It read and checked every file, caught up, and said that it was ready.
+2. Replica 0 was wiped. It rightly left for later the bundles that both others held.
+3. One of replica 1's files, with 17 bundles, was cut short.
+4. The power failed everywhere, 100 s after the copy. Nobody had ever synced the copy, and replica 2 lost 117 files.
+
+No more than one replica was known to be damaged at any time. The fault was in step 1: what can be read is not yet durable. Every
+start now syncs every file before it vouches for any, and a vault does the same. The lanes' simulation had missed it because its
+backups were born synced. `TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp` fails without the fix.
+Receipts and roots were unharmed, so only the last check of the run, which exports every bundle again, noticed.
+
 **A vault's repair backlog never emptied.** This came in the first storm with five replicas. A power loss left stripes too
 short to rebuild, which is harmless, since they were never confirmed. They are forgotten once a seal closes their lane. But a vault
 that started after that seal went looking for it only if it *held* shards of the lane, not if it *lacked* them. The runbook says to wait
@@ -62,6 +74,30 @@ for an empty backlog before stopping another vault, so an operator would have wa
 eight things, which the document now states: the names of the accord's tables; two limits on tokens in one request; spare bits in a
 receipt's base64; the type of a checkpoint's signatures; a repeated cosignature, where it guessed wrong; the draw of an empty epoch;
 when a bundle has no previous seal; and how reason 6 relates to a missed reveal. The meaning of `due` was also missing.
+
+**One false alarm, from the rig.** It fills a disk with a file, and did not sync that file's removal. A power loss brought the file back,
+so the fault never ended. Service resumed two seconds after the file was removed by hand. That did show a price of the start-up rule:
+once every replica has restarted, one full disk out of five stops service until room is made.
+
+## Totals
+
+On a 32-core Xeon VM at 2.3 GHz, with a load average of 30 to 500 from other work. Each row is `go run ./test/promises/soak` with
+those flags. Exchanges include refusals, which are about 30%. The kinds of fault grew between commits, so a seed's draws differ between some rows.
+
+| Commit | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|---|
+| 8e7a98b | `--seed 2 --replicas 5 --cheat` | one storm | 11 | | | 1: the repair backlog |
+| 377b53e | `--seed 1 --replicas 3` | 60 | 1,883 | 356,840 | 33,355 | 1: the lost bundles |
+| 377b53e | `--seed 2 --replicas 5 --cheat` | 31 | 1,061 | 255,804 | 15,933 | 2: the rig's false alarm |
+| f61c9c5 | `--seed 7 --withhold --deadline 5s` | 15 | 356 | 90,410 | 8,353 | 0 |
+| 2cb410e | `--seed 11 --rate 200` | 7 | 181 | 86,360 | 3,217 | 0 |
+| 0dcfa36, with both fixes | `--seed 1 --replicas 3` | 16 | 448 | 96,223 | 8,564 | 0 |
+| 0dcfa36 | `--seed 22 --replicas 5 --cheat` | 16 | 467 | 101,716 | 8,998 | 0 |
+
+No whole hour has yet passed clean on code with both fixes. In the last two runs no replica lost a batch of files to a power loss,
+which had happened five times in 16 minutes of runs just before the fix.
+
+Six more runs were stopped early, to move to a later commit or configuration, and so lack the final checks. With their 1,226 faults they had no violation.
 
 ## What it does not show
 
