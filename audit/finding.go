@@ -65,7 +65,7 @@ type Finding struct {
 	Unanswered [3]uint64 // input bytes, by Party
 
 	Head   *Head
-	Next   *LaneOpening
+	Next   *LaneClaim
 	Probes []Probe
 	Lack   *Lack
 	Fork   *Fork
@@ -155,7 +155,7 @@ func (f *Finding) checkEvidence(a *Accord) error {
 	switch f.Cause {
 	case TapReturned:
 		if f.Next == nil || f.Next.Lane != (LaneID{f.Subject, f.Lane + 1}) {
-			return errors.New("an outage needs the opening of the next lane")
+			return errors.New("an outage needs the claim of the next lane")
 		}
 		if err := f.Next.Verify(a); err != nil {
 			return err

@@ -12,7 +12,7 @@ import (
 func (p *parties) findings() map[audit.Cause]*audit.Finding {
 	id := audit.LaneID{Tap: "tap-0", Number: 1}
 	head := p.publish().Seal.Cut[0].Head
-	twin, next := head, &audit.LaneOpening{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}
+	twin, next := head, &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}
 	twin.Root[0]++
 	lack := &audit.Lack{Release: audit.Release{Lane: id, Index: 2}, Head: &head, Record: p.records[2], Path: p.laneTree().AppendPath(nil, 2)}
 	for _, s := range []audit.Statement{&twin, next, &lack.Release} {

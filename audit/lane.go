@@ -8,7 +8,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A LaneID names the log of one boot of one tap. A tap numbers its lanes from 1.
+// A LaneID names the log of one shift of one tap. A tap numbers its lanes from 1.
 type LaneID struct {
 	Tap    string
 	Number uint64
@@ -42,18 +42,18 @@ func (id LaneID) checkWriter(a *Accord, s Statement) error {
 	return a.checkSigned(s, anyEpoch, Tap)
 }
 
-// A LaneOpening gives a lane to one tap process.
-type LaneOpening struct {
+// A LaneClaim gives a lane to one tap process.
+type LaneClaim struct {
 	Lane  LaneID
-	Nonce Hash // random, so that a tap can tell its own opening from a twin's
+	Nonce Hash // random, so that a tap can tell its own claim from a twin's
 	Signed
 }
 
-func (*LaneOpening) kind() string             { return "lane" }
-func (o *LaneOpening) Key() string            { return fmt.Sprintf("lane/%s/%010d", o.Lane.Tap, o.Lane.Number) }
-func (o *LaneOpening) Verify(a *Accord) error { return o.Lane.checkWriter(a, o) }
+func (*LaneClaim) kind() string             { return "lane" }
+func (l *LaneClaim) Key() string            { return fmt.Sprintf("lane/%s/%010d", l.Lane.Tap, l.Lane.Number) }
+func (o *LaneClaim) Verify(a *Accord) error { return o.Lane.checkWriter(a, o) }
 
-func (o *LaneOpening) body(c *canon.Coder) {
+func (o *LaneClaim) body(c *canon.Coder) {
 	o.Lane.code(c)
 	o.Nonce.code(c)
 }
@@ -201,7 +201,7 @@ func (t *Tally) code(c *canon.Coder) {
 	}
 }
 
-// A Head is a tap's signed checkpoint of its lane. An honest tap signs one head for each size.
+// A Head is what a tap signs about its lane at one size. An honest tap signs one head for each size.
 // The head of an empty lane has only Lane set, and no signature.
 type Head struct {
 	Lane  LaneID

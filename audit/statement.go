@@ -36,7 +36,7 @@ type Fact interface {
 var facts = []func() Fact{
 	func() Fact { return new(Vote) },
 	func() Fact { return new(Reveal) },
-	func() Fact { return new(LaneOpening) },
+	func() Fact { return new(LaneClaim) },
 	func() Fact { return new(Seal) },
 	func() Fact { return new(Cosignature) },
 	func() Fact { return new(Draw) },

@@ -53,7 +53,7 @@ Making one batch from each of 64 lanes durable (`go test -bench . ./internal/lan
 | A file for each lane | 2.6-2.7 ms | 2.6-2.8 ms |
 | **One journal** | **0.20-0.35 ms** | 0.35-0.75 ms |
 
-So batches go to one journal, in two files that are reused in turn, and from there into each lane's tiles, which are synced only at a checkpoint. Every record is
+So batches go to one journal, in two files that are reused in turn, and from there into each lane's tiles, which are synced only at a snapshot. Every record is
 written twice, which at the Accord's load is 7 MB a second. In return a lane's records lie together, pruning is deleting files, and memory needs no index:
 each tile starts with the tree's spine, so any hash in a proof is one read away. Finding and proving a sampled byte among five million records took 0.6 to 0.9 ms.
 

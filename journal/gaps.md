@@ -14,7 +14,7 @@ accusation. Calling concealment a crash makes the taps pointless.
 | One checker's probe that got output with no receipt | One checker may lie. |
 | **Two checkers' such probes** | At least one of them is honest. |
 | **A signed release that the lane lacks** | A tap signs a release only after the commit, and under another domain tag than a head. |
-| **Two histories of one lane** | A lane has one writer, for one boot. |
+| **Two histories of one lane** | A lane has one writer, who never resumes it. |
 
 The last three are concealment. Each carries its signed statements, so it can be checked with the accord alone.
 

@@ -144,7 +144,7 @@ func checkID(id audit.LaneID) error {
 }
 
 func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
-	room := b.piece
+	room := b.excerpt
 	for _, item := range q.Items {
 		head, err := parseHead(item.Head)
 		if err != nil {
@@ -152,11 +152,11 @@ func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
 		}
 		state, _ := b.shelf.Lane(head.Lane)
 		if theirs, err := parseHead(item.Own); err == nil && theirs.Lane == head.Lane && theirs.Size <= state.Head.Size {
-			b.offer(theirs, shelf.Piece{})
+			b.offer(theirs, shelf.Excerpt{})
 		}
 		p, err := b.shelf.Extract(head, item.From, room)
-		b.note(err) // the piece is empty, and the asker turns to another replica
-		a.Pieces = append(a.Pieces, wirePiece(p))
+		b.note(err) // the excerpt is empty, and the asker turns to another replica
+		a.Excerpts = append(a.Excerpts, wireExcerpt(p))
 		if room -= uint64(len(p.Records) / audit.RecordSize); room == 0 {
 			break
 		}

@@ -22,7 +22,7 @@ const (
 	reserve = 1 << 30
 	// startCheck bounds the permanent blobs that a start rehashes. The scrubber takes the years before.
 	startCheck = 256 << 20
-	// journalPerLane spaces out checkpoints, each of which costs a sync for every busy lane.
+	// journalPerLane spaces out snapshots, each of which costs a sync for every busy lane.
 	journalPerLane = 256 << 10
 )
 
@@ -167,12 +167,12 @@ func (b *boot) measure() error {
 	return nil
 }
 
-// checkpoint makes one if the journal has nearly used its space.
-func (b *boot) checkpoint() error {
+// snapshot makes one if the journal has nearly used its space.
+func (b *boot) snapshot() error {
 	if bytes, lanes := b.shelf.Journalled(); bytes < max(b.journal*3/4, min(int64(lanes)*journalPerLane, 8*b.journal)) {
 		return b.shelf.Err()
 	}
-	return b.shelf.Checkpoint()
+	return b.shelf.Snapshot()
 }
 
 // mark durably sets marks on the lanes of some heads.
@@ -213,7 +213,7 @@ func (b *boot) drop(through uint64) error {
 
 // scrub rehashes everything once. It reports the bytes of each step to pace, and stops if that returns false.
 func (b *boot) scrub(pace func(bytes int64) bool) {
-	b.shelf.Checkpoint() // replaces the snapshot and the journal, rot and all; a failure ends the boot
+	b.shelf.Snapshot() // replaces the snapshot and the journal, rot and all; a failure ends the boot
 	for _, id := range b.shelf.Lanes() {
 		_, tree := b.shelf.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {

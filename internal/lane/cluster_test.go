@@ -19,7 +19,7 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-var smallLimits = limits{journal: 32 << 10, piece: 200, backlog: 100, blobBytes: 100}
+var smallLimits = limits{journal: 32 << 10, excerpt: 200, backlog: 100, blobBytes: 100}
 
 // A cluster is replicas and writers in a world. They run the real rules on forgetful disks.
 // The ledger is a list that always works. After every event the cluster checks its promises.
@@ -131,7 +131,7 @@ func (c *cluster) start(r *replica) {
 	var upkeep func()
 	upkeep = func() {
 		b.age(tick)
-		if err := errors.Join(b.measure(), b.checkpoint()); err != nil {
+		if err := errors.Join(b.measure(), b.snapshot()); err != nil {
 			again(err)
 			return
 		}

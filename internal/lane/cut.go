@@ -19,8 +19,8 @@ type Edge struct {
 	Fence    bool       // stop its writer first, so that the seal can close it
 }
 
-// A claim is a head, and a replica that says it holds it.
-type claim struct {
+// A candidate is a head, and a replica that says it holds it.
+type candidate struct {
 	head   audit.Head
 	source int
 }
@@ -38,7 +38,7 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	if slices.ContainsFunc(edges, func(e Edge) bool { return e.Fence }) {
 		moment.At("fence")
 	}
-	claims := make([][]claim, len(edges)) // for each lane, the heads left to try
+	candidates := make([][]candidate, len(edges)) // for each lane, the heads left to try
 	for _, r := range replies {
 		states, err := parseStates(r.Lanes)
 		if err != nil {
@@ -49,18 +49,18 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 				return nil, fmt.Errorf("lane %s is closed by a later seal: %w", s.End.Lane, ErrFenced)
 			}
 			if s.Head.Size > edges[i].Previous.Size {
-				claims[i] = append(claims[i], claim{s.Head, r.from})
+				candidates[i] = append(candidates[i], candidate{s.Head, r.from})
 			}
 		}
 	}
 	heads := make([]audit.Head, len(edges))
 	for i := range edges {
 		heads[i] = edges[i].Previous
-		slices.SortStableFunc(claims[i], func(x, y claim) int { return cmp.Compare(y.head.Size, x.head.Size) })
+		slices.SortStableFunc(candidates[i], func(x, y candidate) int { return cmp.Compare(y.head.Size, x.head.Size) })
 	}
 	for {
 		q, lanes := new(pb.Hold), []int(nil)
-		for i, c := range claims {
+		for i, c := range candidates {
 			if len(c) > 0 {
 				q.Items = append(q.Items, &pb.Hold_Item{Head: audit.Marshal(&c[0].head), Source: uint32(c[0].source), Previous: audit.Marshal(&edges[i].Previous)})
 				lanes = append(lanes, i)
@@ -80,9 +80,9 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 		for j, i := range lanes {
 			switch {
 			case b.isMajority(count(replies, j, pb.Holding_HELD)):
-				heads[i], claims[i] = claims[i][0].head, nil
+				heads[i], candidates[i] = candidates[i][0].head, nil
 			case count(replies, j, pb.Holding_DIVERGED) > 0:
-				claims[i] = claims[i][1:]
+				candidates[i] = candidates[i][1:]
 			default:
 				return nil, ErrNoMajority
 			}
@@ -169,7 +169,7 @@ func (b *boot) hold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 		}
 		for j, holding := range b.pull(ctx, source, heads) {
 			if holding == pb.Holding_HELD {
-				if extends, _ := b.offer(previous[j], shelf.Piece{}); extends == pb.Holding_DIVERGED {
+				if extends, _ := b.offer(previous[j], shelf.Excerpt{}); extends == pb.Holding_DIVERGED {
 					holding = extends
 				}
 			}

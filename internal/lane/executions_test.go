@@ -263,7 +263,7 @@ func TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp(t *testing.T
 	must(t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), Permanent) }))
 	r := s.replica(A)
 	for range 20 { // a power loss spares some unsynced writes
-		must(t, r.boot.shelf.Checkpoint())
+		must(t, r.boot.shelf.Snapshot())
 		restored := disktest.New()
 		files, _ := r.disk.List()
 		for _, file := range files {
@@ -310,7 +310,7 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 			s.append(1000, A, B, C)
 			must(t, s.sealAt(A, false))
 			r := s.replica(A)
-			must(t, r.boot.shelf.Checkpoint())
+			must(t, r.boot.shelf.Snapshot())
 			flip(s, r)
 			s.want(s.fsck(r) != nil, "fsck missed the flipped bit")
 			s.readAll(A)
@@ -330,7 +330,7 @@ func TestDamageInRecordsThatNobodyElseHasDoesNotStopSealing(t *testing.T) {
 	s.append(190, A)
 	s.simLane.kill()
 	r := s.replica(A)
-	must(t, r.boot.shelf.Checkpoint())
+	must(t, r.boot.shelf.Snapshot())
 	_, tree := r.boot.shelf.Lane(s.lane)
 	r.disk.Flip(tree.Files()[0], 0)
 	s.tending = true

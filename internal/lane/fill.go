@@ -89,7 +89,7 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 		if own, _ := b.shelf.Lane(head.Lane); head.Size > own.Head.Size && head.Verify(b.accord()) != nil {
 			continue
 		}
-		if holdings[i], have[i] = b.offer(head, shelf.Piece{}); holdings[i] == pb.Holding_LACKING && have[i] < head.Size {
+		if holdings[i], have[i] = b.offer(head, shelf.Excerpt{}); holdings[i] == pb.Holding_LACKING && have[i] < head.Size {
 			wanted = append(wanted, i)
 		}
 	}
@@ -100,25 +100,25 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 			q.Items = append(q.Items, &pb.Copy_Item{Head: audit.Marshal(heads[i]), From: have[i], Own: audit.Marshal(&own.Head)})
 		}
 		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, patiently)
-		if err != nil || len(r.Pieces) == 0 || len(r.Pieces) > len(wanted) {
+		if err != nil || len(r.Excerpts) == 0 || len(r.Excerpts) > len(wanted) {
 			break
 		}
 		var again []int
-		for j, p := range r.Pieces {
+		for j, p := range r.Excerpts {
 			i, had := wanted[j], have[wanted[j]]
-			if holdings[i], have[i] = b.offer(heads[i], parsePiece(p)); holdings[i] == pb.Holding_LACKING && have[i] > had {
+			if holdings[i], have[i] = b.offer(heads[i], parseExcerpt(p)); holdings[i] == pb.Holding_LACKING && have[i] > had {
 				again = append(again, i)
 			}
 			b.counts.copied.Add(uint64(len(p.Records) / audit.RecordSize))
 		}
-		if wanted = append(again, wanted[len(r.Pieces):]...); b.shelf.Sync() != nil {
+		if wanted = append(again, wanted[len(r.Excerpts):]...); b.shelf.Sync() != nil {
 			break
 		}
 	}
 	return holdings
 }
 
-func (b *boot) offer(head *audit.Head, p shelf.Piece) (_ pb.Holding, have uint64) {
+func (b *boot) offer(head *audit.Head, p shelf.Excerpt) (_ pb.Holding, have uint64) {
 	out, err := b.shelf.Offer(head, p)
 	b.note(err)
 	b.forked(out.Fork)

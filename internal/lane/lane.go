@@ -54,9 +54,9 @@ type Hooks struct {
 // limits are sizes that the simulation shrinks, so that short runs cross them.
 type limits struct {
 	journal   int64  // bytes reserved for each of the journal's files
-	piece     uint64 // records in one message
+	excerpt   uint64 // records in one message
 	backlog   uint64 // committed records that a writer keeps for a replica that lags
 	blobBytes int    // bytes of blobs in one message, but for its last
 }
 
-var usualLimits = limits{journal: 16 << 20, piece: 16 << 10, backlog: 16 << 10, blobBytes: 4 << 20}
+var usualLimits = limits{journal: 16 << 20, excerpt: 16 << 10, backlog: 16 << 10, blobBytes: 4 << 20}

@@ -26,7 +26,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"take batches through a fence", "shelf/put.go", "if l.Fenced {", "if l.End != nil {"},
 		{"cut at the lowest head", "cut.go", "cmp.Compare(y.head.Size, x.head.Size)", "cmp.Compare(x.head.Size, y.head.Size)"},
 		{"cut at a head that one replica holds", "cut.go", "case b.isMajority(count(replies, j, pb.Holding_HELD)):", "case count(replies, j, pb.Holding_HELD) > 0:"},
-		{"checkpoint without syncing tiles", "shelf/shelf.go", "s.dirty[file] = true", "_ = file"},
+		{"snapshot without syncing tiles", "shelf/shelf.go", "s.dirty[file] = true", "_ = file"},
 		{"name a file before syncing it", "disk/disk.go", "err = d.Sync(draft)", "_ = draft"},
 	} {
 		t.Run(p.name, func(t *testing.T) {

@@ -51,8 +51,8 @@ func (q query) names(index uint64, r *audit.Record) bool {
 	return after-own <= q.k && q.k < after
 }
 
-// verify checks a piece of one record against the signed head, so no damage can become a wrong answer.
-func (q query) verify(p shelf.Piece) (Proof, error) {
+// verify checks an excerpt of one record against the signed head, so no damage can become a wrong answer.
+func (q query) verify(p shelf.Excerpt) (Proof, error) {
 	record, err := audit.ParseRecord(p.Records)
 	if err == nil && !q.names(p.From, &record) {
 		err = errors.New("it is another record than was asked for")
@@ -80,8 +80,8 @@ func (b *boot) prove(ctx context.Context, q query) (Proof, error) {
 		if r.Pruned {
 			return Proof{}, ErrPruned
 		}
-		for _, p := range r.Pieces {
-			if proof, err := q.verify(parsePiece(p)); err == nil {
+		for _, p := range r.Excerpts {
+			if proof, err := q.verify(parseExcerpt(p)); err == nil {
 				return proof, nil
 			}
 		}
@@ -90,7 +90,7 @@ func (b *boot) prove(ctx context.Context, q query) (Proof, error) {
 }
 
 // lookUp answers a query from this replica's records, unverified.
-func (b *boot) lookUp(q query) (p shelf.Piece, err error) {
+func (b *boot) lookUp(q query) (p shelf.Excerpt, err error) {
 	state, tree := b.shelf.Lane(q.head.Lane)
 	switch {
 	case q.head.Size <= state.Pruned:
@@ -130,6 +130,6 @@ func (b *boot) lendProof(question *pb.Prove, a *pb.Answer) error {
 	if a.Pruned = errors.Is(err, ErrPruned); a.Pruned {
 		return nil
 	}
-	a.Pieces = []*pb.Piece{wirePiece(p)}
+	a.Excerpts = []*pb.Excerpt{wireExcerpt(p)}
 	return err
 }

@@ -81,7 +81,7 @@ func (s *sender) add(records []audit.Record, tally audit.Tally, now time.Duratio
 		s.records = records[i].Append(s.records)
 	}
 	s.spine.Add(s.records[start:])
-	if s.tally = tally; s.spine.Size-s.signed() >= s.piece {
+	if s.tally = tally; s.spine.Size-s.signed() >= s.excerpt {
 		s.cut(now)
 	}
 }
@@ -139,7 +139,7 @@ func (s *sender) next(i int, now time.Duration) *pb.Batch {
 	if f.lost {
 		return &pb.Batch{Head: s.batches[last].head, From: s.signed()}
 	}
-	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.piece {
+	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.excerpt {
 		last--
 	}
 	from, b := f.next, s.batches[last]

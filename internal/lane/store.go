@@ -118,7 +118,7 @@ func (s *Store) live(ctx context.Context) error {
 		last = now
 		return b.measure()
 	})
-	repeat(tick, b.checkpoint)
+	repeat(tick, b.snapshot)
 	repeat(tick, func() error { s.follow(ctx, b); return nil })
 	repeat(scrubEvery, func() error { b.scrub(pace(ctx, scrubRate)); return nil })
 	workers.Wait()

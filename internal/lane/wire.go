@@ -42,12 +42,12 @@ func parseStates(lanes []*pb.Lane) ([]shelf.State, error) {
 	return states, nil
 }
 
-func wirePiece(p shelf.Piece) *pb.Piece {
-	return &pb.Piece{From: p.From, Records: p.Records, Start: p.Start, Proof: joinHashes(p.Proof)}
+func wireExcerpt(p shelf.Excerpt) *pb.Excerpt {
+	return &pb.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: joinHashes(p.Proof)}
 }
 
-func parsePiece(p *pb.Piece) shelf.Piece {
-	return shelf.Piece{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
+func parseExcerpt(p *pb.Excerpt) shelf.Excerpt {
+	return shelf.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
 }
 
 func joinHashes(hashes []audit.Hash) (data []byte) {

@@ -43,15 +43,15 @@ func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
 		if i < 0 {
 			return audit.LaneID{}, fmt.Errorf("%w: %s is not a tap", ErrRejected, c.self.Name)
 		}
-		opening := &audit.LaneOpening{Lane: audit.LaneID{Tap: c.self.Name, Number: links[i].Lane + 1}}
-		rand.Read(opening.Nonce[:])
-		c.self.Sign(opening)
-		results, err := insist(ctx, func() ([]error, error) { return c.Submit(ctx, opening) })
+		claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: c.self.Name, Number: links[i].Lane + 1}}
+		rand.Read(claim.Nonce[:])
+		c.self.Sign(claim)
+		results, err := insist(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
 		if err != nil {
 			return audit.LaneID{}, err
 		}
 		if !errors.Is(results[0], ErrConflict) {
-			return opening.Lane, results[0]
+			return claim.Lane, results[0]
 		}
 	}
 }

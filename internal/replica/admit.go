@@ -39,7 +39,7 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 	var signer string
 	var rule func() (*member.Txn, error)
 	switch f := f.(type) {
-	case *audit.LaneOpening:
+	case *audit.LaneClaim:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitLane(f) }
 	case *audit.Reveal:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitReveal(f, o.blob) }
@@ -79,7 +79,7 @@ func collision(f audit.Fact, held member.Entry) error {
 	return nil
 }
 
-func (b book) admitLane(o *audit.LaneOpening) (*member.Txn, error) {
+func (b book) admitLane(o *audit.LaneClaim) (*member.Txn, error) {
 	if next := b.latestLane(o.Lane.Tap) + 1; o.Lane.Number != next {
 		return nil, fmt.Errorf("the next lane of %s is %d", o.Lane.Tap, next)
 	}

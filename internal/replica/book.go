@@ -20,7 +20,7 @@ import (
 //
 //	format            the version of all this
 //	time              ledger time, and who wrote it; overwritten at each tick
-//	open/TAP/LANE     from a lane's opening until the seal that closes it
+//	open/TAP/LANE     from a lane's claim until the seal that closes it
 //	closed/TAP/LANE   from then on
 //	gap/TAP/LANE      from a lane's fencing until its gap is explained and counted
 //	complaint/TAP/LANE  a release that an open lane lacks, until it is a finding

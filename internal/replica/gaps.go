@@ -120,7 +120,7 @@ func (b book) explain(h hearing) (txns []member.Txn) {
 			txns = append(txns, b.find(g.finding(audit.TapSilent))...)
 		case b.now()-end >= lastProbes:
 			f := g.finding(audit.TapReturned)
-			f.Next = get[audit.LaneOpening](b, laneKey("lane", successor(id)))
+			f.Next = get[audit.LaneClaim](b, laneKey("lane", successor(id)))
 			f.Length, f.Count = end-g.start.at, uint64(b.Count(laneKey("dark", id)+"/"))
 			txns = append(txns, b.find(f)...)
 		}

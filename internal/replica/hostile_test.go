@@ -36,7 +36,7 @@ func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 	for _, tap := range taps {
 		for number := uint64(1); number <= 600; number++ {
 			id := audit.LaneID{Tap: tap, Number: number}
-			if w.offer(&audit.LaneOpening{Lane: id}, tap, nil) != nil {
+			if w.offer(&audit.LaneClaim{Lane: id}, tap, nil) != nil {
 				break
 			}
 			w.lanes[id] = new(script)
@@ -112,7 +112,7 @@ func FuzzSignedOffers(f *testing.F) {
 	must(f, base.vote(2, epoch, 0, audit.Replayed))
 	blob := audit.Hash(sha256.Sum256([]byte("opening")))
 	for caller, fact := range map[string]audit.Fact{
-		"tap-0":     &audit.LaneOpening{Lane: successor(lane)},
+		"tap-0":     &audit.LaneClaim{Lane: successor(lane)},
 		"vault-0":   &audit.Reveal{Epoch: epoch, Index: 1, Blob: blob},
 		"checker-0": &audit.Vote{Epoch: epoch, Blob: blob, Reason: audit.TextDiffers},
 		"checker-1": &audit.Probe{Lane: lane, Outcome: audit.ProbeBypass},
@@ -131,7 +131,7 @@ func FuzzSignedOffers(f *testing.F) {
 		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.offer(fact, caller, []byte("opening")) != nil {
 			return
 		}
-		if o, ok := fact.(*audit.LaneOpening); ok && o.Lane != lane {
+		if o, ok := fact.(*audit.LaneClaim); ok && o.Lane != lane {
 			w.lanes[o.Lane] = new(script)
 		}
 		w.pass(tickEvery)

@@ -223,7 +223,7 @@ func (s *schedule) watchLanes(r *simReplica, b book) {
 	})
 }
 
-// A simWriter is one boot of a tap.
+// A simWriter is one shift of a tap.
 type simWriter struct {
 	*process
 	id       audit.LaneID
@@ -232,11 +232,11 @@ type simWriter struct {
 	replaced bool
 }
 
-// boot starts a tap, which first opens its next lane.
-func (s *schedule) boot(tap string) {
+// startTap starts a tap, which first opens its next lane.
+func (s *schedule) startTap(tap string) {
 	r, opened := pick(s, s.replicas...), false
 	b := s.local(r)
-	o := &audit.LaneOpening{Lane: audit.LaneID{Tap: tap, Number: b.latestLane(tap) + 1}}
+	o := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: b.latestLane(tap) + 1}}
 	s.sign(o, tap)
 	gaveUp := s.now + time.Second
 	if _, t, _ := b.admit(offer{caller: tap, data: audit.Marshal(o)}, nil); t != nil {
@@ -256,7 +256,7 @@ func (s *schedule) boot(tap string) {
 	}
 	s.in(time.Second, func() {
 		if !opened {
-			s.boot(tap)
+			s.startTap(tap)
 		}
 	})
 }
@@ -267,7 +267,7 @@ func (s *schedule) replace(w *simWriter, kill bool) {
 		w.replaced = true
 		s.in(s.span(), func() {
 			if s.book().latestLane(w.id.Tap) == w.id.Number {
-				s.boot(w.id.Tap)
+				s.startTap(w.id.Tap)
 			}
 		})
 	}

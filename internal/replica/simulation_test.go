@@ -18,7 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
-// The simulation runs the real rules for ledger time, lane openings, fencing, gaps, seals and cosignatures.
+// The simulation runs the real rules for ledger time, lane claims, fencing, gaps, seals and cosignatures.
 // Each replica applies them to its own lagging view, and its transactions arrive late or never. Two things
 // are models: the ledger is one list of transactions, and a replica's lanes are sizes and fences that
 // survive. The simulations of internal/lane and the tests of internal/ledger/member show that they may be.
@@ -107,7 +107,7 @@ func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any))
 		s.start(r)
 	}
 	for _, tap := range s.Accord.Names(audit.Tap) {
-		s.boot(tap)
+		s.startTap(tap)
 	}
 	s.storm(20 * time.Second)
 	s.recover()

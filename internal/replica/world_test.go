@@ -134,7 +134,7 @@ func (w *world) offer(f audit.Fact, name string, blob []byte) error {
 
 func (w *world) open(tap string) audit.LaneID {
 	id := audit.LaneID{Tap: tap, Number: w.book().latestLane(tap) + 1}
-	must(w.t, w.offer(&audit.LaneOpening{Lane: id}, tap, nil))
+	must(w.t, w.offer(&audit.LaneClaim{Lane: id}, tap, nil))
 	w.lanes[id] = new(script)
 	return id
 }

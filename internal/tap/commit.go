@@ -48,20 +48,20 @@ func (c *conn) commit(data []byte) (*commit, error) {
 		x.tokensLeft -= p.Steps.Len()
 		if x.last = f.Number; x.first == 0 {
 			x.first = f.Number
-			c.boot.answered(x.admitted)
+			c.shift.answered(x.admitted)
 		}
 	}
 	m.tree = audit.FrameTree(leaves)
 
 	records := []audit.Record{{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Digest: m.tree.Root()}}
-	c.boot.mu.Lock()
-	defer c.boot.mu.Unlock()
+	c.shift.mu.Lock()
+	defer c.shift.mu.Unlock()
 	for i, x := range exchanges {
 		if ending := f.Pieces[i].Ending; ending != audit.Open {
 			records = append(records, c.end(x, ending, leaves[i].Digest))
 		}
 	}
-	m.index, m.end = c.boot.append(records)
+	m.index, m.end = c.shift.append(records)
 	return m, nil
 }
 
@@ -71,11 +71,11 @@ func (c *conn) check(f *link.Frame) ([]*exchange, error) {
 		return nil, errors.New("a frame is out of order")
 	}
 	exchanges := make([]*exchange, len(f.Pieces))
-	c.boot.mu.Lock()
+	c.shift.mu.Lock()
 	for i := range f.Pieces {
 		exchanges[i] = c.open[f.Pieces[i].Exchange]
 	}
-	c.boot.mu.Unlock()
+	c.shift.mu.Unlock()
 
 	for i, x := range exchanges {
 		p := &f.Pieces[i]
@@ -101,10 +101,10 @@ func (c *conn) check(f *link.Frame) ([]*exchange, error) {
 
 // disconnect records the end of the connection, and of every exchange still open on it.
 func (c *conn) disconnect() *commit {
-	b := c.boot
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.conns = slices.DeleteFunc(b.conns, func(other *conn) bool { return other == c })
+	s := c.shift
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
 	m := new(commit)
 	var records []audit.Record
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
@@ -113,38 +113,38 @@ func (c *conn) disconnect() *commit {
 		records = append(records, c.end(x, audit.Disconnected, x.transcript.Digest()))
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
-		m.index, m.end = b.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
-		b.announce(c)
+		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
+		s.announce(c)
 	}
 	return m
 }
 
-// end closes an exchange and returns its record, which the caller appends before it unlocks boot.mu.
+// end closes an exchange and returns its record, which the caller appends before it unlocks shift.mu.
 func (c *conn) end(x *exchange, ending audit.Ending, digest audit.Hash) audit.Record {
 	if x.cancelled != audit.Open && (ending == audit.Cancelled || ending == audit.Disconnected) {
 		ending = x.cancelled
 	}
 	if x.size == 0 {
-		c.boot.tally.Unanswered[ending.By()] += uint64(x.input)
+		c.shift.tally.Unanswered[ending.By()] += uint64(x.input)
 	}
-	c.boot.open.Remove(x.inOpen)
+	c.shift.open.Remove(x.inOpen)
 	x.inOpen = nil
 	delete(c.open, x.number)
 	return audit.Record{Kind: audit.ExchangeRecord, Ending: ending, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
 }
 
 // append fills in the records' totals and hands them to the lane as one, so that no cut
-// falls between them. It returns the range that they take. The caller holds b.mu.
-func (b *boot) append(records []audit.Record) (first, end uint64) {
+// falls between them. It returns the range that they take. The caller holds s.mu.
+func (s *shift) append(records []audit.Record) (first, end uint64) {
 	for i := range records {
-		b.tally.Totals = b.tally.After(&records[i])
-		records[i].Totals = b.tally.Totals
+		s.tally.Totals = s.tally.After(&records[i])
+		records[i].Totals = s.tally.Totals
 	}
-	b.tally.Oldest = b.tally.Admitted + 1
-	if e := b.open.Front(); e != nil {
-		b.tally.Oldest = e.Value.(*exchange).number
+	s.tally.Oldest = s.tally.Admitted + 1
+	if e := s.open.Front(); e != nil {
+		s.tally.Oldest = e.Value.(*exchange).number
 	}
-	b.appended = true
-	first = b.writer.Append(records, b.tally)
+	s.appended = true
+	first = s.writer.Append(records, s.tally)
 	return first, first + uint64(len(records))
 }

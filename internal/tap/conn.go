@@ -24,7 +24,7 @@ const (
 // A conn is one connection to a gateway. Three goroutines form its pipeline:
 // send passes on orders, receive commits frames, and release hands them to clients.
 type conn struct {
-	boot       *boot
+	shift      *shift
 	number     uint32
 	rank       int
 	stream     linkpb.Link_ConnectClient
@@ -32,11 +32,11 @@ type conn struct {
 	ordered    chan struct{}
 	committing chan *commit
 
-	heard    atomic.Int64 // when the gateway last spoke, as time since the boot started
+	heard    atomic.Int64 // when the gateway last spoke, as time since the shift started
 	refusing atomic.Bool
 	capacity atomic.Uint32
 
-	// Guarded by boot.mu.
+	// Guarded by shift.mu.
 	open   map[uint64]*exchange
 	orders link.Orders
 	queued int // bytes in orders
@@ -46,22 +46,22 @@ type conn struct {
 }
 
 // connect runs one connection to a gateway, from waiting for it to recording its end.
-func (b *boot) connect(ctx context.Context, gateway string, rank int) {
+func (s *shift) connect(ctx context.Context, gateway string, rank int) {
 	defer time.Sleep(link.Pulse) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
-	stream, err := linkpb.NewLinkClient(b.self.Dial(gateway)).Connect(live, grpc.WaitForReady(true))
+	stream, err := linkpb.NewLinkClient(s.self.Dial(gateway)).Connect(live, grpc.WaitForReady(true))
 	if err != nil {
 		return
 	}
 	c := &conn{
-		boot: b, rank: rank, stream: stream, drop: drop, open: map[uint64]*exchange{},
+		shift: s, rank: rank, stream: stream, drop: drop, open: map[uint64]*exchange{},
 		ordered: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
 	}
-	b.mu.Lock()
-	b.lastConn++
-	c.number = b.lastConn
-	b.mu.Unlock()
+	s.mu.Lock()
+	s.lastConn++
+	c.number = s.lastConn
+	s.mu.Unlock()
 
 	go func() { drop(c.send(live)) }()
 	go func() {
@@ -72,7 +72,7 @@ func (b *boot) connect(ctx context.Context, gateway string, rank int) {
 	for m := range c.committing {
 		c.release(ctx, m)
 	}
-	b.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
+	s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
 }
 
 func (c *conn) wake() {
@@ -83,7 +83,7 @@ func (c *conn) wake() {
 }
 
 func (c *conn) send(ctx context.Context) error {
-	id := link.ConnID{Lane: c.boot.id, Conn: c.number}
+	id := link.ConnID{Lane: c.shift.id, Conn: c.number}
 	for data := canon.Encode(id.Code); ; {
 		if err := c.stream.Send(&linkpb.Message{Data: data}); err != nil {
 			return err
@@ -94,10 +94,10 @@ func (c *conn) send(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		c.boot.mu.Lock()
+		c.shift.mu.Lock()
 		orders, size := c.orders, c.queued
 		c.orders, c.queued = link.Orders{}, 0
-		c.boot.mu.Unlock()
+		c.shift.mu.Unlock()
 		data = canon.Append(make([]byte, 0, size+256*len(orders.Start)), orders.Code)
 	}
 }
@@ -109,11 +109,11 @@ func (c *conn) receive() error {
 		if err != nil {
 			return errGone // what the operator says of it is not for the tap's log
 		}
-		c.heard.Store(int64(time.Since(c.boot.started)))
+		c.heard.Store(int64(time.Since(c.shift.started)))
 		c.refusing.Store(msg.Refusing)
 		c.capacity.Store(min(msg.Capacity, maxOpen))
 		if first {
-			c.boot.add(c)
+			c.shift.add(c)
 		}
 		if len(msg.Data) == 0 {
 			continue

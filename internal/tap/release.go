@@ -15,15 +15,15 @@ import (
 // A crash before the wait ends has released nothing, though the records may yet be sealed.
 // After it, they are in some epoch's draw whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
-	if err := c.boot.writer.Wait(ctx, m.end); err != nil || m.pieces == nil {
+	if err := c.shift.writer.Wait(ctx, m.end); err != nil || m.pieces == nil {
 		for _, x := range m.exchanges {
 			x.fail()
 		}
 		return
 	}
 	moment.At("release")
-	c.boot.committed(m.received)
-	defer c.boot.released(time.Now())
+	c.shift.committed(m.received)
+	defer c.shift.released(time.Now())
 	var receipt audit.Receipt
 	var line []byte
 	for i, x := range m.exchanges {
@@ -36,8 +36,8 @@ func (c *conn) release(ctx context.Context, m *commit) {
 			continue
 		}
 		if receipt.Release.Pieces == 0 { // one signature serves the whole frame
-			receipt.Release = audit.Release{Lane: c.boot.id, Index: m.index, Pieces: uint32(len(m.pieces)), Root: m.tree.Root()}
-			c.boot.self.Sign(&receipt.Release)
+			receipt.Release = audit.Release{Lane: c.shift.id, Index: m.index, Pieces: uint32(len(m.pieces)), Root: m.tree.Root()}
+			c.shift.self.Sign(&receipt.Release)
 		}
 		receipt.Piece, receipt.Size, receipt.Path = uint32(i), uint32(len(p.Text)), m.tree.AppendPath(receipt.Path[:0], i)
 		receipt.Salt, receipt.Metadata = x.salt, m.metadata[i]

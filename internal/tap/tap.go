@@ -33,7 +33,7 @@ type Options struct {
 type tap struct {
 	self    *node.Self
 	limiter *rate.Limiter
-	boot    atomic.Pointer[boot] // nil between lanes
+	shift   atomic.Pointer[shift] // nil between lanes
 
 	answered, committed, released func(since time.Time)
 }
@@ -52,10 +52,10 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
 	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
-	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(b *boot) int { return b.open.Len() })
-	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(b *boot) int { return b.writer.InStep() })
-	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(b *boot) (n int) {
-		for _, c := range b.conns {
+	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(s *shift) int { return s.open.Len() })
+	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(s *shift) int { return s.writer.InStep() })
+	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(s *shift) (n int) {
+		for _, c := range s.conns {
 			n += len(c.committing)
 		}
 		return n
@@ -83,34 +83,34 @@ func (t *tap) openLanes(ctx context.Context) {
 		}
 		t.self.Log.Info("lane opened", "lane", id)
 		lane, drop := context.WithCancel(ctx)
-		b := t.newBoot(lane, id)
-		t.boot.Store(b)
-		err = b.beat(lane)
-		t.boot.Store(nil)
+		s := t.newShift(lane, id)
+		t.shift.Store(s)
+		err = s.beat(lane)
+		t.shift.Store(nil)
 		drop()
-		b.connections.Wait()
+		s.connections.Wait()
 		t.self.Log.Info("lane ended", "lane", id, "why", err)
 	}
 }
 
-func (t *tap) gauge(name, help string, read func(*boot) int) {
+func (t *tap) gauge(name, help string, read func(*shift) int) {
 	t.self.Gauge("tap_"+name, help, func() float64 {
-		b := t.boot.Load()
-		if b == nil {
+		s := t.shift.Load()
+		if s == nil {
 			return 0
 		}
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		return float64(read(b))
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return float64(read(s))
 	})
 }
 
 func (t *tap) ready() error {
-	b := t.boot.Load()
-	if b == nil {
+	s := t.shift.Load()
+	if s == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
-	return b.ready()
+	return s.ready()
 }
 
 // Models lists the models that are declared for every epoch that an answer could fall in.
@@ -126,8 +126,8 @@ func (t *tap) Models() (names []string) {
 
 // Start admits a call, if what it leads to can be committed.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
-	b := t.boot.Load()
-	if b == nil || b.writer.Err() != nil {
+	s := t.shift.Load()
+	if s == nil || s.writer.Err() != nil {
 		return nil, openai.ErrUnavailable
 	}
 	if !t.limiter.Allow() {
@@ -141,7 +141,7 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
 		call: call, salt: order.TextSalt, transcript: link.NewTranscript(t.self.Accord(), order), admitted: time.Now(),
 		input: len(order.Prompt), tokensLeft: int(order.MaxTokens), stream: order.Stream,
 	}
-	if err := b.admit(x, order); err != nil {
+	if err := s.admit(x, order); err != nil {
 		return nil, err
 	}
 	return x.cancel, nil

@@ -688,7 +688,7 @@ func (x *Hold) GetItems() []*Hold_Item {
 	return nil
 }
 
-// Copy is answered with pieces, for as many of the first items as fit.
+// Copy is answered with excerpts, for as many of the first items as fit.
 type Copy struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Copy_Item           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
@@ -786,7 +786,7 @@ func (x *Tile) GetNumber() uint64 {
 	return 0
 }
 
-// Prove is answered with a piece of one record, whose proof is its inclusion path; or with pruned.
+// Prove is answered with an excerpt of one record, whose proof is its inclusion path; or with pruned.
 type Prove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Head          []byte                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
@@ -1010,7 +1010,7 @@ type Answer struct {
 	Dropped       uint64                 `protobuf:"varint,8,opt,name=dropped,proto3" json:"dropped,omitempty"`
 	Genesis       bool                   `protobuf:"varint,9,opt,name=genesis,proto3" json:"genesis,omitempty"`
 	Holdings      []Holding              `protobuf:"varint,10,rep,packed,name=holdings,proto3,enum=tapseal.lane.Holding" json:"holdings,omitempty"`
-	Pieces        []*Piece               `protobuf:"bytes,11,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Excerpts      []*Excerpt             `protobuf:"bytes,11,rep,name=excerpts,proto3" json:"excerpts,omitempty"`
 	Pruned        bool                   `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	Data          []byte                 `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
@@ -1118,9 +1118,9 @@ func (x *Answer) GetHoldings() []Holding {
 	return nil
 }
 
-func (x *Answer) GetPieces() []*Piece {
+func (x *Answer) GetExcerpts() []*Excerpt {
 	if x != nil {
-		return x.Pieces
+		return x.Excerpts
 	}
 	return nil
 }
@@ -1274,7 +1274,7 @@ func (x *Lane) GetSilentNs() int64 {
 	return 0
 }
 
-type Piece struct {
+type Excerpt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
 	Records       []byte                 `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
@@ -1284,20 +1284,20 @@ type Piece struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Piece) Reset() {
-	*x = Piece{}
+func (x *Excerpt) Reset() {
+	*x = Excerpt{}
 	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Piece) String() string {
+func (x *Excerpt) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Piece) ProtoMessage() {}
+func (*Excerpt) ProtoMessage() {}
 
-func (x *Piece) ProtoReflect() protoreflect.Message {
+func (x *Excerpt) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1309,33 +1309,33 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
-func (*Piece) Descriptor() ([]byte, []int) {
+// Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
+func (*Excerpt) Descriptor() ([]byte, []int) {
 	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Piece) GetFrom() uint64 {
+func (x *Excerpt) GetFrom() uint64 {
 	if x != nil {
 		return x.From
 	}
 	return 0
 }
 
-func (x *Piece) GetRecords() []byte {
+func (x *Excerpt) GetRecords() []byte {
 	if x != nil {
 		return x.Records
 	}
 	return nil
 }
 
-func (x *Piece) GetStart() []byte {
+func (x *Excerpt) GetStart() []byte {
 	if x != nil {
 		return x.Start
 	}
 	return nil
 }
 
-func (x *Piece) GetProof() []byte {
+func (x *Excerpt) GetProof() []byte {
 	if x != nil {
 		return x.Proof
 	}
@@ -1640,7 +1640,7 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"!\n" +
 	"\tListBlobs\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xbb\x03\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc1\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05boots\x18\x01 \x03(\x04R\x05boots\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1a\n" +
@@ -1652,8 +1652,8 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\adropped\x18\b \x01(\x04R\adropped\x12\x18\n" +
 	"\agenesis\x18\t \x01(\bR\agenesis\x121\n" +
 	"\bholdings\x18\n" +
-	" \x03(\x0e2\x15.tapseal.lane.HoldingR\bholdings\x12+\n" +
-	"\x06pieces\x18\v \x03(\v2\x13.tapseal.lane.PieceR\x06pieces\x12\x16\n" +
+	" \x03(\x0e2\x15.tapseal.lane.HoldingR\bholdings\x121\n" +
+	"\bexcerpts\x18\v \x03(\v2\x15.tapseal.lane.ExcerptR\bexcerpts\x12\x16\n" +
 	"\x06pruned\x18\f \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05blobs\x18\r \x03(\fR\x05blobs\x12\x12\n" +
 	"\x04data\x18\x0e \x01(\fR\x04data\"2\n" +
@@ -1665,8 +1665,8 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x06fenced\x18\x02 \x01(\bR\x06fenced\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x16\n" +
 	"\x06pruned\x18\x04 \x01(\x04R\x06pruned\x12\x1b\n" +
-	"\tsilent_ns\x18\x05 \x01(\x03R\bsilentNs\"a\n" +
-	"\x05Piece\x12\x12\n" +
+	"\tsilent_ns\x18\x05 \x01(\x03R\bsilentNs\"c\n" +
+	"\aExcerpt\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\fR\arecords\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x14\n" +
@@ -1716,7 +1716,7 @@ var file_proto_lanepb_lane_proto_goTypes = []any{
 	(*Answer)(nil),      // 16: tapseal.lane.Answer
 	(*LaneID)(nil),      // 17: tapseal.lane.LaneID
 	(*Lane)(nil),        // 18: tapseal.lane.Lane
-	(*Piece)(nil),       // 19: tapseal.lane.Piece
+	(*Excerpt)(nil),     // 19: tapseal.lane.Excerpt
 	(*Sum)(nil),         // 20: tapseal.lane.Sum
 	(*Survey_Item)(nil), // 21: tapseal.lane.Survey.Item
 	(*Hold_Item)(nil),   // 22: tapseal.lane.Hold.Item
@@ -1743,7 +1743,7 @@ var file_proto_lanepb_lane_proto_depIdxs = []int32{
 	17, // 17: tapseal.lane.Answer.retired:type_name -> tapseal.lane.LaneID
 	20, // 18: tapseal.lane.Answer.sums:type_name -> tapseal.lane.Sum
 	0,  // 19: tapseal.lane.Answer.holdings:type_name -> tapseal.lane.Holding
-	19, // 20: tapseal.lane.Answer.pieces:type_name -> tapseal.lane.Piece
+	19, // 20: tapseal.lane.Answer.excerpts:type_name -> tapseal.lane.Excerpt
 	17, // 21: tapseal.lane.Survey.Item.lane:type_name -> tapseal.lane.LaneID
 	3,  // 22: tapseal.lane.Lanes.Append:input_type -> tapseal.lane.Batch
 	5,  // 23: tapseal.lane.Lanes.Ask:input_type -> tapseal.lane.Question

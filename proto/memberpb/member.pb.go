@@ -60,7 +60,7 @@ func (*PositionRequest) Descriptor() ([]byte, []int) {
 type PositionReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       []byte                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Boot          uint64                 `protobuf:"fixed64,2,opt,name=boot,proto3" json:"boot,omitempty"` // random, new at each start
+	Life          uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"` // random, new at each start
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"` // 0: this member holds nothing, not even the genesis
@@ -105,9 +105,9 @@ func (x *PositionReply) GetCluster() []byte {
 	return nil
 }
 
-func (x *PositionReply) GetBoot() uint64 {
+func (x *PositionReply) GetLife() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Life
 	}
 	return 0
 }
@@ -260,8 +260,8 @@ func (*StepReply) Descriptor() ([]byte, []int) {
 // Command is the payload of one Raft entry.
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`    // of the proposer
-	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // among that boot's commands
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`    // of the proposer
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // among that life's commands
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`     // the command is void in an entry of any other term
 	Txns          []*Txn                 `protobuf:"bytes,4,rep,name=txns,proto3" json:"txns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -298,9 +298,9 @@ func (*Command) Descriptor() ([]byte, []int) {
 	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Command) GetBoot() uint64 {
+func (x *Command) GetLife() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Life
 	}
 	return 0
 }
@@ -470,9 +470,9 @@ func (x *Entry) GetRevision() uint64 {
 	return 0
 }
 
-// A member's file is one Checkpoint, Entries records that hold `count` entries
+// A member's file is one Header, Entries records that hold `count` entries
 // between them, and any number of Appends.
-type Checkpoint struct {
+type Header struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Cluster       []byte                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -484,20 +484,20 @@ type Checkpoint struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Checkpoint) Reset() {
-	*x = Checkpoint{}
+func (x *Header) Reset() {
+	*x = Header{}
 	mi := &file_proto_memberpb_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Checkpoint) String() string {
+func (x *Header) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Checkpoint) ProtoMessage() {}
+func (*Header) ProtoMessage() {}
 
-func (x *Checkpoint) ProtoReflect() protoreflect.Message {
+func (x *Header) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_memberpb_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -509,47 +509,47 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
-func (*Checkpoint) Descriptor() ([]byte, []int) {
+// Deprecated: Use Header.ProtoReflect.Descriptor instead.
+func (*Header) Descriptor() ([]byte, []int) {
 	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Checkpoint) GetVersion() uint32 {
+func (x *Header) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Checkpoint) GetCluster() []byte {
+func (x *Header) GetCluster() []byte {
 	if x != nil {
 		return x.Cluster
 	}
 	return nil
 }
 
-func (x *Checkpoint) GetIndex() uint64 {
+func (x *Header) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Checkpoint) GetTerm() uint64 {
+func (x *Header) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Checkpoint) GetRevision() uint64 {
+func (x *Header) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
 	}
 	return 0
 }
 
-func (x *Checkpoint) GetCount() uint64 {
+func (x *Header) GetCount() uint64 {
 	if x != nil {
 		return x.Count
 	}
@@ -736,7 +736,7 @@ const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\x0fPositionRequest\"\x8d\x01\n" +
 	"\rPositionReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x12\n" +
-	"\x04boot\x18\x02 \x01(\x06R\x04boot\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
@@ -747,7 +747,7 @@ const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\v\n" +
 	"\tStepReply\"j\n" +
 	"\aCommand\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x16\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1f\n" +
 	"\x04txns\x18\x04 \x03(\v2\v.member.TxnR\x04txns\"\xd1\x01\n" +
@@ -761,9 +761,8 @@ const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\x05Entry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"\x9c\x01\n" +
-	"\n" +
-	"Checkpoint\x12\x18\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\x98\x01\n" +
+	"\x06Header\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\fR\acluster\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
@@ -808,7 +807,7 @@ var file_proto_memberpb_member_proto_goTypes = []any{
 	(*Command)(nil),         // 5: member.Command
 	(*Txn)(nil),             // 6: member.Txn
 	(*Entry)(nil),           // 7: member.Entry
-	(*Checkpoint)(nil),      // 8: member.Checkpoint
+	(*Header)(nil),          // 8: member.Header
 	(*Entries)(nil),         // 9: member.Entries
 	(*Append)(nil),          // 10: member.Append
 	(*LogEntry)(nil),        // 11: member.LogEntry

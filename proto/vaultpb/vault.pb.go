@@ -174,7 +174,7 @@ func (x *ReadRequest) GetBlock() uint64 {
 // Cursor is a place in one vault's files. It is void once that vault restarts.
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
 	File          uint64                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -210,9 +210,9 @@ func (*Cursor) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Cursor) GetBoot() uint64 {
+func (x *Cursor) GetLife() uint64 {
 	if x != nil {
-		return x.Boot
+		return x.Life
 	}
 	return 0
 }
@@ -535,7 +535,7 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05track\x18\x01 \x01(\fR\x05track\x12\x14\n" +
 	"\x05block\x18\x02 \x01(\x04R\x05block\"0\n" +
 	"\x06Cursor\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\"5\n" +
 	"\x10InventoryRequest\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\"r\n" +

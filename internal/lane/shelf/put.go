@@ -15,8 +15,8 @@ var (
 	ErrMisfit = errors.New("the records do not fit their head")
 )
 
-// A Piece is a run of records on the way to some head. The zero Piece is empty.
-type Piece struct {
+// An Excerpt is a run of records on the way to some head. The zero Excerpt is empty.
+type Excerpt struct {
 	From    uint64
 	Records []byte
 	Start   []byte       // the spine at From, if the sender has pruned what the receiver lacks
@@ -38,19 +38,19 @@ func (s *Shelf) Append(head *audit.Head, from uint64, records []byte) (Outcome, 
 	if l.Fenced {
 		return Outcome{}, ErrFenced
 	}
-	return s.put(l, head, Piece{From: from, Records: records})
+	return s.put(l, head, Excerpt{From: from, Records: records})
 }
 
-// Offer takes a head from another replica, with a piece of its records or none. A fence does
+// Offer takes a head from another replica, with an excerpt of its records or none. A fence does
 // not stop it: that is how a majority comes to hold the head at which a lane will close.
-func (s *Shelf) Offer(head *audit.Head, p Piece) (Outcome, error) {
+func (s *Shelf) Offer(head *audit.Head, p Excerpt) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
 	return s.put(l, head, p)
 }
 
 // put keeps those records of p that are new, if they provably lead to head.
-func (s *Shelf) put(l *lane, head *audit.Head, p Piece) (Outcome, error) {
+func (s *Shelf) put(l *lane, head *audit.Head, p Excerpt) (Outcome, error) {
 	count := uint64(len(p.Records) / audit.RecordSize)
 	switch {
 	case head.Size > tile.MaxSize || len(p.Records)%audit.RecordSize != 0 || p.From > head.Size || count > head.Size-p.From:
@@ -171,7 +171,7 @@ func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known boo
 
 // fork tries to prove that head contradicts the lane's own. That takes the longer one's records
 // back to where the two part.
-func (l *lane) fork(head *audit.Head, p Piece) *audit.Fork {
+func (l *lane) fork(head *audit.Head, p Excerpt) *audit.Fork {
 	f, tree := &audit.Fork{Short: *head, Long: l.Head}, l.tree
 	var err error
 	if head.Size > l.Head.Size {
@@ -207,15 +207,15 @@ func (s *Shelf) forget(l *lane) {
 }
 
 // Extract returns at most limit records towards head, for a replica that has those below from.
-// It returns an empty piece unless the shelf holds that head.
-func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Piece, err error) {
+// It returns an empty excerpt unless the shelf holds that head.
+func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Excerpt, err error) {
 	state, tree := s.Lane(head.Lane)
 	if from >= head.Size || head.Size > min(state.Head.Size, tree.Size()) || head.Size < tree.Base {
-		return Piece{}, nil
+		return Excerpt{}, nil
 	}
 	if p.From = max(from, tree.Base); p.From > from {
 		if p.Start, err = tree.Start(); err != nil {
-			return Piece{}, err
+			return Excerpt{}, err
 		}
 	}
 	to := min(head.Size, p.From+limit)
@@ -223,7 +223,7 @@ func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Piece, err erro
 		p.Proof, err = tree.Consistency(to, head.Size)
 	}
 	if err != nil {
-		return Piece{}, err
+		return Excerpt{}, err
 	}
 	return p, nil
 }

@@ -2,7 +2,7 @@
 //
 // A change takes effect in memory at once, and is durable when Sync returns: that is the commit
 // point, and nothing read from a shelf may be told to another node before it. A change goes to
-// one journal that all lanes share, and later, with a checkpoint, into each lane's tiles and a
+// one journal that all lanes share, and later into each lane's tiles and a
 // snapshot of the rest. Memory holds at most one tile for each lane.
 //
 // After any failed write a shelf is spent: Sync fails from then on, and the disk must be opened again.
@@ -47,13 +47,13 @@ type Shelf struct {
 	accord  audit.Hash
 	journal *journal // nil during replay
 
-	checkpointing sync.Mutex
+	snapshotting sync.Mutex
 
 	mu      sync.Mutex
 	lanes   map[audit.LaneID]*lane
 	retired map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
 	notes   Notes
-	dirty   map[string]bool // files of tiles written since the last checkpoint
+	dirty   map[string]bool // files of tiles written since the last snapshot
 }
 
 type lane struct {
@@ -70,11 +70,11 @@ func (s *Shelf) Sync() error { return s.journal.sync() }
 // Err returns the error that spent the shelf, if any has.
 func (s *Shelf) Err() error { return s.journal.fail(nil) }
 
-// Stop spends the shelf, and returns when no sync or checkpoint is under way.
+// Stop spends the shelf, and returns when no sync or snapshot is under way.
 func (s *Shelf) Stop(why error) {
 	s.journal.fail(why)
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
+	s.snapshotting.Lock()
+	defer s.snapshotting.Unlock()
 	s.journal.rotate()
 }
 
@@ -183,7 +183,7 @@ func (s *Shelf) Mark(id audit.LaneID, m Marks) State {
 	if m != l.Marks {
 		s.change(l, &entry{kind: marksEntry, marks: m})
 		if m.End != nil && !m.Gone() {
-			s.put(l, m.End, Piece{}) // if this fails, the next offer of the end will say so
+			s.put(l, m.End, Excerpt{}) // if this fails, the next offer of the end will say so
 		}
 	}
 	return l.State

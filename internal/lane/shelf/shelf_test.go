@@ -68,7 +68,7 @@ func TestAFailureAtEveryWrite(t *testing.T) {
 						if s.Sweep() != nil {
 							return false
 						}
-						synced.Pruned, err = w.spine.Size/2, s.Checkpoint()
+						synced.Pruned, err = w.spine.Size/2, s.Snapshot()
 					}
 				}
 			}
@@ -82,13 +82,13 @@ func TestAFailureAtEveryWrite(t *testing.T) {
 			t.Fatalf("run %d: %v, %v, %v", run, err, problems, s.Scan())
 		}
 		state, _ := s.Lane(w.lane)
-		if out, _ := s.Offer(&synced.Head, Piece{}); !out.Held || state.Pruned < synced.Pruned {
+		if out, _ := s.Offer(&synced.Head, Excerpt{}); !out.Held || state.Pruned < synced.Pruned {
 			t.Fatalf("run %d: had synced %d records, and has %d", run, synced.Head.Size, state.Head.Size)
 		}
 	}
 }
 
-func TestAppendsGoOnThroughCheckpoints(t *testing.T) {
+func TestAppendsGoOnThroughSnapshots(t *testing.T) {
 	d := disktest.New()
 	s, writers := open(t, d), make([]writer, 16)
 	var running sync.WaitGroup
@@ -100,7 +100,7 @@ func TestAppendsGoOnThroughCheckpoints(t *testing.T) {
 					t.Error(err)
 				}
 				if n%16 == i {
-					s.Checkpoint()
+					s.Snapshot()
 					s.Sweep()
 				}
 			}
@@ -124,7 +124,7 @@ func TestMemoryDoesNotGrowWithALane(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if err := s.Checkpoint(); err != nil {
+		if err := s.Snapshot(); err != nil {
 			t.Fatal(err)
 		}
 		var stats runtime.MemStats

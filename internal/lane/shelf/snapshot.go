@@ -46,7 +46,7 @@ func Create(d disk.Disk, accord audit.Hash) error {
 	if err := s.journal.reserve(1); err != nil {
 		return err
 	}
-	return s.snapshot(math.MaxUint64 / 3) // a generation that no frame has
+	return s.writeSnapshot(math.MaxUint64 / 3) // a generation that no frame has
 }
 
 // Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
@@ -63,7 +63,7 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 	generation := random >> 1
 	s.accord, s.journal = accord, newJournal(d, generation)
 	if err = s.journal.reserve(journalSize); err == nil {
-		err = s.snapshot(generation)
+		err = s.writeSnapshot(generation)
 	}
 	if err == nil {
 		err = s.Sweep()
@@ -132,26 +132,26 @@ func (s *Shelf) replay(e *entry) error {
 	return nil
 }
 
-// Journalled returns the bytes written since the last checkpoint, and how many lanes the next must visit.
+// Journalled returns the bytes written since the last snapshot, and how many lanes the next must visit.
 func (s *Shelf) Journalled() (bytes int64, lanes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.journal.length(), len(s.lanes)
 }
 
-// Checkpoint frees the journal for reuse. Appends go on meanwhile, into its other file.
+// Snapshot frees the journal for reuse. Appends go on meanwhile, into its other file.
 // A crash before the new snapshot is in place leaves the old one, which replays both files.
-func (s *Shelf) Checkpoint() error {
-	s.checkpointing.Lock()
-	defer s.checkpointing.Unlock()
+func (s *Shelf) Snapshot() error {
+	s.snapshotting.Lock()
+	defer s.snapshotting.Unlock()
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.journal.fail(s.snapshot(s.journal.rotate()))
+	return s.journal.fail(s.writeSnapshot(s.journal.rotate()))
 }
 
-// snapshot stores everything that came before a generation, and perhaps some of what came in it.
-func (s *Shelf) snapshot(generation uint64) error {
+// writeSnapshot stores everything that came before a generation, and perhaps some of what came in it.
+func (s *Shelf) writeSnapshot(generation uint64) error {
 	snap := snapshot{format: format, accord: s.accord, generation: generation}
 	add := func(e entry) { snap.entries = canon.Append(snap.entries, e.code) }
 	for _, id := range s.Lanes() {

@@ -63,7 +63,7 @@ func (m *Member) recoverPromises(ctx context.Context) error {
 	donor, best, term := m.self.Name, im.last(), im.term
 	for i, p := range second {
 		name := m.names[i]
-		if p.Boot != first[i].Boot {
+		if p.Life != first[i].Life {
 			return fmt.Errorf("%s restarted", name)
 		}
 		term = max(term, p.Term)

@@ -127,7 +127,7 @@ func TestOneGenesisIsEnough(t *testing.T) {
 type actor struct {
 	memberpb.UnimplementedMemberServer
 	self              *node.Self
-	boot, term, index atomic.Uint64
+	life, term, index atomic.Uint64
 	restless          atomic.Bool // it restarts between any two questions
 	image             func(grpc.ServerStreamingServer[memberpb.Chunk]) error
 	votes             chan bool
@@ -141,10 +141,10 @@ func (c *cluster) actor(h *host, image func(grpc.ServerStreamingServer[memberpb.
 
 func (a *actor) Position(context.Context, *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
 	if a.restless.Load() {
-		a.boot.Add(1)
+		a.life.Add(1)
 	}
 	id := a.self.Accord().ID()
-	return &memberpb.PositionReply{Cluster: id[:], Boot: a.boot.Load(), Term: a.term.Load(), LastTerm: 1, LastIndex: a.index.Load()}, nil
+	return &memberpb.PositionReply{Cluster: id[:], Life: a.life.Load(), Term: a.term.Load(), LastTerm: 1, LastIndex: a.index.Load()}, nil
 }
 
 func (a *actor) Image(_ *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {

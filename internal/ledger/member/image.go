@@ -133,7 +133,7 @@ func (w *recordWriter) writeAppend(a *memberpb.Append, committed uint64) error {
 
 func (w *recordWriter) writeImage(im image) error {
 	left := im.view.byKey.Len()
-	err := w.write(&memberpb.Checkpoint{
+	err := w.write(&memberpb.Header{
 		Version: formatVersion, Cluster: im.cluster, Index: im.applied.index, Term: im.applied.term,
 		Revision: im.view.revision, Count: uint64(left),
 	})
@@ -210,9 +210,9 @@ func (r *recordReader) read(m proto.Message) error {
 // amount to, which is an earlier state of the same member, or the zero image.
 func readImage(from io.Reader) (image, error) {
 	r := newRecordReader(from)
-	im, err := r.readCheckpoint()
-	if err == io.EOF || err == errTorn { // no crash does this: a checkpoint is renamed into place
-		err = r.damaged("the checkpoint is cut short")
+	im, err := r.readHeader()
+	if err == io.EOF || err == errTorn { // no crash does this: an image is renamed into place
+		err = r.damaged("the image is cut short")
 	}
 	if err != nil {
 		return image{}, err
@@ -232,8 +232,8 @@ func readImage(from io.Reader) (image, error) {
 	}
 }
 
-func (r *recordReader) readCheckpoint() (image, error) {
-	var c memberpb.Checkpoint
+func (r *recordReader) readHeader() (image, error) {
+	var c memberpb.Header
 	if err := r.read(&c); err != nil {
 		return image{}, err
 	}
@@ -255,7 +255,7 @@ func (r *recordReader) readCheckpoint() (image, error) {
 		}
 	}
 	if c.Index == 0 || uint64(v.byKey.Len()) != c.Count || v.byRevision.Len() != v.byKey.Len() {
-		return image{}, r.damaged("the checkpoint does not match its entries")
+		return image{}, r.damaged("the header does not match its entries")
 	}
 	return image{cluster: c.Cluster, term: c.Term, commit: c.Index, applied: position{c.Term, c.Index}, view: v}, nil
 }

@@ -60,7 +60,7 @@ type Member struct {
 	cluster []byte   // the accord's identity
 	names   []string // of all members, sorted
 	id      uint64   // in Raft: the place of its name, from 1
-	boot    uint64
+	life    uint64
 	disk    *disk // owned by Run
 	metrics metrics
 
@@ -89,7 +89,7 @@ func New(self *node.Self) *Member {
 		self:      self,
 		cluster:   cluster[:],
 		names:     slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))),
-		boot:      rand.Uint64(),
+		life:      rand.Uint64(),
 		disk:      newDisk(self.Dir),
 		proposals: make(chan *proposal, 256),
 		reads:     make(chan *read, 256),

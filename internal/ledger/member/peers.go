@@ -38,7 +38,7 @@ func (s service) Position(context.Context, *memberpb.PositionRequest) (*memberpb
 	}
 	last := im.last()
 	return &memberpb.PositionReply{
-		Cluster: s.m.cluster, Boot: s.m.boot, Term: im.term, LastTerm: last.term, LastIndex: last.index,
+		Cluster: s.m.cluster, Life: s.m.life, Term: im.term, LastTerm: last.term, LastIndex: last.index,
 	}, nil
 }
 

@@ -86,7 +86,7 @@ func newLoop(m *Member) (*loop, error) {
 		MaxSizePerMsg: chunkBytes, MaxInflightMsgs: 128, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(m.self.Log.Handler(), slog.LevelDebug)},
 	})
-	l.waiting = waiting{node: l.node, boot: m.boot}
+	l.waiting = waiting{node: l.node, life: m.life}
 	return l, err
 }
 

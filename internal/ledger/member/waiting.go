@@ -40,7 +40,7 @@ type read struct {
 // waiting holds the callers that the Raft loop owes an answer.
 type waiting struct {
 	node      *raft.RawNode
-	boot      uint64
+	life      uint64
 	counter   uint64
 	proposals []*proposal // by number
 	reads     []*read
@@ -76,7 +76,7 @@ func (w *waiting) submit() {
 	}
 	for _, p := range w.proposals {
 		if p.term == 0 && p.ctx.Err() == nil {
-			data, err := proto.Marshal(&memberpb.Command{Boot: w.boot, Number: p.number, Term: s.GetTerm(), Txns: p.txns})
+			data, err := proto.Marshal(&memberpb.Command{Life: w.life, Number: p.number, Term: s.GetTerm(), Txns: p.txns})
 			if err != nil || w.node.Propose(data) != nil {
 				break // the leader has too much uncommitted
 			}
@@ -89,7 +89,7 @@ func (w *waiting) submit() {
 			r.asked = true
 		}
 		w.counter++
-		w.question = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.boot), w.counter)
+		w.question = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.life), w.counter)
 		w.askedOf = raft.None
 	}
 	if w.question != nil && (w.askedOf != s.Lead || w.ticks >= askAgainTicks) {
@@ -100,7 +100,7 @@ func (w *waiting) submit() {
 
 // applied notes a command's results, if it is this member's.
 func (w *waiting) applied(c *memberpb.Command, results []Result) {
-	if c.Boot != w.boot {
+	if c.Life != w.life {
 		return
 	}
 	if i := slices.IndexFunc(w.proposals, func(p *proposal) bool { return p.number == c.Number }); i >= 0 {

@@ -50,7 +50,7 @@ func (w *world) find(cause audit.Cause, subject string, lane uint64, ago time.Du
 	head := audit.Head{Lane: audit.LaneID{Tap: subject, Number: lane}, Size: 1}
 	w.findings = append(w.findings, audit.Finding{
 		Cause: cause, Subject: subject, Lane: lane, Epoch: 1, Time: w.read.Add(-ago), Length: time.Minute,
-		Head: &head, Next: new(audit.LaneOpening), Probes: []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
+		Head: &head, Next: new(audit.LaneClaim), Probes: []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
 		Lack: &audit.Lack{Head: &head}, Fork: &audit.Fork{Short: head, Long: head}, Votes: make([]audit.Vote, 3),
 	})
 }

@@ -106,9 +106,9 @@ func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServ
 
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	var from uint64
-	if request.From.GetBoot() == s.boot {
+	if request.From.GetLife() == s.life {
 		from = request.From.GetFile()
 	}
 	holdings, next, more := s.store.Inventory(from)
-	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Boot: s.boot, File: next}, More: more}, nil
+	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: s.life, File: next}, More: more}, nil
 }

@@ -43,7 +43,7 @@ type Vault struct {
 	self      *node.Self
 	store     *store.Store
 	capacity  int64
-	boot      uint64
+	life      uint64
 	horizon   horizon
 	owedLanes atomic.Pointer[map[audit.LaneID]bool] // of the segments that repair cannot complete
 
@@ -65,7 +65,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Vault{self: self, store: s, capacity: capacity, boot: rand.Uint64()}
+	v := &Vault{self: self, store: s, capacity: capacity, life: rand.Uint64()}
 	v.reviewRoom()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })

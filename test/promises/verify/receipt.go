@@ -15,7 +15,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 )
 
-// A Lane is one boot of one tap.
+// A Lane is one shift of one tap.
 type Lane struct {
 	Tap    string
 	Number uint64

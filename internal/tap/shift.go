@@ -26,8 +26,8 @@ const (
 	cancelTime = 30 * time.Second
 )
 
-// A boot is one lane, with the connections and exchanges that it records. None outlives it.
-type boot struct {
+// A shift is one lane, with the connections and exchanges that it records. None outlives it.
+type shift struct {
 	*tap
 	id          audit.LaneID
 	writer      *lane.Writer
@@ -54,7 +54,7 @@ type exchange struct {
 	stream   bool
 	admitted time.Time
 
-	// Guarded by boot.mu.
+	// Guarded by shift.mu.
 	inOpen    *list.Element // nil once it has its record
 	cancelled audit.Ending
 
@@ -69,32 +69,32 @@ type exchange struct {
 	failed bool // a piece was held back, so no later one may be released
 }
 
-func (t *tap) newBoot(ctx context.Context, id audit.LaneID) *boot {
-	b := &boot{tap: t, id: id, writer: lane.NewWriter(ctx, t.self, id), started: time.Now()}
+func (t *tap) newShift(ctx context.Context, id audit.LaneID) *shift {
+	s := &shift{tap: t, id: id, writer: lane.NewWriter(ctx, t.self, id), started: time.Now()}
 	for rank, gateway := range t.self.Node().Gateways {
-		b.connections.Go(func() {
+		s.connections.Go(func() {
 			for ctx.Err() == nil {
-				b.connect(ctx, gateway, rank)
+				s.connect(ctx, gateway, rank)
 			}
 		})
 	}
-	return b
+	return s
 }
 
 // admit numbers an exchange and queues its request for a gateway.
-func (b *boot) admit(x *exchange, order *link.Exchange) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	c := b.pick()
+func (s *shift) admit(x *exchange, order *link.Exchange) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.pick()
 	if c == nil {
 		return openai.ErrUnavailable
 	}
 	if len(c.open) >= int(c.capacity.Load()) || c.queued > maxQueued {
 		return openai.ErrOverloaded
 	}
-	b.tally.Admitted++
-	b.tally.AdmittedBytes += uint64(x.input)
-	x.number, x.conn, x.inOpen = b.tally.Admitted, c, b.open.PushBack(x)
+	s.tally.Admitted++
+	s.tally.AdmittedBytes += uint64(x.input)
+	x.number, x.conn, x.inOpen = s.tally.Admitted, c, s.open.PushBack(x)
 	order.Number = x.number
 	c.open[x.number] = x
 	c.orders.Start = append(c.orders.Start, order)
@@ -105,10 +105,10 @@ func (b *boot) admit(x *exchange, order *link.Exchange) error {
 
 // pick returns the connection for a new exchange, or nil. Staying with one gateway
 // while it is well makes frames, and so every batch after them, as large as they can be.
-func (b *boot) pick() *conn {
+func (s *shift) pick() *conn {
 	var fallback *conn
-	now := time.Since(b.started)
-	for _, c := range b.conns {
+	now := time.Since(s.started)
+	for _, c := range s.conns {
 		quiet := now - time.Duration(c.heard.Load())
 		if quiet < quietAfter && !c.refusing.Load() {
 			return c
@@ -122,8 +122,8 @@ func (b *boot) pick() *conn {
 
 // cancel asks the gateway to end the exchange, and notes why for its record.
 func (x *exchange) cancel(why audit.Ending) {
-	x.conn.boot.mu.Lock()
-	defer x.conn.boot.mu.Unlock()
+	x.conn.shift.mu.Lock()
+	defer x.conn.shift.mu.Unlock()
 	x.cancelLocked(why)
 }
 
@@ -137,42 +137,42 @@ func (x *exchange) cancelLocked(why audit.Ending) {
 
 var errNoGateway = errors.New("no gateway is serving")
 
-func (b *boot) ready() error {
-	if err := b.writer.Err(); err != nil {
+func (s *shift) ready() error {
+	if err := s.writer.Err(); err != nil {
 		return err
 	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if c := b.pick(); c == nil || c.refusing.Load() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.pick(); c == nil || c.refusing.Load() {
 		return errNoGateway
 	}
 	return nil
 }
 
 // beat shows that the tap is alive, and ends over-age exchanges, until the lane is fenced or ctx ends.
-func (b *boot) beat(ctx context.Context) error {
+func (s *shift) beat(ctx context.Context) error {
 	tick := time.NewTicker(heartbeat)
 	defer tick.Stop()
 	refusing := errNoGateway
 	for first := true; ; first = false {
-		err := b.writer.Err()
+		err := s.writer.Err()
 		if errors.Is(err, lane.ErrFenced) {
 			return err
 		}
-		if now := b.ready(); now != refusing {
+		if now := s.ready(); now != refusing {
 			if refusing = now; now != nil {
-				b.self.Log.Warn("refusing requests", "reason", now)
+				s.self.Log.Warn("refusing requests", "reason", now)
 			} else {
-				b.self.Log.Info("serving", "lane", b.id)
+				s.self.Log.Info("serving", "lane", s.id)
 			}
 		}
-		b.mu.Lock()
-		if first || err == nil && !b.appended { // without a majority, the writer has enough to resend
-			b.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
+		s.mu.Lock()
+		if first || err == nil && !s.appended { // without a majority, the writer has enough to resend
+			s.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
 		}
-		b.appended = false
-		b.expire()
-		b.mu.Unlock()
+		s.appended = false
+		s.expire()
+		s.mu.Unlock()
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
@@ -181,9 +181,9 @@ func (b *boot) beat(ctx context.Context) error {
 	}
 }
 
-func (b *boot) expire() {
-	limit := b.self.Accord().Policy.MaxAge.Duration
-	for e := b.open.Front(); e != nil; e = e.Next() {
+func (s *shift) expire() {
+	limit := s.self.Accord().Policy.MaxAge.Duration
+	for e := s.open.Front(); e != nil; e = e.Next() {
 		x := e.Value.(*exchange)
 		age := time.Since(x.admitted)
 		if age < limit {
@@ -195,26 +195,26 @@ func (b *boot) expire() {
 	}
 }
 
-func (b *boot) add(c *conn) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.conns = append(b.conns, c)
-	slices.SortFunc(b.conns, func(x, y *conn) int { return x.rank - y.rank })
-	c.tell(b.ended...)
+func (s *shift) add(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns = append(s.conns, c)
+	slices.SortFunc(s.conns, func(x, y *conn) int { return x.rank - y.rank })
+	c.tell(s.ended...)
 }
 
 // announce tells every gateway that a connection is over, and those that connect later, so that
-// the operator can drop the last of it even if the lane stays idle. The caller holds b.mu.
-func (b *boot) announce(over *conn) {
+// the operator can drop the last of it even if the lane stays idle. The caller holds s.mu.
+func (s *shift) announce(over *conn) {
 	const remembered = 16
-	e := link.Ended{Conn: over.number, Limit: b.tally.Admitted + 1}
-	b.ended = append(b.ended[max(0, len(b.ended)+1-remembered):], e)
-	for _, c := range b.conns {
+	e := link.Ended{Conn: over.number, Limit: s.tally.Admitted + 1}
+	s.ended = append(s.ended[max(0, len(s.ended)+1-remembered):], e)
+	for _, c := range s.conns {
 		c.tell(e)
 	}
 }
 
-// tell is called under boot.mu.
+// tell is called under shift.mu.
 func (c *conn) tell(ended ...link.Ended) {
 	if c.orders.Ended = append(c.orders.Ended, ended...); len(ended) > 0 {
 		c.wake()
