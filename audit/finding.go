@@ -27,6 +27,7 @@ const (
 	RestartsOverBudget              // Count of the link's lanes ended in Epoch
 	InputOverBudget                 // Unanswered, in Epoch
 	RevealsOverdue                  // openings of Epoch were still coming Length after its draw, with Count owed
+	BypassUnproven                  // Probes, which a third party on the path could have caused
 )
 
 var causes = [...]struct{ name, kind string }{
@@ -44,6 +45,7 @@ var causes = [...]struct{ name, kind string }{
 	{"restarts-over-budget", "budget"},
 	{"input-over-budget", "budget"},
 	{"reveals-overdue", "overdue"},
+	{"bypass-unproven", "unexplained-gap"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -78,14 +80,14 @@ func (*Finding) kind() string { return "finding" }
 // Key is also the finding's stable name.
 func (f *Finding) Key() string {
 	number := f.Epoch
-	if f.Cause <= LaneForked {
+	if f.Cause <= LaneForked || f.Cause == BypassUnproven {
 		number = f.Lane
 	}
 	return fmt.Sprintf("finding/%s/%s/%010d", f.Cause, f.Subject, number)
 }
 
 func (f *Finding) body(c *canon.Coder) {
-	canon.Enum(c, &f.Cause, RevealsOverdue)
+	canon.Enum(c, &f.Cause, BypassUnproven)
 	c.Name(&f.Subject)
 	c.U64(&f.Lane)
 	c.U64(&f.Epoch)
@@ -116,6 +118,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("lane %d ended after %d records, and nothing yet shows whether traffic went around the tap", f.Lane, f.Head.Size)
 	case Bypassed:
 		return fmt.Sprintf("%s and %s each got model output from the link without a valid receipt", f.Probes[0].Signer, f.Probes[1].Signer)
+	case BypassUnproven:
+		return fmt.Sprintf("%s and %s each got model output without a valid receipt, but over plain HTTP, which anybody on the path can alter", f.Probes[0].Signer, f.Probes[1].Signer)
 	case ReceiptMissing:
 		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.Lack.Release.Index, f.Lane)
 	case LaneForked:
@@ -167,7 +171,9 @@ func (f *Finding) checkEvidence(a *Accord) error {
 		}
 		return f.Head.Verify(a)
 	case Bypassed:
-		return checkBypass(a, f.Subject, f.Probes)
+		return checkBypass(a, f.Subject, f.Probes, ProbeBypass)
+	case BypassUnproven:
+		return checkBypass(a, f.Subject, f.Probes, ProbeUnproven)
 	case ReceiptMissing:
 		if f.Lack == nil || f.Lack.Release.Lane != lane {
 			return errors.New("a missing receipt needs a release from its lane")
@@ -184,12 +190,12 @@ func (f *Finding) checkEvidence(a *Accord) error {
 	return nil
 }
 
-func checkBypass(a *Accord, tap string, probes []Probe) error {
+func checkBypass(a *Accord, tap string, probes []Probe, outcome ProbeOutcome) error {
 	if len(probes) != 2 || probes[0].Signer == probes[1].Signer {
 		return errors.New("a bypass needs the probes of two checkers")
 	}
 	for _, p := range probes {
-		if p.Lane.Tap != tap || p.Outcome != ProbeBypass {
+		if p.Lane.Tap != tap || p.Outcome != outcome {
 			return fmt.Errorf("%s saw no bypass of %s", p.Signer, tap)
 		}
 		if err := p.Verify(a); err != nil {

@@ -53,6 +53,10 @@ func TestAReplicasSignatureCannotStandInForEvidence(t *testing.T) {
 		"another lane's head":       {audit.TapSilent, func(_ *parties, f finding) { f.Lane++ }, "last head of its lane"},
 		"one probe":                 {audit.Bypassed, func(_ *parties, f finding) { f.Probes = f.Probes[:1] }, "two checkers"},
 		"a dark probe":              {audit.Bypassed, func(p *parties, f finding) { f.Probes[1].Outcome = audit.ProbeDark; p.Sign(&f.Probes[1], "checker-1") }, "saw no bypass"},
+		"a probe over plain HTTP": {audit.Bypassed, func(p *parties, f finding) {
+			f.Probes[1].Outcome = audit.ProbeUnproven
+			p.Sign(&f.Probes[1], "checker-1")
+		}, "saw no bypass"},
 		"a probe by the office":     {audit.Bypassed, func(p *parties, f finding) { p.Sign(&f.Probes[1], "office-0") }, "lacks a valid signature"},
 		"an unsigned release":       {audit.ReceiptMissing, func(_ *parties, f finding) { f.Lack.Release.Pieces++ }, "lacks a valid signature"},
 		"a record made up":          {audit.ReceiptMissing, func(_ *parties, f finding) { f.Lack.Record.Size++ }, "does not lead to the root"},

@@ -12,9 +12,12 @@ import (
 type ProbeOutcome uint8
 
 const (
-	ProbeDark   ProbeOutcome = iota // no model output: no connection, no answer, or an error
-	ProbeBypass                     // model output without a valid receipt from the link's tap
+	ProbeDark     ProbeOutcome = iota // no model output: no connection, no answer, or an error
+	ProbeBypass                       // model output without a valid receipt from the link's tap
+	ProbeUnproven                     // the same, but over a path on which anybody could have removed the receipt
 )
+
+func (o ProbeOutcome) String() string { return [...]string{"dark", "bypass", "unproven"}[o] }
 
 // A Probe is a checker's word on one request that it sent to a link.
 type Probe struct {
@@ -28,17 +31,18 @@ type Probe struct {
 
 func (*Probe) kind() string { return "probe" }
 
-// Key admits one bypass from each checker for each lane, and any number of dark probes.
+// Key admits one sighting of each kind from each checker for each lane, and any number of dark probes.
 func (p *Probe) Key() string {
-	if p.Outcome == ProbeBypass {
-		return fmt.Sprintf("bypass/%s/%010d/%s", p.Lane.Tap, p.Lane.Number, p.Signer)
+	key := fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
+	if p.Outcome == ProbeDark {
+		key += fmt.Sprintf("/%x", p.Nonce[:8])
 	}
-	return fmt.Sprintf("dark/%s/%010d/%s/%x", p.Lane.Tap, p.Lane.Number, p.Signer, p.Nonce[:8])
+	return key
 }
 
 func (p *Probe) body(c *canon.Coder) {
 	p.Lane.code(c)
-	canon.Enum(c, &p.Outcome, ProbeBypass)
+	canon.Enum(c, &p.Outcome, ProbeUnproven)
 	p.Nonce.code(c)
 	p.Request.code(c)
 	p.Response.code(c)

@@ -9,7 +9,9 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -123,12 +125,21 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		p.insist(ctx, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
-		fact.Outcome = audit.ProbeBypass
+		fact.Outcome = blame(tap.Public)
 		p.insist(ctx, report)
 	case link.Gap:
 		fact.Outcome = audit.ProbeDark
 		report() // only ever counted, so not worth keeping through an outage
 	}
+}
+
+// blame says what output without a receipt shows about a link. It is the operator's doing only if nobody
+// else could have altered the answer. A tap never redirects, so one who does answers for where it leads.
+func blame(link string) audit.ProbeOutcome {
+	if u, err := url.Parse(link); err == nil && (u.Scheme == "https" || net.ParseIP(u.Hostname()).IsLoopback()) {
+		return audit.ProbeBypass
+	}
+	return audit.ProbeUnproven
 }
 
 // insist keeps evidence until the ledger has taken it, and reports whether it did.

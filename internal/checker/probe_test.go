@@ -1,16 +1,24 @@
 package checker
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 const completion = `{"choices":[{"message":{"role":"assistant","content":"hello"}}]}`
@@ -83,6 +91,70 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if got, _ := send(t.Context(), client, server.URL, probeRequest(b.Accord)).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
+	}
+}
+
+// A witness stands in for the replicas, and keeps the probes that are reported to it.
+type witness struct {
+	pb.UnimplementedReplicaServer
+	probes chan audit.Probe
+}
+
+func (witness) Amendments(context.Context, *pb.Empty) (*pb.Facts, error) { return new(pb.Facts), nil }
+
+func (w witness) Submit(_ context.Context, s *pb.Submission) (*pb.Results, error) {
+	var p audit.Probe
+	err := audit.Unmarshal(s.Facts[0], &p)
+	w.probes <- p
+	return &pb.Results{Results: []*pb.Result{{Code: pb.Result_STORED}}}, err
+}
+
+func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
+	for name, c := range map[string]struct {
+		link      string
+		certified bool // whoever answers has a certificate for the link
+		want      audit.ProbeOutcome
+	}{
+		"anybody, over HTTP":       {"http://example.com:80", false, audit.ProbeUnproven},
+		"an impostor, over TLS":    {"https://example.com:443", false, audit.ProbeDark},
+		"the operator, over TLS":   {"https://example.com:443", true, audit.ProbeBypass},
+		"the operator, rehearsing": {"http://127.0.0.1:80", false, audit.ProbeBypass},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := nodetest.New(t, nil, func(terms *audit.Terms) {
+				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = c.link
+			})
+			replica, w := nodes.Self("replica-0"), witness{probes: make(chan audit.Probe, 8)}
+			srv := replica.Server(node.Access{pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
+			pb.RegisterReplicaServer(srv, w)
+			go replica.Serve(t.Context(), srv)
+
+			stripper := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, completion) }))
+			if strings.HasPrefix(c.link, "https") {
+				stripper.StartTLS()
+			} else {
+				stripper.Start()
+			}
+			defer stripper.Close()
+
+			self := nodes.Self("checker-0")
+			p := newProber(self, ledger.New(self))
+			path := p.client.Transport.(*http.Transport)
+			path.Proxy = nil
+			path.DialContext = func(context.Context, string, string) (net.Conn, error) {
+				return net.Dial("tcp", stripper.Listener.Addr().String())
+			}
+			if c.certified {
+				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
+			}
+			nodetest.Eventually(t, "a report", func() bool {
+				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
+				return len(w.probes) > 0
+			})
+			if got := (<-w.probes).Outcome; got != c.want {
+				t.Errorf("the probe says %s, want %s", got, c.want)
+			}
+		})
 	}
 }
 

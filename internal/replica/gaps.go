@@ -109,7 +109,7 @@ func (b book) explain(h hearing) (txns []member.Txn) {
 		end, ended := b.gapEnd(g)
 		concealed := b.found(id, audit.Bypassed, audit.ReceiptMissing, audit.LaneForked)
 		// One checker's word proves nothing either way, since that may be the one that lies.
-		doubted := b.Count(laneKey("bypass", id)+"/") > 0
+		doubted := b.Count(laneKey("bypass", id)+"/")+b.Count(laneKey("unproven", id)+"/") > 0
 		switch {
 		case concealed || b.found(id, audit.TapReturned) || doubted && b.found(id, audit.TapSilent):
 			if ended && end <= b.sealedAt(b.sealed()) && b.has(laneKey("closed", id)) {
@@ -143,24 +143,31 @@ func (b book) silent(h hearing, id audit.LaneID) bool {
 }
 
 // bypasses finds concealment wherever two checkers got around a tap, since at least one of them is
-// honest. Their probes need not name the same lane, or restarting the tap would keep them apart.
+// honest. If a third party could have stripped their receipts, it finds only that this is unexplained.
 func (b book) bypasses() (txns []member.Txn) {
 	for _, tap := range b.accord.Names(audit.Tap) {
-		var first *audit.Probe
-		unused := ""
-		if e, ok := b.Last("finding/" + audit.Bypassed.String() + "/" + tap + "/"); ok {
-			unused = laneKey("bypass", audit.LaneID{Tap: tap, Number: parse[audit.Finding](e).Lane + 1})
-		}
-		for e := range b.Range("bypass/"+tap+"/", unused) {
-			p := parse[audit.Probe](e)
-			if first != nil && first.Signer != p.Signer {
-				txns = append(txns, b.find(&audit.Finding{Cause: audit.Bypassed, Subject: tap, Lane: p.Lane.Number, Probes: []audit.Probe{*first, *p}})...)
-				break
-			}
-			first = p
-		}
+		txns = append(txns, b.witnessed(tap, audit.ProbeBypass, audit.Bypassed)...)
+		txns = append(txns, b.witnessed(tap, audit.ProbeUnproven, audit.BypassUnproven)...)
 	}
 	return txns
+}
+
+// witnessed makes a finding of two checkers' probes with one outcome, and uses each once.
+// They need not name the same lane, or restarting the tap would keep them apart.
+func (b book) witnessed(tap string, outcome audit.ProbeOutcome, cause audit.Cause) []member.Txn {
+	var first *audit.Probe
+	unused := ""
+	if e, ok := b.Last("finding/" + cause.String() + "/" + tap + "/"); ok {
+		unused = laneKey(outcome.String(), audit.LaneID{Tap: tap, Number: parse[audit.Finding](e).Lane + 1})
+	}
+	for e := range b.Range(outcome.String()+"/"+tap+"/", unused) {
+		p := parse[audit.Probe](e)
+		if first != nil && first.Signer != p.Signer {
+			return b.find(&audit.Finding{Cause: cause, Subject: tap, Lane: p.Lane.Number, Probes: []audit.Probe{*first, *p}})
+		}
+		first = p
+	}
+	return nil
 }
 
 // overBudget returns a finding for each budget that a link exceeded in the epoch being sealed.

@@ -107,6 +107,20 @@ func TestTwoCheckersBypassesAreConcealmentAndOneIsNot(t *testing.T) {
 	}
 }
 
+func TestProbesThatAnybodyCouldHaveAlteredNeitherAccuseNorAcquit(t *testing.T) {
+	w, id := crashed(t)
+	for checker := range audit.Checkers {
+		w.probe(checker, id, audit.ProbeUnproven)
+	}
+	w.probe(0, w.open("tap-0"), audit.ProbeBypass) // the one that lies
+	w.pass(10 * time.Second)
+	for _, f := range w.wantFindings(audit.BypassUnproven, audit.TapSilent) {
+		if f.Kind() != "unexplained-gap" {
+			t.Errorf("%s is of the kind %s", f.Key(), f.Kind())
+		}
+	}
+}
+
 func TestRestartingTheTapDoesNotKeepTwoWitnessesApart(t *testing.T) {
 	w, id := crashed(t)
 	w.probe(0, id, audit.ProbeBypass)

@@ -63,6 +63,9 @@ var wordings = map[string]Wording{
 	"tap-silent": {Warning, "%s fell silent",
 		"The tap stopped reporting. A stopped tap lets nothing through, but it is not yet known whether traffic went around it. The checkers probe the link more often until it returns.",
 		"Ask the operator what happened to the link. A later finding will settle this one."},
+	"bypass-unproven": {Warning, "Answers from %s came without receipts",
+		"Two independent checkers each got model output from this link with no valid receipt. But the link uses plain HTTP, so anybody on the way could have removed the receipts. This is not held against the operator.",
+		"Give the link an https address by an amendment. Until then, traffic around its tap cannot be proved."},
 	"tap-returned": {Notice, "%s had an outage",
 		"The tap stopped and came back. Its records join up, and no probe got an answer around it.",
 		"Nothing, unless it happens often: outages count against the link's budget."},
@@ -120,7 +123,7 @@ func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding
 		all = append(all, f)
 	}
 	for _, f := range all {
-		if f.Kind == "unexplained-gap" {
+		if f.cause == audit.TapSilent.String() {
 			if f.SettledBy = settled[audit.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]; f.SettledBy != "" {
 				f.Severity = Notice
 			}
