@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/dustin/go-humanize"
 )
 
 // helpers are what pages may call.
@@ -16,7 +14,7 @@ var helpers = template.FuncMap{
 	"number":   number[uint64],
 	"count":    count[uint64],
 	"unsigned": func(n int) uint64 { return uint64(n) },
-	"size":     humanize.Bytes,
+	"size":     size,
 	"percent":  percent,
 	"date":     date,
 	"seconds":  func(s float64) string { return span(time.Duration(s * float64(time.Second))) },
@@ -64,7 +62,25 @@ var reasons = map[string]string{
 
 type whole interface{ int | uint32 | uint64 }
 
-func number[N whole](n N) string { return humanize.Comma(int64(n)) }
+// number writes n with a comma between thousands.
+func number[N whole](n N) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", number(n/1000), n%1000)
+}
+
+// size writes a number of bytes in decimal units, to two or three figures.
+func size(bytes uint64) string {
+	value, units := float64(bytes), []string{"B", "kB", "MB", "GB", "TB", "PB", "EB"}
+	for value >= 999.5 {
+		value, units = value/1000, units[1:]
+	}
+	if bytes >= 1000 && value < 9.95 {
+		return fmt.Sprintf("%.1f %s", value, units[0])
+	}
+	return fmt.Sprintf("%.0f %s", value, units[0])
+}
 
 func count[N whole](n N, noun string) string { return number(n) + " " + noun + choose(n == 1, "", "s") }
 

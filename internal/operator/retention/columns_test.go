@@ -3,10 +3,9 @@ package retention
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"reflect"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -19,19 +18,27 @@ type entry struct {
 	from  *origin
 }
 
-func drawEntry(t *rapid.T) (p link.Piece, from *origin) {
-	p.Exchange = rapid.Uint64().Draw(t, "exchange")
-	p.Model[0] = byte(rapid.IntRange(0, 1).Draw(t, "model"))
-	for range rapid.IntRange(0, 5).Draw(t, "tokens") {
-		token := rapid.SliceOfN(rapid.Byte(), 1, 255).Draw(t, "token")
-		p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(rapid.SampledFrom([]int{1, 2, 65535}).Draw(t, "batch"), len(token))
+// randomEntry gives its numbers every length in bits, since the columns hold them as varints.
+func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
+	number := func() uint64 { return random.Uint64() >> random.IntN(65) }
+	text := func(longest int) []byte {
+		b := make([]byte, []int{1, 1 + random.IntN(longest), longest}[random.IntN(3)])
+		for i := range b {
+			b[i] = byte(number())
+		}
+		return b
 	}
-	if p.Ending = audit.Ending(rapid.IntRange(0, int(audit.Unavailable)).Draw(t, "ending")); p.Ending != audit.Open {
-		p.State[31] = rapid.Byte().Draw(t, "state")
+	p.Exchange, p.Model[0] = number(), byte(random.IntN(2))
+	for range random.IntN(6) {
+		token, batch := text(255), []int{1, 2, 65535}[random.IntN(3)]
+		p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(batch, len(token))
 	}
-	if kind := rapid.IntRange(-1, int(shard.Bulk)).Draw(t, "origin"); kind >= 0 {
-		if from = (&origin{Kind: shard.Kind(kind), Block: rapid.Uint64().Draw(t, "block")}); from.Kind == shard.Frames {
-			from.Transcript = rapid.SliceOfN(rapid.Byte(), 1, 300).Draw(t, "transcript")
+	if p.Ending = audit.Ending(random.IntN(int(audit.Unavailable) + 1)); p.Ending != audit.Open {
+		p.State[31] = byte(number())
+	}
+	if kind := random.IntN(int(shard.Bulk)+2) - 1; kind >= 0 {
+		if from = (&origin{Kind: shard.Kind(kind), Block: number()}); from.Kind == shard.Frames {
+			from.Transcript = text(300)
 		}
 	}
 	return p, from
@@ -39,12 +46,13 @@ func drawEntry(t *rapid.T) (p link.Piece, from *origin) {
 
 func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 	var e frameEncoder
-	rapid.Check(t, func(t *rapid.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
 		wanted := func(exchange uint64) bool { return exchange%3 != 0 }
 		var want, got []entry
 		e.reset()
-		for range rapid.IntRange(1, 20).Draw(t, "pieces") {
-			p, from := drawEntry(t)
+		for range 1 + random.IntN(20) {
+			p, from := randomEntry(random)
 			if e.add(&p, from); wanted(p.Exchange) {
 				want = append(want, entry{canon.Encode(p.Code), from})
 			}
@@ -57,9 +65,9 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 			got = append(got, entry{canon.Encode(p.Code), from})
 		})
 		if err != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %v, %v; want %v", got, err, want)
+			t.Fatalf("seed %d: got %v, %v; want %v", seed, got, err, want)
 		}
-	})
+	}
 }
 
 func FuzzSegment(f *testing.F) {

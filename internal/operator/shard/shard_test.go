@@ -6,11 +6,10 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/bits"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
-
-	"pgregory.net/rapid"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
@@ -91,17 +90,18 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 
 // Tracks share tags, blocks come out of order, and one byte of the file is damaged.
 func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
 		var writer Abridger
 		var file []byte
 		var written [][]byte
-		for range rapid.IntRange(1, 100).Draw(t, "shards") {
+		for range 1 + random.IntN(100) {
 			s := header
-			s.Segment.Track.Conn.Conn = rapid.SampledFrom([]uint32{1, 1, 2, 145, 234}).Draw(t, "conn")
-			s.Block += rapid.Uint64Range(0, 2*reach).Draw(t, "block")
-			s.Limit += rapid.Uint64Range(0, 9).Draw(t, "limit") / 9
-			s.Index, s.Padding = rapid.IntRange(0, 9).Draw(t, "index")/9, rapid.IntRange(0, 5).Draw(t, "padding")
-			s.Data = make([]byte, rapid.SampledFrom([]int{0, 1, 20, tiny - 1, tiny}).Draw(t, "size"))
+			s.Segment.Track.Conn.Conn = []uint32{1, 1, 2, 145, 234}[random.IntN(5)]
+			s.Block += []uint64{0, 1, reach - 1, reach, random.Uint64N(2 * reach)}[random.IntN(5)]
+			s.Limit += random.Uint64N(10) / 9
+			s.Index, s.Padding = random.IntN(10)/9, random.IntN(6)
+			s.Data = make([]byte, []int{0, 1, 20, tiny - 1, tiny}[random.IntN(5)])
 			written = append(written, s.Append(nil))
 			file = writer.Append(file, &s, s.Append(nil))
 		}
@@ -117,16 +117,16 @@ func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 			return found
 		}
 		if !reflect.DeepEqual(read(), written) {
-			t.Fatal("the shards changed")
+			t.Fatalf("seed %d: the shards changed", seed)
 		}
-		file[rapid.IntRange(0, len(file)-1).Draw(t, "damage")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+		file[random.IntN(len(file))] ^= 1 << random.IntN(8)
 		found := read()
 		for _, b := range found {
 			if !slices.ContainsFunc(written, func(w []byte) bool { return bytes.Equal(w, b) }) {
-				t.Fatal("a shard was found that nobody wrote")
+				t.Fatalf("seed %d: a shard was found that nobody wrote", seed)
 			}
 		}
-	})
+	}
 }
 
 func FuzzParse(f *testing.F) {
