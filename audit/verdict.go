@@ -132,6 +132,14 @@ type Challenge struct {
 	Votes  []Vote  // in the order of their signers' names
 }
 
+// By returns the half of the draw that the challenge is from, which the kind of its record shows.
+func (ch *Challenge) By() Basis {
+	if ch.Proof.Record.Kind == FrameRecord {
+		return ByByte
+	}
+	return ByRequest
+}
+
 func (ch *Challenge) code(c *canon.Coder) {
 	ch.Proof.code(c)
 	canon.Optional(c, &ch.Reveal, codeSigned)

@@ -42,11 +42,8 @@ func (c challengesCmd) Run(ctx context.Context) error {
 	}
 	var rows []challengeRow
 	for i, challenge := range bundle.Challenges {
-		by, verdict := audit.ByRequest, challenge.Verdict()
-		if challenge.Proof.Record.Kind == audit.FrameRecord {
-			by = audit.ByByte
-		}
-		row := challengeRow{c.Epoch, i, by.String(), verdict.Outcome().String(), verdict.String(), map[string]string{}}
+		verdict := challenge.Verdict()
+		row := challengeRow{c.Epoch, i, challenge.By().String(), verdict.Outcome().String(), verdict.String(), map[string]string{}}
 		for _, vote := range challenge.Votes {
 			row.Votes[vote.Signer] = vote.Reason.Outcome().String()
 		}

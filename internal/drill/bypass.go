@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/bench"
+	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/operator/cheat"
 )
 
 // maxCrashes bounds the taps in a drill of bypass.
@@ -16,21 +17,11 @@ const maxCrashes = 8
 
 // bypass kills every tap of a cluster whose operator then serves around them. It is for probes to
 // catch and not samples, so each crash stands for an epoch with one challenge, and all should be caught.
-func (d Drill) bypass(ctx context.Context) (*Result, error) {
-	n := min(d.Epochs, maxCrashes)
-	flags := []string{fmt.Sprint("--taps=", n), "--vaults=3", "--cheat=bypass"}
-	c, err := bench.Setup{Binary: d.Binary, Flags: flags}.Start(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	office, err := c.Dir.As("office-0")
-	if err != nil {
-		return nil, err
-	}
-	defer office.Close()
-	for _, node := range c.Nodes {
+func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
+	n := 0
+	for _, node := range nodes {
 		if audit.Role(node.Role) == audit.Tap {
+			n++
 			tap, err := os.FindProcess(node.PID)
 			if err == nil {
 				err = tap.Kill()
@@ -41,7 +32,7 @@ func (d Drill) bypass(ctx context.Context) (*Result, error) {
 		}
 	}
 
-	client, caught := ledger.New(office), map[string]bool{}
+	caught := map[string]bool{}
 	for began := time.Now(); len(caught) < n && time.Since(began) < patience; time.Sleep(200 * time.Millisecond) {
 		findings, _, err := client.Findings(ctx, 0)
 		if err != nil {
@@ -54,7 +45,7 @@ func (d Drill) bypass(ctx context.Context) (*Result, error) {
 		}
 	}
 	return &Result{
-		Kind: d.Kind, Share: 1, Epochs: n, Caught: len(caught), Predicted: float64(n),
+		Kind: cheat.Bypass, Share: 1, Epochs: n, Caught: len(caught), Predicted: float64(n),
 		Challenges: n, Failed: len(caught), PredictedFailed: float64(n), Reasons: map[string]int{"concealment": len(caught)},
 	}, nil
 }

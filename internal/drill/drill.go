@@ -41,24 +41,13 @@ const (
 	answerTokens = 64
 	clients      = 128
 
-	// patience is how long the audit may take over one more epoch.
+	// patience is how long the audit may take over an epoch, once that has ended.
 	patience = 3 * time.Minute
 )
 
 // Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
 func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error) {
-	if d.Kind == cheat.Bypass {
-		return d.bypass(ctx)
-	}
-	// No probes, so that all requests are of a size; and time to reveal on a busy machine.
-	flags := []string{
-		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
-		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
-	}
-	if d.Kind != Honest {
-		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))
-	}
-	c, err := bench.Setup{Binary: d.Binary, Flags: flags}.Start(ctx)
+	c, err := bench.Setup{Binary: d.Binary, Flags: d.flags()}.Start(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -68,17 +57,39 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 		return nil, err
 	}
 	defer office.Close()
-	client := ledger.New(office)
+	if d.Kind == cheat.Bypass {
+		return bypass(ctx, c.Nodes, ledger.New(office))
+	}
+	return d.sample(ctx, c.Links[0], ledger.New(office), progress)
+}
 
+// flags returns the flags of "tapseal up" for the drill's cluster.
+func (d Drill) flags() []string {
+	if d.Kind == cheat.Bypass {
+		return []string{fmt.Sprint("--taps=", min(d.Epochs, maxCrashes)), "--vaults=3", "--cheat=bypass"}
+	}
+	// No probes, so that all requests are of a size; and time to reveal on a busy machine.
+	flags := []string{
+		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
+		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
+	}
+	if d.Kind != Honest {
+		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))
+	}
+	return flags
+}
+
+// sample keeps a link busy, and counts the verdicts of each epoch that has any.
+func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, progress func(*Result)) (*Result, error) {
 	var traffic sync.WaitGroup
 	defer traffic.Wait()
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
-	traffic.Go(func() { d.send(sending, c.Links[0]) })
+	traffic.Go(func() { d.send(sending, link) })
 
 	r := &Result{Kind: d.Kind, Share: d.Share, Reasons: map[string]int{}}
 	for epoch := uint64(1); r.Epochs < d.Epochs; epoch++ {
-		b, err := finished(ctx, client, epoch)
+		b, err := d.finished(ctx, client, epoch)
 		if err != nil {
 			return nil, fmt.Errorf("epoch %d: %w", epoch, err)
 		}
@@ -93,8 +104,8 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 }
 
 // finished waits until all three checkers have voted on an epoch, and returns its evidence.
-func finished(ctx context.Context, client *ledger.Client, epoch uint64) (*audit.Bundle, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (d Drill) finished(ctx context.Context, client *ledger.Client, epoch uint64) (*audit.Bundle, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.Epoch+patience)
 	defer cancel()
 	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Frozen >= epoch }); err != nil {
 		return nil, err
@@ -116,24 +127,32 @@ func (d Drill) send(ctx context.Context, link string) {
 	var wg sync.WaitGroup
 	for i := range clients {
 		wg.Go(func() {
-			time.Sleep(pause * time.Duration(i) / clients)
-			for n, tick := 0, time.Tick(pause); ; n++ {
-				body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Question %d from client %d."}]}`,
-					d.Model, answerTokens, n, i)
-				// A request that fails is only a request fewer in its epoch.
-				if request, err := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body)); err == nil {
-					if response, err := client.Do(request); err == nil {
-						io.Copy(io.Discard, response.Body)
-						response.Body.Close()
-					}
-				}
+			turn := time.After(pause * time.Duration(i) / clients) // spreads the clients evenly
+			for n := 0; ; n++ {
 				select {
-				case <-tick:
+				case <-turn:
 				case <-ctx.Done():
 					return
 				}
+				if n == 0 {
+					turn = time.Tick(pause)
+				}
+				d.ask(ctx, client, link, fmt.Sprintf("Question %d from client %d.", n, i))
 			}
 		})
 	}
 	wg.Wait()
+}
+
+// ask sends one request. If it fails, its epoch only has a request fewer.
+func (d Drill) ask(ctx context.Context, client *http.Client, link, prompt string) {
+	body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":%q}]}`, d.Model, answerTokens, prompt)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body))
+	if err != nil {
+		return
+	}
+	if response, err := client.Do(request); err == nil {
+		io.Copy(io.Discard, response.Body)
+		response.Body.Close()
+	}
 }

@@ -24,8 +24,9 @@ type Result struct {
 	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
 	Reasons         map[string]int `json:"reasons"`          // of those that failed
 
-	// An epoch's count of bad exchanges is known only to within one. This sums the
-	// squares of the difference that one makes to its expected failures.
+	// An epoch's count of bad exchanges is known only to within one. For each epoch, doubt adds the
+	// square of the difference that one exchange makes to its expected failures. Agrees allows
+	// for that much, by Hoeffding's inequality.
 	doubt float64
 }
 
@@ -50,10 +51,7 @@ func (r *Result) Agrees() bool {
 func (r *Result) add(b *audit.Bundle) {
 	var samples, failed [2]uint64 // by basis
 	for _, ch := range b.Challenges {
-		by := audit.ByRequest
-		if ch.Proof.Record.Kind == audit.FrameRecord {
-			by = audit.ByByte
-		}
+		by := ch.By()
 		samples[by]++
 		if verdict := ch.Verdict(); verdict != audit.Replayed {
 			r.Reasons[verdict.String()]++
@@ -72,7 +70,9 @@ func (r *Result) add(b *audit.Bundle) {
 	r.predict(float64(b.Published.Seal.Totals().Exchanges), samples)
 }
 
+// predict adds what theory expects of an epoch with so many exchanges, and samples in each half.
 func (r *Result) predict(exchanges float64, samples [2]uint64) {
+	// expect adds a case of some chance, in which those shares of the requests and bytes are bad.
 	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {
 		missed := (1 - audit.Odds(ofRequests, samples[audit.ByRequest])) * (1 - audit.Odds(ofBytes, samples[audit.ByByte]))
 		failures = ofRequests*float64(samples[audit.ByRequest]) + ofBytes*float64(samples[audit.ByByte])
