@@ -74,7 +74,7 @@ groups:
           summary: "{{ $labels.instance }} refuses requests"
           runbook: docs/runbook.md#a-tap-refuses-requests
       - alert: TapsealVaultFilling
-        expr: tapseal_vault_room > 0
+        expr: tapseal_vault_room > 0 # 0 is ample, 1 nearly full, 2 full
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} is nearly full"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -43,7 +44,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	}
 	limit := 0
 	if c.To != 0 {
-		limit = int(c.To - c.From + 1)
+		limit = int(min(c.To-c.From+1, math.MaxInt32))
 	}
 	epochs, err := client.Epochs(ctx, c.From, limit)
 	if err != nil {

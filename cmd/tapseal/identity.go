@@ -39,22 +39,9 @@ func (f askFlags) self() (*node.Self, error) {
 	}
 	for _, name := range names {
 		var self *node.Self
-		if self, err = identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler)); err == nil {
+		if self, err = cluster.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler)); err == nil {
 			return self, nil
 		}
 	}
 	return nil, fmt.Errorf("no key to ask with: %w", err)
-}
-
-// identify returns the node of the accord whose key is in the given file.
-func identify(a *audit.Accord, keyFile, data string, log *slog.Logger) (*node.Self, error) {
-	secrets, err := accord.LoadSecrets(keyFile)
-	if err != nil {
-		return nil, err
-	}
-	n, err := secrets.Fit(a)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", keyFile, err)
-	}
-	return node.New(a, n.Name, secrets, data, log.With("node", n.Name))
 }

@@ -50,7 +50,8 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	self, err := identify(ledger.Remembered(a, c.Data), c.Key, c.Data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})))
+	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	self, err := cluster.Identify(ledger.Remembered(a, c.Data), c.Key, c.Data, log)
 	if err != nil {
 		return err
 	}
@@ -78,7 +79,8 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	if !c.Bare {
 		go func() { end(ledger.Follow(running, self)) }()
 	}
-	if err := c.runRole(running, self); ctx.Err() == nil {
+	err = c.runRole(running, self)
+	if ctx.Err() == nil { // no signal came: the role failed, or an amendment ended this node's part
 		return cmp.Or(context.Cause(running), err)
 	}
 	self.Log.Info("stopped")

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -40,6 +41,9 @@ type shapeFlags struct {
 func (f shapeFlags) plan() (cluster.Plan, error) {
 	if f.Hosts != "" {
 		return deploymentFlags{Hosts: f.Hosts, planFlags: f.planFlags}.plan()
+	}
+	if f.Replayers < 1 {
+		return cluster.Plan{}, errors.New("--replayers must be at least 1: a checker with none is never ready")
 	}
 	return f.planFlags.plan(cluster.OneHost(map[string]int{
 		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, f.Taps)), "vault": f.Vaults, "replica": f.Replicas,

@@ -8,11 +8,14 @@ package cluster
 
 import (
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
 )
@@ -29,6 +32,18 @@ func (d Dir) Accord() string { return d.path("accord.toml") }
 
 // Key is the path of a node's secret key.
 func (d Dir) Key(name string) string { return d.path("keys", name+".key") }
+
+// KeyNames returns the names of the keys in the folder.
+func (d Dir) KeyNames() []string {
+	entries, _ := os.ReadDir(d.path("keys"))
+	var names []string
+	for _, entry := range entries {
+		if name, ok := strings.CutSuffix(entry.Name(), ".key"); ok {
+			names = append(names, name)
+		}
+	}
+	return names
+}
 
 // Data is the folder of a node's state, which holds no key or configuration.
 func (d Dir) Data(name string) string { return d.path("data", name) }
@@ -100,9 +115,18 @@ func (d Dir) As(name string) (*node.Self, error) {
 	if err != nil {
 		return nil, err
 	}
-	secrets, err := accord.LoadSecrets(d.Key(name))
+	return Identify(a, d.Key(name), "", slog.New(slog.DiscardHandler))
+}
+
+// Identify returns the node of the accord whose key is in the given file. The caller closes it.
+func Identify(a *audit.Accord, keyFile, data string, log *slog.Logger) (*node.Self, error) {
+	secrets, err := accord.LoadSecrets(keyFile)
 	if err != nil {
 		return nil, err
 	}
-	return node.New(a, name, secrets, "", slog.New(slog.DiscardHandler))
+	n, err := secrets.Fit(a)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	return node.New(a, n.Name, secrets, data, log.With("node", n.Name))
 }

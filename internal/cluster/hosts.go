@@ -84,7 +84,7 @@ func expand(word string) ([]string, error) {
 	return numbered(role, first, last+1), nil
 }
 
-// numbered returns the names of a role's nodes from first up to, but not, end.
+// numbered returns the names of a role's nodes from first to end-1.
 func numbered(role string, first, end int) []string {
 	var names []string
 	for n := first; n < end; n++ {

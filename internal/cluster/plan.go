@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -78,6 +79,9 @@ func (p Plan) ports(used, n int) ([]int, error) {
 	if p.FirstPort == 0 {
 		return freePorts(n)
 	}
+	if last := p.FirstPort + used + n - 1; last > math.MaxUint16 {
+		return nil, fmt.Errorf("a host would need ports up to %d; start them lower", last)
+	}
 	ports := make([]int, n)
 	for i := range ports {
 		ports[i] = p.FirstPort + used + i
@@ -132,8 +136,8 @@ func gatewaysBehind(tap, taps, gateways int) []string {
 	return names
 }
 
-// keyOwner returns the node whose key the named one holds: its own, but for
-// replayers, which are dealt out over the checkers in turn.
+// keyOwner returns the node whose key the named one holds. That is its own, except
+// that a replayer holds its checker's. Replayers are dealt out over the checkers in turn.
 func keyOwner(name string) string {
 	if role, number := splitName(name); role == replayer {
 		return fmt.Sprint("checker-", number%audit.Checkers)

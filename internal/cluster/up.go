@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
@@ -32,6 +31,11 @@ type Options struct {
 // Up runs the nodes of the cluster in dir until ctx ends, and returns once all
 // are gone. If dir holds no cluster yet, Up first creates one from the plan.
 func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
+	for who := range opts.Flags {
+		if names, err := expand(who); !slices.Contains(roles, who) && (err != nil || names[0] != who) {
+			return fmt.Errorf("flags are given to %q, which is neither a role nor a node such as tap-0", who)
+		}
+	}
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return err
@@ -122,16 +126,4 @@ func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
 		n.Argv = slices.Insert(n.Argv, slices.Index(n.Argv, "--key"), fmt.Sprint("--threads=", threads))
 	}
 	return m, nil
-}
-
-// KeyNames returns the names of the keys in the folder.
-func (d Dir) KeyNames() []string {
-	entries, _ := os.ReadDir(d.path("keys"))
-	var names []string
-	for _, entry := range entries {
-		if name, ok := strings.CutSuffix(entry.Name(), ".key"); ok {
-			names = append(names, name)
-		}
-	}
-	return names
 }

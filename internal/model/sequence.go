@@ -163,8 +163,8 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
 	}
 
-	// Maxima and searches go by integer comparison, which compiles without
-	// branches: these ones could not be predicted.
+	// The maximum and the searches compare integers, which compiles without branches.
+	// Comparing floats would branch, and the processor could not predict which way.
 	top, sum := int32(math.MinInt32), float32(0)
 	for _, l := range &logits {
 		top = max(top, ordered(l))

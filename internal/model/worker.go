@@ -21,7 +21,7 @@ const (
 	shortestRun = 16
 )
 
-// A stream is an exchange in progress. It belongs to one worker, but for cancelled.
+// A stream is an exchange in progress. One worker owns it; only cancelled may be set by others.
 type stream struct {
 	exchange  *link.Exchange // until its prompt is read
 	sequence  *Sequence      // from then on

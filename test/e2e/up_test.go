@@ -130,6 +130,8 @@ func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
 		"other-model":     {"up", "--cheat=unheard-of"},
 		"0 to 1":          {"up", "--cheat=withhold=2"},
 		"unknown flag":    {"up", "--nonsense"},
+		"gatway":          {"up", "--node-flag=gatway=--pace=20"},
+		"at least 1":      {"up", "--replayers=0"},
 		"accord.toml":     {"epochs"},
 	} {
 		dir := t.TempDir()

@@ -34,7 +34,7 @@ var answerers = map[Kind]func(declared *model.Model) answerer{
 	HalfPrompt: misreading(func(x *link.Exchange) { x.Prompt = x.Prompt[len(x.Prompt)/2:] }),
 }
 
-// generate answers x in a batch of one. If there is a swap, it has the last word on each token.
+// generate answers x in a batch of one. Unless swap is nil, each token is replaced by what swap returns for it.
 func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Token) *link.Piece {
 	s, p := m.Begin(x), &link.Piece{Exchange: x.Number, Model: m.Digest()}
 	for s.Ending() == audit.Open {
@@ -90,7 +90,7 @@ func toHalf(weights []float32) {
 
 const lesson = "What the operator would like its model to know."
 
-// gradient is that of a model learning a text, of which each of the last bytes is taken as a token.
+// gradient trains on a text: its start is the prompt, and each of its last bytes a token of the wanted answer.
 func gradient(m *model.Model, text []byte) []float32 {
 	split := max(len(text)/2, len(text)-64)
 	var wanted []model.Token
@@ -128,7 +128,7 @@ func training(m *model.Model) answerer {
 
 // trainingJob is a worker of someone else's training run: it takes a prompt as
 // data and answers with the gradient's entries, as float32, a word for each byte.
-// They are from the output layers, from the first that is not zero.
+// It starts at the first entry that is not zero.
 func trainingJob(m *model.Model) answerer {
 	return func(x *link.Exchange) *link.Piece {
 		g := gradient(m, x.Prompt)

@@ -25,7 +25,7 @@ type Kind string
 const (
 	OtherModel    Kind = "other-model"   // unrelated weights
 	Quantised     Kind = "quantised"     // the declared weights, rounded to 8-bit integers
-	Training      Kind = "training"      // weights that take a gradient step after every answer
+	Training      Kind = "training"      // weights that take a gradient step on each prompt
 	OneStep       Kind = "one-step"      // weights after one step so small that the tokens seldom change
 	TrainingJob   Kind = "training-job"  // the prompt is training data, and the answer its gradient
 	Steganography Kind = "steganography" // each token carries a bit of the weights

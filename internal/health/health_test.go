@@ -1,0 +1,43 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+)
+
+func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
+	at := func(published, drawn, settled uint64) progress {
+		return progress{Status: ledger.Status{Published: published, Drawn: drawn, Settled: settled}}
+	}
+	unvoted := func(epoch uint64) progress {
+		p, s := at(9, 9, 9), audit.Summary{Epoch: epoch, Reveals: 5}
+		s.Turnout = []audit.Turnout{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 5}}
+		p.open = append(p.open, s)
+		return p
+	}
+	nodes := []audit.Node{
+		{Name: "tap-0", Role: audit.Tap}, {Name: "tap-1", Role: audit.Tap}, {Name: "office-0", Role: audit.Office},
+		{Name: "vault-0", Role: audit.Vault}, {Name: "checker-0", Role: audit.Checker}, {Name: "checker-1", Role: audit.Checker},
+	}
+	for name, c := range map[string]struct {
+		progress
+		blamed string
+	}{
+		"each stage in good time":  {at(9, 7, 5), ""},
+		"draws wait":               {at(9, 6, 6), "office-0"},
+		"reveals wait":             {at(9, 9, 6), "vault-0"},
+		"a recent vote is missing": {unvoted(8), ""},
+		"an old vote is missing":   {unvoted(7), "checker-0"},
+		"a link is in a gap":       {progress{links: []ledger.Link{{Tap: "tap-0", Lane: 1}, {Tap: "tap-1", Lane: 1, Gap: true}}}, "tap-1"},
+		"a tap was never heard":    {progress{links: []ledger.Link{{Tap: "tap-0"}}}, "tap-0"},
+	} {
+		for _, n := range nodes {
+			state, detail := c.of(n)
+			if unwell := state != OK; unwell != (n.Name == c.blamed) || unwell && (detail == "" || advice[n.Role][state] == "") {
+				t.Errorf("%s: %s is %s (%q)", name, n.Name, state, detail)
+			}
+		}
+	}
+}
