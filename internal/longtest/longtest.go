@@ -1,5 +1,6 @@
 // Package longtest separates the tests that anybody waits for from those that need a large machine
-// or many minutes. The second kind runs when TAPSEAL_LONG=1.
+// or many minutes. The second kind runs when TAPSEAL_LONG=1. Some of those build the code
+// with a passage changed, and this package does that without touching the source.
 package longtest
 
 import (
@@ -36,25 +37,11 @@ func Pick[T any](short, long T) T {
 // TestSimulation with the given flags. That must fail, and name the seed that showed the fault.
 func WantCaught(t *testing.T, file, right, wrong string, flags ...string) {
 	t.Helper()
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	path, err := filepath.Abs(file)
-	must(err)
-	source, err := os.ReadFile(path)
-	must(err)
-	if strings.Count(string(source), right) != 1 {
-		t.Fatalf("%s should have %q once", file, right)
+	if err != nil {
+		t.Fatal(err)
 	}
-	broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
-	must(os.WriteFile(broken, []byte(strings.Replace(string(source), right, wrong, 1)), 0o600))
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: broken}})
-	must(err)
-	must(os.WriteFile(overlay, replace, 0o600))
-
+	overlay := Overlay(t, map[string]string{path: Changed(t, path, right, wrong)})
 	args := []string{"test", "-overlay", overlay, "-vet=off", "-timeout=1h", "-run", "^TestSimulation$", "."}
 	out, _ := exec.Command("go", append(args, flags...)...).CombinedOutput()
 	caught := regexp.MustCompile(`seed \d+, at .*`).Find(out)
@@ -62,4 +49,35 @@ func WantCaught(t *testing.T, file, right, wrong string, flags ...string) {
 		t.Fatalf("not caught:\n%s", out)
 	}
 	t.Logf("%s", caught)
+}
+
+// Changed returns the text of a file with one passage replaced. The passage must be there exactly once.
+func Changed(t testing.TB, path, passage, replacement string) string {
+	t.Helper()
+	source, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if strings.Count(string(source), passage) != 1 {
+		t.Fatalf("%s should have %q once; if it has changed, this test must follow it", path, passage)
+	}
+	return strings.Replace(string(source), passage, replacement, 1)
+}
+
+// Overlay returns a file for the go command's -overlay flag, under which each path has the given text.
+func Overlay(t testing.TB, texts map[string]string) string {
+	t.Helper()
+	write := func(name string, data []byte) string {
+		path := filepath.Join(t.TempDir(), name)
+		if err := os.WriteFile(path, data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	copies := map[string]string{}
+	for path, text := range texts {
+		copies[path] = write(filepath.Base(path), []byte(text))
+	}
+	list, _ := json.Marshal(map[string]any{"Replace": copies}) // strings always encode
+	return write("overlay.json", list)
 }

@@ -3,9 +3,7 @@ package cheats
 import (
 	"encoding/xml"
 	"fmt"
-	"io"
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,16 +27,7 @@ func ask(t *testing.T, c *clustertest.Cluster, n int) (challenges []clustertest.
 	t.Helper()
 	before := len(c.Epochs())
 	for i := range n {
-		body := fmt.Sprintf(`{"model":"nano","max_tokens":100,"ignore_eos":true,"stream":%v,"messages":[{"role":"user","content":"Question %d."}]}`, i%2 == 0, i)
-		clustertest.Eventually(t, "an answer", func() bool {
-			response, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(body))
-			if err != nil {
-				return false
-			}
-			defer response.Body.Close()
-			_, err = io.Copy(io.Discard, response.Body)
-			return err == nil && response.StatusCode == http.StatusOK
-		})
+		clustertest.WaitAnswer(t, c.Links[0], clustertest.Request(fmt.Sprintf("Question %d.", i), 100, i%2 == 0))
 	}
 	for _, e := range c.WaitClosed(c.Settle().Epoch)[before:] {
 		challenges = append(challenges, c.Challenges(e.Epoch)...)
@@ -126,9 +115,10 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 					t.Errorf("challenge %+v", ch)
 				}
 			}
-			clustertest.Eventually(t, "a dissent finding", func() bool { return len(c.Findings()) > 0 })
+			dissent := func(f clustertest.Finding) bool { return f.Kind == "dissent" }
+			clustertest.Eventually(t, "a dissent finding", func() bool { return slices.ContainsFunc(c.Findings(), dissent) })
 			for _, f := range c.Findings() {
-				if f.Kind == "dissent" != (f.Subject == "checker-2") {
+				if aboutTheLiar := f.Subject == "checker-2"; dissent(f) != aboutTheLiar {
 					t.Errorf("finding %+v", f)
 				}
 			}
@@ -178,8 +168,10 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 			t.Errorf("pending challenges give %+v", r)
 		}
 	}
-	if result := c.Run("assurance", "--epoch=1000000"); result.Exit != 2 {
-		t.Errorf("an epoch to come gives %+v", result)
+	for _, future := range []string{"--epoch=1000000", fmt.Sprint("--to=", uint64(math.MaxUint64))} {
+		if result := c.Run("assurance", future); result.Exit != 2 {
+			t.Errorf("%s gives %+v", future, result)
+		}
 	}
 }
 
@@ -249,7 +241,7 @@ func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
 func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
 	longtest.Only(t)
 	c := clustertest.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
-	c.Run("load", "--rate=3000", "--duration=80s", "--unruly=0.05")
+	c.Load("--rate=3000", "--duration=80s", "--unruly=0.05")
 	for epoch := range len(c.Epochs()) { // a busy machine may have a backlog, which need only shrink
 		c.WaitClosed(epoch + 1)
 	}

@@ -14,13 +14,10 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func TestMain(m *testing.M) {
-	if longtest.On() {
-		clustertest.Isolate()
-	}
+	clustertest.Isolate()
 	os.Exit(m.Run())
 }
 

@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -32,13 +31,7 @@ type browser struct {
 }
 
 func findChromium(t *testing.T) string {
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if path, err := exec.LookPath(name); err == nil {
-			return path
-		}
-	}
-	t.Skip("this test needs chromium on the PATH")
-	return ""
+	return clustertest.Tool(t, "chromium", "chromium-browser", "google-chrome")
 }
 
 func newBrowser(t *testing.T, chromium string) *browser {

@@ -18,7 +18,7 @@ import (
 func curl(t *testing.T, link string, stream bool, flags ...string) clustertest.Answer {
 	t.Helper()
 	body, saved := clustertest.Request("Hello from curl", 40, stream), filepath.Join(t.TempDir(), "body")
-	written := output(t, exec.Command(tool(t, "curl"), append(flags, "--silent", "--show-error", "--no-buffer", "--noproxy", "*",
+	written := output(t, exec.Command(clustertest.Tool(t, "curl"), append(flags, "--silent", "--show-error", "--no-buffer", "--noproxy", "*",
 		"--data", body, "--output", saved, "--write-out", "%{http_code} %header{tapseal-receipt}", link+"/v1/chat/completions")...))
 	status, receipt, _ := strings.Cut(written, " ")
 	answer := clustertest.ReadAnswer(body, &http.Response{
@@ -47,8 +47,8 @@ func TestTheOfficialNpmClientWorks(t *testing.T) {
 	script := filepath.Join(dir, "client.mjs")
 	copyFile("testdata/client.mjs", script)
 	// Version 6 is the last that runs on the Node.js of Debian 12.
-	output(t, exec.Command(tool(t, "npm"), "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund", "openai@6.49.0"))
+	output(t, exec.Command(clustertest.Tool(t, "npm"), "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund", "openai@6.49.0"))
 	c := clustertest.Start(t)
-	output(t, exec.Command(tool(t, "node"), script, c.Links[0]))
+	output(t, exec.Command(clustertest.Tool(t, "node"), script, c.Links[0]))
 	c.WantClean()
 }

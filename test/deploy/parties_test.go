@@ -208,17 +208,6 @@ func TestReplicasMayFirstStartFarApart(t *testing.T) {
 	}
 }
 
-// tool skips the test if a program is not installed, except in CI, which installs them all.
-func tool(t *testing.T, name string) string {
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") != "" {
-		t.Fatal(err)
-	} else if err != nil {
-		t.Skip(err)
-	}
-	return path
-}
-
 // output runs a program that must succeed.
 func output(t *testing.T, cmd *exec.Cmd) string {
 	t.Helper()

@@ -45,12 +45,6 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 	longtest.Only(t)
 	c := startAmendable(t, "--pace=200", "--policy=probe=1000h")
 	c.Stop("office-0")
-	repaired := func(name string) {
-		c.WaitReady(name)
-		clustertest.Eventually(t, "the repair of "+name, func() bool {
-			return c.Metric(name, "vault_repair_rounds") >= 2 && c.Metric(name, "vault_repair_backlog") == 0
-		})
-	}
 	answers := c.Chat(20)
 	tr := startTraffic(t, c.Links)
 	tr.flow(t)
@@ -78,7 +72,8 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 		name := fmt.Sprint("vault-", i)
 		c.Wipe(name)
 		c.RestartWith(name, "--accord", c.desk.Accord())
-		repaired(name)
+		c.WaitReady(name)
+		c.WaitRepaired(name)
 		fewest := fewestShards(folders)
 		if t.Logf("after %s, each stripe has %d different shards at least", name, fewest); fewest < 8 {
 			t.Error("that is too few to lose two vaults")

@@ -54,8 +54,8 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 
 	c.Down()
 	for _, n := range nodes {
-		var entry struct{ Time, Level, Msg, Node string }
 		for line := range strings.Lines(string(must(os.ReadFile(n.Log)))) {
+			var entry struct{ Level, Node string }
 			if err := json.Unmarshal([]byte(line), &entry); err != nil || entry.Level == "" || entry.Node == "" {
 				t.Errorf("%s logged %q", n.Name, line)
 			}
@@ -113,8 +113,8 @@ func TestAlertRulesPassPromtoolAndLeadToTheRunbook(t *testing.T) {
 			t.Errorf("the runbook has no entry %s", link[1])
 		}
 	}
-	output(t, exec.Command(tool(t, "promtool"), "check", "rules", "--lint-fatal", alertRules))
-	output(t, exec.Command(tool(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml"))
+	output(t, exec.Command(clustertest.Tool(t, "promtool"), "check", "rules", "--lint-fatal", alertRules))
+	output(t, exec.Command(clustertest.Tool(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml"))
 }
 
 func TestTheUnitPassesSystemdAnalyze(t *testing.T) {
@@ -122,8 +122,8 @@ func TestTheUnitPassesSystemdAnalyze(t *testing.T) {
 	// It checks that the binary exists, so give it this one.
 	text := strings.ReplaceAll(string(must(os.ReadFile("../../deploy/tapseal@.service"))), "/usr/local/bin/tapseal", clustertest.Binary(t))
 	unit := write(filepath.Join(t.TempDir(), "tapseal@replica-0.service"), text)
-	if warnings := output(t, exec.Command(tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
+	if warnings := output(t, exec.Command(clustertest.Tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
 		t.Error(warnings)
 	}
-	output(t, exec.Command(tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
+	output(t, exec.Command(clustertest.Tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
 }

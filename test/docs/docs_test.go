@@ -2,11 +2,13 @@
 package docs
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -26,9 +28,7 @@ func read(t *testing.T, path string) string {
 }
 
 func TestTheReadmesCommandsWork(t *testing.T) {
-	if _, err := exec.LookPath("curl"); err != nil && os.Getenv("CI") == "" {
-		t.Skip(err)
-	}
+	clustertest.Tool(t, "curl")
 	c := clustertest.New(t)
 	here := strings.NewReplacer("./tapseal", clustertest.Binary(t), "/tmp/accord", c.Dir, "/tmp", t.TempDir())
 	var blocks []string
@@ -61,16 +61,33 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 	run(blocks[3])
 }
 
-func TestEveryLinkLeadsToAFile(t *testing.T) {
-	link, seen := regexp.MustCompile(`(?:\]\(|src=")([^)"#:]+)[)"#]`), 0
+var (
+	link        = regexp.MustCompile(`(?:\]\(|src=")([^)"#:]*)(?:#([^)"]+))?[)"]`)
+	heading     = regexp.MustCompile(`(?m)^#+ (.*)`)
+	punctuation = regexp.MustCompile(`[^\pL\pN_ -]`)
+)
+
+// anchors returns the names by which links can lead to the headings of a document.
+func anchors(text string) (names []string) {
+	for _, match := range heading.FindAllStringSubmatch(text, -1) {
+		names = append(names, strings.ReplaceAll(strings.ToLower(punctuation.ReplaceAllString(match[1], "")), " ", "-"))
+	}
+	return names
+}
+
+func TestEveryLinkLeadsSomewhere(t *testing.T) {
+	seen := 0
 	err := filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || filepath.Ext(path) != ".md" {
 			return err
 		}
-		for _, to := range link.FindAllStringSubmatch(read(t, path), -1) {
+		for _, match := range link.FindAllStringSubmatch(read(t, path), -1) {
 			seen++
-			if _, err := os.Stat(filepath.Join(filepath.Dir(path), to[1])); err != nil {
-				t.Errorf("%s links to %s, which is not there", path, to[1])
+			file, anchor := filepath.Join(filepath.Dir(path), cmp.Or(match[1], filepath.Base(path))), match[2]
+			if _, err := os.Stat(file); err != nil {
+				t.Errorf("%s links to %s, which is not there", path, match[1])
+			} else if anchor != "" && filepath.Ext(file) == ".md" && !slices.Contains(anchors(read(t, file)), anchor) {
+				t.Errorf("%s links to #%s, which is no heading of %s", path, anchor, file)
 			}
 		}
 		return nil

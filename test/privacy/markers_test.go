@@ -68,7 +68,12 @@ func (s secrets) wantNoneKept(t *testing.T, c *clustertest.Cluster, epochs int) 
 	}
 	shown.WriteString(c.Must("epochs", "--json") + c.Must("findings", "--json"))
 	s.wantNoneIn(t, "the office's output", []byte(shown.String()))
-	s.wantNoneIn(t, "the console", crawl(c.Console))
+	var pages []byte
+	clustertest.Eventually(t, "the search of the console to reach a challenge", func() bool {
+		pages = crawl(c.Console)
+		return bytes.Contains(pages, []byte("Signed votes"))
+	})
+	s.wantNoneIn(t, "the console", pages)
 	for _, n := range c.Nodes("office", "replica") {
 		s.wantNoneIn(t, n.Name+"'s metrics", get(n.Monitor+"/metrics"))
 	}

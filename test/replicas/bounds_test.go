@@ -36,7 +36,7 @@ func (c *trial) flood(tap string) func(records int) {
 	}
 }
 
-// peaks runs f, and returns the most that any replica measured meanwhile, in MiB.
+// peaks runs f so many times, and returns the most that any replica measured after any of them, in MiB.
 func (c *trial) peaks(measure func(name string) float64, steps int, f func()) (peak float64) {
 	for range steps {
 		f()
@@ -84,7 +84,7 @@ func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
 	early := c.peaks(used, 20, func() { commit(100_000) })
 	late := c.peaks(used, 40, func() { commit(100_000) })
 	c.wantNoFailure(tr)
-	if t.Logf("%.0f MiB in the first two million records, %.0f in the next four", early, late); late > early+60 {
+	if t.Logf("%.0f MiB in the first two million records, %.0f in the next four", early, late); early == 0 || late > early+60 {
 		t.Error("it grew")
 	}
 

@@ -4,10 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,31 +16,13 @@ import (
 // differently in each process, and jumps twice a second. It returns a prefix that runs that binary
 // in place of the usual one. Go reads the clock without libc, so no preloaded library can do this.
 func skewedPrefix(t *testing.T) string {
-	must := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	goroot, err := exec.Command("go", "env", "GOROOT").Output()
-	must(err)
-	original := filepath.Join(strings.TrimSpace(string(goroot)), "src", "time", "time.go")
-	source, err := os.ReadFile(original)
-	must(err)
 	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-	if !strings.Contains(string(source), reading) {
-		t.Fatal("time.Now has changed, and this test must follow it")
-	}
-	dir := t.TempDir()
-	patched, overlay, binary, prefix := filepath.Join(dir, "time.go"), filepath.Join(dir, "overlay"), filepath.Join(dir, "tapseal"), filepath.Join(dir, "skewed")
-	skew := "\tsec += int64(uint64(startNano+mono>>29)*0x9e3779b97f4a7c15>>32)%86400 - 43200\n"
-	must(os.WriteFile(patched, []byte(strings.Replace(string(source), reading, reading+skew, 1)), 0o644))
-	must(os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, original, patched), 0o644))
-	must(os.WriteFile(prefix, fmt.Appendf(nil, "#!/bin/sh\nshift\nexec %s \"$@\"\n", binary), 0o755))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "github.com/tapseal/tapseal/cmd/tapseal").CombinedOutput(); err != nil {
-		if strings.Contains(string(out), "GOMODCACHE") {
-			t.Skip("a toolchain in the module cache cannot be overlaid")
-		}
-		t.Fatalf("%v\n%s", err, out)
+	const skew = "\tsec += int64(uint64(startNano+mono>>29)*0x9e3779b97f4a7c15>>32)%86400 - 43200\n"
+	clock := clustertest.StandardLibrary(t, "time/time.go")
+	binary := clustertest.BinaryWith(t, map[string]string{clock: longtest.Changed(t, clock, reading, reading+skew)})
+	prefix := binary + "-instead"
+	if err := os.WriteFile(prefix, fmt.Appendf(nil, "#!/bin/sh\nshift\nexec %s \"$@\"\n", binary), 0o755); err != nil {
+		t.Fatal(err)
 	}
 	return prefix
 }

@@ -17,13 +17,10 @@ import (
 
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func TestMain(m *testing.M) {
-	if longtest.On() {
-		clustertest.Isolate()
-	}
+	clustertest.Isolate()
 	os.Exit(m.Run())
 }
 

@@ -108,7 +108,7 @@ func TestVaultsCanBeLostOneAfterAnother(t *testing.T) {
 		t.Log(name, "is", f.name)
 		f.harm(t, c, name, func() { awaitTraffic(t, c, 500) })
 		c.WaitReady(name)
-		awaitRepair(t, c, name)
+		c.WaitRepaired(name)
 	}
 	c.Wipe(vault(3), vault(4))
 	awaitTraffic(t, c, 500)

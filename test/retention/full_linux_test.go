@@ -25,7 +25,7 @@ func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
 
 	limit(unix.RLIM_INFINITY)
 	for i := range 6 {
-		awaitRepair(t, c, vault(i))
+		c.WaitRepaired(vault(i))
 	}
 	c.Wipe(vault(6), vault(7), vault(8))
 	c.Restart("office-0")

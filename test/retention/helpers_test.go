@@ -43,15 +43,6 @@ func disk(c *clustertest.Cluster) (bytes float64) {
 	return bytes
 }
 
-// awaitRepair waits until a vault has compared itself with its peers afresh, and lacks nothing.
-func awaitRepair(t *testing.T, c *clustertest.Cluster, name string) {
-	t.Helper()
-	rounds := c.Metric(name, "vault_repair_rounds")
-	clustertest.Eventually(t, "the repair of "+name, func() bool {
-		return c.Metric(name, "vault_repair_rounds") >= rounds+2 && c.Metric(name, "vault_repair_backlog") == 0
-	})
-}
-
 // awaitTraffic waits until about that many more requests of the reference load have been retained.
 func awaitTraffic(t *testing.T, c *clustertest.Cluster, requests float64) {
 	t.Helper()

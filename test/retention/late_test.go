@@ -1,9 +1,7 @@
 package retention
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -36,38 +34,16 @@ func init() {
 // leapingBinary builds tapseal on a runtime for which SIGUSR1 makes an hour pass at once: on the wall
 // clock, on the monotonic clock, and for every timer. A timer of 59 minutes then says so in the log.
 func leapingBinary(t *testing.T) string {
-	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	command, err := filepath.Abs("../../cmd/tapseal")
 	check(t, err)
-	dir := t.TempDir()
-	var overlay []string
-	lay := func(path, source string) {
-		laid := filepath.Join(dir, filepath.Base(path))
-		check(t, os.WriteFile(laid, []byte(source), 0o644))
-		overlay = append(overlay, fmt.Sprintf("%q: %q", path, laid))
-	}
+	texts := map[string]string{filepath.Join(command, "leaper.go"): leaper}
 	patch := func(file, old, patched string) {
-		path := filepath.Join(strings.TrimSpace(string(goroot)), "src", file)
-		source, err := os.ReadFile(path)
-		if check(t, err); !strings.Contains(string(source), old) {
-			t.Fatal(file, "has changed, and this test must follow it")
-		}
-		lay(path, strings.Replace(string(source), old, patched, 1))
+		path := clustertest.StandardLibrary(t, file)
+		texts[path] = longtest.Changed(t, path, old, patched)
 	}
 	patch("runtime/time_nofake.go", "\treturn nanotime1()\n}", "\treturn nanotime1() + leapt\n}\n\nvar leapt int64\n\nfunc Leap(by int64) { leapt += by }")
 	patch("runtime/time.go", "\t\treturn sec, nsec, 0\n\t}\n\treturn time_now()", "\t\treturn sec, nsec, 0\n\t}\n\tsec, nsec, mono = time_now()\n\treturn sec + leapt/1e9, nsec, mono + leapt")
-	command, err := filepath.Abs("../../cmd/tapseal")
-	check(t, err)
-	lay(filepath.Join(command, "leaper.go"), leaper)
-
-	list, binary := filepath.Join(dir, "overlay"), filepath.Join(dir, "tapseal")
-	check(t, os.WriteFile(list, []byte(`{"Replace": {`+strings.Join(overlay, ",")+`}}`), 0o644))
-	if out, err := exec.Command("go", "build", "-overlay", list, "-o", binary, command).CombinedOutput(); err != nil {
-		if strings.Contains(string(out), "GOMODCACHE") {
-			t.Skip("a toolchain in the module cache cannot be overlaid")
-		}
-		t.Fatalf("%v\n%s", err, out)
-	}
-	return binary
+	return clustertest.BinaryWith(t, texts)
 }
 
 // The office is away while hundreds of epochs are sealed, and for the operator's nodes two days pass.

@@ -147,8 +147,8 @@ func (c *Cluster) WaitClosed(n int) []Epoch {
 // returns the sums over all epochs, with Epoch the last of them.
 func (c *Cluster) Settle() Epoch {
 	c.t.Helper()
-	// One epoch may be sealed and not yet published, and the next one's cut may
-	// have been taken already.
+	// Of the epochs after the last published one, the first may be sealed and the second's cut
+	// may have been taken. Only the third is sure to hold all that was released.
 	var sum Epoch
 	for _, e := range c.WaitClosed(len(c.Epochs()) + 3) {
 		sum.Epoch = e.Epoch
@@ -204,18 +204,31 @@ func (c *Cluster) As(name string) *node.Self {
 	return self
 }
 
-// Metric reads a node's metric, named without the prefix "tapseal_". It is 0 if the node does not answer.
+// Metric reads a node's metric, named without the prefix "tapseal_". It is 0 if the node does not
+// answer, or has not got so far as to have it. A metric that no answer ever had fails the test at
+// its end, since waiting for it to be 0 would have shown nothing.
 func (c *Cluster) Metric(node, name string) float64 {
 	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(c.Node(node).Monitor + "/metrics")
 	if err != nil {
 		return 0
 	}
 	defer response.Body.Close()
+	c.metrics.LoadOrStore(name, false)
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		if text, ok := strings.CutPrefix(strings.TrimPrefix(lines.Text(), "tapseal_"), name+" "); ok {
+			c.metrics.Store(name, true)
 			value, _ := strconv.ParseFloat(text, 64)
 			return value
 		}
 	}
 	return 0
+}
+
+// WaitRepaired waits until a vault has compared itself with its peers afresh, and lacks nothing.
+func (c *Cluster) WaitRepaired(vault string) {
+	c.t.Helper()
+	rounds := c.Metric(vault, "vault_repair_rounds") // the next may have begun before this call
+	Eventually(c.t, "the repair of "+vault, func() bool {
+		return c.Metric(vault, "vault_repair_rounds") >= rounds+2 && c.Metric(vault, "vault_repair_backlog") == 0
+	})
 }

@@ -12,7 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
+
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // Binary returns the path of the tapseal command, built from this module, with
@@ -26,6 +27,8 @@ func Binary(t testing.TB) string {
 	}
 	return path
 }
+
+const command = "github.com/tapseal/tapseal/cmd/tapseal"
 
 // buildOnce leaves the binary in the build cache, where "go run" keeps it, so
 // that every test package shares one link and there is nothing to clean up.
@@ -42,7 +45,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	defer lock.Close()
 	var out []byte
 	for range 2 { // the first run may use a temporary copy, while it fills the cache
-		build := exec.Command("go", "run", fmt.Sprint("-race=", race()), "-exec=echo", "github.com/tapseal/tapseal/cmd/tapseal")
+		build := exec.Command("go", "run", fmt.Sprint("-race=", race()), "-exec=echo", command)
 		build.Stderr = os.Stderr
 		if out, err = build.Output(); err != nil {
 			return "", fmt.Errorf("building tapseal: %w", err)
@@ -66,63 +69,41 @@ func race() bool {
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && runtime.NumCPU() >= coresUnderRace
 }
 
-// With an epoch every second, an idle cluster keeps about one core busy, or
-// three under the race detector. These leave room for its load.
-const (
-	coresPerCluster = 4
-	coresUnderRace  = 12
-)
-
-func turns() int {
-	if race() {
-		return runtime.NumCPU() / coresUnderRace
+// BinaryWith builds a tapseal command in which each path has the given text, and returns where it is.
+func BinaryWith(t testing.TB, texts map[string]string) string {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), "tapseal")
+	out, err := exec.Command("go", "build", "-overlay", longtest.Overlay(t, texts), "-o", binary, command).CombinedOutput()
+	if err != nil && strings.Contains(string(out), "GOMODCACHE") {
+		t.Skip("a toolchain in the module cache cannot be overlaid")
+	} else if err != nil {
+		t.Fatalf("%v\n%s", err, out)
 	}
-	return max(1, runtime.NumCPU()/coresPerCluster)
+	return binary
 }
 
-// holders records the top-level tests that have a turn.
-var holders sync.Map
-
-// takeTurn limits the tests that run clusters at once, across all packages, to
-// one for every few cores. A test's further clusters share its turn, so that
-// no test waits for itself.
-func takeTurn(t testing.TB) {
-	for name := t.Name(); name != "."; name = filepath.Dir(name) {
-		if _, held := holders.Load(name); held {
-			return
-		}
-	}
-	for {
-		for turn := range turns() {
-			if lock, err := lockFile(fmt.Sprint("turn-", turn), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
-				holders.Store(t.Name(), true)
-				t.Cleanup(func() {
-					holders.Delete(t.Name())
-					lock.Close()
-				})
-				return
-			} else if err != syscall.EWOULDBLOCK {
-				t.Fatal(err)
-			}
-		}
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-// lockFile takes a lock that is shared by the packages of one "go test", which
-// is their parent process. It lasts until the file is closed.
-func lockFile(name string, how int) (*os.File, error) {
-	dir := filepath.Join(os.TempDir(), fmt.Sprint("tapseal-test-locks-", os.Getuid()))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	file, err := os.Create(filepath.Join(dir, fmt.Sprint(os.Getppid(), "-", name)))
+// StandardLibrary returns the path of a file of Go's own source, such as "time/time.go".
+func StandardLibrary(t testing.TB, file string) string {
+	t.Helper()
+	root, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
-		return nil, err
+		t.Fatal(err)
 	}
-	if err := syscall.Flock(int(file.Fd()), how); err != nil {
-		file.Close()
-		return nil, err
+	return filepath.Join(strings.TrimSpace(string(root)), "src", file)
+}
+
+// Tool returns the path of the first of some programs that is installed. With none the test is
+// skipped, except in CI, which installs them all.
+func Tool(t testing.TB, names ...string) string {
+	t.Helper()
+	for _, name := range names {
+		if path, err := exec.LookPath(name); err == nil {
+			return path
+		}
 	}
-	return file, nil
+	if os.Getenv("CI") != "" {
+		t.Fatalf("%s is not installed", names[0])
+	}
+	t.Skipf("this test needs %s on the PATH", names[0])
+	return ""
 }

@@ -29,8 +29,9 @@ type Cluster struct {
 	Links   []string // Links[N] is the URL of tap-N
 	Console string
 
-	t  testing.TB
-	up *cluster.Process
+	t       testing.TB
+	up      *cluster.Process
+	metrics sync.Map // whether each metric that was asked for was ever found
 
 	mu     sync.Mutex
 	byHand map[string]*cluster.Process // nodes that the test started from their argv
@@ -128,6 +129,11 @@ func (c *Cluster) cleanUp() {
 		text, _ := os.ReadFile(log)
 		if report := crash.Find(text); report != nil {
 			c.t.Errorf("%s:\n%s", log, report)
+		}
+	}
+	for name, found := range c.metrics.Range {
+		if found == false {
+			c.t.Errorf("no node had the metric %s", name)
 		}
 	}
 	if !c.t.Failed() {

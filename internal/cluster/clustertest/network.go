@@ -9,14 +9,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // Isolated says that the tests have their own network and mounts, which vanish with them.
 var Isolated = os.Getenv("TAPSEAL_ISOLATED") == "1"
 
-// Isolate starts the test binary over in its own network and mounts, if this machine allows that. Call it from TestMain.
+// Isolate starts the test binary over in its own network and mounts, if the long tests are wanted
+// and this machine allows that. Call it from TestMain.
 func Isolate() {
-	if Isolated || os.Geteuid() != 0 {
+	if Isolated || !longtest.On() || os.Geteuid() != 0 {
 		return
 	}
 	argv := []string{"unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
@@ -26,10 +29,16 @@ func Isolate() {
 }
 
 // NeedIsolation skips a test that would change the firewall or the mounts of the machine itself.
+// CI installs the tools, so there a long test that runs as root fails instead.
 func NeedIsolation(t testing.TB) {
 	t.Helper()
-	if !Isolated {
-		t.Skip("needs TAPSEAL_LONG=1, root, unshare, setpriv and nft")
+	const needs = "needs TAPSEAL_LONG=1, root, unshare, setpriv and nft"
+	switch {
+	case Isolated:
+	case longtest.On() && os.Geteuid() == 0 && os.Getenv("CI") != "":
+		t.Fatal(needs)
+	default:
+		t.Skip(needs)
 	}
 }
 
