@@ -1,16 +1,22 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
+	"fmt"
 	"reflect"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
 // txnBytes is a little more than the ledger counts for a transaction.
@@ -145,4 +151,60 @@ func FuzzSignedOffers(f *testing.F) {
 		}
 		w.wantFindings()
 	})
+}
+
+func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, nil)
+	epoch := c.sealed(c.tap("tap-0").serve(5))
+	c.drawThrough(epoch)
+	r := c.replicas["replica-0"]
+	stale, err := r.read(c.ctx)
+	must(t, err)
+	hungUp, cancel := context.WithCancel(c.ctx)
+	cancel()
+
+	var hashes []audit.Hash
+	var calls sync.WaitGroup
+	for call := range 8 {
+		var offers []offer
+		for i := range 4 {
+			blob := fmt.Append(nil, call, i)
+			reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
+			c.Sign(reveal, "vault-0")
+			offers, hashes = append(offers, offer{"vault-0", audit.Marshal(reveal), blob}), append(hashes, reveal.Blob)
+		}
+		if calls.Go(func() { r.submit(hungUp, stale, offers) }); call == 3 {
+			calls.Wait()
+		}
+	}
+	calls.Wait()
+	named := r.local().reveal(epoch, 0)
+	for _, hash := range hashes {
+		if _, err := r.lanes.Blob(c.ctx, epoch, hash); err == nil && (named == nil || hash != named.Blob) {
+			t.Errorf("the blob %s was kept, and will never be judged", hash)
+		}
+	}
+}
+
+func TestAPartyThatUsesUpItsTurnsHoldsUpOnlyItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{audit.Gateway: 2}, nil)
+	links := func(name string, patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(c.ctx, patience)
+		defer cancel()
+		_, err := c.client(name).Pinned("replica-0").Links(ctx)
+		return err
+	}
+	c.eventually("the replica answers", func() bool { return links("gateway-0", time.Minute) == nil })
+	gateways, _ := c.replicas["replica-0"].turns.parties.Load(audit.Gateway)
+	must(t, gateways.(*semaphore.Weighted).Acquire(c.ctx, turnsAtOnce))
+	if links("gateway-1", time.Second) == nil {
+		t.Error("a second key gave the operator more turns")
+	}
+	for _, name := range []string{"vault-0", "checker-0", "office-0", "tap-0"} {
+		c.eventually(name+" is answered", func() bool { return links(name, time.Minute) == nil })
+	}
+	gateways.(*semaphore.Weighted).Release(1)
+	c.eventually("the gateway has its turn", func() bool { return links("gateway-1", time.Minute) == nil })
 }

@@ -49,6 +49,9 @@ type replica struct {
 	stalled  atomic.Uint64 // the epoch whose late reveals have stopped service, or 0
 	counts   counts
 	forks    sync.Map // audit.LaneID to the *audit.Fork not yet reported
+
+	turns     turns
+	revealing sync.Map // a reveal's key to the hash of the blob that is being stored for it
 }
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.

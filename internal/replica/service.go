@@ -44,8 +44,20 @@ type service struct {
 	*replica
 }
 
-// answer runs a call on a book that is current, and says what kind its error is.
+// answer runs a call on a book that is current, in the caller's turn.
 func answer[T any](ctx context.Context, s service, do func(book) (*T, error)) (*T, error) {
+	return answerNow(ctx, s, func(b book) (*T, error) {
+		done, err := s.turns.take(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
+		return do(b)
+	})
+}
+
+// answerNow takes no turn, and is for calls that cost little or mostly wait. It says what kind their error is.
+func answerNow[T any](ctx context.Context, s service, do func(book) (*T, error)) (*T, error) {
 	var reply *T
 	b, err := s.read(ctx)
 	if err == nil {
@@ -71,6 +83,8 @@ func coded(err error) error {
 
 func rejected(err error) error { return fmt.Errorf("%w: %w", ledger.ErrRejected, err) }
 
+var errRival = errors.New("another opening of the challenge is being stored: offer this one again")
+
 var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and a blob for each or for none", ledger.MaxBatch))
 
 func (b book) reply(cursor uint64, facts ...[]byte) *pb.Facts {
@@ -86,7 +100,7 @@ func (s service) hold(ctx context.Context, b book, done func(book) bool) book {
 }
 
 func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
-	return answer(ctx, s, func(b book) (reply *pb.Progress, _ error) {
+	return answerNow(ctx, s, func(b book) (reply *pb.Progress, _ error) {
 		var now time.Duration
 		s.hold(ctx, b, func(b book) bool {
 			p := s.progress(b)
@@ -112,7 +126,7 @@ func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
 }
 
 func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) { return b.reply(0, b.values("amendment/")...), nil })
+	return answerNow(ctx, s, func(b book) (*pb.Facts, error) { return b.reply(0, b.values("amendment/")...), nil })
 }
 
 func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
@@ -144,8 +158,17 @@ func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, e
 	})
 }
 
+// seeThrough is how long a write goes on after its caller has left.
+const seeThrough = 5 * time.Second
+
 // submit writes the offers that the rules admit. A majority holds each blob before a fact names it.
-func (r *replica) submit(ctx context.Context, b book, offers []offer) ([]error, error) {
+//
+// A blob that no fact names takes room and gets no verdict, so a vault must have no way to leave many.
+// A replica stores one at a time for each challenge, and goes on to the fact even if the vault hangs up.
+func (r *replica) submit(caller context.Context, b book, offers []offer) ([]error, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
+	defer cancel()
+	defer context.AfterFunc(caller, func() { time.AfterFunc(seeThrough, cancel) })()
 	var (
 		results  = make([]error, len(offers))
 		facts    = make([]audit.Fact, len(offers))
@@ -156,12 +179,23 @@ func (r *replica) submit(ctx context.Context, b book, offers []offer) ([]error, 
 	)
 	for i, o := range offers {
 		var t *member.Txn
-		if facts[i], t, results[i] = b.admit(o, h); t != nil {
-			admitted, txns = append(admitted, i), append(txns, *t)
-			if reveal, ok := facts[i].(*audit.Reveal); ok {
-				blobs[reveal.Epoch] = append(blobs[reveal.Epoch], o.blob)
-			}
+		if facts[i], t, results[i] = b.admit(o, h); t == nil {
+			continue
 		}
+		if reveal, ok := facts[i].(*audit.Reveal); ok {
+			if storing, taken := r.revealing.LoadOrStore(reveal.Key(), reveal.Blob); !taken {
+				defer r.revealing.Delete(reveal.Key())
+			} else if storing != reveal.Blob {
+				results[i] = errRival
+				continue
+			}
+			if held, ok := r.local().Get(reveal.Key()); ok { // b may be from before a rival finished
+				results[i] = collision(reveal, held)
+				continue
+			}
+			blobs[reveal.Epoch] = append(blobs[reveal.Epoch], o.blob)
+		}
+		admitted, txns = append(admitted, i), append(txns, *t)
 	}
 	for epoch, some := range blobs {
 		if _, err := r.lanes.PutBlobs(ctx, epoch, some...); err != nil {
@@ -222,16 +256,19 @@ func (b book) judging(epoch uint64) error {
 
 // stream answers with something large.
 func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context.Context, book) ([]byte, error)) error {
-	_, err := answer(out.Context(), s, func(b book) (*pb.Empty, error) {
+	data, err := answer(out.Context(), s, func(b book) (*[]byte, error) {
 		data, err := do(out.Context(), b)
-		for chunk := range slices.Chunk(data, chunkSize) {
-			if err == nil {
-				err = out.Send(&pb.Data{Data: chunk})
-			}
-		}
-		return nil, err
+		return &data, err
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	for chunk := range slices.Chunk(*data, chunkSize) {
+		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
+			return coded(err)
+		}
+	}
+	return nil
 }
 
 func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
@@ -257,7 +294,7 @@ func (s service) Reveals(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) 
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+	return answerNow(ctx, s, func(b book) (*pb.Facts, error) {
 		var reveals [][]byte
 		cursor := req.After
 		b = s.hold(ctx, b, func(b book) bool {
@@ -284,8 +321,11 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data,
 		blob, err := s.lanes.Blob(ctx, req.Epoch, audit.Hash(req.Hash))
 		return &pb.Data{Data: blob}, err
 	}
-	if reply, err := fetch(s.local()); err == nil {
-		return reply, nil
+	if done, err := s.turns.take(ctx); err == nil {
+		reply, err := fetch(s.local())
+		if done(); err == nil {
+			return reply, nil
+		}
 	}
 	return answer(ctx, s, fetch)
 }
