@@ -331,8 +331,8 @@ func TestDamageInRecordsThatNobodyElseHasDoesNotStopSealing(t *testing.T) {
 	s.simLane.kill()
 	r := s.replica(A)
 	must(t, r.boot.shelf.Snapshot())
-	_, tree := r.boot.shelf.Lane(s.lane)
-	r.disk.Flip(tree.Files()[0], 0)
+	files, _ := r.disk.List()
+	r.disk.Flip(files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, tile.Suffix) })], 0)
 	s.tending = true
 	s.cluster.run(15 * time.Second)
 	s.reach(C)

@@ -205,7 +205,7 @@ func (s *Store) Close(heads ...audit.Head) error {
 	return b.mark(heads, closing)
 }
 
-// Prune lets each lane's records expire, up to a sealed head. A lane that is closed and wholly
+// Prune lets each lane's records expire, up to the size of a sealed head. A lane that is closed and wholly
 // pruned is forgotten, once its tap's earlier lanes are.
 func (s *Store) Prune(heads ...audit.Head) error {
 	b, err := s.ready()

@@ -65,7 +65,7 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 				s.index(epoch, file, items)
 				continue
 			}
-			if errors.Is(err, errVersion) {
+			if errors.Is(err, errVersion) || disk.Inconclusive(err) {
 				return nil, nil, err
 			}
 			problems = append(problems, err)
@@ -144,7 +144,7 @@ func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
 		if !ok {
 			break
 		}
-		if data, ok := it.read(s.disk); ok {
+		if data, err := it.read(s.disk); err == nil {
 			return data, true
 		}
 		s.Scrub(Pack{epoch, it.pack}) // if this fails, the next scrub tries again
@@ -234,8 +234,8 @@ func (s *Store) Packs() (packs []Pack) {
 // Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its
 // whole blobs move to a new one and the others are forgotten.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
-	if read, err = check(s.disk, p.File); err == nil {
-		return read, false, nil
+	if read, err = check(s.disk, p.File); err == nil || disk.Inconclusive(err) {
+		return read, false, err
 	}
 	s.changing.Lock()
 	defer s.changing.Unlock()
@@ -252,9 +252,12 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 	var whole pack
 	var lost []audit.Hash
 	for _, it := range items {
-		if data, ok := it.read(s.disk); ok {
+		switch data, err := it.read(s.disk); {
+		case err == nil:
 			whole.add(it.hash, data)
-		} else {
+		case disk.Inconclusive(err):
+			return read, true, err
+		default:
 			lost = append(lost, it.hash)
 		}
 	}

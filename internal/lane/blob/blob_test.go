@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/lane/disk"
@@ -123,5 +124,33 @@ func TestChosenBlobsCannotHideFromASummary(t *testing.T) {
 	}
 	if before := s.Summaries()[0]; s.Put(1, cancelling) != nil || s.Summaries()[0] == before {
 		t.Fatalf("a replica that lacks these %d blobs would never copy them", len(cancelling))
+	}
+}
+
+// A starved disk cannot open files to read them, as when the process has too many open.
+type starved struct {
+	disk.Disk
+	now bool
+}
+
+func (d *starved) Read(file string, offset int64, buf []byte) error {
+	if d.now {
+		return syscall.EMFILE
+	}
+	return d.Disk.Read(file, offset, buf)
+}
+
+func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
+	sound, _, file := filled(t)
+	d := &starved{Disk: sound}
+	s, _, _ := Open(d)
+	d.now = true
+	s.Get(1, sha256.Sum256(three[0]))
+	if _, damaged, err := s.Scrub(Pack{1, file}); damaged || err == nil || len(s.List(1)) != 3 {
+		t.Errorf("a scrub returned %v, and left %d blobs", err, len(s.List(1)))
+	}
+	_, _, err := Open(d)
+	if read, _, _ := Check(sound); err == nil || read != 11 {
+		t.Errorf("a start returned %v, and left %d bytes of blobs", err, read)
 	}
 }

@@ -76,12 +76,16 @@ func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error)
 	damaged := fmt.Errorf("the index of %s is damaged", file)
 	var front [header]byte
 	size, err := d.Size(file)
-	if err != nil || d.Read(file, 0, front[:]) != nil || int64(binary.BigEndian.Uint32(front[:])) > size {
-		return 0, nil, damaged
+	if err == nil {
+		err = d.Read(file, 0, front[:])
 	}
-	index := make([]byte, binary.BigEndian.Uint32(front[:]))
-	if len(index) == 0 || d.Read(file, header, index) != nil || disk.Checksum(0, index) != binary.BigEndian.Uint32(front[4:]) {
-		return 0, nil, damaged
+	length := int64(binary.BigEndian.Uint32(front[:]))
+	if err != nil || length == 0 || length > size {
+		return 0, nil, errors.Join(damaged, err)
+	}
+	index := make([]byte, length)
+	if err := d.Read(file, header, index); err != nil || disk.Checksum(0, index) != binary.BigEndian.Uint32(front[4:]) {
+		return 0, nil, errors.Join(damaged, err)
 	}
 	if index[0] != version {
 		return 0, nil, fmt.Errorf("%s was %w", file, errVersion)
@@ -93,17 +97,23 @@ func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error)
 	return p.epoch, p.items, nil
 }
 
-func (it item) read(d disk.Disk) ([]byte, bool) {
+func (it item) read(d disk.Disk) ([]byte, error) {
 	data := make([]byte, it.size)
-	return data, d.Read(it.pack, it.offset, data) == nil && sha256.Sum256(data) == it.hash
+	if err := d.Read(it.pack, it.offset, data); err != nil {
+		return nil, fmt.Errorf("blob %s: %w", it.hash, err)
+	}
+	if sha256.Sum256(data) != it.hash {
+		return nil, fmt.Errorf("blob %s in %s is damaged", it.hash, it.pack)
+	}
+	return data, nil
 }
 
 // check rehashes a pack, and returns the bytes that it read.
 func check(d disk.Disk, file string) (read int64, err error) {
 	_, items, err := readIndex(d, file)
 	for _, it := range items {
-		if _, ok := it.read(d); !ok {
-			return read, fmt.Errorf("blob %s in %s is damaged", it.hash, file)
+		if _, err := it.read(d); err != nil {
+			return read, err
 		}
 		read += int64(it.size)
 	}

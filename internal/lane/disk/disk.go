@@ -31,6 +31,14 @@ type Disk interface {
 	Space() (free, total uint64, err error)
 }
 
+// Inconclusive reports whether a failed read says nothing about the file: the process was out of
+// descriptors or memory, or had no permission. Such a file must not be discarded as damaged,
+// since whatever caused that may be doing the same to every replica.
+func Inconclusive(err error) bool {
+	errno, _ := errors.AsType[unix.Errno](err)
+	return errno == unix.EMFILE || errno == unix.ENFILE || errno == unix.ENOMEM || errors.Is(err, os.ErrPermission)
+}
+
 // ReadFile returns the whole of a file.
 func ReadFile(d Disk, name string) ([]byte, error) {
 	size, err := d.Size(name)

@@ -133,14 +133,10 @@ func (j *journal) fail(err error) error {
 	return j.err
 }
 
-// readJournal returns the entries of a generation's frames, up to the first that is torn, stale or damaged.
+// parseJournal returns the entries of a generation's frames, up to the first that is torn, stale or damaged.
 // Damage thus looks like an old disk, which every start assumes anyway. It is reported if a later frame
 // follows, since that is written only once the one before is synced.
-func readJournal(d disk.Disk, generation uint64) (frames [][]byte, damaged bool) {
-	data, err := disk.ReadFile(d, journalFile(generation))
-	if err != nil {
-		return nil, true
-	}
+func parseJournal(data []byte, generation uint64) (frames [][]byte, damaged bool) {
 	tag := binary.BigEndian.AppendUint64(nil, generation)
 	for len(data) > frameHeader {
 		end := frameHeader + int(binary.BigEndian.Uint32(data[12:]))

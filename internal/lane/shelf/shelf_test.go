@@ -1,10 +1,14 @@
 package shelf
 
 import (
+	"cmp"
+	"errors"
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -165,14 +169,12 @@ func FuzzEntries(f *testing.F) {
 		f.Add(canon.Encode(e.code))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		d := disktest.New()
-		d.Write(journalFile(0), 0, data)
-		readJournal(d, 0)
+		parseJournal(data, 0)
 		entries, err := parseEntries(data)
 		if err != nil {
 			return
 		}
-		s, _, _ := load(d)
+		s, _, _ := load(disktest.New())
 		var again []byte
 		for i := range entries {
 			again = canon.Append(again, entries[i].code)
@@ -213,4 +215,48 @@ func FuzzBatches(f *testing.F) {
 			t.Fatal("the head counts falsely, or the shelf is spent")
 		}
 	})
+}
+
+// A meddler is a disk that lets a test step in before each read and removal.
+type meddler struct {
+	disk.Disk
+	before func(file string) error
+}
+
+func (m meddler) Read(file string, offset int64, buf []byte) error {
+	return cmp.Or(m.before(file), m.Disk.Read(file, offset, buf))
+}
+
+func (m meddler) Remove(file string) error { return cmp.Or(m.before(file), m.Disk.Remove(file)) }
+
+func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
+	d, w := &meddler{disktest.New(), func(string) error { return nil }}, writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	s := open(t, d)
+	if err := w.commit(s, tile.Records+1); err != nil {
+		t.Fatal(err)
+	}
+	s.Mark(w.lane, Marks{Pruned: w.spine.Size}) // so its file holds only expired records, for now
+	fill := sync.OnceValue(func() error { return w.commit(s, tile.Records) })
+	d.before = func(string) error { return fill() }
+	if err := errors.Join(s.Sweep(), fill()); err != nil || len(s.Scan()) > 0 {
+		t.Fatalf("committed records were deleted: %v, %v", s.Scan(), err)
+	}
+}
+
+func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
+	for _, unopened := range []string{snapshotFile, "journal"} {
+		d, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+		if err := w.commit(open(t, d), 2*tile.Records); err != nil {
+			t.Fatal(err)
+		}
+		_, _, err := Open(meddler{d, func(file string) error {
+			if strings.HasPrefix(file, unopened) && !strings.HasSuffix(file, disk.Draft) {
+				return syscall.EMFILE
+			}
+			return nil
+		}}, accord, 4<<10, 1)
+		if state, _ := open(t, d).Lane(w.lane); err == nil || state.Head != *w.head() {
+			t.Errorf("a start that could not open the %s returned %v, and left %d records", unopened, err, state.Head.Size)
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -75,6 +74,9 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 	s = &Shelf{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}, dirty: map[string]bool{}}
 	data, err := disk.ReadFile(d, snapshotFile)
+	if disk.Inconclusive(err) {
+		return nil, nil, err
+	}
 	if end := len(data) - 4; err == nil && (end < 0 || binary.BigEndian.Uint32(data[end:]) != disk.Checksum(0, data[:end])) {
 		err = errors.New("its checksum is wrong")
 	}
@@ -88,8 +90,12 @@ func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 	s.accord = snap.accord
 	frames := [][]byte{snap.entries}
 	for _, generation := range []uint64{snap.generation, snap.generation + 1} {
-		more, damaged := readJournal(d, generation)
-		if frames = append(frames, more...); damaged {
+		data, err := disk.ReadFile(d, journalFile(generation))
+		if disk.Inconclusive(err) {
+			return nil, nil, err
+		}
+		more, damaged := parseJournal(data, generation)
+		if frames = append(frames, more...); damaged || err != nil {
 			problems = append(problems, fmt.Errorf("%s is damaged after %d frames", journalFile(generation), len(more)))
 		}
 	}
@@ -181,6 +187,7 @@ func (s *Shelf) writeSnapshot(generation uint64) error {
 }
 
 // Sweep retires the lanes that it can, and deletes the files that hold only expired records.
+// It goes by the mark, which only rises, and so spares every file that an append may yet write to.
 func (s *Shelf) Sweep() error {
 	files, err := s.disk.List() // first, so that a file made from now on is not taken for a stray
 	if err != nil {
@@ -190,22 +197,21 @@ func (s *Shelf) Sweep() error {
 	for _, last := range s.Retired() {
 		next[last.Tap] = last.Number
 	}
-	needed := map[string]bool{}
+	pruned := map[audit.LaneID]uint64{} // of the lanes that are not gone
 	for _, id := range s.Lanes() {
-		state, tree := s.Lane(id)
-		if state.Gone() && id.Number == next[id.Tap]+1 {
+		if state, _ := s.Lane(id); !state.Gone() {
+			pruned[id] = state.Pruned
+		} else if id.Number == next[id.Tap]+1 {
 			next[id.Tap]++
 			s.Retire(id)
-		}
-		for _, file := range tree.Files() {
-			needed[file] = true
 		}
 	}
 	if err := s.Sync(); err != nil {
 		return err
 	}
 	for _, file := range files {
-		if strings.HasSuffix(file, tile.Suffix) && !needed[file] {
+		id, end, isTiles := tile.Span(file)
+		if below, kept := pruned[id]; isTiles && (!kept || end <= below) {
 			if err := s.disk.Remove(file); err != nil {
 				return s.journal.fail(err)
 			}

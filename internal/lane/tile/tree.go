@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/disk"
@@ -109,14 +111,18 @@ func (t *Tree) Save() (files []string, err error) {
 	return files, nil
 }
 
-// Files returns the names of the files that hold the tree.
-func (t *Tree) Files() (names []string) {
-	for n, end := t.Full(); n < end; n += PerFile - n%PerFile {
-		file, _ := t.place(n)
-		names = append(names, file)
+// Span returns the lane to which a file of tiles belongs, and the index after the last record that it can hold.
+func Span(file string) (lane audit.LaneID, end uint64, ok bool) {
+	m := fileName.FindStringSubmatch(file)
+	if m == nil {
+		return lane, 0, false
 	}
-	return names
+	number, _ := strconv.ParseUint(m[2], 10, 64)
+	place, _ := strconv.ParseUint(m[3], 10, 64)
+	return audit.LaneID{Tap: m[1], Number: number}, (place + 1) * PerFile * Records, true
 }
+
+var fileName = regexp.MustCompile(`^(.+)\.(\d+)\.(\d+)\` + Suffix + `$`)
 
 func (t *Tree) place(n uint64) (file string, offset int64) {
 	return fmt.Sprintf("%s.%d.%08d%s", t.lane.Tap, t.lane.Number, n/PerFile, Suffix), int64(n%PerFile) * int64(Bytes)
