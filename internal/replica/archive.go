@@ -23,7 +23,7 @@ import (
 //  2. Archive: with its bundle on a majority, its facts give way to its summary. Its openings go.
 //  3. Forget: after the receipt window its records expire, and its seal is left to the bundle.
 
-// linger is how long a seal outlasts its records, so that every running replica reads what to prune.
+// linger is how long a seal outlasts its records, so that every running replica reads which lanes it closed.
 const linger = 5 * time.Second
 
 // finished reports whether an epoch may be frozen, given how long it has had all its verdicts.
@@ -93,17 +93,30 @@ func (b book) forget() (txns []member.Txn) {
 	return txns
 }
 
-// heads returns the last head of each lane that is in the seals after one epoch and up to another.
-func (b book) heads(after, through uint64, closedOnly bool) []audit.Head {
-	heads := map[audit.LaneID]audit.Head{}
-	for epoch := max(after, b.forgotten()) + 1; epoch <= through; epoch++ {
+// closes returns the heads at which the seals after an epoch closed lanes.
+func (b book) closes(after uint64) (heads []audit.Head) {
+	for epoch := max(after, b.forgotten()) + 1; epoch <= b.sealed(); epoch++ {
 		for _, e := range b.seal(epoch).Cut {
-			if e.Closed || !closedOnly {
-				heads[e.Head.Lane] = e.Head
+			if e.Closed {
+				heads = append(heads, e.Head)
 			}
 		}
 	}
-	return slices.Collect(maps.Values(heads))
+	return heads
+}
+
+// expiries returns how far each lane expires with the epochs after one and up to another, as heads with
+// only a size. It reads none of their seals: an epoch archived late is forgotten as soon as it expires.
+func (b book) expiries(after, through uint64) (heads []audit.Head) {
+	for _, e := range b.seal(through + 1).Cut {
+		heads = append(heads, audit.Head{Lane: e.Head.Lane, Size: e.FromSize})
+	}
+	for e := range b.Range("closed/", "") {
+		if cl := new(closing); b.note(e.Key, cl) && after < cl.epoch && cl.epoch <= through {
+			heads = append(heads, audit.Head{Lane: laneOf(e.Key), Size: cl.size})
+		}
+	}
+	return heads
 }
 
 // judge returns the steward's duty of settling missed deadlines, making findings from votes, and freezing.
@@ -200,20 +213,19 @@ func (r *replica) published(ctx context.Context, b book, epoch uint64) (*audit.P
 func (r *replica) tidy() duty {
 	var closed, pruned, dropped uint64
 	return func(_ context.Context, b book) error {
-		if heads := b.heads(closed, b.sealed(), true); len(heads) > 0 {
+		if heads := b.closes(closed); len(heads) > 0 {
 			if err := r.lanes.Close(heads...); err != nil {
 				return err
 			}
 		}
 		closed = b.sealed()
-		expired := b.expired(0)
-		if heads := b.heads(pruned, expired, false); len(heads) > 0 {
+		if expired := b.expired(0); expired > pruned {
 			moment.At("prune")
-			if err := r.lanes.Prune(heads...); err != nil {
+			if err := r.lanes.Prune(b.expiries(pruned, expired)...); err != nil {
 				return err
 			}
+			pruned = expired
 		}
-		pruned = expired
 		if archived := b.archived(); archived > dropped {
 			if err := r.lanes.DropBlobs(archived); err != nil {
 				return err

@@ -329,6 +329,28 @@ func TestRecordsExpireOnlyWhenArchivedAndPastTheWindow(t *testing.T) {
 	expect(1) // epoch 3's bundle will need epoch 2's seal
 }
 
+// With hourly epochs and a window of an hour, every epoch is archived this late.
+func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
+	w := newWorld(t, 2)
+	open, closed := w.open("tap-0"), w.open("tap-1")
+	w.lanes[closed].add(3)
+	w.kill(closed)
+	w.pass(10 * time.Second)
+	for range 2 {
+		w.revealAll(w.drawn())
+	}
+	w.skip(2 * time.Hour)
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		w.voteAll(epoch, audit.Replayed, 0, 1, 2)
+		w.archive(epoch)
+	}
+	w.commit(w.book().forget()...)
+	b, want := w.book(), []audit.Head{{Lane: open, Size: 2}, {Lane: closed, Size: 6}}
+	if got := b.expiries(0, b.expired(0)); b.seal(1) != nil || !slices.Equal(got, want) {
+		t.Fatalf("with epoch %d forgotten, these expire: %v", b.forgotten(), got)
+	}
+}
+
 func TestRememberedCountsAgreeWithFreshOnes(t *testing.T) {
 	w, cs := newWorld(t, 1), counts{byEpoch: map[uint64]*count{}}
 	epoch := w.drawn()

@@ -62,7 +62,7 @@ func (s *schedule) learn(r *simReplica, view *member.View) {
 		r.before = s.now - r.sighted
 	}
 	r.sighted = s.now
-	for _, head := range b.heads(was.sealed(), b.sealed(), true) {
+	for _, head := range b.closes(was.sealed()) {
 		c := r.copyOf(head.Lane)
 		c.size, c.fenced, c.closed = head.Size, true, true
 	}
