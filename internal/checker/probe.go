@@ -30,6 +30,11 @@ const (
 	probeTimeout = 10 * time.Second
 	probeTokens  = 16
 	probeBytes   = 1 << 20 // of a response
+
+	// A checker that is cut off from the replicas goes on probing. It keeps only
+	// so much for them, and ordinary receipts cannot crowd out a bypass.
+	keptReceipts = 256
+	keptBypasses = 16 * keptReceipts
 )
 
 // A prober asks each link for an answer at random times, as any client might, to see
@@ -41,6 +46,8 @@ type prober struct {
 	sent   *prometheus.CounterVec
 	links  atomic.Pointer[[]ledger.Link] // as last heard
 	heard  atomic.Bool                   // the ledger answered when last asked
+
+	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
 
 func newProber(self *node.Self, l *ledger.Client) *prober {
@@ -101,7 +108,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	found, release := x.examine(a, link.Tap)
 	if found == unreceipted {
 		// The tap may have been given a key or an address that this checker has yet to hear of.
-		if !p.insist(ctx, func() error { _, err := p.ledger.Amendments(ctx); return err }) {
+		if !p.insist(ctx, keptBypasses, func() error { _, err := p.ledger.Amendments(ctx); return err }) {
 			return
 		}
 		a = p.self.Accord()
@@ -122,11 +129,11 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	switch {
 	case found == receipted:
 		// A copy of the tap's key would sign as well, so ask whether the lane bears the receipt out.
-		p.insist(ctx, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
+		p.insist(ctx, keptReceipts, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
-		p.insist(ctx, report)
+		p.insist(ctx, keptBypasses, report)
 	case link.Gap:
 		fact.Outcome = audit.ProbeDark
 		report() // only ever counted, so not worth keeping through an outage
@@ -143,14 +150,15 @@ func blame(link string) audit.ProbeOutcome {
 }
 
 // insist keeps evidence until the ledger has taken it, and reports whether it did.
-func (p *prober) insist(ctx context.Context, do func() error) bool {
-	for ctx.Err() == nil {
-		if err := do(); !errors.Is(err, ledger.ErrUnavailable) {
+// If most probes are waiting for the ledger already, it tries only once.
+func (p *prober) insist(ctx context.Context, most int64, do func() error) bool {
+	keep := p.waiting.Add(1) <= most
+	defer p.waiting.Add(-1)
+	for {
+		if err := do(); !errors.Is(err, ledger.ErrUnavailable) || !keep || !node.Sleep(ctx, time.Second) {
 			return err == nil
 		}
-		node.Sleep(ctx, time.Second)
 	}
-	return false
 }
 
 var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -155,6 +156,19 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 				t.Errorf("the probe says %s, want %s", got, c.want)
 			}
 		})
+	}
+}
+
+func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
+	p, away := new(prober), func() error { return ledger.ErrUnavailable }
+	var ended atomic.Int64
+	for range 3 * keptReceipts {
+		go func() { p.insist(t.Context(), keptReceipts, away); ended.Add(1) }()
+	}
+	nodetest.Eventually(t, "the surplus to be dropped", func() bool { return ended.Load() == 2*keptReceipts })
+	answers := []error{ledger.ErrUnavailable, nil}
+	if !p.insist(t.Context(), keptBypasses, func() (err error) { err, answers = answers[0], answers[1:]; return err }) {
+		t.Error("receipts crowded out a bypass")
 	}
 }
 
