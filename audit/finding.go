@@ -79,11 +79,15 @@ func (*Finding) kind() string { return "finding" }
 
 // Key is also the finding's stable name.
 func (f *Finding) Key() string {
-	number := f.Epoch
+	return fmt.Sprintf("finding/%s/%s/%010d", f.Cause, f.Subject, f.Number())
+}
+
+// Number tells apart the findings of one cause and subject: it is the lane's, or else the epoch's.
+func (f *Finding) Number() uint64 {
 	if f.Cause <= LaneForked || f.Cause == BypassUnproven {
-		number = f.Lane
+		return f.Lane
 	}
-	return fmt.Sprintf("finding/%s/%s/%010d", f.Cause, f.Subject, number)
+	return f.Epoch
 }
 
 func (f *Finding) body(c *canon.Coder) {

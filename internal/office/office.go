@@ -43,7 +43,7 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	if last != nil {
 		o.accept(last)
 	}
-	o.report(errors.New("waiting for the replicas"))
+	o.trouble.Store(new(errors.New("waiting for the replicas")))
 	self.SetReady(func() error { return *o.trouble.Load() })
 	for name, epoch := range map[string]*atomic.Uint64{"published": &o.published, "accepted": &o.accepted, "drawn": &o.drawn} {
 		self.Gauge("office_"+name+"_epoch", "The last epoch that the office knows to be "+name+".", func() float64 { return float64(epoch.Load()) })
@@ -56,7 +56,12 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	return g.Wait()
 }
 
-func (o *office) report(err error) { o.trouble.Store(&err) }
+// report notes why a step failed, or nil. Only accepting a root ends an alarm, and not some lesser trouble.
+func (o *office) report(err error) {
+	if o.alarm() == nil || errors.Is(err, errRewritten) {
+		o.trouble.Store(&err)
+	}
+}
 
 // alarm returns an error while the office refuses to draw because history was rewritten.
 func (o *office) alarm() error {
@@ -87,9 +92,7 @@ func (o *office) step(ctx context.Context) error {
 	if status.Published < accepted {
 		return fmt.Errorf("%w: it accepted epoch %d, and they have published only %d", errRewritten, accepted, status.Published)
 	}
-	if o.alarm() == nil {
-		o.report(nil)
-	}
+	o.report(nil)
 	o.drawn.Store(status.Drawn)
 	epoch := max(accepted+1, status.Drawn) // further on only if the disk is older than the office's draws
 	if status.Drawn < accepted {
@@ -118,7 +121,6 @@ func (o *office) step(ctx context.Context) error {
 		return err
 	}
 	o.accept(seal)
-	o.report(nil)
 	moment.At("accept")
 	return o.draw(ctx, seal)
 }
@@ -126,6 +128,7 @@ func (o *office) step(ctx context.Context) error {
 func (o *office) accept(seal *audit.Seal) {
 	o.last = seal
 	o.accepted.Store(seal.Epoch)
+	o.trouble.Store(new(error))
 }
 
 // extends checks that seal is the last accepted one over again, or follows it. The epochs between

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
@@ -51,6 +52,19 @@ func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 		if err := extends(a, c.last, between, c.seal); (err == nil) != c.ok {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
+	o := new(office)
+	o.accept(new(audit.Seal))
+	o.report(errRewritten)
+	o.report(ledger.ErrUnavailable)
+	if o.report(nil); o.alarm() == nil {
+		t.Error("replicas that rewrote history ended the alarm by going away and coming back")
+	}
+	if o.accept(new(audit.Seal)); o.alarm() != nil {
+		t.Error("the alarm outlasts a root that extends the last")
 	}
 }
 

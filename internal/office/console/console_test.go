@@ -98,15 +98,18 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		standing, attention string
 		edit                func(*world)
 	}{
-		"all is well":              {"compliant", "", func(*world) {}},
-		"an epoch being checked":   {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
-		"an outage":                {"compliant", "", func(w *world) { w.find(audit.TapSilent, "tap-1", 1, day); w.find(audit.TapReturned, "tap-1", 1, day) }},
-		"a dissent":                {"compliant", "checker-2 disagreed", func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }},
-		"a mismatch long ago":      {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
-		"one mismatch":             {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
-		"one missed reveal":        {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = audit.Verdicts{Challenges: 1, Missed: 1} }},
-		"a bypass":                 {"not-compliant", "around tap-9", func(w *world) { w.find(audit.Bypassed, "tap-9", 1, day) }},
-		"a bypass, and now blind":  {"not-compliant", "around tap-9", func(w *world) { w.read = w.read.Add(-time.Minute); w.find(audit.Bypassed, "tap-9", 1, day) }},
+		"all is well":             {"compliant", "", func(*world) {}},
+		"an epoch being checked":  {"compliant", "", func(w *world) { unfinish(&w.epochs[999]) }},
+		"an outage":               {"compliant", "", func(w *world) { w.find(audit.TapSilent, "tap-1", 1, day); w.find(audit.TapReturned, "tap-1", 1, day) }},
+		"a dissent":               {"compliant", "checker-2 disagreed", func(w *world) { w.find(audit.Dissented, "checker-2", 0, day) }},
+		"a mismatch long ago":     {"compliant", "Before this period: 1 violation", func(w *world) { w.epochs[0].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"one mismatch":            {"not-compliant", "did not match", func(w *world) { w.epochs[500].ByByte = audit.Verdicts{Challenges: 1, Mismatch: 1} }},
+		"one missed reveal":       {"not-compliant", "did not show", func(w *world) { w.epochs[500].ByRequest = audit.Verdicts{Challenges: 1, Missed: 1} }},
+		"a bypass":                {"not-compliant", "around tap-9", func(w *world) { w.find(audit.Bypassed, "tap-9", 1, day) }},
+		"a bypass, and now blind": {"not-compliant", "around tap-9", func(w *world) { w.read = w.read.Add(-time.Minute); w.find(audit.Bypassed, "tap-9", 1, day) }},
+		"a mismatch, then a clock that is behind": {"not-compliant", "did not match", func(w *world) {
+			w.epochs[400].ByByte, w.epochs[500].Time = audit.Verdicts{Challenges: 1, Mismatch: 1}, time.Unix(0, 0)
+		}},
 		"no epochs":                {"unconfirmed", "", func(w *world) { w.epochs = nil }},
 		"the ledger never read":    {"unconfirmed", "not yet been able", func(w *world) { *w = world{} }},
 		"the ledger out of reach":  {"unconfirmed", "not been able to read", func(w *world) { w.read = w.read.Add(-time.Minute) }},
@@ -161,6 +164,20 @@ func TestEveryCauseHasAPageAndAReport(t *testing.T) {
 			if page := c.do("GET", prefix+f.ID, ""); page.Code != http.StatusOK || !strings.Contains(page.Body.String(), f.Title) {
 				t.Errorf("%s%s: status %d", prefix, f.ID, page.Code)
 			}
+		}
+	}
+}
+
+func TestEachConcealmentOnALaneThatWasNeverOpenedHasItsOwnReport(t *testing.T) {
+	w := newWorld(1)
+	for lane := range uint64(2) { // both in epoch 1
+		w.find(audit.ReceiptMissing, "tap-0", lane, time.Hour)
+		w.findings[lane].Lack.Head = nil
+	}
+	c := w.console(t, Options{})
+	for lane := range 2 {
+		if r := get[Report](t, c, fmt.Sprint("/findings/receipt-missing/tap-0/", lane)); !strings.Contains(r.Detail, fmt.Sprint("lane ", lane)) {
+			t.Errorf("the report on lane %d says %q", lane, r.Detail)
 		}
 	}
 }

@@ -43,13 +43,10 @@ type Bound struct {
 
 // bounds counts every challenge that is not a match as a failure.
 func bounds(epochs []*audit.Summary, confidences ...float64) []Bound {
-	half := func(population uint64, v audit.Verdicts) audit.Sampled {
-		return audit.Sampled{Population: population, Samples: uint64(v.Challenges), Failures: uint64(v.Challenges - v.Match)}
-	}
 	var requests, bytes []audit.Sampled
 	for _, e := range epochs {
-		requests = append(requests, half(e.Totals.Exchanges, e.ByRequest))
-		bytes = append(bytes, half(e.Totals.Bytes, e.ByByte))
+		requests = append(requests, e.Sampled(audit.ByRequest))
+		bytes = append(bytes, e.Sampled(audit.ByByte))
 	}
 	all := make([]Bound, len(confidences))
 	for i, c := range confidences {

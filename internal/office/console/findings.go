@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -115,7 +114,7 @@ func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding
 	var all []*Finding
 	settled := map[audit.LaneID]string{}
 	for _, r := range recorded {
-		f := newFinding(r.Cause.String(), r.Subject, cmp.Or(r.Lane, r.Epoch))
+		f := newFinding(r.Cause.String(), r.Subject, r.Number())
 		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
 		if lane := (audit.LaneID{Tap: r.Subject, Number: r.Lane}); f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
 			settled[lane] = f.ID
@@ -260,7 +259,7 @@ func statements(f *audit.Finding) (all []Statement) {
 		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Release.Index, l.Release.Lane, l.Release.Root)
 		if l.Head != nil {
 			says(l.Head.Signed, "Lane %s has the root %s, under which that record is another one, with the digest %s.", l.Head.Lane, l.Head.Root, l.Record.Digest)
-		} else {
+		} else if l.Closing != nil { // with neither, the lane was never opened
 			seal := &l.Closing.Seal
 			says(seal.Signed, "Epoch %d closed that lane at %s.", seal.Epoch, count(seal.Entry(l.Release.Lane).Head.Size, "record"))
 		}

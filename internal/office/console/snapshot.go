@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -86,9 +85,12 @@ func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
 	return s.epochs[n-1], nil
 }
 
-// since returns the epochs that ended after t.
+// since returns the epochs from the first that ended after t. Their times need not rise, as replicas' clocks differ.
 func (s *snapshot) since(t time.Time) []*audit.Summary {
-	return s.epochs[sort.Search(len(s.epochs), func(i int) bool { return s.epochs[i].Time.After(t) }):]
+	if i := slices.IndexFunc(s.epochs, func(e *audit.Summary) bool { return e.Time.After(t) }); i >= 0 {
+		return s.epochs[i:]
+	}
+	return nil
 }
 
 // A Replica is what one replica says when it is asked directly.
