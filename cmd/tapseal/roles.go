@@ -29,6 +29,7 @@ type roleFlags struct {
 	Capacity int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
 	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
+	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
 	Replayer bool     `help:"With a checker's key: run one of that checker's replayers."`
 	Bare     bool     `help:"With a tap's key: serve the model on its link with no audit."`
 	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Gateway or bare server: hold each stream to this speed."`
@@ -64,7 +65,7 @@ func (f roleFlags) runRole(ctx context.Context, self *node.Self) error {
 	case role == audit.Replica:
 		return replica.Run(ctx, self)
 	case role == audit.Checker:
-		return checker.Run(ctx, self, checker.Options{Vote: cheats.Vote})
+		return checker.Run(ctx, self, checker.Options{Vote: cheats.Vote, Probes: f.Probes})
 	case role == audit.Office:
 		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, TLS: publicTLS})
 	default:

@@ -43,6 +43,9 @@ const (
 type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
 	Vote func(audit.Vote) audit.Vote
+
+	// Probes names a file of the requests to probe the links with. Without one, they are made up.
+	Probes string
 }
 
 type checker struct {
@@ -71,7 +74,11 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		votes:    make(chan *audit.Vote, ledger.MaxBatch),
 	}
 	c.measure()
-	probes := newProber(self, c.ledger)
+	disguises, err := readDisguises(o.Probes)
+	if err != nil {
+		return err
+	}
+	probes := newProber(self, c.ledger, disguises)
 	self.SetReady(func() error {
 		if c.pool.slots.Load() == 0 {
 			return errors.New("no replayer is connected: start one with this checker's key")

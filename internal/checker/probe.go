@@ -40,21 +40,22 @@ const (
 // A prober asks each link for an answer at random times, as any client might, to see
 // whether output can be had around the tap.
 type prober struct {
-	self   *node.Self
-	ledger *ledger.Client
-	client *http.Client
-	sent   *prometheus.CounterVec
-	links  atomic.Pointer[[]ledger.Link] // as last heard
-	heard  atomic.Bool                   // the ledger answered when last asked
+	self      *node.Self
+	ledger    *ledger.Client
+	client    *http.Client
+	disguises []disguise
+	sent      *prometheus.CounterVec
+	links     atomic.Pointer[[]ledger.Link] // as last heard
+	heard     atomic.Bool                   // the ledger answered when last asked
 
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
 
-func newProber(self *node.Self, l *ledger.Client) *prober {
+func newProber(self *node.Self, l *ledger.Client, disguises []disguise) *prober {
 	p := &prober{
-		self: self, ledger: l,
+		self: self, ledger: l, disguises: disguises,
 		// A kept connection would go on reaching the tap after something else took its address.
-		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}},
+		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment}},
 		sent:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
 	}
 	self.Metrics.MustRegister(p.sent)
@@ -104,7 +105,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	if !ok {
 		return
 	}
-	x := send(ctx, p.client, tap.Public, probeRequest(a))
+	x := send(ctx, p.client, tap.Public, pick(p.disguises, a))
 	found, release := x.examine(a, link.Tap)
 	if found == unreceipted {
 		// The tap may have been given a key or an address that this checker has yet to hear of.
@@ -161,37 +162,22 @@ func (p *prober) insist(ctx context.Context, most int64, do func() error) bool {
 	}
 }
 
-var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple
-	water river city bread train letter garden winter music history price plan recipe meeting question answer`)
-
-// probeRequest returns a small request that differs every time, so that no old receipt fits it.
-func probeRequest(a *audit.Accord) []byte {
-	words := make([]string, 16+rand.N(16))
-	for i := range words {
-		words[i] = probeWords[rand.N(len(probeWords))]
-	}
-	body, _ := json.Marshal(map[string]any{ // cannot fail
-		"model":      a.Models[rand.N(len(a.Models))].Name,
-		"messages":   []map[string]string{{"role": "user", "content": strings.Join(words, " ")}},
-		"max_tokens": 1 + rand.N(min(probeTokens, a.Policy.MaxTokens)),
-	})
-	return body
-}
-
 // A probing is a request to a link, and the whole response if one came.
 type probing struct {
 	request, response []byte
 	receipt           string
 }
 
-func send(ctx context.Context, client *http.Client, link string, request []byte) probing {
-	nothing := probing{request: request}
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+"/v1/chat/completions", bytes.NewReader(request))
+func send(ctx context.Context, client *http.Client, link string, d disguise) probing {
+	nothing := probing{request: d.Body}
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+"/v1/chat/completions", bytes.NewReader(d.Body))
 	if err != nil {
 		return nothing
 	}
 	r.Header.Set("Content-Type", "application/json")
-	r.Header.Set("Authorization", "Bearer "+cryptorand.Text())
+	for name, value := range d.Headers {
+		r.Header.Set(name, value)
+	}
 	response, err := client.Do(r)
 	if err != nil {
 		return nothing
@@ -201,7 +187,7 @@ func send(ctx context.Context, client *http.Client, link string, request []byte)
 	if err != nil {
 		return nothing
 	}
-	return probing{request, body, response.Header.Get(openai.ReceiptHeader)}
+	return probing{d.Body, body, response.Header.Get(openai.ReceiptHeader)}
 }
 
 // A sighting is what a probe found.

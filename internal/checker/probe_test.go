@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -75,7 +77,7 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"a made-up receipt":           {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
 		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
 		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
-		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", probeRequest(b.Accord), "hello") })},
+		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", pick(nil, b.Accord).Body, "hello") })},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			request, _ := io.ReadAll(r.Body)
@@ -85,11 +87,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if name == "a timeout" {
 			client.Timeout = 50 * time.Millisecond
 		}
-		if got, _ := send(t.Context(), client, server.URL, probeRequest(b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
+		if got, _ := send(t.Context(), client, server.URL, pick(nil, b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
 			t.Errorf("%s counts as %q, want %q", name, got, c.want)
 		}
 		server.Close()
-		if got, _ := send(t.Context(), client, server.URL, probeRequest(b.Accord)).examine(b.Accord, "tap-0"); got != dark {
+		if got, _ := send(t.Context(), client, server.URL, pick(nil, b.Accord)).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
 	}
@@ -139,7 +141,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			defer stripper.Close()
 
 			self := nodes.Self("checker-0")
-			p := newProber(self, ledger.New(self))
+			p := newProber(self, ledger.New(self), nil)
 			path := p.client.Transport.(*http.Transport)
 			path.Proxy = nil
 			path.DialContext = func(context.Context, string, string) (net.Conn, error) {
@@ -172,9 +174,41 @@ func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
 	}
 }
 
+func TestADisguisedProbeCatchesABypassThatServesOnlyCustomers(t *testing.T) {
+	const body = `{"model":"nano", "messages":[{"role":"user","content":"` + marker + `"}]}`
+	b := newBench(t)
+	bypass := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if got, _ := io.ReadAll(r.Body); string(got) == body && r.UserAgent() == "OpenAI/Python" && r.Header.Get("Authorization") == "Bearer paid" {
+			io.WriteString(w, completion)
+		}
+	}))
+	defer bypass.Close()
+	read := func(content string) ([]disguise, error) {
+		name := filepath.Join(t.TempDir(), "probes")
+		if err := os.WriteFile(name, []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return readDisguises(name)
+	}
+	customer, err := read(`{"headers": {"User-Agent": "OpenAI/Python", "Authorization": "Bearer paid"}, "body": ` + body + "}\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, disguises := range map[sighting][]disguise{dark: nil, unreceipted: customer} {
+		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pick(disguises, b.Accord)).examine(b.Accord, "tap-0"); got != want {
+			t.Errorf("with %d disguises the probe found %q, want %q", len(disguises), got, want)
+		}
+	}
+	for _, bad := range []string{"", body, `{"body": {"stream":true,` + body[1:] + "}"} {
+		if _, err := read(bad); err == nil || strings.Contains(err.Error(), marker) {
+			t.Errorf("%q: %v", bad, err)
+		}
+	}
+}
+
 func FuzzProbeResponse(f *testing.F) {
 	b := newBench(f)
-	request := probeRequest(b.Accord)
+	request := pick(nil, b.Accord).Body
 	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
 	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
 		if got, _ := (probing{request, response, receipt}).examine(b.Accord, "tap-0"); got == receipted {
