@@ -63,7 +63,22 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 	if !ed25519.Verify(a.Operator[:], canon.Append(a.Domain("agreement"), m.proposal), m.Agreement[:]) {
 		return nil, errors.New("the operator did not sign this amendment")
 	}
-	next, err := NewAccord(m.Terms)
+	next, err := a.successor(m.Terms)
+	if err != nil {
+		return nil, err
+	}
+	next.id, next.amendment, next.previous = a.id, m, a
+	return next, nil
+}
+
+// CheckChange reports why no amendment could put t in the place of a's terms, if that is so.
+func (a *Accord) CheckChange(t Terms) error {
+	_, err := a.successor(t)
+	return err
+}
+
+func (a *Accord) successor(t Terms) (*Accord, error) {
+	next, err := NewAccord(t)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +99,6 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 	if replaced > 1 {
 		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it")
 	}
-	next.id, next.amendment, next.previous = a.id, m, a
 	return next, nil
 }
 

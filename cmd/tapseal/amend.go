@@ -73,8 +73,11 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	if m.Terms, err = accord.LoadTerms(c.Terms); err != nil {
 		return err
 	}
-	if _, err := audit.NewAccord(m.Terms); err != nil {
+	if err := a.CheckChange(m.Terms); err != nil {
 		return fmt.Errorf("%s: %w", c.Terms, err)
+	}
+	if len(accord.Changes(a.Terms, m.Terms)) == 0 {
+		return fmt.Errorf("%s changes nothing: edit it first", c.Terms)
 	}
 	if err := review(a, m, status); err != nil {
 		return err

@@ -73,7 +73,7 @@ func (c verifyCmd) Run() error {
 	var finding audit.Finding
 	if audit.Unmarshal(data, &finding) == nil {
 		if err := finding.Verify(a); err != nil {
-			return verificationError{fmt.Errorf("%s is not sound evidence: %w", c.File, err)}
+			return verificationError{fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err)}
 		}
 		fmt.Printf("The evidence for this finding of %s about %s is sound:\n%s\n", finding.Kind(), finding.Subject, finding.Detail())
 		return nil
@@ -83,7 +83,7 @@ func (c verifyCmd) Run() error {
 		err = bundle.Verify(a)
 	}
 	if err != nil {
-		return verificationError{fmt.Errorf("%s is not sound evidence: %w", c.File, err)}
+		return verificationError{fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err)}
 	}
 	seal, counts := &bundle.Published.Seal, outcomes(&bundle)
 	fmt.Printf("The evidence for epoch %d of %q is sound.\n", seal.Epoch, a.Name)

@@ -86,7 +86,11 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 		shown = abridge(rows)
 	}
 	err = printRows(c.outputFlags, shown, "RECEIPTS\tSTATUS\tEPOCH\tFIRST LINE\tDETAIL", func(r receiptRow) string {
-		return fmt.Sprintf("%d\t%s\t%d\t%d\t%s", 1+r.alike, r.Status, r.Epoch, r.Line, r.Detail)
+		epoch := "-"
+		if r.Epoch > 0 {
+			epoch = fmt.Sprint(r.Epoch)
+		}
+		return fmt.Sprintf("%d\t%s\t%s\t%d\t%s", 1+r.alike, r.Status, epoch, r.Line, r.Detail)
 	})
 	if err == nil && bad > 0 {
 		err = verificationError{fmt.Errorf("%d of %d receipts are missing or invalid", bad, len(rows))}

@@ -21,7 +21,7 @@ import (
 // A Public is what a party hands over for one of its keys, as NAME.pub.
 type Public struct {
 	Key  audit.Key `toml:"key"`
-	Draw audit.Key `toml:"draw,omitempty"` // the office's
+	Draw audit.Key `toml:"draw,omitzero"` // the office's
 }
 
 // openingName names the files of the checkers' opening key: opening.pub and opening.age.

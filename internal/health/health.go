@@ -46,7 +46,7 @@ type Line struct {
 var advice = map[audit.Role]map[State]string{
 	audit.Replica: {
 		Down:     "start it, with an empty data folder if its disk is lost, before any other replica restarts",
-		NotReady: "it catches up by itself once the other replicas run; never run genesis again",
+		NotReady: "it catches up once the other replicas run, and its /readyz says what it waits for; never run genesis again",
 	},
 	audit.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let repair finish before another stops",
@@ -59,7 +59,7 @@ var advice = map[audit.Role]map[State]string{
 	},
 	audit.Checker: {
 		Down:     "start it; verdicts go on while two checkers work",
-		NotReady: "start a replayer for it",
+		NotReady: "start a replayer for it, and check that it reaches the replicas",
 		Behind:   "add replayers, and look for errors in its log",
 	},
 	audit.Office: {
@@ -85,6 +85,9 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 				line.State, line.Detail = progress.of(n)
 			}
 			line.Advice = advice[n.Role][line.State]
+			if err != nil && n.Role == audit.Checker && line.State == NotReady {
+				line.Advice = "it waits for the replicas"
+			}
 			lines[i] = line
 		})
 	}

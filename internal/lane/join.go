@@ -13,7 +13,7 @@ import (
 
 var (
 	errTooFew    = errors.New("waiting for all other replicas, or for a majority that has caught up")
-	errNoGenesis = errors.New("no replica has the cluster's genesis: restore one of their folders, since starting afresh would rewrite history")
+	errNoGenesis = errors.New("no replica holds a genesis, and starting afresh would rewrite history")
 )
 
 // join makes one attempt to catch up, after which the boot is ready. It trusts nothing on this disk

@@ -267,6 +267,13 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	file, _ := c.editTerms(func(t *audit.Terms) { t.Policy.Samples = 2 })
 	proposal, desk := filepath.Join(t.TempDir(), "proposal"), string(c.desk)
 	wantFailure(t, 2, "at the earliest", "accord", "propose", file, "--from=2", "--out", proposal, "--dir", desk)
+	for want, edit := range map[string]func(*audit.Terms){
+		"changes nothing":         func(*audit.Terms) {},
+		"may not change max_body": func(t *audit.Terms) { t.Policy.MaxBody-- },
+	} {
+		hopeless, _ := c.editTerms(edit)
+		wantFailure(t, 2, want, "accord", "propose", hopeless, "--from=1000", "--out", proposal, "--dir", desk)
+	}
 	clustertest.Must(t, "accord", "propose", file, "--from=1000", "--out", proposal, "--dir", desk)
 
 	if shown := c.accord("enact", proposal); !strings.Contains(shown.Stdout, "- samples = 20\n+ samples = 2\n") {

@@ -100,7 +100,7 @@ func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 	c.Resume("office-0")
 
 	c.Kill("replica-0", "replica-1")
-	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "start every replica that is down") {
+	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "start every replica that is down") || strings.Contains(result.Stdout, "replayer") {
 		t.Errorf("with no majority: %+v", result)
 	}
 }

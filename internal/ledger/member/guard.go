@@ -31,7 +31,7 @@ const (
 	stallLimit = 3 * time.Second
 )
 
-var errNoGenesis = errors.New("no replica holds a genesis: create the cluster if it is new, or else restore a replica's data folder")
+var errNoGenesis = errors.New(`no replica holds a genesis: run "tapseal genesis" if the accord is new, and otherwise bring back the replicas' own disks, not older copies`)
 
 // guard returns true once the member's file and memory hold all that it may have promised, and
 // false if ctx ends first.

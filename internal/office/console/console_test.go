@@ -123,7 +123,7 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		c.edit(w)
 		console := w.console(t, Options{})
 		o := get[Overview](t, console, "/overview")
-		if o.Standing != c.standing || (len(o.Attention) == 0) != (c.attention == "") || c.attention != "" && !strings.Contains(o.Attention[0].Text, c.attention) {
+		if o.Standing != c.standing || o.Attention == nil || (len(o.Attention) == 0) != (c.attention == "") || c.attention != "" && !strings.Contains(o.Attention[0].Text, c.attention) {
 			t.Errorf("%s: %s, with %+v", name, o.Standing, o.Attention)
 		}
 		if page := console.do("GET", "/", "").Body.String(); !strings.Contains(page, labels[c.standing].Text) {

@@ -104,7 +104,7 @@ func (q *query) overview() (any, error) {
 		Epochs: newEpochs(newestFirst(s.epochs[max(len(s.epochs)-8, 0):])),
 		Links:  q.links(p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
-	o.Attention = slices.Concat([]Item{}, q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))
+	o.Attention = append([]Item{}, slices.Concat(q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))...) // never null
 	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
 	o.Standing, o.Because = standing(o, findings)
 	return o, nil
