@@ -127,11 +127,8 @@ func (p *Policy) code(c *canon.Coder) {
 
 // codeDuration codes nanoseconds.
 func codeDuration(c *canon.Coder, d *time.Duration) {
-	ns := uint64(*d)
-	if c.U64(&ns); c.Reading() {
-		*d = time.Duration(ns)
-		c.Require(*d >= 0, "negative duration")
-	}
+	canon.I64(c, d)
+	c.Require(*d >= 0, "negative duration")
 }
 
 var (

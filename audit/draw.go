@@ -176,7 +176,8 @@ func (s Sample) Holds(r *Record) bool {
 func (s Sample) Piece(r *Record, leaves []Leaf) int {
 	end := r.Totals.Bytes - uint64(r.Size)
 	for i, l := range leaves {
-		if end += uint64(l.Size); s.Position < end {
+		end += uint64(l.Size)
+		if s.Position < end {
 			return i
 		}
 	}

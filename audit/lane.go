@@ -1,9 +1,9 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/tapseal/tapseal/internal/canon"
 )
@@ -18,15 +18,7 @@ func (id LaneID) String() string { return fmt.Sprintf("%s/%d", id.Tap, id.Number
 
 // Compare orders lanes by tap name, then number.
 func (id LaneID) Compare(other LaneID) int {
-	switch {
-	case id.Tap != other.Tap:
-		return strings.Compare(id.Tap, other.Tap)
-	case id.Number < other.Number:
-		return -1
-	case id.Number > other.Number:
-		return 1
-	}
-	return 0
+	return cmp.Or(cmp.Compare(id.Tap, other.Tap), cmp.Compare(id.Number, other.Number))
 }
 
 func (id *LaneID) code(c *canon.Coder) {
@@ -51,11 +43,11 @@ type LaneClaim struct {
 
 func (*LaneClaim) kind() string             { return "lane" }
 func (l *LaneClaim) Key() string            { return fmt.Sprintf("lane/%s/%010d", l.Lane.Tap, l.Lane.Number) }
-func (o *LaneClaim) Verify(a *Accord) error { return o.Lane.checkWriter(a, o) }
+func (l *LaneClaim) Verify(a *Accord) error { return l.Lane.checkWriter(a, l) }
 
-func (o *LaneClaim) body(c *canon.Coder) {
-	o.Lane.code(c)
-	o.Nonce.code(c)
+func (l *LaneClaim) body(c *canon.Coder) {
+	l.Lane.code(c)
+	l.Nonce.code(c)
 }
 
 // An Ending says how an exchange ended, and so who ended it.

@@ -78,9 +78,9 @@ func (s *Summary) body(c *canon.Coder) {
 
 // codeTime codes milliseconds since 1970, as a signed number.
 func codeTime(c *canon.Coder, t *time.Time) {
-	ms := uint64(t.UnixMilli())
-	if c.U64(&ms); c.Reading() {
-		*t = time.UnixMilli(int64(ms)).UTC()
+	ms := t.UnixMilli()
+	if canon.I64(c, &ms); c.Reading() {
+		*t = time.UnixMilli(ms).UTC()
 	}
 }
 

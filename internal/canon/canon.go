@@ -100,6 +100,14 @@ func (c *Coder) U64(v *uint64) {
 	}
 }
 
+// I64 codes eight bytes, in two's complement.
+func I64[T ~int64](c *Coder, v *T) {
+	u := uint64(*v)
+	if c.U64(&u); c.reading {
+		*v = T(u)
+	}
+}
+
 // Bool codes one byte, 0 or 1.
 func (c *Coder) Bool(v *bool) {
 	var b uint8
@@ -118,6 +126,17 @@ func (c *Coder) Bytes(v *[]byte) {
 		*v = c.take(int(n))
 	} else {
 		c.buf = append(c.buf, *v...)
+	}
+}
+
+// Nested codes, as Bytes, a value that has an encoding of its own.
+func (c *Coder) Nested(marshal func() []byte, unmarshal func([]byte) error) {
+	var data []byte
+	if !c.reading {
+		data = marshal()
+	}
+	if c.Bytes(&data); c.reading {
+		c.Require(unmarshal(data) == nil, "a nested value is malformed")
 	}
 }
 

@@ -142,7 +142,10 @@ func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challeng
 		if err != nil {
 			return challenge{}, err
 		}
-		c.epochs = append(slices.Delete(c.epochs, 0, len(c.epochs)/keptEpochs), drawn)
+		if len(c.epochs) == keptEpochs {
+			c.epochs = slices.Delete(c.epochs, 0, 1)
+		}
+		c.epochs = append(c.epochs, drawn)
 		i = len(c.epochs) - 1
 	}
 	drawn := c.epochs[i]
@@ -235,7 +238,8 @@ func persist[T any](ctx context.Context, c *checker, do func() (T, error)) (none
 		if err == nil || ctx.Err() != nil || errors.Is(err, ledger.ErrFrozen) {
 			return value, err == nil
 		}
-		if c.fault(err); errors.Is(err, ledger.ErrRejected) {
+		c.fault(err)
+		if errors.Is(err, ledger.ErrRejected) {
 			break
 		}
 		node.Sleep(ctx, pause)

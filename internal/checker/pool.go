@@ -98,7 +98,8 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 			p.busy.Add(1)
 			report := runOn(stream, o.data)
 			p.busy.Add(-1)
-			if o.answer <- report; report == nil {
+			o.answer <- report
+			if report == nil {
 				return errSlotLost
 			}
 		case <-ctx.Done():

@@ -43,7 +43,7 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
 	case errors.Is(err, shelf.ErrMisfit):
 		return nil, err
-	case b.note(err) != nil:
+	case b.noteDamage(err) != nil:
 		return &pb.Ack{Status: pb.Ack_LATER}, nil
 	case b.forked(out.Fork):
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
@@ -76,7 +76,8 @@ func (b *boot) forked(f *audit.Fork) bool {
 // second sees the first: the writer hears that the peer's old ack is void, or the peer copies the write.
 func (b *boot) settle() (boots []uint64, err error) {
 	id := b.id.Load()
-	if boots = b.shelf.Notes().Boots; id != 0 && boots[b.me] != id {
+	boots = b.shelf.Notes().Boots
+	if id != 0 && boots[b.me] != id {
 		return nil, b.end(fmt.Errorf("boot %d is over: another replica has heard of a later one", id))
 	}
 	return boots, b.shelf.Sync()
@@ -112,7 +113,7 @@ func (b *boot) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err er
 	default:
 		err = errors.New("an unknown question")
 	}
-	return a, b.note(err)
+	return a, b.noteDamage(err)
 }
 
 // learn merges a list of boot ids, and returns those known before.
@@ -143,6 +144,7 @@ func checkID(id audit.LaneID) error {
 	return audit.Unmarshal(audit.Marshal(&audit.Head{Lane: id}), new(audit.Head))
 }
 
+// extract answers a Copy. It also tries the asker's own head against this replica's, to find a fork.
 func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
 	room := b.excerpt
 	for _, item := range q.Items {
@@ -155,9 +157,10 @@ func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
 			b.offer(theirs, shelf.Excerpt{})
 		}
 		p, err := b.shelf.Extract(head, item.From, room)
-		b.note(err) // the excerpt is empty, and the asker turns to another replica
+		b.noteDamage(err) // the excerpt is empty, and the asker turns to another replica
 		a.Excerpts = append(a.Excerpts, wireExcerpt(p))
-		if room -= uint64(len(p.Records) / audit.RecordSize); room == 0 {
+		room -= uint64(len(p.Records) / audit.RecordSize)
+		if room == 0 {
 			break
 		}
 	}

@@ -24,7 +24,8 @@ func (b *boot) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error
 		if slices.ContainsFunc(replies, func(r reply) bool { return r.Pruned }) {
 			return ErrDropped
 		}
-		if blobs = blobs[n:]; err != nil || len(blobs) == 0 {
+		blobs = blobs[n:]
+		if err != nil || len(blobs) == 0 {
 			return err
 		}
 	}
@@ -39,7 +40,8 @@ func (b *boot) keepBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 		return nil
 	}
 	err := b.storeBlobs(q.Epoch, q.Blobs)
-	if a.Pruned = errors.Is(err, ErrDropped); a.Pruned {
+	if errors.Is(err, ErrDropped) {
+		a.Pruned = true
 		return nil
 	}
 	return err
@@ -122,6 +124,7 @@ func (b *boot) fillBlobs(ctx context.Context, from reply, urgent picker) error {
 	return nil
 }
 
+// A picker chooses, of the permanent blobs that a replica lacks, those to copy now.
 type picker func([]audit.Hash) []audit.Hash
 
 // aFew picks enough for one round of upkeep, so that years of blobs never hold up the lanes.
@@ -166,7 +169,8 @@ func (b *boot) lacking(epoch uint64, hashes []audit.Hash) []audit.Hash {
 
 func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
 	for before := len(hashes) + 1; ; before = len(hashes) {
-		switch hashes = b.lacking(epoch, hashes); len(hashes) {
+		hashes = b.lacking(epoch, hashes)
+		switch len(hashes) {
 		case 0:
 			return nil
 		case before:

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -43,13 +44,13 @@ type setting struct {
 
 type counts struct{ batches, records, copied, mended atomic.Uint64 }
 
-// A boot is one life of a replica's lanes: from opening the disk until a crash, or until
+// A boot is one run of a replica's lanes: from opening the disk until a crash, or until
 // something happens after which the disk cannot be vouched for. It is safe for concurrent use.
 type boot struct {
 	*setting
 	shelf *shelf.Shelf
 	blobs *blob.Store
-	life  uint64
+	life  uint64 // random, so that others can tell that it restarted before it has a boot id
 
 	id   atomic.Uint64 // its boot id; zero until it has caught up
 	full atomic.Bool
@@ -82,14 +83,15 @@ func (s *setting) open(random uint64) (*boot, error) {
 		return nil, err
 	}
 	for _, damage := range b.shelf.Scan() {
-		b.note(damage)
+		b.noteDamage(damage)
 	}
 	budget := int64(startCheck)
 	for _, pack := range b.blobs.Packs() {
 		if pack.Epoch == Permanent && budget < 0 {
 			break
 		}
-		if read := b.scrubPack(pack); pack.Epoch == Permanent {
+		read := b.scrubPack(pack)
+		if pack.Epoch == Permanent {
 			budget -= read
 		}
 	}
@@ -104,8 +106,8 @@ func (b *boot) end(why error) error {
 	return why
 }
 
-// note remembers the damage that err reports, if it does, and returns err.
-func (b *boot) note(err error) error {
+// noteDamage remembers the damage that err reports, if it does, and returns err.
+func (b *boot) noteDamage(err error) error {
 	if damage, ok := errors.AsType[tile.Damage](err); ok {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -123,10 +125,7 @@ func (b *boot) damage() []tile.Damage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(b.damaged), func(x, y tile.Damage) int {
-		if x.Lane != y.Lane {
-			return x.Lane.Compare(y.Lane)
-		}
-		return int(y.Tile - x.Tile)
+		return cmp.Or(x.Lane.Compare(y.Lane), cmp.Compare(y.Tile, x.Tile))
 	})
 }
 
@@ -139,13 +138,16 @@ func (b *boot) age(d time.Duration) {
 	}
 }
 
+// hear ends a writer's silence. It keeps nothing about a lane that no replica has asked about, since a tap can name any.
 func (b *boot) hear(id audit.LaneID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.heard[id] = b.awake
+	if _, watched := b.heard[id]; watched {
+		b.heard[id] = b.awake
+	}
 }
 
-// silence returns for how long a writer has not spoken. Of one that never has, it counts from the first call.
+// silence returns for how long a writer has not spoken, counting from the first call.
 func (b *boot) silence(id audit.LaneID) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -161,7 +163,8 @@ func (b *boot) measure() error {
 	if err != nil {
 		return err
 	}
-	if full := free < min(reserve, total/8); b.full.Swap(full) != full && full {
+	full := free < min(reserve, total/8)
+	if was := b.full.Swap(full); full && !was {
 		b.log.Error("taking no more records or blobs", "problem", errFull, "free", free)
 	}
 	return nil
@@ -211,20 +214,21 @@ func (b *boot) drop(through uint64) error {
 	return b.blobs.Drop(through)
 }
 
-// scrub rehashes everything once. It reports the bytes of each step to pace, and stops if that returns false.
-func (b *boot) scrub(pace func(bytes int64) bool) {
+// scrub rehashes everything once. It reports the bytes of each step to throttle, and stops if that returns false.
+func (b *boot) scrub(throttle func(bytes int64) bool) {
 	b.shelf.Snapshot() // replaces the snapshot and the journal, rot and all; a failure ends the boot
 	for _, id := range b.shelf.Lanes() {
 		_, tree := b.shelf.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {
 			_, tree := b.shelf.Lane(id) // afresh, or pruning would look like damage
-			if b.note(tree.Verify(n)); !pace(int64(tile.Bytes)) {
+			b.noteDamage(tree.Verify(n))
+			if !throttle(int64(tile.Bytes)) {
 				return
 			}
 		}
 	}
 	for _, pack := range b.blobs.Packs() {
-		if !pace(b.scrubPack(pack)) {
+		if !throttle(b.scrubPack(pack)) {
 			return
 		}
 	}

@@ -90,6 +90,7 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	}
 }
 
+// count returns how many replies say h of an item.
 func count(replies []reply, item int, h pb.Holding) (n int) {
 	for _, r := range replies {
 		if item < len(r.Holdings) && r.Holdings[item] == h {
@@ -118,6 +119,7 @@ func (b *boot) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Durat
 	return silent, nil
 }
 
+// surveyMajority returns a majority's reports on the lanes, each with one for every edge.
 func (b *boot) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
 	q := new(pb.Survey)
 	for _, e := range edges {

@@ -468,3 +468,13 @@ func TestAWipedReplicaServesBeforeItHasBundlesThatAreSafeWithoutIt(t *testing.T)
 	s.wait()
 	s.want(has(A), "A should have copied it in the background")
 }
+
+func TestATapCannotFillMemoryWithMadeUpLanes(t *testing.T) {
+	s := newScript(t, 3)
+	b := s.replica(A).boot
+	before := len(b.heard)
+	for n := range uint64(100) {
+		b.take("tap-0", &pb.Batch{Head: audit.Marshal(&audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 10 + n}})})
+	}
+	s.want(b.ready() && len(b.heard) == before, "the replica remembers them")
+}

@@ -89,7 +89,8 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 		if own, _ := b.shelf.Lane(head.Lane); head.Size > own.Head.Size && head.Verify(b.accord()) != nil {
 			continue
 		}
-		if holdings[i], have[i] = b.offer(head, shelf.Excerpt{}); holdings[i] == pb.Holding_LACKING && have[i] < head.Size {
+		holdings[i], have[i] = b.offer(head, shelf.Excerpt{})
+		if holdings[i] == pb.Holding_LACKING && have[i] < head.Size {
 			wanted = append(wanted, i)
 		}
 	}
@@ -106,21 +107,24 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 		var again []int
 		for j, p := range r.Excerpts {
 			i, had := wanted[j], have[wanted[j]]
-			if holdings[i], have[i] = b.offer(heads[i], parseExcerpt(p)); holdings[i] == pb.Holding_LACKING && have[i] > had {
+			holdings[i], have[i] = b.offer(heads[i], parseExcerpt(p))
+			if holdings[i] == pb.Holding_LACKING && have[i] > had {
 				again = append(again, i)
 			}
 			b.counts.copied.Add(uint64(len(p.Records) / audit.RecordSize))
 		}
-		if wanted = append(again, wanted[len(r.Excerpts):]...); b.shelf.Sync() != nil {
+		wanted = append(again, wanted[len(r.Excerpts):]...)
+		if b.shelf.Sync() != nil {
 			break
 		}
 	}
 	return holdings
 }
 
+// offer hands the shelf a head from another replica, and acts on any damage or fork that this shows.
 func (b *boot) offer(head *audit.Head, p shelf.Excerpt) (_ pb.Holding, have uint64) {
 	out, err := b.shelf.Offer(head, p)
-	b.note(err)
+	b.noteDamage(err)
 	b.forked(out.Fork)
 	switch {
 	case out.Held:

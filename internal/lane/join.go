@@ -41,7 +41,8 @@ func (b *boot) join(ctx context.Context) error {
 		return err
 	}
 	for _, r := range sources {
-		if b.learn(r.Boots); len(r.Prior) != b.replicas || r.Prior[b.me] >= id {
+		b.learn(r.Boots)
+		if len(r.Prior) != b.replicas || r.Prior[b.me] >= id {
 			return fmt.Errorf("boot id %d is taken", id)
 		}
 	}
@@ -73,7 +74,8 @@ var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Invento
 func (b *boot) findSources(ctx context.Context) ([]reply, error) {
 	var all, verified []reply
 	for r := range b.ask(ctx, b.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, briefly) {
-		if all = append(all, r); r.Verified {
+		all = append(all, r)
+		if r.Verified {
 			verified = append(verified, r)
 		}
 		if b.isMajority(len(verified)) {

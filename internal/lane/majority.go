@@ -65,7 +65,8 @@ func (b *boot) majority(ctx context.Context, q *pb.Question, patience time.Durat
 				continue
 			}
 			all = append(all, r)
-			if valid = current(all); b.isMajority(len(valid)) && (enough == nil || enough(valid)) {
+			valid = current(all)
+			if b.isMajority(len(valid)) && (enough == nil || enough(valid)) {
 				return valid, nil
 			}
 		}

@@ -17,7 +17,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"count an answer from an old boot", "majority.go", "r.Boots[r.from] < latest[r.from]", "false"},
 		{"reply before the sync", "answer.go", "return boots, b.shelf.Sync()", "return boots, nil"},
 		{"acknowledge before catching up", "answer.go", "if !b.ready() {", "if false {"},
-		{"catch up from any majority", "join.go", "all = append(all, r); r.Verified {", "all = append(all, r); true {"},
+		{"catch up from any majority", "join.go", "if r.Verified {", "if true {"},
 		{"count oneself when catching up", "join.go", "b.isMajority(len(verified))", "b.isMajority(len(verified) + 1)"},
 		{"register no boot id", "answer.go", "a.Prior = b.learn(q.Hello.Boots)", "a.Prior = b.learn(nil)"},
 		{"copy no blobs", "fill.go", "return b.fillBlobs(", "if !b.ready() {\nreturn nil\n}\nreturn b.fillBlobs("},

@@ -10,13 +10,6 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// A Proof is a record, and its inclusion path to the head that it was asked for under.
-type Proof struct {
-	Index  uint64
-	Record audit.Record
-	Path   []audit.Hash
-}
-
 // A query names one record under a head: by its index, or as the holder of the k-th exchange or byte.
 type query struct {
 	head *audit.Head
@@ -52,7 +45,7 @@ func (q query) names(index uint64, r *audit.Record) bool {
 }
 
 // verify checks an excerpt of one record against the signed head, so no damage can become a wrong answer.
-func (q query) verify(p shelf.Excerpt) (Proof, error) {
+func (q query) verify(p shelf.Excerpt) (audit.Proof, error) {
 	record, err := audit.ParseRecord(p.Records)
 	if err == nil && !q.names(p.From, &record) {
 		err = errors.New("it is another record than was asked for")
@@ -60,17 +53,17 @@ func (q query) verify(p shelf.Excerpt) (Proof, error) {
 	if err == nil {
 		err = audit.CheckPath(audit.LeafHash(p.Records), p.From, q.head.Size, p.Proof, q.head.Root)
 	}
-	return Proof{p.From, record, p.Proof}, err
+	return audit.Proof{Index: p.From, Record: record, Path: p.Proof}, err
 }
 
 // prove answers a query from this replica's records, or else from another's.
-func (b *boot) prove(ctx context.Context, q query) (Proof, error) {
+func (b *boot) prove(ctx context.Context, q query) (audit.Proof, error) {
 	if err := q.check(); err != nil {
-		return Proof{}, err
+		return audit.Proof{}, err
 	}
 	p, err := b.lookUp(q)
-	if errors.Is(b.note(err), ErrPruned) || errors.Is(err, ErrFenced) {
-		return Proof{}, err
+	if errors.Is(b.noteDamage(err), ErrPruned) || errors.Is(err, ErrFenced) {
+		return audit.Proof{}, err
 	}
 	if proof, err := q.verify(p); err == nil {
 		return proof, nil
@@ -78,7 +71,7 @@ func (b *boot) prove(ctx context.Context, q query) (Proof, error) {
 	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: audit.Marshal(q.head), By: q.by, K: q.k}}}
 	for r := range b.ask(ctx, b.others(), question, briefly) {
 		if r.Pruned {
-			return Proof{}, ErrPruned
+			return audit.Proof{}, ErrPruned
 		}
 		for _, p := range r.Excerpts {
 			if proof, err := q.verify(parseExcerpt(p)); err == nil {
@@ -86,7 +79,7 @@ func (b *boot) prove(ctx context.Context, q query) (Proof, error) {
 			}
 		}
 	}
-	return Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
+	return audit.Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
 }
 
 // lookUp answers a query from this replica's records, unverified.
@@ -100,7 +93,8 @@ func (b *boot) lookUp(q query) (p shelf.Excerpt, err error) {
 	case q.head.Size > tree.Size():
 		return p, errors.New("this replica lags")
 	}
-	if p.From = q.k; q.by != pb.Prove_INDEX {
+	p.From = q.k
+	if q.by != pb.Prove_INDEX {
 		if p.From, err = tree.Search(q.head.Size, func(r *audit.Record) bool { return q.counted(r.Totals) > q.k }); err != nil {
 			return p, err
 		}
@@ -127,7 +121,8 @@ func (b *boot) lendProof(question *pb.Prove, a *pb.Answer) error {
 		return err
 	}
 	p, err := b.lookUp(query{head, question.By, question.K})
-	if a.Pruned = errors.Is(err, ErrPruned); a.Pruned {
+	if errors.Is(err, ErrPruned) {
+		a.Pruned = true
 		return nil
 	}
 	a.Excerpts = []*pb.Excerpt{wireExcerpt(p)}

@@ -120,7 +120,7 @@ func (s *Store) live(ctx context.Context) error {
 	})
 	repeat(tick, b.snapshot)
 	repeat(tick, func() error { s.follow(ctx, b); return nil })
-	repeat(scrubEvery, func() error { b.scrub(pace(ctx, scrubRate)); return nil })
+	repeat(scrubEvery, func() error { b.scrub(throttle(ctx, scrubRate)); return nil })
 	workers.Wait()
 	s.boot.Store(nil)
 	return b.end(context.Cause(ctx))
@@ -148,11 +148,12 @@ func (s *Store) follow(ctx context.Context, b *boot) {
 	}
 }
 
-// pace returns a function that holds its caller to some bytes a second, and reports whether to go on.
-func pace(ctx context.Context, rate int64) func(bytes int64) bool {
+// throttle returns a function that holds its caller to some bytes a second, and reports whether to go on.
+func throttle(ctx context.Context, rate int64) func(bytes int64) bool {
 	var owed time.Duration
 	return func(bytes int64) bool {
-		if owed += time.Duration(bytes) * time.Second / time.Duration(rate); owed > tick/5 {
+		owed += time.Duration(bytes) * time.Second / time.Duration(rate)
+		if owed > tick/5 {
 			node.Sleep(ctx, owed)
 			owed = 0
 		}
@@ -186,7 +187,7 @@ func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 }
 
 // Silence returns, for each lane, a time for which every one of a majority has not heard from its writer.
-// A replica counts only time for which it was running and caught up, and since it first heard of the lane.
+// A replica counts only time for which it was running and caught up, and since it was first asked about the lane.
 func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
 	b, err := s.ready()
 	if err != nil {
@@ -220,24 +221,22 @@ func pruning(h *audit.Head) shelf.Marks { return shelf.Marks{Pruned: h.Size} }
 
 // Record returns the record at an index, proved against head. If this replica lags or is damaged,
 // it comes from another. An expired record gives ErrPruned.
-func (s *Store) Record(ctx context.Context, head audit.Head, index uint64) (Proof, error) {
+func (s *Store) Record(ctx context.Context, head audit.Head, index uint64) (audit.Proof, error) {
 	return s.prove(ctx, query{&head, pb.Prove_INDEX, index})
 }
 
-// FindExchange is like Record, for the lane's k-th exchange with output, counted from 0.
-func (s *Store) FindExchange(ctx context.Context, head audit.Head, k uint64) (Proof, error) {
+// Find is like Record, for the record that holds the lane's k-th exchange with output or k-th byte, counted from 0.
+func (s *Store) Find(ctx context.Context, head audit.Head, by audit.Basis, k uint64) (audit.Proof, error) {
+	if by == audit.ByByte {
+		return s.prove(ctx, query{&head, pb.Prove_BYTE, k})
+	}
 	return s.prove(ctx, query{&head, pb.Prove_EXCHANGE, k})
 }
 
-// FindByte is like Record, for the frame that holds the lane's k-th byte of output, counted from 0.
-func (s *Store) FindByte(ctx context.Context, head audit.Head, k uint64) (Proof, error) {
-	return s.prove(ctx, query{&head, pb.Prove_BYTE, k})
-}
-
-func (s *Store) prove(ctx context.Context, q query) (Proof, error) {
+func (s *Store) prove(ctx context.Context, q query) (audit.Proof, error) {
 	b, err := s.ready()
 	if err != nil {
-		return Proof{}, err
+		return audit.Proof{}, err
 	}
 	return b.prove(ctx, q)
 }

@@ -122,9 +122,9 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 		want, s := h.records[i], r.stores[i%3]
 		p, err := s.Record(t.Context(), head, uint64(i))
 		if want.Size > 0 && want.Kind == audit.FrameRecord {
-			p, err = s.FindByte(t.Context(), head, want.Totals.Bytes-uint64(want.Size))
+			p, err = s.Find(t.Context(), head, audit.ByByte, want.Totals.Bytes-uint64(want.Size))
 		} else if want.Size > 0 {
-			p, err = s.FindExchange(t.Context(), head, want.Totals.Exchanges-1)
+			p, err = s.Find(t.Context(), head, audit.ByRequest, want.Totals.Exchanges-1)
 		}
 		must(t, err)
 		if p.Index != uint64(i) || p.Record != want {

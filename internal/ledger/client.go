@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,7 +106,8 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		case <-another.C:
 			for range n {
 				i := next
-				if next = (next + 1) % n; !busy[i] {
+				next = (next + 1) % n
+				if !busy[i] {
 					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", c.replicas[i])
 					asked++
 					go ask(i)
@@ -120,7 +122,8 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 				return a.value, refusal
 			}
 			busy[a.replica] = false
-			if errs[a.replica] = fmt.Errorf("%s: %s", c.replicas[a.replica], status.Convert(a.err).Message()); n == 1 {
+			errs[a.replica] = fmt.Errorf("%s: %s", c.replicas[a.replica], status.Convert(a.err).Message())
+			if n == 1 {
 				return none, unavailable(caller, errs)
 			}
 		case <-ctx.Done():
@@ -144,7 +147,8 @@ func watch(ctx context.Context, r replicapb.ReplicaClient, alive *atomic.Pointer
 		case <-time.After(checkEvery):
 			check, cancel := context.WithTimeout(ctx, checkEvery)
 			_, err := r.Status(check, &replicapb.StatusRequest{})
-			if cancel(); ctx.Err() != nil {
+			cancel()
+			if ctx.Err() != nil {
 				return
 			}
 			if err == nil {
@@ -184,22 +188,20 @@ func final(err error) error {
 func insist[T any](ctx context.Context, do func() (T, error)) (T, error) {
 	for {
 		value, err := do()
-		if !errors.Is(err, ErrUnavailable) {
+		if !errors.Is(err, ErrUnavailable) || !node.Sleep(ctx, retryPause) {
 			return value, err
-		}
-		select {
-		case <-ctx.Done():
-			return value, err
-		case <-time.After(retryPause):
 		}
 	}
 }
 
-// verified parses and verifies facts of one kind.
-func verified[T any, F interface {
+// A fact is a pointer to a T that is an audit.Fact.
+type fact[T any] interface {
 	*T
 	audit.Fact
-}](ctx context.Context, c *Client, r replicapb.ReplicaClient, reply *replicapb.Facts) ([]T, error) {
+}
+
+// verified parses and verifies facts of one kind.
+func verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.ReplicaClient, reply *replicapb.Facts) ([]T, error) {
 	a, err := c.accord(ctx, r, reply.Amendments)
 	if err != nil {
 		return nil, err
@@ -267,7 +269,7 @@ func Adopt(self *node.Self, amendments [][]byte) (*audit.Accord, error) {
 // Amendments brings self's accord up to date, and returns all its amendments.
 func (c *Client) Amendments(ctx context.Context) ([]audit.Amendment, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Amendment, error) {
-		a, err := c.accord(ctx, r, ^uint64(0))
+		a, err := c.accord(ctx, r, math.MaxUint64)
 		if err != nil {
 			return nil, err
 		}

@@ -170,12 +170,7 @@ func (ch *Challenges) check(a *audit.Accord) (err error) {
 
 func codeProofs(proofs *[]audit.Proof) func(*canon.Coder) {
 	return func(c *canon.Coder) {
-		canon.List(c, proofs, func(p *audit.Proof, c *canon.Coder) {
-			data := p.Marshal()
-			if c.Bytes(&data); c.Reading() {
-				c.Require(p.Unmarshal(data) == nil, "not a proof")
-			}
-		})
+		canon.List(c, proofs, func(p *audit.Proof, c *canon.Coder) { c.Nested(p.Marshal, p.Unmarshal) })
 	}
 }
 
@@ -191,12 +186,11 @@ func ParseProofs(data []byte) (proofs []audit.Proof, err error) {
 // Epochs returns the summaries of up to limit published epochs, starting at from. A limit of 0 means all.
 // The summary of an archived epoch never changes, so it need be fetched only once.
 func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Summary, error) {
-	const page = 1024
 	var all []audit.Summary
-	for after := max(from, 1) - 1; ; after += page {
-		cursor := &replicapb.Cursor{After: after, Limit: page}
+	for after := max(from, 1) - 1; ; after += MaxBatch {
+		cursor := &replicapb.Cursor{After: after, Limit: MaxBatch}
 		if limit > 0 {
-			cursor.Limit = uint32(min(page, limit-len(all)))
+			cursor.Limit = uint32(min(MaxBatch, limit-len(all)))
 		}
 		some, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Summary, error) {
 			reply, err := r.Epochs(ctx, cursor)
@@ -214,7 +208,8 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 		if err != nil {
 			return nil, err
 		}
-		if all = append(all, some...); len(some) < page || len(all) == limit {
+		all = append(all, some...)
+		if len(some) < MaxBatch || len(all) == limit {
 			return all, nil
 		}
 	}

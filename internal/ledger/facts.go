@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -23,9 +24,9 @@ const maxBatchBytes = 8 << 20
 // has taken it, now or before, or else ErrConflict, ErrFrozen or ErrRejected.
 func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, error) {
 	var results []error
-	for len(results) < len(facts) {
+	for chunk := range slices.Chunk(facts, MaxBatch) {
 		batch := new(replicapb.Submission)
-		for _, f := range facts[len(results):min(len(results)+MaxBatch, len(facts))] {
+		for _, f := range chunk {
 			batch.Facts = append(batch.Facts, audit.Marshal(f))
 		}
 		some, err := c.submit(ctx, batch)
@@ -76,7 +77,8 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 	for len(results) < len(openings) {
 		batch, size := new(replicapb.Submission), 0
 		for i, o := range openings[len(results):] {
-			if size += len(o.Blob); i == MaxBatch || i > 0 && size > maxBatchBytes {
+			size += len(o.Blob)
+			if i == MaxBatch || i > 0 && size > maxBatchBytes {
 				break
 			}
 			reveal := &audit.Reveal{Epoch: epoch, Index: o.Index, Blob: sha256.Sum256(o.Blob)}
@@ -134,7 +136,8 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 		if err != nil {
 			return nil, err
 		}
-		if q.after = p.cursor; len(p.facts) > 0 {
+		q.after = p.cursor
+		if len(p.facts) > 0 {
 			return p.facts, nil
 		}
 	}
@@ -148,7 +151,8 @@ func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.F
 		if err != nil {
 			return nil, 0, err
 		}
-		if findings, after = append(findings, p.facts...), p.cursor; len(p.facts) == 0 {
+		findings, after = append(findings, p.facts...), p.cursor
+		if len(p.facts) == 0 {
 			return findings, after, nil
 		}
 	}
@@ -162,10 +166,8 @@ type page[T any] struct {
 
 type listing func(replicapb.ReplicaClient, context.Context, *replicapb.Cursor, ...grpc.CallOption) (*replicapb.Facts, error)
 
-func fetch[T any, F interface {
-	*T
-	audit.Fact
-}](ctx context.Context, c *Client, list listing, after uint64) (page[T], error) {
+// fetch returns the page of a listing that follows a cursor.
+func fetch[T any, F fact[T]](ctx context.Context, c *Client, list listing, after uint64) (page[T], error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[T], error) {
 		reply, err := list(r, ctx, &replicapb.Cursor{After: after})
 		if err != nil {

@@ -79,14 +79,14 @@ func collision(f audit.Fact, held member.Entry) error {
 	return nil
 }
 
-func (b book) admitLane(o *audit.LaneClaim) (*member.Txn, error) {
-	if next := b.latestLane(o.Lane.Tap) + 1; o.Lane.Number != next {
-		return nil, fmt.Errorf("the next lane of %s is %d", o.Lane.Tap, next)
+func (b book) admitLane(claim *audit.LaneClaim) (*member.Txn, error) {
+	if next := b.latestLane(claim.Lane.Tap) + 1; claim.Lane.Number != next {
+		return nil, fmt.Errorf("the next lane of %s is %d", claim.Lane.Tap, next)
 	}
-	if share := max(2, maxLanes/len(b.accord.Names(audit.Tap))); b.Count("open/"+o.Lane.Tap+"/") >= share {
-		return nil, fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", o.Lane.Tap, share)
+	if share := max(2, maxLanes/len(b.accord.Names(audit.Tap))); b.Count("open/"+claim.Lane.Tap+"/") >= share {
+		return nil, fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", claim.Lane.Tap, share)
 	}
-	t := create(factEntry(o), noteEntry(laneKey("open", o.Lane), &stamp{b.now()}))
+	t := create(factEntry(claim), noteEntry(laneKey("open", claim.Lane), &stamp{b.now()}))
 	return &t, nil
 }
 

@@ -151,14 +151,7 @@ func (b book) note(key string, n note) bool {
 // A stamp is a moment in ledger time.
 type stamp struct{ at time.Duration }
 
-func (s *stamp) code(c *canon.Coder) { codeInt(c, &s.at) }
-
-func codeInt[T ~int64](c *canon.Coder, v *T) {
-	u := uint64(*v)
-	if c.U64(&u); c.Reading() {
-		*v = T(u)
-	}
-}
+func (s *stamp) code(c *canon.Coder) { canon.I64(c, &s.at) }
 
 // chunks are the hashes of the blobs that, end to end, hold something large.
 type chunks []audit.Hash

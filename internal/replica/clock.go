@@ -18,9 +18,9 @@ import (
 // Whoever wrote the last tick is the steward, and does the work that only one replica need do.
 // That is no lease: two stewards at once waste work, and break nothing.
 const (
-	tickEvery = 200 * time.Millisecond
-	longest   = 2 * tickEvery // a tick counts for no more, whatever came before it
-	takeOver  = 3 * tickEvery // the first in line ticks when the steward has not for this long
+	tickEvery   = 200 * time.Millisecond
+	longestTick = 2 * tickEvery // a tick counts for no more, whatever came before it
+	takeOver    = 3 * tickEvery // the first in line ticks when the steward has not for this long
 )
 
 type tick struct {
@@ -58,7 +58,7 @@ func (b book) tickWait(name string) time.Duration {
 
 // nextTick is for a replica that saw the book's tick that long ago.
 func (b book) nextTick(name string, elapsed time.Duration) member.Txn {
-	next := tick{stamp{b.now() + min(elapsed, longest)}, name}
+	next := tick{stamp{b.now() + min(elapsed, longestTick)}, name}
 	return b.thisTick(member.Txn{Put: []member.Entry{noteEntry(timeKey, &next)}})
 }
 
@@ -67,7 +67,7 @@ func (r *replica) isSteward(b book) bool { return b.tick().steward == r.self.Nam
 // counted returns how much of the time since the last tick counts,
 // when syncing on a majority and committing take as long as strain.
 func counted(elapsed, strain time.Duration) time.Duration {
-	return max(1, min(elapsed, longest)*longest/max(strain, longest))
+	return max(1, min(elapsed, longestTick)*longestTick/max(strain, longestTick))
 }
 
 // keepTime returns the duty of waiting one's turn, and writing one tick unless somebody else does.

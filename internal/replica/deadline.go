@@ -119,7 +119,7 @@ func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
 	taken := b.now() - d.At
 	next := epoch + inFlight
 	behind := b.drawn() < next && next <= b.sealed() && b.now()-b.sealedAt(next) > policy.Overdue.Duration
-	if b.now() > d.Due+longest || behind && taken > inFlight*policy.Epoch.Duration { // the steward sees openings a tick late
+	if b.now() > d.Due+longestTick || behind && taken > inFlight*policy.Epoch.Duration { // the steward sees openings a tick late
 		return b.find(&audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(owed)})
 	}
 	return nil

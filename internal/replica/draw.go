@@ -117,19 +117,19 @@ func (r *replica) draw(ctx context.Context, b book, d *audit.Draw) (*audit.Draw,
 	if err != nil {
 		return nil, err
 	}
-	for b = r.local(); d.Epoch > b.frozen(); b = r.local() {
+	for {
+		b = r.local()
 		if held := b.draw(d.Epoch); held != nil {
 			return held, nil
+		}
+		if d.Epoch <= b.frozen() {
+			return nil, ledger.ErrFrozen
 		}
 		moment.At("draw")
 		if err := r.commit(ctx, b.stampDraw(*d, picked, stored)); err != nil {
 			return nil, err
 		}
 	}
-	if held := b.draw(d.Epoch); held != nil {
-		return held, nil
-	}
-	return nil, ledger.ErrFrozen
 }
 
 // prove finds the record that holds each sample.
@@ -138,16 +138,10 @@ func (r *replica) prove(ctx context.Context, s *audit.Seal, picked []audit.Sampl
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readers())
 	for i, sample := range picked {
-		g.Go(func() error {
-			find := r.lanes.FindExchange
-			if sample.By == audit.ByByte {
-				find = r.lanes.FindByte
-			}
-			p, err := find(ctx, s.Entry(sample.Lane).Head, sample.Position)
-			if err != nil {
+		g.Go(func() (err error) {
+			if proofs[i], err = r.lanes.Find(ctx, s.Entry(sample.Lane).Head, sample.By, sample.Position); err != nil {
 				return fmt.Errorf("proving challenge %d: %w", i, err)
 			}
-			proofs[i] = audit.Proof(p)
 			return proofs[i].Check(s, sample)
 		})
 	}

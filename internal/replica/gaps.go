@@ -16,8 +16,8 @@ import (
 // A gap runs from when a majority last heard a lane's writer until the tap opens its next lane.
 // It is measured in ledger time, so no clock of the tap's and no outage of ours adds to it.
 const (
-	hushed     = time.Second     // four missed heartbeats: from here a lane counts as silent
-	lastProbes = 2 * time.Second // how long a gap that has ended waits for probes that were under way
+	silentAfter = time.Second     // four missed heartbeats: from here a lane counts as silent
+	lastProbes  = 2 * time.Second // how long a gap that has ended waits for probes that were under way
 )
 
 type gap struct {
@@ -28,11 +28,8 @@ type gap struct {
 
 func (g *gap) code(c *canon.Coder) {
 	g.start.code(c)
-	codeInt(c, &g.unixMilli)
-	head := audit.Marshal(&g.head)
-	if c.Bytes(&head); c.Reading() {
-		c.Require(audit.Unmarshal(head, &g.head) == nil, "not a head")
-	}
+	canon.I64(c, &g.unixMilli)
+	c.Nested(func() []byte { return audit.Marshal(&g.head) }, func(data []byte) error { return audit.Unmarshal(data, &g.head) })
 }
 
 func (g *gap) finding(cause audit.Cause) *audit.Finding {
@@ -75,7 +72,7 @@ func (b book) hear(before hearing, ids []audit.LaneID, silences []time.Duration)
 		opened, _ := b.openedAt(id)
 		heard, known := before[id]
 		if !known {
-			heard = b.now() - hushed
+			heard = b.now() - silentAfter
 		}
 		after[id] = max(opened, heard, b.now()-silences[i])
 	}
@@ -139,7 +136,7 @@ func (b book) explain(h hearing) (txns []member.Txn) {
 // silent reports whether a lane that has no gap yet may be at the start of one.
 func (b book) silent(h hearing, id audit.LaneID) bool {
 	heard, ok := h[id]
-	return ok && b.now()-heard >= hushed
+	return ok && b.now()-heard >= silentAfter
 }
 
 // bypasses finds concealment wherever two checkers got around a tap, since at least one of them is
@@ -225,7 +222,8 @@ func (r *replica) watch(ctx context.Context, b book) error {
 		return err
 	}
 	h := b.hear(*r.hearing.Load(), ids, silences)
-	if r.hearing.Store(&h); !r.isSteward(b) {
+	r.hearing.Store(&h)
+	if !r.isSteward(b) {
 		return nil
 	}
 	if err := r.commit(ctx, append(b.bypasses(), b.explain(h)...)...); err != nil {

@@ -73,7 +73,7 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 
 func TestReplicasThatWakeToALongSilenceFenceNothing(t *testing.T) {
 	w, id := crashed(t)
-	w.skip(longest) // however long they slept
+	w.skip(longestTick) // however long they slept
 	w.watch([]audit.LaneID{id}, []time.Duration{time.Hour})
 	w.hearing = nil // and if they restarted
 	w.watch([]audit.LaneID{id}, []time.Duration{time.Hour})

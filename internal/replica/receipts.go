@@ -30,7 +30,8 @@ func (b book) locate(id audit.LaneID, index uint64, seal func(uint64) *audit.Sea
 		if index >= cl.size {
 			return place{closedBy: cl.epoch}
 		}
-		if last = cl.epoch; last < first {
+		last = cl.epoch
+		if last < first {
 			return place{expired: true}
 		}
 	} else if !b.has(laneKey("open", id)) {
@@ -110,7 +111,7 @@ func (r *replica) compare(ctx context.Context, q *inquiry, published uint64) err
 	case err != nil:
 		return err
 	case !q.release.Matches(&p.Record):
-		q.proof = (*audit.Proof)(&p)
+		q.proof = &p
 	case q.epoch > 0 && q.epoch <= published:
 		q.standing = ledger.Standing{State: ledger.Sealed, Epoch: q.epoch}
 	default:

@@ -130,7 +130,8 @@ func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, 
 		case err == nil && failing:
 			r.self.Log.Info(name + " goes on")
 		}
-		if failing = err != nil; failing {
+		failing = err != nil
+		if failing {
 			node.Sleep(ctx, tickEvery/2)
 		}
 		node.Sleep(ctx, pause)

@@ -212,7 +212,7 @@ func TestLedgerTimeNeitherCountsAnOutageNorRunsTwice(t *testing.T) {
 	w := newWorld(t, 1)
 	b := w.book()
 	w.commit(b.nextTick("replica-1", time.Hour), b.nextTick("replica-2", time.Hour))
-	if got := w.book().tick(); got != (tick{stamp{longest}, "replica-1"}) {
+	if got := w.book().tick(); got != (tick{stamp{longestTick}, "replica-1"}) {
 		t.Fatalf("%+v", got)
 	}
 }

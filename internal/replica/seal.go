@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	standIn = 2 * time.Second // how late a seal must be for a replica other than the steward to make it
-	heldUp  = time.Second     // a cut or a commit that takes longer than this adds to the length of an epoch
+	deputyAfter = 2 * time.Second // how late a seal must be for a replica other than the steward to make it
+	heldUp      = time.Second     // a cut or a commit that takes longer than this adds to the length of an epoch
 )
 
 // edges returns what the next cut starts from: every open lane, where the last seal left it.
@@ -146,7 +146,7 @@ func (r *replica) age(b book) time.Duration {
 func (r *replica) seal(ctx context.Context, b book) error {
 	wait := b.openPolicy().Epoch.Duration - r.age(b)
 	if !r.isSteward(b) {
-		wait += standIn
+		wait += deputyAfter
 	}
 	if wait > 0 {
 		node.Sleep(ctx, min(wait, tickEvery))

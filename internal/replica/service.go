@@ -179,7 +179,8 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 	)
 	for i, o := range offers {
 		var t *member.Txn
-		if facts[i], t, results[i] = b.admit(o, h); t == nil {
+		facts[i], t, results[i] = b.admit(o, h)
+		if t == nil {
 			continue
 		}
 		if reveal, ok := facts[i].(*audit.Reveal); ok {
@@ -243,8 +244,8 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 	})
 }
 
-// judging checks that an epoch is drawn and not frozen.
-func (b book) judging(epoch uint64) error {
+// underReview checks that an epoch is drawn and not frozen.
+func (b book) underReview(epoch uint64) error {
 	if epoch == 0 || epoch > b.drawn() {
 		return fmt.Errorf("%w: epoch %d is not drawn", ledger.ErrNotYet, epoch)
 	}
@@ -273,7 +274,7 @@ func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context
 
 func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	return s.stream(out, func(ctx context.Context, b book) ([]byte, error) {
-		if err := b.judging(req.Epoch); err != nil {
+		if err := b.underReview(req.Epoch); err != nil {
 			return nil, err
 		}
 		return s.proofs(ctx, b, req.Epoch)
@@ -286,7 +287,7 @@ func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 
 func (s service) Reveals(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		if err := b.judging(req.Epoch); err != nil {
+		if err := b.underReview(req.Epoch); err != nil {
 			return nil, err
 		}
 		return b.reply(0, b.values(audit.EpochPrefix(req.Epoch)+"reveal/")...), nil
@@ -312,7 +313,7 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data,
 		return nil, coded(rejected(errors.New("not a hash")))
 	}
 	fetch := func(b book) (*pb.Data, error) {
-		if err := b.judging(req.Epoch); err != nil {
+		if err := b.underReview(req.Epoch); err != nil {
 			return nil, err
 		}
 		if r := b.reveal(req.Epoch, req.Index); r == nil || r.Blob != audit.Hash(req.Hash) {
@@ -323,7 +324,8 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data,
 	}
 	if done, err := s.turns.take(ctx); err == nil {
 		reply, err := fetch(s.local())
-		if done(); err == nil {
+		done()
+		if err == nil {
 			return reply, nil
 		}
 	}
@@ -349,7 +351,8 @@ func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error
 	return answer(ctx, s, func(b book) (*pb.Facts, error) {
 		reply := b.reply(b.Revision())
 		for e := range b.findings(req.After) {
-			if reply.Facts = append(reply.Facts, e.Value); len(reply.Facts) == ledger.MaxBatch {
+			reply.Facts = append(reply.Facts, e.Value)
+			if len(reply.Facts) == ledger.MaxBatch {
 				reply.Cursor = e.Revision
 				break
 			}

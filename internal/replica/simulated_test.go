@@ -171,7 +171,7 @@ func (s *schedule) cut(r *simReplica, edges []lane.Edge, then func([]audit.Head)
 
 func (s *schedule) sealLanes(r *simReplica, b book) {
 	age, edges := s.age(r, b), b.edges()
-	if age < simEpoch || b.tick().steward != r.name && age < simEpoch+standIn {
+	if age < simEpoch || b.tick().steward != r.name && age < simEpoch+deputyAfter {
 		return
 	}
 	s.cut(r, edges, func(heads []audit.Head) {

@@ -41,8 +41,10 @@ func (b book) count(epoch uint64) *count {
 		}
 		for _, v := range votes {
 			t := &c.turnout[slices.Index(checkers, v.Signer)]
-			if t.Votes++; verdict != audit.Undecided && v.Reason != verdict {
-				if t.Dissents++; t.Dissents == 1 {
+			t.Votes++
+			if verdict != audit.Undecided && v.Reason != verdict {
+				t.Dissents++
+				if t.Dissents == 1 {
 					c.dissents[v.Signer] = votes
 				}
 			}
@@ -94,7 +96,8 @@ func (b book) unvoted(checker string, after uint64, limit int) (reveals [][]byte
 		}
 		r := parse[audit.Reveal](e)
 		if !b.has((&audit.Vote{Epoch: r.Epoch, Index: r.Index, Signed: audit.Signed{Signer: checker}}).Key()) {
-			if reveals = append(reveals, e.Value); len(reveals) == limit {
+			reveals = append(reveals, e.Value)
+			if len(reveals) == limit {
 				return reveals, e.Revision
 			}
 		}
@@ -121,7 +124,8 @@ func (cs *counts) of(b book, epoch uint64) *count {
 			delete(cs.byEpoch, epochOf(e.Key))
 		}
 	}
-	if cs.revision = b.Revision(); cs.byEpoch[epoch] == nil {
+	cs.revision = b.Revision()
+	if cs.byEpoch[epoch] == nil {
 		cs.byEpoch[epoch] = b.count(epoch)
 	}
 	return cs.byEpoch[epoch]

@@ -126,7 +126,8 @@ func Check(d disk.Disk) (bytes int64, problems []error, err error) {
 	for _, file := range files {
 		if strings.HasSuffix(file, suffix) {
 			read, err := check(d, file)
-			if bytes += read; err != nil {
+			bytes += read
+			if err != nil {
 				problems = append(problems, err)
 			}
 		}

@@ -50,13 +50,7 @@ func (e *entry) code(c *canon.Coder) {
 }
 
 func codeHead(h *audit.Head, c *canon.Coder) {
-	var encoded []byte
-	if !c.Reading() {
-		encoded = audit.Marshal(h)
-	}
-	if c.Bytes(&encoded); c.Reading() {
-		c.Require(audit.Unmarshal(encoded, h) == nil, "not a head")
-	}
+	c.Nested(func() []byte { return audit.Marshal(h) }, func(data []byte) error { return audit.Unmarshal(data, h) })
 }
 
 // parseEntries decodes entries that follow each other.

@@ -213,7 +213,8 @@ func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Excerpt, err er
 	if from >= head.Size || head.Size > min(state.Head.Size, tree.Size()) || head.Size < tree.Base {
 		return Excerpt{}, nil
 	}
-	if p.From = max(from, tree.Base); p.From > from {
+	p.From = max(from, tree.Base)
+	if p.From > from {
 		if p.Start, err = tree.Start(); err != nil {
 			return Excerpt{}, err
 		}

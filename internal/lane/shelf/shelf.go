@@ -204,7 +204,8 @@ func (s *Shelf) apply(l *lane, e *entry) error {
 	tree := l.tree
 	switch e.kind {
 	case marksEntry:
-		if l.Marks = e.marks; l.Gone() {
+		l.Marks = e.marks
+		if l.Gone() {
 			l.Head, tree = *l.End, tile.New(s.disk, l.id)
 		} else if l.End != nil && l.Head.Size >= l.End.Size && l.Head != *l.End {
 			l.Head = audit.Head{Lane: l.id}
@@ -230,7 +231,8 @@ func (s *Shelf) keep(l *lane, tree tile.Tree, head *audit.Head) error {
 	if err != nil {
 		return err
 	}
-	if l.tree = tree; head != nil {
+	l.tree = tree
+	if head != nil {
 		l.Head = *head
 	}
 	if len(files) > 0 {

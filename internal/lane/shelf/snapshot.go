@@ -95,7 +95,8 @@ func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 			return nil, nil, err
 		}
 		more, damaged := parseJournal(data, generation)
-		if frames = append(frames, more...); damaged || err != nil {
+		frames = append(frames, more...)
+		if damaged || err != nil {
 			problems = append(problems, fmt.Errorf("%s is damaged after %d frames", journalFile(generation), len(more)))
 		}
 	}

@@ -80,7 +80,7 @@ func (c *cluster) startUnguarded(h *host) {
 		}
 		im := m.held.Load()
 		m.held.Store(new(im.applyTo(im.commit, nil)))
-		return m.consent(ctx)
+		return m.runRaft(ctx)
 	})
 }
 

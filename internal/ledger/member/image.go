@@ -121,7 +121,8 @@ func (w *recordWriter) writeAppend(a *memberpb.Append, committed uint64) error {
 	log, size := a.Log, 0
 	for n := 0; n < len(log)-1; {
 		size += proto.Size(log[n]) + 4
-		if n++; size >= recordTarget {
+		n++
+		if size >= recordTarget {
 			if err := w.write(&memberpb.Append{Term: a.Term, Vote: a.Vote, Commit: committed, Log: log[:n]}); err != nil {
 				return err
 			}
@@ -144,7 +145,8 @@ func (w *recordWriter) writeImage(im image) error {
 	for e := range im.view.Range("", "") {
 		batch.Entries = append(batch.Entries, &memberpb.Entry{Key: []byte(e.Key), Value: e.Value, Revision: e.Revision})
 		size += len(e.Key) + len(e.Value) + 16
-		if left--; left == 0 || size >= recordTarget {
+		left--
+		if left == 0 || size >= recordTarget {
 			if err := w.write(batch); err != nil {
 				return err
 			}

@@ -129,14 +129,14 @@ func (m *Member) Run(ctx context.Context) error {
 	if !m.guard(ctx) {
 		return nil
 	}
-	return m.consent(ctx)
+	return m.runRaft(ctx)
 }
 
 // Err is nil while the member is serving. Otherwise it says what the member is waiting for.
 func (m *Member) Err() error { return m.status.Load().err }
 
-// IsLeader reports whether this member believes that it leads. It is a hint for sharing out
-// work: a deposed leader goes on believing so for up to a second.
+// IsLeader reports whether this member believes that it leads. It is for people and tests:
+// a deposed leader goes on believing so for up to a second.
 func (m *Member) IsLeader() bool { return m.status.Load().leader }
 
 func (m *Member) setStatus(s status) {

@@ -70,7 +70,8 @@ func (s service) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb
 		} else if err != nil {
 			return err
 		}
-		if whole = append(whole, c.Data...); len(whole) > messageLimit {
+		whole = append(whole, c.Data...)
+		if len(whole) > messageLimit {
 			return grpcstatus.Error(codes.ResourceExhausted, "the message is too large")
 		}
 		if c.More {

@@ -90,8 +90,8 @@ func newLoop(m *Member) (*loop, error) {
 	return l, err
 }
 
-// consent takes part in Raft until ctx ends.
-func (m *Member) consent(ctx context.Context) error {
+// runRaft takes part in Raft until ctx ends.
+func (m *Member) runRaft(ctx context.Context) error {
 	l, err := newLoop(m)
 	if err != nil {
 		return err

@@ -292,15 +292,3 @@ func (c *console) render(w http.ResponseWriter, q *query, status int, name strin
 	w.WriteHeader(status)
 	w.Write(page.Bytes())
 }
-
-func (q *query) bundle() (any, error) {
-	epoch := q.pathNumber("epoch")
-	e, err := q.evidence(epoch)
-	if err != nil {
-		return nil, err
-	}
-	if !q.snapshot.epochs[epoch-1].Closed() {
-		return nil, notFound("The evidence is complete once every challenge has a verdict.")
-	}
-	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", epoch), audit.Marshal(e.Bundle)}, nil
-}

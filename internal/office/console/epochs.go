@@ -2,6 +2,7 @@ package console
 
 import (
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -282,4 +283,17 @@ func (q *query) challenge() (any, error) {
 		return nil, notFound("The epoch has no such challenge.")
 	}
 	return e.challenge(i), nil
+}
+
+// bundle returns a closed epoch's evidence, for "tapseal verify".
+func (q *query) bundle() (any, error) {
+	epoch := q.pathNumber("epoch")
+	e, err := q.evidence(epoch)
+	if err != nil {
+		return nil, err
+	}
+	if !q.snapshot.epochs[epoch-1].Closed() {
+		return nil, notFound("The evidence is complete once every challenge has a verdict.")
+	}
+	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", epoch), audit.Marshal(e.Bundle)}, nil
 }

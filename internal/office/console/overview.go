@@ -202,7 +202,8 @@ func grouped(findings []*Finding) (items []Item) {
 		if f.Severity == Notice {
 			continue
 		}
-		if counts[f.cause]++; counts[f.cause] == 1 {
+		counts[f.cause]++
+		if counts[f.cause] == 1 {
 			latest = append(latest, f)
 		}
 	}

@@ -150,6 +150,9 @@ func (b *bundles) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (
 	} else if err != nil {
 		return nil, err
 	}
-	b.kept = append(slices.Delete(b.kept, 0, len(b.kept)/keptBundles), keptBundle{bundle, facts})
+	if len(b.kept) == keptBundles {
+		b.kept = slices.Delete(b.kept, 0, 1)
+	}
+	b.kept = append(b.kept, keptBundle{bundle, facts})
 	return bundle, nil
 }
