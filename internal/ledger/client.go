@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -53,19 +54,20 @@ type Client struct {
 	self      *node.Self
 	replicas  []string
 	preferred atomic.Uint32 // the index of the replica that answered last
+	uploads   *semaphore.Weighted
 }
 
 // New returns a client that calls the replicas as self. It keeps self's accord
 // up with the amendments that bear on what it reads.
 func New(self *node.Self) *Client {
-	c := &Client{self: self, replicas: self.Accord().Names(audit.Replica)}
+	c := &Client{self: self, replicas: self.Accord().Names(audit.Replica), uploads: semaphore.NewWeighted(maxUploads)}
 	c.preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)) % uint32(len(c.replicas)))
 	return c
 }
 
 // Pinned returns a client that asks only the named replica, and only once for each call.
 func (c *Client) Pinned(replica string) *Client {
-	return &Client{self: c.self, replicas: []string{replica}}
+	return &Client{self: c.self, replicas: []string{replica}, uploads: c.uploads}
 }
 
 // An attempt makes a call on one replica and checks the answer. Several may run at once.

@@ -20,6 +20,10 @@ const MaxBatch = 1024
 // maxBatchBytes is where a batch of openings is split. A larger opening goes alone.
 const maxBatchBytes = 8 << 20
 
+// maxUploads is the bytes of openings that a client sends at once. It is half of what a replica
+// will hold for a vault, so that those under way can always finish.
+const maxUploads = 64 << 20
+
 // Submit writes signed votes, probes or an amendment. For each fact it returns nil if the ledger
 // has taken it, now or before, or else ErrConflict, ErrFrozen or ErrRejected.
 func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, error) {
@@ -85,8 +89,12 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 			c.self.Sign(reveal)
 			batch.Facts, batch.Blobs = append(batch.Facts, audit.Marshal(reveal)), append(batch.Blobs, o.Blob)
 		}
+		weight := int64(min(size, maxUploads))
+		if err := c.uploads.Acquire(ctx, weight); err != nil {
+			return nil, errors.Join(ErrUnavailable, err)
+		}
 		some, err := c.submit(ctx, batch)
-		if err != nil {
+		if c.uploads.Release(weight); err != nil {
 			return nil, err
 		}
 		results = append(results, some...)

@@ -15,6 +15,13 @@ const maxFields = 1 << 20
 // takes two bytes, so one message full of them would otherwise take gigabytes of memory.
 type waryCodec struct{ encoding.CodecV2 }
 
+func (c waryCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if a, ok := v.(answer); ok {
+		return a.marshal()
+	}
+	return c.CodecV2.Marshal(v)
+}
+
 func (c waryCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	if data.Len() <= 2*maxFields {
 		return c.CodecV2.Unmarshal(data, v)

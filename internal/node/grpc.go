@@ -12,12 +12,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
@@ -35,6 +33,11 @@ const (
 
 	pingAfter   = 10 * time.Second // the least that gRPC allows
 	pingTimeout = 5 * time.Second
+
+	// These hold for every connection, whatever its caller's ration.
+	maxStreams       = 1024
+	maxHeaders       = 8 << 10
+	handshakeTimeout = 15 * time.Second
 )
 
 // Dial returns the shared connection to the named node. It connects in the
@@ -96,8 +99,7 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 	tables = append(slices.Clip(tables), readinessAccess)
 	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		method := call.FullMethodName
-		p, _ := peer.FromContext(ctx)
-		n, err := s.Peer(p.AuthInfo.(credentials.TLSInfo).State)
+		n, err := s.Peer(callerOf(ctx).State)
 		if err != nil {
 			return ctx, status.Error(codes.Unauthenticated, err.Error())
 		}
@@ -107,7 +109,7 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 		return context.WithValue(ctx, callerKey{}, n), nil
 	}
 	srv := grpc.NewServer(
-		grpc.Creds(s.credentials("")),
+		grpc.Creds(rationedCredentials{s.credentials(""), s}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
@@ -115,7 +117,12 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
 		grpc.ForceServerCodecV2(waryCodec{encoding.GetCodecV2(proto.Name)}),
-		grpc.InTapHandle(admit), // unlike an interceptor, before a message is read
+		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) { // unlike an interceptor, before a message is read
+			ctx, err := admit(ctx, call)
+			return ctx, charge(ctx, err)
+		}),
+		grpc.UnaryInterceptor(chargeReply), grpc.StreamInterceptor(chargeStream),
+		grpc.MaxConcurrentStreams(maxStreams), grpc.MaxHeaderListSize(maxHeaders), grpc.ConnectionTimeout(handshakeTimeout),
 	)
 	grpc_health_v1.RegisterHealthServer(srv, readiness{self: s})
 	return srv

@@ -29,6 +29,9 @@ func (s *Self) Monitor() http.Handler {
 	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
 		return float64(len(s.Accord().Amendments()))
 	})
+	s.Gauge("rationed", "Times that a caller was held to its ration, since the start.", func() float64 {
+		return float64(s.accounts.held.Load())
+	})
 
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.Metrics, promhttp.HandlerOpts{}))

@@ -41,6 +41,7 @@ type Self struct {
 	standing context.Context
 	replace  context.CancelCauseFunc // ends standing
 	peers    sync.Map                // a set of *peerConn
+	accounts accounts
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
