@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"unicode/utf8"
 )
 
 var errForm = errors.New("the response is not a chat completion")
@@ -16,7 +17,20 @@ type Answer struct {
 	Receipt string // from a stream's latest comment
 	Done    bool   // the body ended as it should
 	Cut     string // the code of the error event that ended a stream
+
+	// Nearly every chunk of a stream differs from the one before only in its text. Once one has
+	// been read in full, the rest are known by what surrounds theirs, at a tenth of the cost.
+	opening []byte // of the last chunk, up to its text, if it was such a one
 }
+
+// How a chunk that only adds text goes on from its choices, before and after that text.
+const (
+	beforeText = `"choices":[{"index":0,"delta":{"content":"`
+	afterText  = `"},"finish_reason":null}]}`
+)
+
+// Reset readies a for another response, and keeps its memory.
+func (a *Answer) Reset() { *a = Answer{Text: a.Text[:0], opening: a.opening[:0]} }
 
 // ReadAnswer reads the body of a response: a completion, or as much of a stream as was received.
 func ReadAnswer(body []byte) (*Answer, error) {
@@ -55,13 +69,32 @@ func (a *Answer) ReadLine(line []byte) error {
 	case !ok || a.Done || a.Cut != "":
 		return errForm
 	case string(data) != "[DONE]":
-		return a.readObject(data, "chat.completion.chunk", "delta")
+		return a.readChunk(data)
 	case a.Finish == "":
 		return errForm
 	}
 	a.Done = true
 	return nil
 }
+
+func (a *Answer) readChunk(data []byte) error {
+	rest, usual := bytes.CutSuffix(data, []byte(afterText))
+	if text, like := bytes.CutPrefix(rest, a.opening); usual && like && len(a.opening) > 0 && a.Finish == "" && isLiteral(text) {
+		a.Text = append(a.Text, text...)
+		return nil
+	}
+	a.opening = a.opening[:0]
+	if err := a.readObject(data, "chat.completion.chunk", "delta"); err != nil {
+		return err
+	}
+	if i := bytes.LastIndex(rest, []byte(beforeText)); usual && i > 0 && rest[i-1] == ',' && isLiteral(rest[i+len(beforeText):]) {
+		a.opening = append(a.opening, rest[:i+len(beforeText)]...)
+	}
+	return nil
+}
+
+// isLiteral reports whether text, between quotes, is a JSON string that stands for itself.
+func isLiteral(text []byte) bool { return plainPrefix(text) == len(text) && utf8.Valid(text) }
 
 // readObject reads an error, or an object of the given type whose text is under the given name.
 func (a *Answer) readObject(data []byte, object, holder string) error {

@@ -70,3 +70,26 @@ func FuzzReadAnswer(f *testing.F) {
 		}
 	})
 }
+
+// A chunk is read by a short cut if it is like the one before. An Answer that has just been
+// made from its exported fields remembers no such chunk, and so is the naive twin.
+func FuzzChunksReadTheSameAloneAndInAStream(f *testing.F) {
+	for _, text := range []string{"b", "é", `\n`, `\`, "\xff", "\t", `","role":"`, `","content":"`} {
+		f.Add(chunk("a", "null") + chunk(text, "null") + chunk("c", "null"))
+	}
+	f.Add(chunk("a", "null") + chunk("b", `"stop"`) + chunk("c", "null"))
+	f.Add(chunk("a", "null") + strings.Replace(chunk("b", "null"), "chunk", "chank", 1))
+	f.Fuzz(func(t *testing.T, body string) {
+		var a openai.Answer
+		for line := range strings.Lines(body) {
+			twin := openai.Answer{Text: []byte(string(a.Text)), Finish: a.Finish, Tokens: a.Tokens, Done: a.Done, Cut: a.Cut}
+			err, want := a.ReadLine([]byte(line)), twin.ReadLine([]byte(line))
+			if err != want || string(a.Text) != string(twin.Text) || a.Finish != twin.Finish || a.Tokens != twin.Tokens {
+				t.Fatalf("%q is read as %+v (%v), but alone as %+v (%v)", line, a, err, twin, want)
+			}
+			if err != nil {
+				return
+			}
+		}
+	})
+}
