@@ -169,7 +169,8 @@ func (c *client) receive() error {
 	if err != nil {
 		return err
 	}
-	c.answer, c.covered = openai.Answer{Text: c.answer.Text[:0]}, 0
+	c.answer.Reset()
+	c.covered = 0
 	var each func([]byte) (int, error)
 	if h.status == 200 && h.events {
 		each = c.readEvents

@@ -24,6 +24,7 @@ var errHTTP = errors.New("the response is not well-formed HTTP/1.1")
 // in one goroutine, where net/http's client uses three.
 type conn struct {
 	net.Conn
+	ctx     context.Context // of the run
 	tcp     *net.TCPConn
 	in      *bufio.Reader
 	timeout time.Duration
@@ -37,7 +38,7 @@ func (p *pool) connect() (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: outer, tcp: tcp, timeout: p.Timeout, heard: time.Now(), armed: time.Now()}
+	c := &conn{Conn: outer, ctx: p.ctx, tcp: tcp, timeout: p.Timeout, heard: time.Now(), armed: time.Now()}
 	c.in = bufio.NewReaderSize(c, 4<<10)
 	c.unwatch = context.AfterFunc(p.ctx, func() { tcp.Close() })
 	return c, nil
@@ -51,6 +52,9 @@ func (c *conn) close() {
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.heard = time.Now()
+	if stopped := c.ctx.Err(); stopped != nil {
+		return 0, stopped
+	}
 	c.extend(c.heard)
 	return n, err
 }

@@ -122,9 +122,11 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	c.Connections = cmp.Or(c.Connections, defaultConnections())
 	english() // before the clock starts
 
-	ctx, stop := context.WithCancel(ctx)
+	// Closing thousands of connections takes a while, which is no delay of the servers'. So the time is taken first.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	g := &generator{Config: c, ctx: ctx, stopped: sync.OnceValue(time.Now)}
+	g := &generator{Config: c, ctx: running, stopped: sync.OnceValue(time.Now)}
+	defer context.AfterFunc(ctx, func() { g.stopped(); stop() })()
 	if c.Accord != nil {
 		g.verifier = openai.NewVerifier(c.Accord)
 	}
@@ -151,7 +153,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 
 	g.dispatch(orderly, unruly)
 	g.result.Seconds = max(min(c.Duration, time.Since(g.result.Start)), time.Millisecond).Seconds()
-	if ctx.Err() == nil {
+	if running.Err() == nil {
 		g.result.Seconds = c.Duration.Seconds()
 	}
 	g.pending.Wait()
