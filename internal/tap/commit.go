@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -17,86 +18,106 @@ var errGone = errors.New("the gateway is gone")
 type commit struct {
 	received   time.Time
 	index, end uint64 // of its records in the lane; the first is the frame's
-	pieces     []link.Piece
+	frame      link.Frame   // with no pieces, for a connection's end
 	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
 	metadata   []audit.Hash // one for each piece
+	hashes     []audit.Hash // the tree's memory
 	tree       audit.Tree
+}
+
+// commits are reused once they are released. At a real model's pace a piece is one token, and its
+// 250 bytes here would otherwise have the collector scan every client's stack each second.
+var commits = sync.Pool{New: func() any { return new(commit) }}
+
+func (m *commit) recycle() {
+	clear(m.frame.Pieces)
+	clear(m.exchanges)
+	*m = commit{frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0], metadata: m.metadata[:0], hashes: m.hashes[:0]}
+	commits.Put(m)
 }
 
 // commit checks and hashes a frame, and appends its records. If it fails, nothing has changed.
 func (c *conn) commit(data []byte) (*commit, error) {
-	received := time.Now()
-	var f link.Frame
+	m := commits.Get().(*commit)
+	m.received = time.Now()
+	f := &m.frame
 	if err := canon.Decode(data, f.Code); err != nil {
 		return nil, err
 	}
-	exchanges, err := c.check(&f)
-	if err != nil {
+	if err := c.check(m); err != nil {
 		return nil, err
 	}
 	c.frames = f.Number
 
-	m := &commit{received: received, pieces: f.Pieces, exchanges: exchanges, metadata: make([]audit.Hash, len(exchanges))}
-	leaves, size := make([]audit.Leaf, len(exchanges)), uint32(0)
-	for i, x := range exchanges {
+	type ended struct {
+		piece  int
+		digest audit.Hash
+	}
+	var endings []ended
+	var size uint32
+	m.hashes = slices.Grow(m.hashes, 2*len(f.Pieces)+16) // and the nodes above them
+	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
 		x.transcript.Add(p)
 		text, metadata := x.transcript.Hashes()
-		leaves[i], m.metadata[i] = audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}, metadata
-		size += leaves[i].Size
-		x.size += leaves[i].Size
+		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
+		m.metadata, m.hashes = append(m.metadata, metadata), append(m.hashes, leaf.Hash())
+		size += leaf.Size
+		x.size += leaf.Size
 		x.tokensLeft -= p.Steps.Len()
 		if x.last = f.Number; x.first == 0 {
 			x.first = f.Number
 			c.shift.answered(x.admitted)
 		}
+		if p.Ending != audit.Open {
+			endings = append(endings, ended{i, leaf.Digest})
+		}
 	}
-	m.tree = audit.FrameTree(leaves)
+	m.tree = audit.NewTree(m.hashes)
 
-	records := []audit.Record{{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Digest: m.tree.Root()}}
+	records := make([]audit.Record, 1, 1+len(endings))
+	records[0] = audit.Record{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces)), Size: size, Digest: m.tree.Root()}
 	c.shift.mu.Lock()
 	defer c.shift.mu.Unlock()
-	for i, x := range exchanges {
-		if ending := f.Pieces[i].Ending; ending != audit.Open {
-			records = append(records, c.end(x, ending, leaves[i].Digest))
-		}
+	for _, e := range endings {
+		records = append(records, c.end(m.exchanges[e.piece], f.Pieces[e.piece].Ending, e.digest))
 	}
 	m.index, m.end = c.shift.append(records)
 	return m, nil
 }
 
-// check returns the exchange of each piece, or how the frame breaks the protocol.
-func (c *conn) check(f *link.Frame) ([]*exchange, error) {
+// check finds the exchange of each of m's pieces, or how the frame breaks the protocol.
+func (c *conn) check(m *commit) error {
+	f := &m.frame
 	if f.Number != c.frames+1 {
-		return nil, errors.New("a frame is out of order")
+		return errors.New("a frame is out of order")
 	}
-	exchanges := make([]*exchange, len(f.Pieces))
 	c.shift.mu.Lock()
 	for i := range f.Pieces {
-		exchanges[i] = c.open[f.Pieces[i].Exchange]
+		m.exchanges = append(m.exchanges, c.open[f.Pieces[i].Exchange])
 	}
 	c.shift.mu.Unlock()
 
-	for i, x := range exchanges {
+	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
 		if err := p.Check(); err != nil {
-			return nil, err
+			return err
 		}
 		switch {
 		case x == nil:
-			return nil, errors.New("a piece is for no open exchange")
+			return errors.New("a piece is for no open exchange")
 		case x.checked == f.Number:
-			return nil, errors.New("a frame has two pieces of one exchange")
+			return errors.New("a frame has two pieces of one exchange")
 		case p.Steps.Len() > x.tokensLeft:
-			return nil, errors.New("an answer is longer than max_tokens")
+			return errors.New("an answer is longer than max_tokens")
 		case !x.stream && p.Ending == audit.Open:
-			return nil, errors.New("an unstreamed answer comes in pieces")
+			return errors.New("an unstreamed answer comes in pieces")
 		case x.first != 0 && (p.Model != audit.Hash{} || p.Ending.Refusal()):
-			return nil, errors.New("a later piece names a model or refuses")
+			return errors.New("a later piece names a model or refuses")
 		}
 		x.checked = f.Number
 	}
-	return exchanges, nil
+	return nil
 }
 
 // disconnect records the end of the connection, and of every exchange still open on it.

@@ -71,6 +71,7 @@ func (s *shift) connect(ctx context.Context, gateway string, rank int) {
 	}()
 	for m := range c.committing {
 		c.release(ctx, m)
+		m.recycle()
 	}
 	s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
 }

@@ -15,7 +15,7 @@ import (
 // A crash before the wait ends has released nothing, though the records may yet be sealed.
 // After it, they are in some epoch's draw whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
-	if err := c.shift.writer.Wait(ctx, m.end); err != nil || m.pieces == nil {
+	if err := c.shift.writer.Wait(ctx, m.end); err != nil || len(m.frame.Pieces) == 0 {
 		for _, x := range m.exchanges {
 			x.fail()
 		}
@@ -27,7 +27,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	var receipt audit.Receipt
 	var line []byte
 	for i, x := range m.exchanges {
-		p := &m.pieces[i]
+		p := &m.frame.Pieces[i]
 		if x.failed {
 			continue
 		}
@@ -36,7 +36,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 			continue
 		}
 		if receipt.Release.Pieces == 0 { // one signature serves the whole frame
-			receipt.Release = audit.Release{Lane: c.shift.id, Index: m.index, Pieces: uint32(len(m.pieces)), Root: m.tree.Root()}
+			receipt.Release = audit.Release{Lane: c.shift.id, Index: m.index, Pieces: uint32(len(m.frame.Pieces)), Root: m.tree.Root()}
 			c.shift.self.Sign(&receipt.Release)
 		}
 		receipt.Piece, receipt.Size, receipt.Path = uint32(i), uint32(len(p.Text)), m.tree.AppendPath(receipt.Path[:0], i)
