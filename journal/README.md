@@ -35,3 +35,4 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
+| [reading](reading.md) | What did reading the code through find? | Two ways to delete sound data, and seven lesser faults, none in the simulated rules |

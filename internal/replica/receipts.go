@@ -120,11 +120,18 @@ func (r *replica) compare(ctx context.Context, q *inquiry, published uint64) err
 	return nil
 }
 
+// madeUpLane reports whether a tap has a finding for a receipt beyond its latest lane. One is enough:
+// whoever holds its key could otherwise fill the ledger with them.
+func (b book) madeUpLane(tap string) bool {
+	e, ok := b.Last("finding/" + audit.ReceiptMissing.String() + "/" + tap + "/")
+	return ok && parse[audit.Finding](e).Lane > b.latestLane(tap)
+}
+
 // complain turns a missing release into a finding. If all that is wrong with it is that its lane has
 // not come so far, there is no evidence yet: the complaint is noted, which has the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, b book, q *inquiry) error {
 	id, lack := q.release.Lane, &audit.Lack{Release: q.release}
-	if b.found(id, audit.ReceiptMissing) {
+	if b.found(id, audit.ReceiptMissing) || q.unopened && b.madeUpLane(id.Tap) {
 		return nil
 	}
 	switch {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -153,6 +154,15 @@ func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	unopened := audit.Release{Lane: audit.LaneID{Tap: "tap-2", Number: 7}}
 	c.Sign(&unopened, "tap-2")
 	complain(unopened)
+
+	// The same key can sign for any number of such lanes, and findings are kept for ever.
+	unopened.Lane.Number = 1 << 60
+	c.Sign(&unopened, "tap-2")
+	complain(unopened)
+	findings, _, err := c.office.Findings(c.ctx, 0)
+	if err != nil || slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Lane == 1<<60 }) {
+		t.Errorf("each made-up lane gets a finding: %v", err)
+	}
 }
 
 func TestAClonedKeyThatForksALaneIsConcealmentAndStopsNoSeal(t *testing.T) {

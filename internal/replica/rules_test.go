@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 func want(t testing.TB, err, kind error) {
@@ -348,6 +351,21 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 	b, want := w.book(), []audit.Head{{Lane: open, Size: 2}, {Lane: closed, Size: 6}}
 	if got := b.expiries(0, b.expired(0)); b.seal(1) != nil || !slices.Equal(got, want) {
 		t.Fatalf("with epoch %d forgotten, these expire: %v", b.forgotten(), got)
+	}
+}
+
+func TestAPageOfLargeFindingsFitsInAMessage(t *testing.T) {
+	const count = 100
+	w, large := newWorld(t, 1), make([]byte, member.MaxTxnBytes)
+	for i := range count {
+		w.commit(create(member.Entry{Key: fmt.Sprint("finding/", i), Value: large}))
+	}
+	for seen, cursor := 0, uint64(0); seen < count; {
+		var page [][]byte
+		page, cursor = w.book().findingsPage(cursor)
+		if seen += len(page); len(page) == 0 || len(page)*len(large) >= node.MaxMessage || seen > count {
+			t.Fatalf("a page has %d findings, and %d have been seen", len(page), seen)
+		}
 	}
 }
 

@@ -349,16 +349,21 @@ func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) 
 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
 	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		reply := b.reply(b.Revision())
-		for e := range b.findings(req.After) {
-			reply.Facts = append(reply.Facts, e.Value)
-			if len(reply.Facts) == ledger.MaxBatch {
-				reply.Cursor = e.Revision
-				break
-			}
-		}
-		return reply, nil
+		page, cursor := b.findingsPage(req.After)
+		return b.reply(cursor, page...), nil
 	})
+}
+
+// findingsPage returns as many findings after a revision as suit one message, and the revision to go on from.
+func (b book) findingsPage(after uint64) (page [][]byte, cursor uint64) {
+	size := 0
+	for e := range b.findings(after) {
+		page, size = append(page, e.Value), size+len(e.Value) // one may hold a whole seal
+		if len(page) == ledger.MaxBatch || size >= chunkSize {
+			return page, e.Revision
+		}
+	}
+	return page, b.Revision()
 }
 
 func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Standings, error) {

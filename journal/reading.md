@@ -1,0 +1,27 @@
+# What did reading the code through find?
+
+The replicas, the ledger, the checkers and the office had passed their simulations, the fault tests and the soaks. Nobody had read
+them from end to end. One reading of those 15,600 lines found these. Each now has a test.
+
+| What could happen | Why no test had seen it | Now |
+|---|---|---|
+| **A read that failed for want of descriptors, memory or permission was taken for damage.** The pack was deleted; or the shelf started empty, and swept away its tiles. One cause can strike every replica at once. | The test disk loses, tears and rots data. It never merely declined to read it. | Such a read is an error, and the start is tried again. |
+| **A sweep could delete a tile that was being filled**, if all the earlier records in its file had expired. Replicas prune together, and get the same batch. | The simulation runs a sweep as one step. It also takes a window shorter than an idle lane needs to fill a tile, about a minute. | A file goes only when the pruning mark, which only rises, has passed its end. |
+| **A closed lane could be kept for ever.** Replicas pruned by reading a seal between its expiry and its removal. An epoch archived after its window left them one tick to do so, and with hourly epochs every one is. | Test epochs are short beside their window. | Pruning reads the next seal and the permanent notes of closed lanes. |
+| A tap's key could fill the ledger, with one finding for each lane number that it made up, and a replica's memory likewise. | One made-up lane was tested. | One such finding for a tap at a time, and nothing is remembered of unknown lanes. |
+| A page of findings that hold large seals could outgrow a message, and blind the console for good. | Pages were bounded by count. | And by size. |
+| The console could say "compliant" despite a mismatch, if a later seal came from a clock far behind. | It searched times that need not rise. | It scans them. |
+| The report on a receipt for a lane that was never opened panicked, and lane 0's could share another's address. | The test's findings had every kind of evidence at once. | Both are shown. |
+| An outage of the replicas ended the office's alarm about rewritten history, until it looked again. | | Only a root that extends the last ends it. |
+| A checker that was cut off from the replicas kept every probe, each retrying. | Partitions were short. | It keeps 256 receipts, and 4,096 bypasses. |
+
+The reading found nothing wrong in the rules for majorities, seals, deadlines and verdicts, which is what the simulations exercise. The faults lay beside them:
+in tidying up, in what an error is taken to mean, and in settings that no test has the time for.
+
+Left as it is: while a replica's own disk hangs, its questions to itself pile up, at about five goroutines a second.
+
+## Names
+
+A word that had two meanings kept one. A **boot** is a replica's, and a tap's time on one lane is a **shift**. A **life** is the random number
+of one run. An **opening** reveals an exchange, and a tap **claims** a lane. A **piece** is part of a frame, and a run of records is an **excerpt**.
+A **checkpoint** is the signed note, and a shelf writes a **snapshot**.
