@@ -19,13 +19,12 @@ import (
 	"github.com/tapseal/tapseal/test/promises/verify"
 )
 
-const maxOpen = 1500 // exchanges; a client that would exceed it does not send
-
 // load sends bursty traffic, most of it to the first link, until ctx ends. It then hangs up.
 func (r *run) load(ctx context.Context) {
 	var open sync.WaitGroup
 	defer open.Wait()
-	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
+	maxOpen := min(max(1500, int(5*r.Rate)), 20_000) // a client that would exceed it does not send
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: max(256, int(r.Rate))}}
 	slots := make(chan struct{}, maxOpen)
 	rng := rand.New(rand.NewPCG(r.Seed, 0))
 	burst, until := 1.0, time.Now()
@@ -41,6 +40,7 @@ func (r *run) load(ctx context.Context) {
 				<-slots
 			})
 		default:
+			r.count("requests not sent, since too many were open", 1)
 		}
 	}
 }
@@ -58,6 +58,7 @@ type exchange struct {
 	receipt   string // the last
 	receipted int    // how much of the text it covers
 	release   verify.Release
+	salt      verify.Hash
 	response  []byte // unless it is a stream
 }
 
@@ -116,6 +117,9 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), ending, "sent", len(x.body), "got", len(x.text), "receipted", x.receipted, x.release.Lane, x.release.Index)
 	if ending == "whole" {
 		r.served[x.link].set(x.sent)
+	}
+	if x.receipt != "" {
+		r.answers.add(x)
 	}
 	if x.receipt != "" && !x.stream {
 		r.history.keep(x)
@@ -210,6 +214,6 @@ func (r *run) gotReceipt(x *exchange, text string) {
 		r.violate("P6", "%v got %d bytes in a piece that is recorded as %d", x, news, receipt.Size)
 	}
 	r.count("receipts", 1)
-	x.receipt, x.receipted, x.release = text, len(x.text), receipt.Release
+	x.receipt, x.receipted, x.release, x.salt = text, len(x.text), receipt.Release, receipt.Salt
 	r.history.released(receipt)
 }

@@ -37,6 +37,7 @@ type Config struct {
 	Rate     float64  // mean requests a second
 	Cheat    bool     // the last link's gateways serve another model, and the last checker lies
 	Withhold bool     // the vaults withhold some openings, so that deadlines pass among the faults
+	Amend    bool     // some rounds begin with an amendment, which takes effect among their faults
 	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
 	FailFast bool     // stop at the first violation
 	Out      io.Writer
@@ -58,6 +59,10 @@ type run struct {
 	absences *absences
 	secrets  *secrets
 	history  *history
+	answers  answers
+	blobs    blobs
+	evidence map[string]verify.Hash // of each finding that was checked, by its file's name
+	opening  []byte                 // the secret key that the checkers share
 	claims   claims
 	served   [taps]latest // when the last request that each link answered whole was sent
 }
@@ -77,9 +82,15 @@ func Run(c Config) (violations int, _ error) {
 
 	alive := r.calm(ctx, true)
 	for round, began := 1, time.Now(); alive && time.Since(began) < c.Duration; round++ {
+		if c.Amend && round%4 == 2 {
+			r.amend(ctx, round/4)
+		}
 		r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round))))
 		if alive = r.calm(ctx, true); alive {
 			r.checkOldEvidence(ctx)
+		}
+		if alive && round%10 == 0 {
+			r.checkFindings(ctx)
 		}
 		r.checkPrivacy(round%10 == 0)
 		fmt.Fprintf(c.Out, "round %d ended at %v: %s\n", round, time.Since(began).Round(time.Second), r.totals("faults", "exchanges", "epochs", "challenges", "violations"))
@@ -122,7 +133,7 @@ func start(c Config, stop func()) (*run, error) {
 	if !c.FailFast {
 		stop = func() {}
 	}
-	r := &run{Config: c, secrets: newSecrets()}
+	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}}
 	var err error
 	if r.record, err = newRecord(c.Dir, c.Out, stop); err != nil {
 		return nil, err
@@ -137,9 +148,15 @@ func start(c Config, stop func()) (*run, error) {
 	if r.accord, err = verify.ParseAccord(text); err != nil {
 		return nil, err
 	}
+	if r.opening, err = openingSecret(c.Dir); err != nil {
+		return nil, err
+	}
 	r.history, r.absences = newHistory(r.record, r.accord.ID), &absences{replicas: c.Replicas}
 	r.history.cheat, r.history.withhold = c.Cheat, c.Withhold
 	r.note("seed %d, %d replicas, flags %v", c.Seed, c.Replicas, flags)
+	if !rig.RealDisks() {
+		fmt.Fprintln(c.Out, "without root, a loss of power is only a kill: unsynced writes survive it")
+	}
 	for _, n := range r.rig.Nodes {
 		n.Start()
 	}

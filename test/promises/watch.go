@@ -5,6 +5,7 @@ package promises
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,6 +44,8 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	every(500*time.Millisecond, r.askUnpublished)
 	every(time.Second, r.askOffice)
 	every(3*time.Second, r.askFindings)
+	every(500*time.Millisecond, r.complain)
+	every(30*time.Millisecond, r.gatherBlobs)
 	every(100*time.Millisecond, func(ctx context.Context) {
 		for next := r.history.audited() + 1; r.history.isClosed(next) && r.audit(ctx, next); next++ {
 		}
@@ -141,9 +144,56 @@ func (r *run) askOffice(ctx context.Context) {
 			r.history.sawSummary("the office", row)
 		}
 	}
+	var overview struct{ Standing, Because string }
+	if page, ok := r.page(ctx, "/api/v1/overview?period=all"); ok && json.Unmarshal(page, &overview) == nil {
+		r.count("standings: "+overview.Standing, 1)
+		if overview.Standing == "not-compliant" && !r.Cheat && !r.Withhold {
+			r.violate("P7", "the office says that an honest operator is not in compliance: %s", overview.Because)
+		}
+	}
 	r.page(ctx, []string{"/", "/api/v1/findings", fmt.Sprint("/api/v1/epochs/", r.history.audited())}[rand.N(3)])
 	if _, err := r.rig.Role("office")[0].Get("/readyz"); err != nil && bytes.Contains([]byte(err.Error()), []byte("contradicts")) {
 		r.violate("P2", "%v", err)
+	}
+}
+
+// complain doubts a true receipt, new or old. Whatever the replicas have been through, none may call it missing.
+func (r *run) complain(ctx context.Context) {
+	receipt := r.answers.someReceipt()
+	if receipt == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	stdout, stderr, exit := r.rig.Ask(ctx, nil, "receipt", "complain", "--console", r.rig.Console, receipt)
+	if exit == 0 {
+		r.count("complaints that were rightly dismissed", 1)
+	} else if exit == 1 {
+		r.violate("P7", "a complaint about the true receipt %s was upheld: %s%s", receipt, stdout, stderr)
+	}
+}
+
+// checkFindings checks, in a calm, the signed evidence of every finding, and that none has changed.
+func (r *run) checkFindings(ctx context.Context) {
+	folder := r.rig.Scratch("findings")
+	defer os.RemoveAll(folder)
+	r.await(ctx, "findings can be exported", func() error {
+		_, ok := ask[findingRow](ctx, r, nil, "findings", "--evidence", folder)
+		return unless(ok, "tapseal findings fails")
+	})
+	files, _ := os.ReadDir(folder)
+	for _, file := range files {
+		data, _ := os.ReadFile(filepath.Join(folder, file.Name()))
+		was, known := r.evidence[file.Name()]
+		if r.evidence[file.Name()] = sha256.Sum256(data); known && was != r.evidence[file.Name()] {
+			r.violate("findings", "the evidence of %s was rewritten", file.Name())
+		} else if !known {
+			r.count("findings whose evidence was checked", 1)
+			r.checkText(file.Name(), data)
+			if err := r.accord.Finding(data); err != nil {
+				r.violate("findings", "%s: %v: %x", file.Name(), err, data)
+			}
+		}
 	}
 }
 
@@ -159,6 +209,7 @@ func (r *run) audit(ctx context.Context, n uint64) bool {
 	r.checkText(file, data)
 	b, err := r.accord.Bundle(data)
 	if err == nil && b.Epoch == n {
+		r.checkOpenings(b)
 		r.history.sawBundle(asked, b)
 		os.Remove(file)
 		return true
@@ -214,6 +265,7 @@ func (r *run) checkEnding(ctx context.Context) {
 	r.await(ctx, "every released frame is in an epoch", r.history.unplaced)
 	r.await(ctx, "every gap has its finding", r.history.unexplained)
 	r.checkOldEvidence(ctx)
+	r.checkFindings(ctx)
 	for _, n := range r.rig.Role("replica") {
 		r.await(ctx, "every replica answers", func() error { return unless(r.askEpochs(ctx, n.Name, 1), "%s does not", n) })
 	}

@@ -17,7 +17,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const diskSize = "2G" // sparse, and in memory
+const (
+	diskSize      = "2G" // sparse, and in memory
+	smallDiskSize = "1G" // without root, where filling it takes that much memory
+)
 
 // HasDisk reports whether the node is of a role that keeps state.
 func (n *Node) HasDisk() bool { return n.Role == "replica" || n.Role == "vault" || n.Role == "office" }
@@ -32,8 +35,7 @@ func (n *Node) fitDisk() error {
 		return nil
 	}
 	data := filepath.Join(n.disk(), "data")
-	err := errors.Join(os.MkdirAll(n.Data, 0o700), os.Mkdir(n.disk(), 0o755),
-		run("", "mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16", n.image(), diskSize), n.mount())
+	err := errors.Join(os.MkdirAll(n.Data, 0o700), os.Mkdir(n.disk(), 0o755), n.format())
 	if err != nil {
 		return err
 	}
@@ -41,6 +43,13 @@ func (n *Node) fitDisk() error {
 	n.Argv[slices.Index(n.Argv, n.Data)], n.Data = data, data
 	n.BackUp()
 	return err
+}
+
+func (n *Node) format() error {
+	if !RealDisks() {
+		return syscall.Mount("disk", n.disk(), "tmpfs", 0, "size="+smallDiskSize)
+	}
+	return errors.Join(run("", "mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16", n.image(), diskSize), n.mount())
 }
 
 func (n *Node) mount() error {
@@ -59,8 +68,9 @@ func retry(do func() error) (err error) {
 }
 
 // LosePower discards every write to a dead node's disk that the kernel has not made durable.
+// Without [RealDisks] it discards nothing.
 func (n *Node) LosePower() {
-	if !n.HasDisk() {
+	if !n.HasDisk() || !RealDisks() {
 		return
 	}
 	const shutdown, withoutFlushing = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN

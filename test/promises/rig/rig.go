@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package rig runs a real cluster on hardware that can be made to fail. Each node has its own
-// network namespace and wall clock, and each that keeps state has its own ext4 disk.
+// network namespace and wall clock, and each that keeps state has its own disk.
 //
 // It all lives in private namespaces with no route out, and vanishes with the process.
 // The rig knows the product only by its commands and by cluster.json.
@@ -24,13 +24,26 @@ import (
 // Token opens the office's console.
 const Token = "a-token-for-a-private-network"
 
-var unshare = []string{"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
+// unshare is the command prefix that makes the namespaces. Anyone but root needs one for users too.
+func unshare() []string {
+	prefix := []string{"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
+	if os.Geteuid() != 0 {
+		return append(prefix, "--map-root-user")
+	}
+	return prefix
+}
+
+// RealDisks reports whether this rig's disks are ext4, and so can lose power. Only root can mount that.
+func RealDisks() bool { return os.Getenv("TAPSEAL_RIG") == "0" }
 
 // Possible returns why this machine cannot run a rig, or nil.
 func Possible() error {
-	const probe = `command -v nsenter mkfs.ext4 patch && test -e /dev/loop-control && ip link add name probe type veth && ip tuntap add slow mode tun`
-	if err := run("", slices.Concat(unshare, []string{"sh", "-c", probe})...); err != nil {
-		return fmt.Errorf("a rig needs root, namespaces, loop devices, iproute2, e2fsprogs and patch: %w", err)
+	probe := "command -v nsenter && command -v patch && ip link add name probe type veth && ip tuntap add slow mode tun"
+	if os.Geteuid() == 0 {
+		probe += " && command -v mkfs.ext4 && test -e /dev/loop-control"
+	}
+	if err := run("", append(unshare(), "sh", "-c", probe)...); err != nil {
+		return fmt.Errorf("a rig needs namespaces, /dev/net/tun, iproute2 and patch, and as root loop devices and e2fsprogs: %w", err)
 	}
 	return nil
 }
@@ -40,12 +53,12 @@ func Enter(args []string) error {
 	if os.Getpid() == 1 && os.Getenv("TAPSEAL_RIG") != "" {
 		return nil
 	}
-	path, missing := exec.LookPath(unshare[0])
+	path, missing := exec.LookPath("unshare")
 	self, err := os.Executable()
 	if err := errors.Join(missing, err); err != nil {
 		return err
 	}
-	return syscall.Exec(path, slices.Concat(unshare, []string{self}, args), append(os.Environ(), "TAPSEAL_RIG=1"))
+	return syscall.Exec(path, slices.Concat(unshare(), []string{self}, args), append(os.Environ(), fmt.Sprint("TAPSEAL_RIG=", os.Geteuid())))
 }
 
 // A Rig is a cluster and its hardware.
@@ -63,7 +76,7 @@ type Rig struct {
 // Then it takes the nodes over, and leaves them stopped. Call [Enter] first.
 func New(dir, binary string, names, flags []string) (*Rig, error) {
 	r := &Rig{Dir: dir, Binary: binary}
-	for _, path := range []string{"/run/netns", r.hardware()} {
+	for _, path := range []string{"/run", "/run/netns", r.hardware()} {
 		if err := errors.Join(os.MkdirAll(path, 0o755), syscall.Mount("rig", path, "tmpfs", 0, "")); err != nil {
 			return nil, err
 		}
@@ -93,6 +106,9 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 func (r *Rig) hardware(parts ...string) string {
 	return filepath.Join(r.Dir, "hardware", filepath.Join(parts...))
 }
+
+// Scratch returns a path in memory, which vanishes with the rig.
+func (r *Rig) Scratch(name string) string { return r.hardware("scratch-" + name) }
 
 func (r *Rig) env() []string {
 	return append(os.Environ(), "TAPSEAL_CONSOLE_TOKEN="+Token, "TAPSEAL_MOMENTS="+r.hardware("moments"), "TAPSEAL_PROFILE=1", "GOMAXPROCS=2")

@@ -3,7 +3,7 @@
 // Soak holds a cluster to its promises under load and seeded faults, for as long as it is told.
 // It exits with 1 if it finds a violation. It leaves a folder with the timeline and the logs.
 //
-// It needs root. Run it inside the repository, or give it a binary that it built there:
+// Without root no disk can lose power. Run it inside the repository, or give it a binary that it built there:
 //
 //	go run ./test/promises/soak --seed 1 --duration 1h --replicas 5 --cheat
 package main
@@ -29,6 +29,7 @@ var flags struct {
 	Rate     float64       `default:"100" help:"Mean requests a second."`
 	Cheat    bool          `help:"One link serves another model, and one checker lies."`
 	Withhold bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
+	Amend    bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
 	Faults   []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
 	Storm    time.Duration `default:"20s" help:"For how long each round starts faults."`
 	Patience time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
@@ -64,7 +65,7 @@ func soak() (violations int, err error) {
 	fmt.Println("the timeline and the logs are in", dir)
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience, Deadline: flags.Deadline,
-		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Faults: flags.Faults, FailFast: flags.FailFast, Out: os.Stdout,
+		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, FailFast: flags.FailFast, Out: os.Stdout,
 	})
 	return violations, err
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/hex"
@@ -10,29 +11,24 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
 )
 
-// An Accord is the first terms of accord.toml.
+// An Accord is the first terms of accord.toml, and the amendments that have been seen since.
+// It is safe for concurrent use.
 type Accord struct {
-	ID    Hash
-	Nodes []Node
+	ID Hash
 
-	drawKey            []byte
-	epoch              uint64
-	samples, maxTokens uint32
-	releases           sync.Map // each tap's last good release, since many receipts share one
+	mu    sync.Mutex
+	terms []terms // in order, and only ever appended to
+
+	releases [1024]atomic.Pointer[string] // some good ones, since many receipts share one
 }
 
-// A Node is one line of the accord.
-type Node struct {
-	Name, Role, Key, Addr, Public string
-	Gateways                      []string
-}
-
-// ParseAccord reads accord.toml and works out its identity.
+// ParseAccord reads accord.toml, works out its identity, and applies its amendments.
 func ParseAccord(text []byte) (*Accord, error) {
 	var file struct {
 		Name, Nonce, Operator string
@@ -40,7 +36,10 @@ func ParseAccord(text []byte) (*Accord, error) {
 		DrawKey               string `toml:"draw_key"`
 		Policy                map[string]any
 		Model                 []struct{ Name, Digest string }
-		Node                  []Node
+		Node                  []struct {
+			Name, Role, Key, Addr, Public string
+			Gateways                      []string
+		}
 	}
 	err := toml.Unmarshal(text, &file)
 	key := func(s string) []byte {
@@ -75,39 +74,44 @@ func ParseAccord(text []byte) (*Accord, error) {
 			terms = append(terms, name(gateway)...)
 		}
 	}
-	a := &Accord{
-		ID: sum(tag("accord"), terms), Nodes: file.Node, drawKey: key(file.DrawKey),
-		epoch: number("epoch"), samples: uint32(number("samples")), maxTokens: uint32(number("max_tokens")),
-	}
-	return a, err
+	a, r := &Accord{ID: sum(tag("accord"), terms)}, &reader{data: terms}
+	a.terms = append(a.terms, r.terms())
+	return a, errors.Join(err, r.end(), a.Amend(text))
 }
 
 func (a *Accord) domain(x string) []byte { return append(tag(x), a.ID[:]...) }
 
 func (a *Accord) isMajority(signers map[string]bool) bool {
 	replicas := 0
-	for _, n := range a.Nodes {
-		if n.Role == "replica" {
+	for n := range a.at(0).keys {
+		if n.role == "replica" {
 			replicas++
 		}
 	}
 	return len(signers) > replicas/2
 }
 
-func (a *Accord) signs(role, signer string, message, signature []byte) bool {
-	i := slices.IndexFunc(a.Nodes, func(n Node) bool { return n.Name == signer && n.Role == role })
-	if i < 0 {
-		return false
+// anyEpoch stands for the epoch of a statement that is about none, and so is good under any key.
+const anyEpoch = 0
+
+// signs reports whether a signature is under the key that its signer had for an epoch, or a later one.
+func (a *Accord) signs(epoch uint64, role, signer string, message, signature []byte) bool {
+	var tried []byte
+	for _, t := range slices.Backward(a.since(epoch)) {
+		if key := t.keys[node{signer, role}]; key != nil && !bytes.Equal(key, tried) {
+			if tried = key; ed25519.Verify(key, message, signature) {
+				return true
+			}
+		}
 	}
-	key, _ := hex.DecodeString(a.Nodes[i].Key)
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
+	return false
 }
 
 // signed reads and checks the signature of the statement whose body began at from.
-func (a *Accord) signed(r *reader, from int, kind, role string) (signer string) {
+func (a *Accord) signed(r *reader, from int, epoch uint64, kind, role string) (signer string) {
 	signer = r.name()
 	message := append(a.domain(kind), r.since(from)...)
-	r.require(a.signs(role, signer, message, r.take(64)), "a "+kind+" is not signed by a "+role)
+	r.require(a.signs(epoch, role, signer, message, r.take(64)), "a "+kind+" is not signed by a "+role)
 	return signer
 }
 
@@ -129,7 +133,7 @@ func (a *Accord) Checkpoint(note string) (epoch uint64, root Hash, _ error) {
 	signers := map[string]bool{}
 	for line := range strings.Lines(signatures) {
 		if words := strings.Fields(line); len(words) == 3 {
-			if b, _ := base64.StdEncoding.DecodeString(words[2]); len(b) == 68 && a.signs("replica", words[1], []byte(text+"\n"), b[4:]) {
+			if b, _ := base64.StdEncoding.DecodeString(words[2]); len(b) == 68 && a.signs(epoch, "replica", words[1], []byte(text+"\n"), b[4:]) {
 				signers[words[1]] = true
 			}
 		}

@@ -81,7 +81,7 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	r.require(r.name() == "bundle", "not a bundle")
 	body := r.at
 	r.require(r.u8() == 1, "unknown version")
-	r.require(r.u32() == 0, "amendments are not supported")
+	r.each(func() { a.amendment(r) })
 	previous := Seal{Root: a.ID}
 	if r.bool() {
 		previous = a.published(r)
@@ -104,7 +104,7 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 		}
 		b.Challenges = append(b.Challenges, c)
 	}
-	if a.signed(r, body, "bundle", "replica"); r.end() != nil {
+	if a.signed(r, body, b.Epoch, "bundle", "replica"); r.end() != nil {
 		return nil, fmt.Errorf("%w: %v", ErrDraw, r.err)
 	}
 	return b, nil
@@ -118,30 +118,37 @@ func (a *Accord) published(r *reader) (s Seal) {
 	leaves := [][]byte{append(tag("epoch"), r.since(body)...)}
 	r.each(func() {
 		head := r.at
-		e := Entry{Lane: r.lane()}
-		afterLane := r.at
-		e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
-		r.take(6 * 8) // the rest of the tally
-		if e.Size == 0 {
-			r.take(1 + 64)
-			r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
-		} else {
-			r.require(a.signed(r, head, "head", "tap") == e.Lane.Tap, "a head is signed by another tap")
-		}
+		e := a.head(r)
 		e.FromSize, e.From, e.Closed = r.u64(), r.totals(), r.bool()
 		s.Entries, leaves = append(s.Entries, e), append(leaves, r.since(head))
 	})
-	a.signed(r, body, "seal", "replica")
+	a.signed(r, body, s.Epoch, "seal", "replica")
 	s.Root = treeRoot(leaves)
 	signers := map[string]bool{}
 	r.each(func() {
 		r.require(r.u64() == s.Epoch && r.hash() == s.Root, "a cosignature is for another root")
 		signer := r.name()
-		r.require(a.signs("replica", signer, []byte(a.checkpointText(s.Epoch, s.Root)), r.take(64)), "a cosignature is wrong")
+		r.require(a.signs(s.Epoch, "replica", signer, []byte(a.checkpointText(s.Epoch, s.Root)), r.take(64)), "a cosignature is wrong")
 		signers[signer] = true
 	})
 	r.require(a.isMajority(signers), "no majority cosigned")
 	return s
+}
+
+// head reads a signed head into the fields of an entry.
+func (a *Accord) head(r *reader) Entry {
+	body := r.at
+	e := Entry{Lane: r.lane()}
+	afterLane := r.at
+	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
+	r.take(6 * 8) // the rest of the tally
+	if e.Size == 0 {
+		r.take(1 + 64)
+		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
+	} else {
+		r.require(a.signed(r, body, anyEpoch, "head", "tap") == e.Lane.Tap, "a head is signed by another tap")
+	}
+	return e
 }
 
 func treeRoot(leaves [][]byte) Hash {
@@ -193,21 +200,22 @@ func (a *Accord) draw(r *reader, b *Bundle) {
 	body := r.at
 	r.require(r.u64() == b.Epoch && r.hash() == b.Root, "it is for another root")
 	proof, badProof := vrf.NewProof(r.take(80))
-	key, err := vrf.NewPublicKey(a.drawKey)
+	key, err := vrf.NewPublicKey(a.at(b.Epoch).drawKey)
 	if err = errors.Join(badProof, err); err == nil {
 		b.Seed, err = key.Verify(proof, slices.Concat(a.domain("vrf"), u64(b.Epoch), b.Root[:]))
 	}
 	r.require(err == nil, "its proof is not the VRF of the sealed root")
 	b.At, b.Due = r.u64(), r.u64()
-	a.signed(r, body, "draw", "replica")
+	a.signed(r, body, b.Epoch, "draw", "replica")
 }
 
 func (a *Accord) sampleCount(s Seal) uint64 {
 	if s.Totals() == (Totals{}) {
 		return 0
 	}
-	n := new(big.Int).SetUint64(min(max(s.Length, a.epoch), 64*a.epoch))
-	return n.Div(n.Mul(n, big.NewInt(int64(a.samples))), new(big.Int).SetUint64(a.epoch)).Uint64()
+	t := a.at(s.Epoch)
+	n := new(big.Int).SetUint64(min(max(s.Length, t.epoch), 64*t.epoch))
+	return n.Div(n.Mul(n, big.NewInt(int64(t.samples))), new(big.Int).SetUint64(t.epoch)).Uint64()
 }
 
 // prove works out sample i, and reads the proof of the record that holds it.
@@ -260,22 +268,40 @@ func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 	if c.Blob = r.hash(); c.Blob == (Hash{}) {
 		revealer = "replica"
 	}
-	a.signed(r, body, "reveal", revealer)
+	a.signed(r, body, epoch, "reveal", revealer)
 	c.Votes = map[string]Reason{}
 	var last string
 	var given [8]int
 	r.each(func() {
-		body := r.at
-		r.require(r.u64() == epoch && r.u32() == index && r.hash() == c.Blob, "a vote is for another reveal")
-		reason := Reason(r.u8())
-		r.require(1 <= reason && reason <= 7, "a vote has an unknown reason")
-		signer := a.signed(r, body, "vote", "checker")
-		if r.require(signer > last, "votes are out of order, or repeated"); r.err == nil {
-			last, c.Votes[signer] = signer, reason
-			if given[reason]++; given[reason] == 2 {
-				c.Verdict = reason
+		v := a.vote(r)
+		r.require(v.on == subject{epoch, index, c.Blob}, "a vote is for another reveal")
+		if r.require(v.signer > last, "votes are out of order, or repeated"); r.err == nil {
+			last, c.Votes[v.signer] = v.signer, v.reason
+			if given[v.reason]++; given[v.reason] == 2 {
+				c.Verdict = v.reason
 			}
 		}
 	})
 	r.require(c.Verdict != 0, "no two votes agree")
+}
+
+// A subject is what a vote is about.
+type subject struct {
+	epoch uint64
+	index uint32
+	blob  Hash
+}
+
+type vote struct {
+	on     subject
+	reason Reason
+	signer string
+}
+
+func (a *Accord) vote(r *reader) vote {
+	body := r.at
+	v := vote{on: subject{r.u64(), r.u32(), r.hash()}, reason: Reason(r.u8())}
+	r.require(1 <= v.reason && v.reason <= 7, "a vote has an unknown reason")
+	v.signer = a.signed(r, body, v.on.epoch, "vote", "checker")
+	return v
 }

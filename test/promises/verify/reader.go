@@ -1,5 +1,5 @@
-// Package verify checks receipts, checkpoints and evidence bundles as a stranger would: it is
-// written from docs/formats.md, and shares no code with the product. It does not know amendments.
+// Package verify checks receipts, checkpoints, bundles, amendments, openings and findings as a stranger
+// would: it is written from docs/formats.md and docs/findings.md, and shares no code with the product.
 package verify
 
 import (
@@ -46,6 +46,14 @@ func (r *reader) u64() uint64           { return binary.BigEndian.Uint64(r.take(
 func (r *reader) hash() Hash            { return Hash(r.take(32)) }
 func (r *reader) name() string          { return string(r.take(int(r.u8()))) }
 func (r *reader) since(from int) []byte { return r.data[from:r.at] }
+
+func (r *reader) bytes() []byte {
+	n := int(r.u32())
+	if r.require(n <= len(r.data)-r.at, "cut short"); r.err != nil {
+		return nil
+	}
+	return r.take(n)
+}
 
 func (r *reader) bool() bool {
 	b := r.u8()

@@ -36,6 +36,7 @@ type Release struct {
 type Receipt struct {
 	Release
 	Size uint32
+	Salt Hash
 }
 
 // Request returns the canonical form of a request that a tap accepted.
@@ -80,7 +81,7 @@ func (a *Accord) Request(body []byte) ([]byte, error) {
 		prompt = append(append(prompt, byte(speaker)), sized([]byte(strings.Join(texts, "\n")))...)
 	}
 	bit := map[bool]byte{true: 1}
-	return slices.Concat(name(q.Model), u32(cmp.Or(q.MaxTokens, q.MaxComplete, min(4096, a.maxTokens))),
+	return slices.Concat(name(q.Model), u32(cmp.Or(q.MaxTokens, q.MaxComplete, min(4096, a.at(0).maxTokens))),
 		u32(math.Float32bits(temperature)), seed, []byte{bit[q.IgnoreEOS], bit[q.Stream]}, sized(prompt)), nil
 }
 
@@ -95,9 +96,10 @@ func (a *Accord) Receipt(receipt string, request, text []byte) (Receipt, error) 
 	release := Release{r.lane(), r.u64(), r.u32(), r.hash()}
 	r.require(r.name() == release.Lane.Tap, "the release is not signed by its lane's tap")
 	message, signature := append(a.domain("release"), r.since(0)...), r.take(64)
-	if known, _ := a.releases.Load(release.Lane.Tap); known != string(r.since(0)) {
-		if r.require(a.signs("tap", release.Lane.Tap, message, signature), "the release's signature is wrong"); r.err == nil {
-			a.releases.Store(release.Lane.Tap, string(r.since(0)))
+	slot := &a.releases[release.Index%uint64(len(a.releases))]
+	if known := slot.Load(); known == nil || *known != string(r.since(0)) {
+		if r.require(a.signs(anyEpoch, "tap", release.Lane.Tap, message, signature), "the release's signature is wrong"); r.err == nil {
+			slot.Store(new(string(r.since(0))))
 		}
 	}
 	piece, size, path, salt, metadata := r.u32(), r.u32(), r.path(), r.take(32), r.take(32)
@@ -107,7 +109,7 @@ func (a *Accord) Receipt(receipt string, request, text []byte) (Receipt, error) 
 	}
 	digest := sum(tag("digest"), h.Sum(nil), metadata)
 	r.require(includes(release.Root, uint64(release.Pieces), uint64(piece), append(digest[:], u32(size)...), path), "the text is not in the released frame")
-	return Receipt{release, size}, r.end()
+	return Receipt{release, size, Hash(salt)}, r.end()
 }
 
 func includes(root Hash, size, index uint64, leaf []byte, path [][]byte) bool {

@@ -1,0 +1,166 @@
+//go:build linux
+
+package promises
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/test/promises/verify"
+)
+
+// answers remembers what each client that has a receipt sent and got.
+type answers struct {
+	mu       sync.Mutex
+	bySalt   map[verify.Hash]answer
+	receipts []string // the latest, and one in a hundred of the earlier ones
+}
+
+type answer struct {
+	request verify.Hash
+	text    []byte
+}
+
+func (a *answers) add(x *exchange) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.bySalt == nil {
+		a.bySalt = map[verify.Hash]answer{}
+	}
+	if len(a.bySalt)%100 == 0 {
+		a.receipts = append(a.receipts, "")
+	}
+	a.bySalt[x.salt], a.receipts[len(a.receipts)-1] = answer{sha256.Sum256(x.request), x.text}, x.receipt
+}
+
+func (a *answers) get(salt verify.Hash) (got answer, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	got, ok = a.bySalt[salt]
+	return got, ok
+}
+
+// someReceipt returns the latest receipt, a recent one or any, with equal odds.
+func (a *answers) someReceipt() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.receipts == nil {
+		return ""
+	}
+	among := min(len(a.receipts), []int{1, 50, len(a.receipts)}[rand.N(3)])
+	return a.receipts[len(a.receipts)-1-rand.N(among)]
+}
+
+// blobs holds those that were seen on the replicas' disks, until their epoch is audited.
+// No command gives out an opening, so this is the one place where the soak reads a node's own format.
+type blobs struct {
+	mu      sync.Mutex
+	byEpoch map[uint64]*epochBlobs
+}
+
+type epochBlobs struct {
+	packs  map[string]bool
+	byHash map[verify.Hash][]byte
+}
+
+// gatherBlobs reads one replica's new packs. Some are deleted before they are seen.
+func (r *run) gatherBlobs(context.Context) {
+	replicas, audited := r.rig.Role("replica"), r.history.audited()
+	folder := filepath.Join(replicas[rand.N(len(replicas))].Data, "lanes")
+	files, _ := os.ReadDir(folder)
+	r.blobs.mu.Lock()
+	defer r.blobs.mu.Unlock()
+	if r.blobs.byEpoch == nil {
+		r.blobs.byEpoch = map[uint64]*epochBlobs{}
+	}
+	maps.DeleteFunc(r.blobs.byEpoch, func(n uint64, _ *epochBlobs) bool { return n <= audited })
+	for _, file := range files {
+		prefix, _, _ := strings.Cut(file.Name(), ".")
+		n, _ := strconv.ParseUint(prefix, 10, 64)
+		if n <= audited || filepath.Ext(file.Name()) != ".pack" {
+			continue
+		}
+		if r.blobs.byEpoch[n] == nil {
+			r.blobs.byEpoch[n] = &epochBlobs{map[string]bool{}, map[verify.Hash][]byte{}}
+		}
+		if e := r.blobs.byEpoch[n]; !e.packs[file.Name()] {
+			pack, err := os.ReadFile(filepath.Join(folder, file.Name()))
+			e.packs[file.Name()] = err == nil
+			e.unpack(pack)
+		}
+	}
+}
+
+// unpack takes what it can from a pack, which may be damaged. Each blob goes under its true hash.
+func (e *epochBlobs) unpack(pack []byte) {
+	const header, beforeItems, item = 4 + 4, 1 + 8 + 4, 32 + 4
+	if len(pack) < header {
+		return
+	}
+	end := header + int(binary.BigEndian.Uint32(pack))
+	if end < header+beforeItems || end > len(pack) {
+		return
+	}
+	for items, rest := pack[header+beforeItems:end], pack[end:]; len(items) >= item; items = items[item:] {
+		size := min(len(rest), int(binary.BigEndian.Uint32(items[32:])))
+		e.byHash[sha256.Sum256(rest[:size])], rest = rest[:size], rest[size:]
+	}
+}
+
+func openingSecret(dir string) ([]byte, error) {
+	var keys struct{ Opening string }
+	text, err := os.ReadFile(filepath.Join(dir, "keys", "checker-0.key"))
+	if err := errors.Join(err, toml.Unmarshal(text, &keys)); err != nil {
+		return nil, err
+	}
+	return hex.DecodeString(keys.Opening)
+}
+
+// checkOpenings opens an epoch's samples as a fourth checker would, though it replays none.
+func (r *run) checkOpenings(b *verify.Bundle) {
+	r.blobs.mu.Lock()
+	e := r.blobs.byEpoch[b.Epoch]
+	delete(r.blobs.byEpoch, b.Epoch)
+	r.blobs.mu.Unlock()
+	for i, c := range b.Challenges {
+		if e == nil || e.byHash[c.Blob] == nil {
+			continue
+		}
+		r.count("openings", 1)
+		name := fmt.Sprintf("the opening of challenge %d/%d, a %s,", b.Epoch, i, c.Verdict.Outcome())
+		o, err := r.accord.Opening(b, i, r.opening, e.byHash[c.Blob])
+		if err != nil {
+			r.violate("openings", "%s is unsound: %v", name, err)
+			continue
+		}
+		if !o.Declared && c.Verdict.Outcome() == "match" {
+			r.violate("openings", "%s is of an undeclared model", name)
+		}
+		if got, ok := r.answers.get(o.Salt); ok {
+			r.count("openings compared with what a client sent and got", 1)
+			if !got.isIn(o, c.ByByte) {
+				r.violate("openings", "%s has %d bytes, and is not the exchange in which a client got %d", name, len(o.Text), len(got.text))
+			}
+		}
+	}
+}
+
+// isIn reports whether an opening agrees with what a client sent and got. A client may have got
+// less than is recorded, but never more. A sample by byte is opened only as far as its frame.
+func (a answer) isIn(o verify.Opening, byByte bool) bool {
+	return a.request == sha256.Sum256(o.Request) && (bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
+}

@@ -1,0 +1,62 @@
+package verify
+
+// The causes of findings that have evidence to check.
+const (
+	tapReturned, tapSilent = 0, 1
+	bypassed, laneForked   = 2, 4
+	dissented, lastCause   = 5, 13
+)
+
+// Finding checks an exported finding and its evidence. It accepts none of concealment, whose
+// evidence it cannot check: no run of the soak gives grounds for one.
+func (a *Accord) Finding(data []byte) error {
+	r := &reader{data: data}
+	r.require(r.name() == "finding", "not a finding")
+	body := r.at
+	cause, lane, epoch := r.u8(), r.lane(), r.u64()
+	r.require(cause <= lastCause, "the cause is unknown")
+	r.require(cause < bypassed || cause > laneForked, "it is of concealment")
+	r.take(6 * 8) // the time, length, count and unanswered bytes, which are the replica's word
+
+	var head, next Lane
+	if r.bool() {
+		head = a.head(r).Lane
+	}
+	if r.bool() {
+		opening := r.at
+		next, _ = r.lane(), r.hash()
+		r.require(a.signed(r, opening, anyEpoch, "lane", "tap") == next.Tap, "a lane is opened by another tap")
+	}
+	r.each(func() {
+		probe := r.at
+		_, _ = r.lane(), r.take(1+3*32)
+		a.signed(r, probe, anyEpoch, "probe", "checker")
+	})
+	r.require(!r.bool() && !r.bool(), "it has evidence of concealment")
+	var votes []vote
+	r.each(func() { votes = append(votes, a.vote(r)) })
+	a.signed(r, body, epoch, "finding", "replica")
+
+	switch cause {
+	case tapReturned:
+		r.require(next == Lane{lane.Tap, lane.Number + 1}, "the tap did not open the next lane")
+		fallthrough
+	case tapSilent:
+		r.require(head == lane, "the head is not of the lane")
+	case dissented:
+		r.require(outvoted(lane.Tap, epoch, votes), "the votes show no dissent")
+	}
+	return r.end()
+}
+
+func outvoted(checker string, epoch uint64, votes []vote) bool {
+	reasons, given := map[string]Reason{}, map[Reason]int{}
+	for _, v := range votes {
+		if v.on != votes[0].on || v.on.epoch != epoch {
+			return false
+		}
+		reasons[v.signer] = v.reason
+		given[v.reason]++
+	}
+	return len(votes) == 3 && len(reasons) == 3 && len(given) == 2 && given[reasons[checker]] == 1
+}

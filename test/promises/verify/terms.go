@@ -1,0 +1,104 @@
+package verify
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// terms are what a verifier needs of the accord's terms, from some epoch on.
+type terms struct {
+	from      uint64
+	amendment []byte // that brought them, signed
+
+	operator, drawKey  []byte
+	epoch              uint64
+	samples, maxTokens uint32
+	models             map[string]Hash
+	keys               map[node][]byte
+}
+
+type node struct{ name, role string }
+
+func (r *reader) terms() terms {
+	t := terms{models: map[string]Hash{}, keys: map[node][]byte{}}
+	_, _, t.operator, _, t.drawKey = r.name(), r.hash(), r.take(32), r.take(32), r.take(32)
+	t.epoch, _ = r.u64(), r.take(8*8)
+	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.u64()
+	r.require(t.epoch > 0, "the epoch has no length")
+	r.each(func() {
+		name := r.name()
+		t.models[name] = r.hash()
+	})
+	r.each(func() {
+		n := node{r.name(), r.name()}
+		t.keys[n], _, _ = r.take(32), r.name(), r.name()
+		r.each(func() { r.name() })
+	})
+	return t
+}
+
+// since returns the terms of an epoch, and then all later ones.
+func (a *Accord) since(epoch uint64) []terms {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	known := a.terms
+	for len(known) > 1 && known[1].from <= epoch {
+		known = known[1:]
+	}
+	return known
+}
+
+func (a *Accord) at(epoch uint64) terms { return a.since(epoch)[0] }
+
+// Amendments returns how many are known.
+func (a *Accord) Amendments() int { return len(a.since(0)) - 1 }
+
+// Amend applies the amendments in an accord.toml. Those that are known already must be the same.
+func (a *Accord) Amend(text []byte) error {
+	var file struct{ Amendment []struct{ Signed string } }
+	if err := toml.Unmarshal(text, &file); err != nil {
+		return err
+	}
+	for i, amendment := range file.Amendment {
+		data, err := base64.StdEncoding.DecodeString(amendment.Signed)
+		r := &reader{data: data}
+		r.require(r.name() == "amendment", "not an amendment")
+		a.amendment(r)
+		if err := errors.Join(err, r.end()); err != nil {
+			return fmt.Errorf("amendment %d: %w", i+1, err)
+		}
+	}
+	return nil
+}
+
+// amendment reads a signed amendment, and applies it if it is the next.
+func (a *Accord) amendment(r *reader) {
+	body := r.at
+	number, from, t := r.u64(), r.u64(), r.terms()
+	agreed, agreement, signer := slices.Concat(a.domain("agreement"), r.since(body)), r.take(64), r.name()
+	message, signature := slices.Concat(a.domain("amendment"), r.since(body)), r.take(64)
+	t.from, t.amendment = from, r.since(body)
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r.require(1 <= number && number <= uint64(len(a.terms)), "an amendment is out of turn"); r.err != nil {
+		return
+	}
+	if number < uint64(len(a.terms)) {
+		r.require(bytes.Equal(t.amendment, a.terms[number].amendment), "two amendments have one number")
+		return
+	}
+	before := a.terms[number-1]
+	office := before.keys[node{signer, "office"}]
+	r.require(from > before.from, "an amendment applies no later than the last")
+	r.require(ed25519.Verify(before.operator, agreed, agreement), "the operator did not agree to an amendment")
+	if r.require(office != nil && ed25519.Verify(office, message, signature), "the office did not sign an amendment"); r.err == nil {
+		a.terms = append(a.terms, t)
+	}
+}
