@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -106,16 +107,18 @@ func Save(path string, t audit.Terms) error { return create(path, t, 0o644) }
 // versionLine starts every file that this package writes. One written by hand may leave it out.
 const versionLine = "version = 1"
 
+// statesVersion finds that line wherever a tool that edits TOML has put it.
+var statesVersion = regexp.MustCompile(`(?m)^[ \t]*version[ \t]*=[ \t]*([^\s#]*)`)
+
 func read(path string, v any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if first, _, _ := bytes.Cut(data, []byte("\n")); string(bytes.TrimSpace(first)) == versionLine {
-		data = data[len(first):]
-	} else if bytes.HasPrefix(first, []byte("version")) {
+	if stated := statesVersion.FindSubmatch(data); stated != nil && string(stated[1]) != "1" {
 		return fmt.Errorf("%s is of a version that this binary cannot read", path)
 	}
+	data = statesVersion.ReplaceAll(data, nil)
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := at.Position()

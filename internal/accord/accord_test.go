@@ -11,6 +11,18 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
+func TestTheVersionNeedNotBeTheFirstLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "terms.toml")
+	for version, readable := range map[string]bool{"version = 1": true, "version=1 # the first": true, "version = 10": false} {
+		if err := os.WriteFile(path, []byte("# Agreed.\nname = 'sorted'\n"+version+"\n"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if terms, err := accord.LoadTerms(path); (err == nil && terms.Name == "sorted") != readable {
+			t.Errorf("%s: %v", version, err)
+		}
+	}
+}
+
 // An accord's file comes from another party. Whatever loads must be written back as the same accord.
 func FuzzLoad(f *testing.F) {
 	c, path := nodetest.New(f, nil), filepath.Join(f.TempDir(), "accord.toml")
