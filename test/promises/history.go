@@ -384,8 +384,8 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 		h.findings[f] = time.Now()
 		h.count("findings: "+f.Cause, 1)
 		h.note("finding: %s, %s, epoch %d: %s", f.Cause, f.Subject, f.Epoch, f.Detail)
-		if f.Kind == "concealment" {
-			h.violate("P7", "a finding of concealment: %+v", f)
+		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
+			h.violate("P7", "a finding of concealment, or of a bypass: %+v", f)
 		}
 		if f.Kind == "dissent" && !(h.cheat && f.Subject == lyingChecker) {
 			h.violate("agreement", "a finding against an honest checker: %+v", f)

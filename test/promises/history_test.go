@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"crypto/sha256"
 	"io"
 	"strings"
 	"testing"
@@ -61,6 +62,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
 		}},
 		"a false concealment":  {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment"}}) }},
+		"a false bypass":       {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
 		"an honest dissent":    {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
 		"a finding is deleted": {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
 		"a cheat passes": {"cheats", func(h *history) {
@@ -81,6 +83,18 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		test.report(h)
 		if got, want := r.total("violations"), min(1, len(test.breaks)); got != want || r.total("violations of "+test.breaks) != want {
 			t.Errorf("%s: want only a violation of %q, and got %s", name, test.breaks, r.totals())
+		}
+	}
+}
+
+func TestAClientNeverGetsMoreThanIsOpened(t *testing.T) {
+	got := answer{sha256.Sum256([]byte("request")), []byte("ab")}
+	for _, test := range []struct {
+		request, text string
+		byByte, want  bool
+	}{{"request", "abc", false, true}, {"request", "a", true, true}, {"request", "a", false, false}, {"request", "ax", true, false}, {"another", "ab", false, false}} {
+		if got.isIn(verify.Opening{Request: []byte(test.request), Text: []byte(test.text)}, test.byByte) != test.want {
+			t.Errorf("%+v", test)
 		}
 	}
 }

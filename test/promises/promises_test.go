@@ -55,7 +55,8 @@ func wantKept(t *testing.T, flags ...string) {
 	if exit != 0 {
 		t.Fatalf("soak %v: exit status %d", flags, exit)
 	}
-	for _, total := range []string{"faults", "challenges", "bytes traced from a receipt to a draw", "reports by the office", "reports of challenges"} {
+	for _, total := range []string{"faults", "challenges", "bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
+		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed"} {
 		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {
 			t.Errorf("the run shows nothing, since it had no %s", total)
 		}
@@ -82,6 +83,12 @@ func TestPromisesHoldWhileDeadlinesPass(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	wantKept(t, "--seed=7", "--duration=4m", "--withhold", "--deadline=5s")
+}
+
+func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
 func TestEveryTestThatTheListOfPromisesNamesExists(t *testing.T) {

@@ -28,13 +28,13 @@ const Token = "a-token-for-a-private-network"
 func unshare() []string {
 	prefix := []string{"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 	if os.Geteuid() != 0 {
-		return append(prefix, "--map-root-user")
+		return append(prefix, "--map-current-user", "--keep-caps")
 	}
 	return prefix
 }
 
 // RealDisks reports whether this rig's disks are ext4, and so can lose power. Only root can mount that.
-func RealDisks() bool { return os.Getenv("TAPSEAL_RIG") == "0" }
+func RealDisks() bool { return os.Geteuid() == 0 }
 
 // Possible returns why this machine cannot run a rig, or nil.
 func Possible() error {
@@ -58,7 +58,7 @@ func Enter(args []string) error {
 	if err := errors.Join(missing, err); err != nil {
 		return err
 	}
-	return syscall.Exec(path, slices.Concat(unshare(), []string{self}, args), append(os.Environ(), fmt.Sprint("TAPSEAL_RIG=", os.Geteuid())))
+	return syscall.Exec(path, slices.Concat(unshare(), []string{self}, args), append(os.Environ(), "TAPSEAL_RIG=1"))
 }
 
 // A Rig is a cluster and its hardware.

@@ -4,18 +4,18 @@ package verify
 const (
 	tapReturned, tapSilent = 0, 1
 	bypassed, laneForked   = 2, 4
-	dissented, lastCause   = 5, 13
+	dissented, unproven    = 5, 14
 )
 
-// Finding checks an exported finding and its evidence. It accepts none of concealment, whose
-// evidence it cannot check: no run of the soak gives grounds for one.
+// Finding checks an exported finding and its evidence. It accepts none of concealment or a bypass,
+// whose evidence it cannot check: no run of the soak gives grounds for one.
 func (a *Accord) Finding(data []byte) error {
 	r := &reader{data: data}
 	r.require(r.name() == "finding", "not a finding")
 	body := r.at
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= lastCause, "the cause is unknown")
-	r.require(cause < bypassed || cause > laneForked, "it is of concealment")
+	r.require(cause <= unproven, "the cause is unknown")
+	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
 	r.take(6 * 8) // the time, length, count and unanswered bytes, which are the replica's word
 
 	var head, next Lane

@@ -15,7 +15,7 @@ type vectors struct {
 	EpochRoot                string `json:"epoch_root"`
 	FrameRoot                string `json:"frame_root"`
 	Bundle, Checkpoint, Seed string
-	Exchanges                []struct{ Request, Answer, Receipt string }
+	Exchanges                []struct{ Request, Answer, Receipt, Opening string }
 	Invalid                  []struct{ Bundle, Why string }
 	Samples                  []sample
 }

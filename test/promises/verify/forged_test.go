@@ -1,0 +1,132 @@
+package verify
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// key is a node's in the vectors, where every secret is the hash of its name.
+func key(of string) ed25519.PrivateKey {
+	seed := sum([]byte(of))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+func (a *Accord) sign(kind, signer string, body ...[]byte) []byte {
+	signed := append(slices.Concat(body...), name(signer)...)
+	return append(signed, ed25519.Sign(key(signer), append(a.domain(kind), signed...))...)
+}
+
+func TestEveryByteOfAnOpeningCounts(t *testing.T) {
+	v, a := load(t)
+	b, err := a.Bundle(unhex(v.Bundle))
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, data := b.Challenges[2], unhex(v.Exchanges[0].Opening)
+	if o, err := a.opens(b.Epoch, c, data); err != nil || string(o.Text) != v.Exchanges[0].Answer || !o.Declared {
+		t.Fatalf("%+v, %v", o, err)
+	}
+	for at := range data {
+		changed := slices.Clone(data)
+		changed[at] ^= 1
+		if _, err := a.opens(b.Epoch, c, changed); err == nil {
+			t.Errorf("it opens with byte %d changed", at)
+		}
+	}
+	if _, err := a.opens(b.Epoch, b.Challenges[1], data); err == nil {
+		t.Error("it opens a sample by byte, with no leaves")
+	}
+}
+
+func FuzzOpeningsFindingsAndAmendments(f *testing.F) {
+	v, a := load(f)
+	b, _ := a.Bundle(unhex(v.Bundle))
+	f.Add(unhex(v.Exchanges[0].Opening))
+	f.Add(a.finding(dissented, "checker-0", none, none, nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, c := range b.Challenges {
+			a.opens(b.Epoch, c, data)
+		}
+		a.Finding(data)
+		if a.amendment(&reader{data: data}); a.Amendments() > 0 {
+			t.Fatal("an amendment was forged")
+		}
+	})
+}
+
+func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
+	v, a := load(t)
+	public := func(of string) []byte { return key(of)[32:] }
+	amendment := func(number, from uint64, operator, office string) []byte {
+		body := slices.Concat(u64(number), u64(from), name(""), make([]byte, 4*32), u64(1), make([]byte, 8*8+4*4+8), u32(0),
+			u32(1), name("checker-0"), name("checker"), public("a new key"), name(""), name(""), u32(0))
+		signed := a.sign("amendment", office, body, ed25519.Sign(key(operator), append(a.domain("agreement"), body...)))
+		return fmt.Appendf(nil, "[[amendment]]\nsigned = '%s'", base64.StdEncoding.EncodeToString(append(name("amendment"), signed...)))
+	}
+	for why, text := range map[string][]byte{
+		"no operator": amendment(1, 5, "office-0", "office-0"), "no office": amendment(1, 5, "operator", "replica-0"),
+		"a number skipped": amendment(2, 5, "operator", "office-0"), "no epoch": amendment(1, 0, "operator", "office-0"),
+	} {
+		if a.Amend(text) == nil || a.Amendments() > 0 {
+			t.Errorf("accepted an amendment with %s", why)
+		}
+	}
+	a, err := ParseAccord(append([]byte(v.AccordTOML), amendment(1, 5, "operator", "office-0")...))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a.Amend(amendment(1, 6, "operator", "office-0")) == nil {
+		t.Error("accepted a second first amendment")
+	}
+	good := func(epoch uint64, under string) bool {
+		return a.signs(epoch, "checker", "checker-0", nil, ed25519.Sign(key(under), nil))
+	}
+	if got := [4]bool{good(4, "checker-0"), good(5, "checker-0"), good(4, "a new key"), good(5, "a new key")}; got != [4]bool{true, false, true, true} {
+		t.Errorf("the old key and the new, before and after, are good: %v", got)
+	}
+}
+
+var none = []byte{0}
+
+func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons []byte) []byte {
+	votes := u32(uint32(len(reasons)))
+	for i, reason := range reasons {
+		votes = append(votes, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason})...)
+	}
+	return append(name("finding"), a.sign("finding", "replica-0", []byte{cause}, name(subject), u64(1), u64(1), make([]byte, 6*8), head, next, u32(0), none, none, votes)...)
+}
+
+func TestAFindingNeedsItsEvidence(t *testing.T) {
+	_, a := load(t)
+	head := func(lane uint64) []byte {
+		return append([]byte{1}, a.sign("head", "tap-0", name("tap-0"), u64(lane), u64(1), make([]byte, 32+8*8))...)
+	}
+	next := func(lane uint64, signer string) []byte {
+		return append([]byte{1}, a.sign("lane", signer, name("tap-0"), u64(lane), make([]byte, 32))...)
+	}
+	for _, sound := range [][]byte{a.finding(tapReturned, "tap-0", head(1), next(2, "tap-0"), nil), a.finding(dissented, "checker-1", none, none, []byte{1, 2, 1})} {
+		if err := a.Finding(sound); err != nil {
+			t.Error(err)
+		}
+		if sound[len(sound)-1] ^= 1; a.Finding(sound) == nil {
+			t.Error("accepted a finding that no replica signed")
+		}
+	}
+	for why, unsound := range map[string][]byte{
+		"a gap with no head":                 a.finding(tapSilent, "tap-0", none, none, nil),
+		"another lane's head":                a.finding(tapReturned, "tap-0", head(2), next(2, "tap-0"), nil),
+		"lanes that do not join up":          a.finding(tapReturned, "tap-0", head(1), next(3, "tap-0"), nil),
+		"a lane that no tap opened":          a.finding(tapReturned, "tap-0", head(1), next(2, "vault-0"), nil),
+		"a dissenter who is outvoted by one": a.finding(dissented, "checker-1", none, none, []byte{1, 2}),
+		"a dissenter in the majority":        a.finding(dissented, "checker-0", none, none, []byte{1, 2, 1}),
+		"three different votes":              a.finding(dissented, "checker-0", none, none, []byte{1, 2, 3}),
+		"a bypass":                           a.finding(bypassed, "tap-0", none, none, nil),
+	} {
+		if a.Finding(unsound) == nil {
+			t.Errorf("accepted %s", why)
+		}
+	}
+}
