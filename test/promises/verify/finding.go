@@ -32,7 +32,8 @@ func (a *Accord) Finding(data []byte) error {
 		_, _ = r.lane(), r.take(1+3*32)
 		a.signed(r, probe, anyEpoch, "probe", "checker")
 	})
-	r.require(!r.bool() && !r.bool(), "it has evidence of concealment")
+	lack, fork := r.bool(), r.bool()
+	r.require(!lack && !fork, "it has evidence of concealment")
 	var votes []vote
 	r.each(func() { votes = append(votes, a.vote(r)) })
 	a.signed(r, body, epoch, "finding", "replica")
