@@ -35,7 +35,7 @@ that a synchronous commit could cause. [load.md](load.md) has the generator.
 
 A stream at 20 tokens a second shows a token every 50 ms. Half of that is a delay that no reader can see, and it is
 room for two syncs, two network round trips and one short wait to fill a batch. It is *added* latency, measured against
-`--bare`: the same model behind the same HTTP server with nothing else. The model's own time is not ours to claim or excuse.
+`--bare`: our model and our HTTP server, and no audit. The model's own time is not ours to claim or excuse.
 
 ## The budget that follows
 

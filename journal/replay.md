@@ -4,8 +4,8 @@
 millions of tries. But inference does not repeat: on a GPU, the same request served twice can give two answers.
 
 We first measured why, on one H200 with bf16 and random weights. Over 15 batch sizes, a matrix product and an 8-layer Llama
-each gave 3 distinct results. The content of the other rows, and a row's slot, changed nothing in 60 tries. Of 16 greedy
-answers served in a batch of 32, 15 differed when replayed alone, and none when replayed among dummy rows. So there the
+each gave 3 distinct results. The content of the other rows, and a row's slot, changed nothing in 60 tries. We then served 16 greedy
+answers with a batch size of 32, and replayed each. On its own, only one came out the same; padded to 32 with dummy rows, all did. So there the
 batch's shape is the only hidden input.
 
 ## Options

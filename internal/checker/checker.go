@@ -1,7 +1,7 @@
 // Package checker judges challenges, and probes the links.
 //
-// The ledger is a checker's queue and its only state: its work is the settled reveals that lack its
-// vote. It never talks to another checker or to a vault, and reads no clock to decide anything.
+// The ledger is a checker's queue and its only state: it asks for the reveals that it has yet to
+// vote on. It never talks to another checker or to a vault, and reads no clock to decide anything.
 // It guarantees that:
 //
 //   - A vote is a function of the ledger and the blob alone, so honest checkers agree however late they run.
