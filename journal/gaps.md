@@ -36,8 +36,8 @@ These came from thinking as the operator, not from failed runs. Each has a test 
 
 ## What it cannot show
 
-- A bypass that recognises probes, by their source or their shape, and stays dark for them. The outage finding says how many probes
-  found the link dark, and claims no more.
+- A bypass that recognises probes, by their source or their shape, and stays dark for them. An outage finding counts the probes
+  that got nothing, and claims no more.
 - A bypass too short for two checkers to hit. The budgets on gap time and restarts bound how much of that there can be.
 - A link that never had a tap.
 - A forged receipt that nobody complains about within the receipt window.

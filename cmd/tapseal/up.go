@@ -21,7 +21,7 @@ type upCmd struct {
 	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: flat out)."`
 	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator or a checker misbehave."`
 	Restart  bool     `default:"true" negatable:"" help:"Restart nodes that die (the default)."`
-	Bare     bool     `help:"Run only the model behind the same HTTP server, with no audit."`
+	Bare     bool     `help:"Serve the model with no audit, as a baseline for what the audit costs."`
 	NodeFlag []string `sep:"none" placeholder:"WHO=FLAG" help:"Give a flag of \"tapseal node\" to a role or to one node."`
 
 	New shapeFlags `embed:"" group:"For a new cluster"`

@@ -46,9 +46,11 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 		}
 		everyMetric += metrics
 	}
-	for _, metric := range regexp.MustCompile(`tapseal_\w+`).FindAllString(string(must(os.ReadFile(alertRules))), -1) {
-		if !strings.Contains(everyMetric, "# TYPE "+metric+" ") {
-			t.Errorf("an alert uses %s, which no node has", metric)
+	for _, file := range []string{alertRules, "../../docs/runbook.md", "../../docs/deployment.md"} {
+		for _, metric := range regexp.MustCompile(`tapseal_\w+`).FindAllString(string(must(os.ReadFile(file))), -1) {
+			if !strings.Contains(everyMetric, "# TYPE "+metric+" ") {
+				t.Errorf("%s names %s, which no node has", file, metric)
+			}
 		}
 	}
 

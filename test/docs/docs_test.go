@@ -96,3 +96,19 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 		t.Fatalf("%d links: %v", seen, err)
 	}
 }
+
+func TestEveryTestThatADocumentNamesExists(t *testing.T) {
+	grep := func(pattern, files string) []string {
+		out, err := exec.Command("grep", "-rhoE", "--include="+files, pattern, root).Output()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return strings.Split(strings.TrimSpace(string(out)), "\n")
+	}
+	tests := grep(`^func (Test|Fuzz|Benchmark)\w+`, "*_test.go")
+	for _, name := range grep(`\b(Test|Fuzz|Benchmark)[A-Z]\w+`, "*.md") {
+		if !slices.Contains(tests, "func "+name) {
+			t.Errorf("a document names %s, and there is no such test", name)
+		}
+	}
+}
