@@ -122,7 +122,8 @@ func (r *Recoder) whole(coder *shard.Coder, blocks map[uint64]shard.Shard) (comp
 // Verify reads every stripe back, as a vault.
 func (r *Recoder) Verify(ctx context.Context, reader *node.Self) error {
 	for name, want := range r.Stored {
-		stripes := retention.Gather(ctx, reader, name.Track, name.Start, func(s retention.Stripes) bool { return shard.Enough(s[name.Start]) })
+		enough := func(s retention.Stripes) bool { return shard.Enough(s[name.Start]) }
+		stripes := retention.Search{Track: name.Track, Blocks: []uint64{name.Start}, Enough: enough}.Gather(ctx, reader)
 		got, err := shard.NewCoder(r.Key, name).Join(nil, stripes[name.Start])
 		if err != nil || !bytes.Equal(got, want) {
 			return errors.Join(errors.New("a stripe does not give its segment back"), err)

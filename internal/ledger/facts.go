@@ -103,12 +103,17 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 }
 
 // Reveals returns the reveal facts that an epoch has so far, by index, or ErrFrozen.
-func (c *Client) Reveals(ctx context.Context, epoch uint64) ([]audit.Reveal, error) {
+// It leaves out the unwanted, so that one who asks often need not verify them each time.
+func (c *Client) Reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) ([]audit.Reveal, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
 		reply, err := r.Reveals(ctx, &replicapb.Epoch{Epoch: epoch})
 		if err != nil {
 			return nil, err
 		}
+		reply.Facts = slices.DeleteFunc(reply.Facts, func(data []byte) bool {
+			var reveal audit.Reveal
+			return audit.Unmarshal(data, &reveal) == nil && !wanted(reveal.Index)
+		})
 		return verified[audit.Reveal](ctx, c, r, reply)
 	})
 }

@@ -122,7 +122,7 @@ func (x *Ack) GetNearlyFull() bool {
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Track         []byte                 `protobuf:"bytes,1,opt,name=track,proto3" json:"track,omitempty"`
-	Block         uint64                 `protobuf:"varint,2,opt,name=block,proto3" json:"block,omitempty"`
+	Blocks        []uint64               `protobuf:"varint,2,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,11 +164,11 @@ func (x *ReadRequest) GetTrack() []byte {
 	return nil
 }
 
-func (x *ReadRequest) GetBlock() uint64 {
+func (x *ReadRequest) GetBlocks() []uint64 {
 	if x != nil {
-		return x.Block
+		return x.Blocks
 	}
-	return 0
+	return nil
 }
 
 // Cursor is a place in one vault's files. It is void once that vault restarts.
@@ -176,6 +176,7 @@ type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
 	File          uint64                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +221,13 @@ func (x *Cursor) GetLife() uint64 {
 func (x *Cursor) GetFile() uint64 {
 	if x != nil {
 		return x.File
+	}
+	return 0
+}
+
+func (x *Cursor) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
 	}
 	return 0
 }
@@ -270,9 +278,9 @@ func (x *InventoryRequest) GetFrom() *Cursor {
 
 type InventoryPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Holdings without their offsets and sizes.
+	// What one file holds from the cursor on, without offsets and sizes.
 	Holdings []*Holding `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	// Where to go on. It stays at the file that is still being written.
+	// Where to go on: at once if there is more, or else later.
 	Next          *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	More          bool    `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -330,31 +338,31 @@ func (x *InventoryPage) GetMore() bool {
 	return false
 }
 
-// Index is stored beside each finished file, and can be rebuilt from it.
-type Index struct {
+// IndexHead begins the index that is stored beside each finished file.
+type IndexHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The length of the file that this index describes.
-	Size          int64      `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
-	Shards        uint32     `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	Holdings      []*Holding `protobuf:"bytes,3,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	// The length of the file that the index describes.
+	Size          int64  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Shards        uint32 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	Sections      uint32 `protobuf:"varint,3,opt,name=sections,proto3" json:"sections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Index) Reset() {
-	*x = Index{}
+func (x *IndexHead) Reset() {
+	*x = IndexHead{}
 	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Index) String() string {
+func (x *IndexHead) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Index) ProtoMessage() {}
+func (*IndexHead) ProtoMessage() {}
 
-func (x *Index) ProtoReflect() protoreflect.Message {
+func (x *IndexHead) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -366,26 +374,80 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Index.ProtoReflect.Descriptor instead.
-func (*Index) Descriptor() ([]byte, []int) {
+// Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
+func (*IndexHead) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Index) GetSize() int64 {
+func (x *IndexHead) GetSize() int64 {
 	if x != nil {
 		return x.Size
 	}
 	return 0
 }
 
-func (x *Index) GetShards() uint32 {
+func (x *IndexHead) GetShards() uint32 {
 	if x != nil {
 		return x.Shards
 	}
 	return 0
 }
 
-func (x *Index) GetHoldings() []*Holding {
+func (x *IndexHead) GetSections() uint32 {
+	if x != nil {
+		return x.Sections
+	}
+	return 0
+}
+
+// Section is the part of an index that is read at a time: some neighbouring segments of one track.
+type Section struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Track []byte                 `protobuf:"bytes,1,opt,name=track,proto3" json:"track,omitempty"`
+	// Holdings without their tracks.
+	Holdings      []*Holding `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Section) Reset() {
+	*x = Section{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Section) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Section) ProtoMessage() {}
+
+func (x *Section) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Section.ProtoReflect.Descriptor instead.
+func (*Section) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Section) GetTrack() []byte {
+	if x != nil {
+		return x.Track
+	}
+	return nil
+}
+
+func (x *Section) GetHoldings() []*Holding {
 	if x != nil {
 		return x.Holdings
 	}
@@ -408,14 +470,16 @@ type Holding struct {
 	Offsets []uint32 `protobuf:"varint,9,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Sizes   []uint32 `protobuf:"varint,10,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	// The limit that its shards carry, which an end mark does not lower.
-	Promised      uint64 `protobuf:"varint,11,opt,name=promised,proto3" json:"promised,omitempty"`
+	Promised uint64 `protobuf:"varint,11,opt,name=promised,proto3" json:"promised,omitempty"`
+	// Where its last shard or end mark lies in the file.
+	Newest        uint32 `protobuf:"varint,12,opt,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +491,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +504,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holding) GetTrack() []byte {
@@ -520,6 +584,13 @@ func (x *Holding) GetPromised() uint64 {
 	return 0
 }
 
+func (x *Holding) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
 var File_proto_vaultpb_vault_proto protoreflect.FileDescriptor
 
 const file_proto_vaultpb_vault_proto_rawDesc = "" +
@@ -530,23 +601,27 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
-	"nearlyFull\"9\n" +
+	"nearlyFull\";\n" +
 	"\vReadRequest\x12\x14\n" +
-	"\x05track\x18\x01 \x01(\fR\x05track\x12\x14\n" +
-	"\x05block\x18\x02 \x01(\x04R\x05block\"0\n" +
+	"\x05track\x18\x01 \x01(\fR\x05track\x12\x16\n" +
+	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"H\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\x04R\x04file\"5\n" +
+	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\"5\n" +
 	"\x10InventoryRequest\x12!\n" +
 	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\"r\n" +
 	"\rInventoryPage\x12*\n" +
 	"\bholdings\x18\x01 \x03(\v2\x0e.vault.HoldingR\bholdings\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"_\n" +
-	"\x05Index\x12\x12\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\"S\n" +
+	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
-	"\x06shards\x18\x02 \x01(\rR\x06shards\x12*\n" +
-	"\bholdings\x18\x03 \x03(\v2\x0e.vault.HoldingR\bholdings\"\x83\x02\n" +
+	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
+	"\bsections\x18\x03 \x01(\rR\bsections\"K\n" +
+	"\aSection\x12\x14\n" +
+	"\x05track\x18\x01 \x01(\fR\x05track\x12*\n" +
+	"\bholdings\x18\x02 \x03(\v2\x0e.vault.HoldingR\bholdings\"\x9b\x02\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\fR\x05track\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
@@ -559,7 +634,8 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\aoffsets\x18\t \x03(\rR\aoffsets\x12\x14\n" +
 	"\x05sizes\x18\n" +
 	" \x03(\rR\x05sizes\x12\x1a\n" +
-	"\bpromised\x18\v \x01(\x04R\bpromised2\x98\x01\n" +
+	"\bpromised\x18\v \x01(\x04R\bpromised\x12\x16\n" +
+	"\x06newest\x18\f \x01(\rR\x06newest2\x98\x01\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
@@ -578,7 +654,7 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*Shards)(nil),           // 0: vault.Shards
 	(*Ack)(nil),              // 1: vault.Ack
@@ -586,14 +662,15 @@ var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*Cursor)(nil),           // 3: vault.Cursor
 	(*InventoryRequest)(nil), // 4: vault.InventoryRequest
 	(*InventoryPage)(nil),    // 5: vault.InventoryPage
-	(*Index)(nil),            // 6: vault.Index
-	(*Holding)(nil),          // 7: vault.Holding
+	(*IndexHead)(nil),        // 6: vault.IndexHead
+	(*Section)(nil),          // 7: vault.Section
+	(*Holding)(nil),          // 8: vault.Holding
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	3, // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
-	7, // 1: vault.InventoryPage.holdings:type_name -> vault.Holding
+	8, // 1: vault.InventoryPage.holdings:type_name -> vault.Holding
 	3, // 2: vault.InventoryPage.next:type_name -> vault.Cursor
-	7, // 3: vault.Index.holdings:type_name -> vault.Holding
+	8, // 3: vault.Section.holdings:type_name -> vault.Holding
 	0, // 4: vault.Vault.Write:input_type -> vault.Shards
 	2, // 5: vault.Vault.Read:input_type -> vault.ReadRequest
 	4, // 6: vault.Vault.Inventory:input_type -> vault.InventoryRequest
@@ -618,7 +695,7 @@ func file_proto_vaultpb_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

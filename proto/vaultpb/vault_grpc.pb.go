@@ -34,8 +34,8 @@ type VaultClient interface {
 	// Write stores a gateway's shards. The vault sends an Ack at once, after each
 	// sync, and whenever its room changes. It ends the stream if it cannot store.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Shards, Ack], error)
-	// Read returns the vault's shards of the segment that holds a block, from
-	// the segment's start through that block.
+	// Read returns, for each of some blocks, the vault's shards of the segment that
+	// holds it, from the segment's start through that block.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Shards], error)
 	// Inventory lists what the vault's files hold, so that a peer can see what it lacks.
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
@@ -101,8 +101,8 @@ type VaultServer interface {
 	// Write stores a gateway's shards. The vault sends an Ack at once, after each
 	// sync, and whenever its room changes. It ends the stream if it cannot store.
 	Write(grpc.BidiStreamingServer[Shards, Ack]) error
-	// Read returns the vault's shards of the segment that holds a block, from
-	// the segment's start through that block.
+	// Read returns, for each of some blocks, the vault's shards of the segment that
+	// holds it, from the segment's start through that block.
 	Read(*ReadRequest, grpc.ServerStreamingServer[Shards]) error
 	// Inventory lists what the vault's files hold, so that a peer can see what it lacks.
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)

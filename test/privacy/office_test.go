@@ -104,7 +104,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 
 	office, checker := c.As("office-0"), c.As("checker-0")
 	a, asOffice := office.Accord(), ledger.New(office)
-	reveal := must(asOffice.Reveals(t.Context(), epoch))[0]
+	reveal := must(asOffice.Reveals(t.Context(), epoch, func(uint32) bool { return true }))[0]
 	sample := must(asOffice.Challenges(t.Context(), epoch)).Samples[reveal.Index]
 	if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("the office asked for an opening, and got %v", err)

@@ -5,7 +5,7 @@
 // confirmed when enough vaults have synced it that it can lose one more and
 // still be read. The other vaults are never waited for; they repair themselves.
 //
-// The guarantee: once a frame is confirmed, [Open] can open every exchange
+// The guarantee: once a frame is confirmed, an [Opener] can open every exchange
 // in it, up to that frame, whatever becomes of the gateway. Only confirmed
 // frames are sent to a tap, so nothing else can ever be drawn.
 package retention

@@ -2,6 +2,8 @@ package retention
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
@@ -13,27 +15,50 @@ import (
 // not repeat within a track.
 type Stripes map[uint64][]shard.Shard
 
-// Gather asks every vault for its shards of the segment that holds a block, up to
-// that block. It returns as soon as enough is satisfied, so a slow vault is not
-// waited for, or else when all have answered or ctx ends. Asking all of them means
-// that nobody need remember where a segment went.
-func Gather(ctx context.Context, self *node.Self, track shard.Track, block uint64, enough func(Stripes) bool) Stripes {
+// A Search is for the segments that hold some blocks of a track, each up to its block.
+type Search struct {
+	Track  shard.Track
+	Blocks []uint64
+	// Likely, if set, names vaults to ask before the others. It is only a hint.
+	Likely []string
+	// Enough tells whether what has been found will do.
+	Enough func(Stripes) bool
+}
+
+// likelyPatience is how long the likely vaults have before the others are asked too.
+const likelyPatience = 500 * time.Millisecond
+
+// Gather returns as soon as it has enough, so a slow vault is not waited for, or else when
+// every vault has answered or ctx ends. Asking all of them means that nobody need remember
+// where a segment went.
+func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &vaultpb.ReadRequest{Track: track.Append(nil), Block: block}
+	request := &vaultpb.ReadRequest{Track: s.Track.Append(nil), Blocks: s.Blocks}
 	names := self.Accord().Names(audit.Vault)
+	likely, askOthers := context.WithTimeout(ctx, likelyPatience)
+	defer askOthers()
 	answers := make(chan []shard.Shard, len(names))
 	for _, name := range names {
-		go func() { answers <- ask(ctx, vaultpb.NewVaultClient(self.Dial(name)), request) }()
+		go func() {
+			if !slices.Contains(s.Likely, name) {
+				<-likely.Done()
+			}
+			answers <- ask(ctx, vaultpb.NewVaultClient(self.Dial(name)), request)
+		}()
 	}
 	stripes := Stripes{}
-	for range names {
-		for _, s := range <-answers {
-			if s.Segment.Track == track {
-				stripes[s.Block] = append(stripes[s.Block], s)
+	for answered := range names {
+		if answered == len(s.Likely) {
+			askOthers()
+		}
+		for _, found := range <-answers {
+			if found.Segment.Track == s.Track {
+				stripes[found.Block] = append(stripes[found.Block], found)
 			}
 		}
-		if enough(stripes) {
+		if s.Enough(stripes) {
+			cancel() // before askOthers, so that they are not asked
 			break
 		}
 	}
@@ -42,6 +67,9 @@ func Gather(ctx context.Context, self *node.Self, track shard.Track, block uint6
 
 // ask returns what one vault gives. An error only means fewer shards.
 func ask(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard) {
+	if ctx.Err() != nil {
+		return nil
+	}
 	stream, err := vault.Read(ctx, request)
 	for err == nil {
 		var m *vaultpb.Shards

@@ -92,7 +92,7 @@ var decoders = sync.Pool{New: func() any {
 
 // read returns the plaintext of the segment that holds a block, through that block, and where it starts.
 func (r *reader) read(track shard.Track, block uint64) (plain []byte, start uint64, err error) {
-	stripes := Gather(r.ctx, r.self, track, block, func(s Stripes) bool { return s.readable(block) })
+	stripes := Search{Track: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(r.ctx, r.self)
 	if !stripes.readable(block) {
 		return nil, 0, cmp.Or(r.ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
 	}

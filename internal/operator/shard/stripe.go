@@ -139,7 +139,12 @@ func Rebuild(shards []Shard, index int) ([]byte, error) {
 		return nil, err
 	}
 	s := shards[0]
-	if index >= len(parts) || s.Shape.code().Reconstruct(parts) != nil {
+	if index >= len(parts) {
+		return nil, ErrDamaged
+	}
+	wanted := make([]bool, len(parts))
+	wanted[index] = true
+	if s.Shape.code().ReconstructSome(parts, wanted) != nil {
 		return nil, ErrDamaged
 	}
 	s.Index, s.Data = index, parts[index]

@@ -3,6 +3,7 @@ package vault
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,8 +26,10 @@ const (
 	peerPatience = 2 * time.Second
 	// stragglers bounds the wait for the peers that were not needed to rebuild a stripe.
 	stragglers = 250 * time.Millisecond
-	// menders is how many segments are rebuilt at once. Each mostly waits, for peers and then for a sync.
-	menders = 6
+	// batchSize is how many segments are fetched with one call to each peer, and stored with one sync.
+	batchSize = 16
+	// menders is how many batches are rebuilt at once. Each mostly waits, for peers and then for a sync.
+	menders = 3
 	// roundSize bounds the holdings taken from one peer in one round.
 	roundSize = 4096
 	// maxOwed bounds the segments remembered as not yet repairable, and
@@ -40,7 +43,8 @@ const (
 // are, and it always runs: after a start, or a loss, it just begins at the beginning.
 type repair struct {
 	*Vault
-	cursors map[string]*vaultpb.Cursor
+	cursors map[string]*vaultpb.Cursor // how far each peer has been dealt with
+	reached map[string]*vaultpb.Cursor // how far this round's survey got, with those that answered
 	losses  uint64
 	// owed has the segments of which too few shards could be found. Some never
 	// will be, since a gateway died before they were confirmed; they go when pruned.
@@ -77,7 +81,14 @@ func (r *repair) run(ctx context.Context) {
 		if round%retryEvery == 0 {
 			dues, r.owed = r.owed, dues
 		}
-		cursors, more := r.survey(ctx, dues)
+		var more bool
+		r.reached, more = r.survey(ctx, dues)
+		for segment := range dues {
+			if d := r.owed[segment]; d != nil { // an end mark may say that it is dead
+				add(dues, d)
+				delete(r.owed, segment)
+			}
+		}
 		if !node.Sleep(ctx, inFlight) {
 			return
 		}
@@ -88,7 +99,7 @@ func (r *repair) run(ctx context.Context) {
 			node.Sleep(ctx, retryEvery*inFlight)
 			continue
 		}
-		if maps.Copy(r.cursors, cursors); !more && len(cursors) > 0 {
+		if maps.Copy(r.cursors, r.reached); !more && len(r.reached) > 0 {
 			r.caughtUp.Add(1)
 		}
 	}
@@ -159,12 +170,13 @@ func add(dues map[shard.Segment]*due, d *due) {
 	}
 }
 
-// mend rebuilds what is missing of dues. It works on few segments at a time, each
+// mend rebuilds what is missing of dues. It works on few batches at a time, each
 // one small append, so that gateways' writes never queue behind much of it.
 func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
-	var lacking []*due // in order, so that the store loads each of its indexes few times
+	var lacking []*due
+	checklist := r.store.Checklist()
 	for _, segment := range slices.SortedFunc(maps.Keys(dues), shard.Segment.Compare) {
-		if d := dues[segment]; !r.dead(d) && r.subtractHeld(d) {
+		if d := dues[segment]; !r.dead(d) && d.subtract(checklist.Held(segment)) {
 			lacking = append(lacking, d)
 		}
 	}
@@ -172,15 +184,17 @@ func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
 	var mu sync.Mutex
 	var workers errgroup.Group
 	workers.SetLimit(menders)
-	for _, d := range lacking {
+	for len(lacking) > 0 {
+		batch := firstBatch(lacking)
+		lacking = lacking[len(batch):]
 		workers.Go(func() error {
-			if r.dead(d) || r.rebuild(ctx, d) {
-				r.backlog.Add(-1)
-				return nil
-			}
+			incomplete := r.rebuild(ctx, slices.DeleteFunc(slices.Clone(batch), r.dead))
+			r.backlog.Add(int64(len(incomplete) - len(batch)))
 			mu.Lock()
 			defer mu.Unlock()
-			add(r.owed, d)
+			for _, d := range incomplete {
+				add(r.owed, d)
+			}
 			return nil
 		})
 	}
@@ -197,9 +211,8 @@ func (r *repair) dead(d *due) bool {
 	return d.header.Limit <= r.horizon.oldest(d.header.Segment.Track.Conn.Lane) || r.store.Dropped(d.header.Segment)
 }
 
-// subtractHeld takes from d what is here already, and reports whether anything is left.
-func (r *repair) subtractHeld(d *due) bool {
-	held, ended := r.store.Held(d.header.Segment)
+// subtract takes from d what is here already, and reports whether anything is left.
+func (d *due) subtract(held []uint32, ended bool) bool {
 	d.blocks = slices.DeleteFunc(d.blocks, func(b uint32) bool {
 		_, ok := slices.BinarySearch(held, b)
 		return ok
@@ -210,55 +223,99 @@ func (r *repair) subtractHeld(d *due) bool {
 	return len(d.blocks) > 0 || d.end != 0
 }
 
-// rebuild stores as much of d as it can, and reports whether that was all.
-func (r *repair) rebuild(ctx context.Context, d *due) bool {
-	if room(r.room.Load()) == full || ctx.Err() != nil {
-		return false
-	}
-	var shards [][]byte
-	segment, whole := d.header.Segment, 0
-	if len(d.blocks) > 0 {
-		stripes := r.gather(ctx, d)
-		for _, b := range d.blocks {
-			stripe := stripes[segment.Start+uint64(b)]
-			if index, ok := vacancy(stripe, d.header); !ok {
-				whole++
-			} else if s, err := shard.Rebuild(stripe, index); err == nil {
-				shards = append(shards, s)
-			}
+// firstBatch returns the leading dues that lie on the same vaults, and can be fetched together.
+func firstBatch(dues []*due) []*due {
+	first, n := dues[0].header, 1
+	for ; n < min(len(dues), batchSize) && first.Segment.Track.Kind != shard.Bulk; n++ { // one of those is large enough
+		if next := dues[n].header; next.Segment.Track != first.Segment.Track || next.Index != first.Index {
+			break
 		}
 	}
-	rebuilt := len(shards)
-	if d.end != 0 {
-		mark := d.header
-		mark.Block = d.end - 1
-		shards = append(shards, mark.Append(nil))
+	return dues[:n]
+}
+
+// rebuild stores as much of a batch as it can, and returns the dues that it could not complete.
+func (r *repair) rebuild(ctx context.Context, batch []*due) (incomplete []*due) {
+	if room(r.room.Load()) == full || ctx.Err() != nil {
+		return batch
 	}
-	if err := r.store.Put(shards...); err != nil {
+	stripes := r.gather(ctx, batch)
+	var shards, marks [][]byte
+	for _, d := range batch {
+		complete := true
+		for _, b := range d.blocks {
+			stripe := stripes[d.header.Segment.Start+uint64(b)]
+			if index, ok := vacancy(stripe, d.header); !ok {
+				continue
+			} else if s, err := shard.Rebuild(stripe, index); err == nil {
+				shards = append(shards, s)
+			} else {
+				complete = false
+			}
+		}
+		if !complete {
+			incomplete = append(incomplete, d)
+		}
+		if d.end != 0 {
+			mark := d.header
+			mark.Block = d.end - 1
+			marks = append(marks, mark.Append(nil))
+		}
+	}
+	if err := r.store.Put(append(shards, marks...)...); err != nil {
 		r.writeFailed(err)
-		return false
+		return batch
 	}
-	r.rebuilt.Add(int64(rebuilt))
-	return rebuilt+whole == len(d.blocks)
+	r.rebuilt.Add(int64(len(shards)))
+	return incomplete
 }
 
 // gather fetches enough of each stripe to rebuild it. If the ring has ever changed, the stripes may have
-// been laid on another, and d's index may be a neighbour's: so then it waits a little for the rest, to see.
-func (r *repair) gather(ctx context.Context, d *due) retention.Stripes {
+// been laid on another, and the batch's index may be a neighbour's: so then it asks every vault, and
+// waits a little for those that it does not need, to see.
+func (r *repair) gather(ctx context.Context, batch []*due) retention.Stripes {
+	var search retention.Search
+	var wanted []uint64
+	for _, d := range batch {
+		for _, b := range d.blocks {
+			wanted = append(wanted, d.header.Segment.Start+uint64(b))
+		}
+		if len(d.blocks) > 0 {
+			search.Blocks = append(search.Blocks, d.header.Segment.Start+uint64(slices.Max(d.blocks)))
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	a, segment := r.self.Accord(), d.header.Segment
+	a := r.self.Accord()
 	changed := slices.ContainsFunc(a.Amendments(), func(m audit.Amendment) bool {
 		return !slices.Equal(a.At(m.From-1).Names(audit.Vault), a.Names(audit.Vault))
 	})
+	if search.Track = batch[0].header.Segment.Track; !changed {
+		search.Likely = r.siblings(a.Names(audit.Vault), batch[0].header)
+	}
 	waitALittle := sync.OnceFunc(func() { time.AfterFunc(stragglers, cancel) })
-	return retention.Gather(ctx, r.self, segment.Track, segment.Start+uint64(slices.Max(d.blocks)), func(s retention.Stripes) bool {
-		enough := !slices.ContainsFunc(d.blocks, func(b uint32) bool { return !shard.Enough(s[segment.Start+uint64(b)]) })
+	search.Enough = func(s retention.Stripes) bool {
+		enough := !slices.ContainsFunc(wanted, func(block uint64) bool { return !shard.Enough(s[block]) })
 		if enough && changed {
 			waitALittle()
 		}
 		return enough && !changed
-	})
+	}
+	return search.Gather(ctx, r.self)
+}
+
+// siblings picks at random just enough of the peers that share a stripe with own, and answered in this round.
+func (r *repair) siblings(ring []string, own shard.Shard) (names []string) {
+	first := slices.Index(ring, r.self.Name) - own.Index
+	for _, i := range rand.Perm(own.Shape.Width()) {
+		if name := ring[(first+i+own.Shape.Width()*len(ring))%len(ring)]; r.reached[name] != nil && len(names) < own.Shape.Data {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // vacancy returns the index that a stripe lacks: the expected one, or else the nearest.

@@ -21,9 +21,13 @@ import (
 // and must not take the processors that writes need.
 const openers = 2
 
-// maxSpread is the longest that a vault takes over a fresh draw by choice. Opened flat out, the samples
-// would hit vaults, replicas and checkers all at once, and requests would queue behind them.
-const maxSpread = 3 * time.Second
+// The vaults take some time over a fresh draw by choice: so much for each sample, within bounds. Opened
+// flat out, the samples would hit vaults, replicas and checkers all at once, and requests would queue behind them.
+const (
+	sampleSpread = 6 * time.Millisecond
+	minSpread    = 3 * time.Second
+	maxSpread    = 20 * time.Second
+)
 
 // revealer answers draws. It keeps nothing on disk: its work is the challenges
 // that have no reveal in the ledger.
@@ -107,7 +111,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	})
 	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
 
-	spread := min(maxSpread, min(turns.window, r.self.Accord().Policy.Epoch.Duration)/3)
+	spread := min(max(sampleSpread*time.Duration(len(tasks)), minSpread), maxSpread, min(turns.window, r.self.Accord().Policy.Epoch.Duration)/3)
 	if status.Published > epoch {
 		spread = 0 // the next draw is waiting for this one
 	}
@@ -137,10 +141,11 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 // look marks the tasks that have been settled since the last look, and returns who
 // settled them. If the ledger does not answer, nobody seems to have.
 func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) map[string]bool {
-	reveals, _ := r.ledger.Reveals(ctx, epoch)
+	reveals, _ := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled.Load() })
 	active := map[string]bool{}
 	for _, reveal := range reveals {
-		if reveal.Epoch == epoch && int(reveal.Index) < len(tasks) && !tasks[reveal.Index].settled.Swap(true) {
+		if reveal.Epoch == epoch {
+			tasks[reveal.Index].settled.Store(true)
 			active[reveal.Signer] = true
 		}
 	}

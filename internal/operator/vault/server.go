@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -91,24 +92,28 @@ func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServ
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	for shards := s.store.Read(track, request.Block); len(shards) > 0; {
-		n := 0
-		for size := 0; n < len(shards) && size < readMessage; n++ {
-			size += len(shards[n])
+	var shards [][]byte
+	var size int
+	for b := range s.store.Read(track, request.Blocks...) {
+		if size >= readMessage {
+			if err := stream.Send(&vaultpb.Shards{Shards: shards}); err != nil {
+				return err
+			}
+			shards, size = nil, 0
 		}
-		if err := stream.Send(&vaultpb.Shards{Shards: shards[:n]}); err != nil {
-			return err
-		}
-		shards = shards[n:]
+		shards, size = append(shards, b), size+len(b)
 	}
-	return nil
+	if len(shards) == 0 {
+		return nil
+	}
+	return stream.Send(&vaultpb.Shards{Shards: shards})
 }
 
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
-	var from uint64
-	if request.From.GetLife() == s.life {
-		from = request.From.GetFile()
+	var from store.Position
+	if c := request.From; c.GetLife() == s.life {
+		from = store.Position{File: c.GetFile(), Offset: c.GetOffset()}
 	}
 	holdings, next, more := s.store.Inventory(from)
-	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: s.life, File: next}, More: more}, nil
+	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: s.life, File: next.File, Offset: next.Offset}, More: more}, nil
 }

@@ -24,6 +24,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -103,8 +105,8 @@ func (v *Vault) upkeep(ctx context.Context) {
 	var failing bool
 	for node.Sleep(ctx, upkeepEvery) {
 		epoch := v.horizon.epoch.Load()
-		err := v.store.Prune(v.horizon.oldest)
-		if err == nil {
+		all, err := v.store.Prune(v.horizon.oldest)
+		if all {
 			v.pruned.Store(epoch)
 		}
 		err = errors.Join(err, v.store.SaveIndexes())
@@ -117,19 +119,19 @@ func (v *Vault) upkeep(ctx context.Context) {
 }
 
 func (v *Vault) scrub(ctx context.Context) {
-	var next uint64
-	for pause := time.Duration(0); node.Sleep(ctx, pause); {
+	pace := rate.NewLimiter(scrubRate, store.ScrubStep)
+	for next := uint64(0); ctx.Err() == nil; {
 		losses := v.store.Stats().Losses
-		read, after, err := v.store.Scrub(next)
-		if next = after; err != nil {
+		var err error
+		if next, err = v.store.Scrub(ctx, next, pace); err != nil {
 			v.self.Log.Error("cannot check a file", "err", err)
 		}
-		pause = time.Duration(read) * time.Second / scrubRate
-		if next == 0 {
-			pause = scrubRest
+		pace.SetLimit(scrubRate)
+		if next == 0 || err != nil {
+			node.Sleep(ctx, scrubRest)
 		} else if v.store.Stats().Losses > losses {
 			v.self.Log.Warn("a file is damaged or gone; its shards will be rebuilt", "file", next-1)
-			pause = 0 // damage seldom comes alone
+			pace.SetLimit(rate.Inf) // damage seldom comes alone
 		}
 	}
 }

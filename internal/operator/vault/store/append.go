@@ -154,7 +154,7 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 	f, sizes := o.active, o.sizes
 	for _, r := range group {
 		for i := range r.shards {
-			f.spans.add(r.shards[i].Segment.Track, f.index.add(&r.shards[i], o.size, sizes[0]))
+			o.note(&r.shards[i], o.size, sizes[0])
 			o.size, sizes = o.size+int64(sizes[0]), sizes[1:]
 		}
 	}

@@ -2,10 +2,11 @@ package store
 
 import (
 	"bytes"
-	"compress/gzip"
+	"encoding/binary"
 	"errors"
-	"io"
+	"hash/crc32"
 	"os"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -13,21 +14,46 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// index says where each shard of one file lies. Only the file being written and
-// a few recently used ones have theirs in memory.
+// An index says where each shard of one file lies. It is divided into sections of a few
+// kilobytes, so that finding a segment takes one small read, whatever the size of the store.
 type index struct {
-	size   int64 // where its last shard ends
-	shards int   // end marks included
-	holes  int64 // bytes before that end that a scan had to step over
-	tracks map[shard.Track][]*vaultpb.Holding
+	size     int64 // where its last shard ends
+	shards   int   // end marks included
+	holes    int64 // bytes before that end that a scan had to step over
+	sections map[sectionName]*section
+	saved    bool // the holdings are on disk, and not in memory
 }
 
-func newIndex() *index { return &index{tracks: map[shard.Track][]*vaultpb.Holding{}} }
+// sectionBlocks is the range of starts that a section covers.
+const sectionBlocks = 1 << 10
 
-// add notes a shard, and returns the holding that it joined.
-func (x *index) add(s *shard.Shard, offset int64, size int) *vaultpb.Holding {
-	h := x.holding(s)
+// sectionName follows from a segment's name, so that a section is found with no search.
+type sectionName struct {
+	track  shard.Track
+	number uint64
+}
+
+func sectionOf(s shard.Segment) sectionName { return sectionName{s.Track, s.Start / sectionBlocks} }
+
+type section struct {
+	holdings     []*vaultpb.Holding // until the index is saved
+	offset, size int                // in the saved index
+	newest       uint32             // of its holdings' Newest
+}
+
+func newIndex() *index { return &index{sections: map[sectionName]*section{}} }
+
+// add notes a shard. It returns the holding that it joined, and whether it began a section.
+func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.Holding, began bool) {
+	name := sectionOf(s.Segment)
+	in := x.sections[name]
+	if began = in == nil; began {
+		in = new(section)
+		x.sections[name] = in
+	}
+	h = in.holding(s)
 	h.Limit = min(h.Limit, s.Limit)
+	h.Newest, in.newest = uint32(offset), uint32(offset)
 	if len(s.Data) == 0 {
 		h.End = s.Block + 1
 	} else {
@@ -38,109 +64,140 @@ func (x *index) add(s *shard.Shard, offset int64, size int) *vaultpb.Holding {
 	}
 	x.shards++
 	x.size = offset + int64(size)
-	return h
+	return h, began
 }
 
-func (x *index) holding(s *shard.Shard) *vaultpb.Holding {
-	track := s.Segment.Track
-	list := x.tracks[track]
-	for i := len(list) - 1; i >= 0; i-- {
-		if h := list[i]; h.Start == s.Segment.Start && int(h.Index) == s.Index {
+// holding returns the holding that a shard belongs to, which is most likely the last, or else is new.
+func (in *section) holding(s *shard.Shard) *vaultpb.Holding {
+	for _, h := range slices.Backward(in.holdings) {
+		if h.Start == s.Segment.Start && int(h.Index) == s.Index {
 			return h
 		}
 	}
 	h := &vaultpb.Holding{
-		Track: track.Append(nil), Start: s.Segment.Start, Limit: s.Limit,
+		Start: s.Segment.Start, Limit: s.Limit,
 		Data: uint32(s.Shape.Data), Parity: uint32(s.Shape.Parity), Index: uint32(s.Index),
 	}
-	x.tracks[track] = append(list, h)
+	in.holdings = append(in.holdings, h)
 	return h
 }
 
-// walk visits every intact shard in a file's bytes, stepping over whatever lies between them.
-func walk(b []byte, visit func(s *shard.Shard, offset, size int)) {
-	var s shard.Shard
+// unload lets go of what has been saved.
+func (x *index) unload() {
+	for _, in := range x.sections {
+		in.holdings = nil
+	}
+	x.saved = true
+}
+
+// scan indexes every intact shard in a file's bytes, stepping over whatever lies between them.
+func scan(b []byte) *index {
+	x := newIndex()
 	var file shard.Abridger
 	for at := 0; at < len(b); {
-		var size int
-		var err error
-		if s, size, err = file.Parse(b[at:]); err == nil {
-			visit(&s, at, size)
+		s, size, err := file.Parse(b[at:])
+		if err == nil {
+			x.holes += int64(at) - x.size
+			x.add(&s, int64(at), size)
 		}
 		at += max(size, 1)
 	}
-}
-
-// scan indexes a file from its bytes.
-func scan(b []byte) *index {
-	x := newIndex()
-	walk(b, func(s *shard.Shard, offset, size int) {
-		x.holes += int64(offset) - x.size
-		x.add(s, int64(offset), size)
-	})
 	return x
 }
 
-const indexMagic = "tapseal vault index 2\n"
+// A saved index is this line and then fields: a vaultpb.IndexHead, and each vaultpb.Section. A field
+// is a length, a message and its CRC-32. Blocks and offsets are written as differences, to be short.
+const indexMagic = "tapseal vault index 3\n"
 
 var errBadIndex = errors.New("damaged index")
 
-// encode returns the magic line, and a vaultpb.Index in gzip, which has a checksum. Blocks
-// and offsets are written as differences, which shortens an index of tiny shards.
-func (x *index) encode() ([]byte, error) {
-	m := &vaultpb.Index{Size: x.size, Shards: uint32(x.shards)}
-	for _, list := range x.tracks {
-		for _, h := range list {
-			h = proto.CloneOf(h)
-			differences(h.Blocks)
-			differences(h.Offsets)
+// encode returns the saved form of a finished file's index, and notes where in it each section lies.
+func (x *index) encode() []byte {
+	b := appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Size: x.size, Shards: uint32(x.shards), Sections: uint32(len(x.sections))})
+	for name, in := range x.sections {
+		m := &vaultpb.Section{Track: name.track.Append(nil)}
+		for _, h := range in.holdings {
+			h = snapshot(h)
+			h.Blocks, h.Offsets = differences(h.Blocks), differences(h.Offsets)
 			m.Holdings = append(m.Holdings, h)
 		}
+		in.offset = len(b)
+		b = appendMessage(b, m)
+		in.size = len(b) - in.offset
 	}
-	b, err := proto.Marshal(m)
-	return pack(b), err
+	return b
 }
 
-func pack(message []byte) []byte {
-	b := bytes.NewBufferString(indexMagic)
-	w, _ := gzip.NewWriterLevel(b, gzip.BestSpeed) // none of this fails in memory
-	_, _ = w.Write(message)
-	_ = w.Close()
-	return b.Bytes()
+// snapshot returns a copy that later shards do not change. It shares the lists, which only grow.
+func snapshot(h *vaultpb.Holding) *vaultpb.Holding {
+	return &vaultpb.Holding{
+		Start: h.Start, Data: h.Data, Parity: h.Parity, Index: h.Index, Limit: h.Limit, Promised: h.Promised,
+		End: h.End, Newest: h.Newest, Blocks: h.Blocks, Offsets: h.Offsets, Sizes: h.Sizes,
+	}
 }
 
-func unpack(b []byte) ([]byte, error) {
-	packed, ok := bytes.CutPrefix(b, []byte(indexMagic))
-	r, err := gzip.NewReader(bytes.NewReader(packed))
-	if !ok || err != nil {
-		return nil, errBadIndex
-	}
-	return io.ReadAll(r)
+func appendMessage(b []byte, m proto.Message) []byte {
+	encoded, _ := proto.Marshal(m) // it fails only on strings, and these have none
+	return appendChecked(b, encoded)
 }
 
-func decodeIndex(b []byte) (*index, error) {
-	var m vaultpb.Index
-	if b, err := unpack(b); err != nil || proto.Unmarshal(b, &m) != nil {
-		return nil, errBadIndex
+func appendChecked(b, message []byte) []byte {
+	return binary.BigEndian.AppendUint32(shard.AppendField(b, message), crc32.ChecksumIEEE(message))
+}
+
+func takeMessage(c *shard.Cursor, m proto.Message) bool {
+	message, sum := c.Field(), c.Take(crc32.Size)
+	return !c.Failed && binary.BigEndian.Uint32(sum) == crc32.ChecksumIEEE(message) && proto.Unmarshal(message, m) == nil
+}
+
+// takeSection decodes a section, which is never empty.
+func takeSection(c *shard.Cursor) (name sectionName, holdings []*vaultpb.Holding, err error) {
+	var m vaultpb.Section
+	if !takeMessage(c, &m) || len(m.Holdings) == 0 {
+		return name, nil, errBadIndex
 	}
-	x := newIndex()
-	x.size, x.shards = m.Size, int(m.Shards)
+	track, err := shard.ParseTrack(m.Track)
+	name = sectionOf(shard.Segment{Track: track, Start: m.Holdings[0].Start})
 	for _, h := range m.Holdings {
-		track, err := shard.ParseTrack(h.Track)
 		if err != nil || len(h.Offsets) != len(h.Blocks) || len(h.Sizes) != len(h.Blocks) {
-			return nil, errBadIndex
+			return name, nil, errBadIndex
 		}
 		sums(h.Blocks)
 		sums(h.Offsets)
-		x.tracks[track] = append(x.tracks[track], h)
+	}
+	return name, m.Holdings, nil
+}
+
+func decodeIndex(b []byte) (*index, error) {
+	var head vaultpb.IndexHead
+	rest, ok := bytes.CutPrefix(b, []byte(indexMagic))
+	c := &shard.Cursor{Rest: rest}
+	if !ok || !takeMessage(c, &head) {
+		return nil, errBadIndex
+	}
+	x := newIndex()
+	x.size, x.shards = head.Size, int(head.Shards)
+	for range head.Sections {
+		offset := len(b) - len(c.Rest)
+		name, holdings, err := takeSection(c)
+		if err != nil {
+			return nil, err
+		}
+		in := &section{holdings: holdings, offset: offset, size: len(b) - len(c.Rest) - offset}
+		for _, h := range holdings {
+			in.newest = max(in.newest, h.Newest)
+		}
+		x.sections[name] = in
 	}
 	return x, nil
 }
 
-func differences(v []uint32) {
+func differences(v []uint32) []uint32 {
+	v = slices.Clone(v)
 	for i := len(v) - 1; i > 0; i-- {
 		v[i] -= v[i-1]
 	}
+	return v
 }
 
 func sums(v []uint32) {
@@ -157,62 +214,20 @@ func readIndex(path string) (*index, error) {
 	return decodeIndex(b)
 }
 
-// span is all that memory keeps of one track in one file.
-type span struct {
-	first, last uint64 // the starts of its first and last segments there
-	limit       uint64 // of the last
-	// The first and last end marks there. Their limits are exact, while a segment's promise is
-	// far ahead. The first is often of a segment that began in earlier files, and frees those.
-	firstEnd, lastEnd end
-}
-
-// end says that segments which start below some block have only exchanges below limit.
-type end struct{ below, limit uint64 }
-
-// deadBelow returns the start below which the track's segments are dead, as far
-// as this file can tell. A segment's limit covers the earlier ones too.
-func (s span) deadBelow(oldest uint64) uint64 {
-	switch {
-	case s.limit <= oldest:
-		return s.last + 1
-	case s.lastEnd.limit <= oldest:
-		return s.lastEnd.below
-	case s.firstEnd.limit <= oldest:
-		return s.firstEnd.below
+// readSection reads one section of a saved index.
+func readSection(path string, name sectionName, in section) ([]*vaultpb.Holding, error) {
+	handle, err := openToRead(path)
+	if err != nil {
+		return nil, err
 	}
-	return 0
-}
-
-type spans map[shard.Track]span
-
-func (m spans) add(track shard.Track, h *vaultpb.Holding) {
-	s, ok := m[track]
-	switch {
-	case !ok:
-		s = span{first: h.Start, last: h.Start, limit: h.Limit}
-	case h.Start > s.last:
-		s.last, s.limit = h.Start, h.Limit
-	case h.Start == s.last:
-		s.limit = min(s.limit, h.Limit)
+	defer handle.Close()
+	b := make([]byte, in.size)
+	if _, err := handle.ReadAt(b, int64(in.offset)); err != nil {
+		return nil, err
 	}
-	if e := (end{h.Start + 1, h.Limit}); h.End != 0 {
-		if e.below > s.lastEnd.below {
-			s.lastEnd = e
-		}
-		if s.firstEnd.below == 0 || e.below < s.firstEnd.below {
-			s.firstEnd = e
-		}
+	found, holdings, err := takeSection(&shard.Cursor{Rest: b})
+	if err != nil || found != name {
+		return nil, errBadIndex
 	}
-	s.first = min(s.first, h.Start)
-	m[track] = s
-}
-
-func (x *index) spans() spans {
-	m := spans{}
-	for track, list := range x.tracks {
-		for _, h := range list {
-			m.add(track, h)
-		}
-	}
-	return m
+	return holdings, nil
 }

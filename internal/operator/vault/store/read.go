@@ -1,173 +1,193 @@
 package store
 
 import (
-	"os"
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// recentIndexes is how many finished files keep their index in memory.
-const recentIndexes = 16
-
-// touch marks a saved index as just used, and unloads the stalest. The caller holds mu.
-func (s *Store) touch(f *file) {
-	s.recent = append(slices.DeleteFunc(s.recent, func(g *file) bool { return g == f }), f)
-	if len(s.recent) > recentIndexes {
-		if stale := s.recent[0]; stale.saved {
-			stale.index = nil
+// holdings returns those of a file's section that have grown at or after an offset in the file.
+// They are the caller's own, but not their lists. If the file cannot be read, there are none.
+func (s *Store) holdings(f *file, name sectionName, from uint32) []*vaultpb.Holding {
+	for {
+		s.mu.Lock()
+		x := f.index
+		in := x.sections[name]
+		if in == nil || in.newest < from {
+			s.mu.Unlock()
+			return nil
 		}
-		s.recent = slices.Delete(s.recent, 0, 1)
-	}
-}
-
-// withIndex calls use, under mu, with a file's index. What use takes from a
-// holding's lists stays valid afterwards, since they only grow.
-func (s *Store) withIndex(f *file, use func(*index)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if f.index == nil {
-		s.mu.Unlock()
-		s.loading.Lock()
-		x, err := readIndex(s.path(f, indexSuffix))
-		s.loading.Unlock()
-		saved := err == nil
-		if !saved {
-			x, err = s.rescan(f)
-		}
-		if s.mu.Lock(); err != nil {
-			use(newIndex()) // for this once
-			return
-		}
-		if f.index == nil {
-			f.index, f.saved = x, saved
-		}
-	}
-	if f.saved {
-		s.touch(f)
-	}
-	use(f.index)
-}
-
-// eachHolding calls visit, under mu, for all that the store holds of a segment.
-func (s *Store) eachHolding(segment shard.Segment, visit func(*file, *vaultpb.Holding)) {
-	for _, f := range s.filter(func(f *file) bool {
-		span, ok := f.spans[segment.Track]
-		return ok && span.first <= segment.Start && segment.Start <= span.last
-	}) {
-		s.withIndex(f, func(x *index) {
-			for _, h := range x.tracks[segment.Track] {
-				if h.Start == segment.Start {
-					visit(f, h)
+		if !x.saved {
+			var found []*vaultpb.Holding
+			for _, h := range in.holdings {
+				if h.Newest >= from {
+					found = append(found, snapshot(h))
 				}
 			}
-		})
+			s.mu.Unlock()
+			return found
+		}
+		s.mu.Unlock()
+
+		if found, err := readSection(s.path(f, indexSuffix), name, *in); err == nil {
+			return slices.DeleteFunc(found, func(h *vaultpb.Holding) bool { return h.Newest < from })
+		}
+		if s.replaceIndex(f, x) != nil {
+			return nil
+		}
 	}
 }
 
-// locate returns the last segment here that starts at or before a block.
-func (s *Store) locate(track shard.Track, block uint64) (segment shard.Segment, found bool) {
-	segment.Track = track
-	consider := func(start uint64) {
-		if start <= block {
-			segment.Start, found = max(segment.Start, start), true
-		}
-	}
-	for _, f := range s.filter(func(f *file) bool {
-		span, ok := f.spans[track]
-		if ok {
-			consider(span.last)
-		}
-		return ok && span.first <= block && block < span.last
-	}) {
-		s.withIndex(f, func(x *index) {
-			for _, h := range x.tracks[track] {
-				consider(h.Start)
-			}
-		})
-	}
-	return segment, found
+// A held is what one file holds of one segment.
+type held struct {
+	*vaultpb.Holding
+	file *file
 }
 
-// Read returns the encoded shards that the store has of the segment that holds
-// a block, from its start through that block. They are as the disk gave them:
-// the reader checks them. A store that has none of that segment may return an earlier one.
-func (s *Store) Read(track shard.Track, block uint64) [][]byte {
-	segment, found := s.locate(track, block)
-	if !found {
-		return nil
-	}
-	type extent struct {
-		offset, size uint32
-		header       shard.Shard
-	}
-	extents, over := map[*file][]extent{}, false
-	s.eachHolding(segment, func(f *file, h *vaultpb.Holding) {
-		over = over || h.End != 0 && h.End <= block
-		header := shard.Shard{Segment: segment, Limit: h.Promised, Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index)}
-		for i, b := range h.Blocks {
-			if header.Block = segment.Start + uint64(b); header.Block <= block {
-				extents[f] = append(extents[f], extent{h.Offsets[i], h.Sizes[i], header})
-			}
+// section returns what all files hold of a section.
+func (s *Store) section(name sectionName) (all []held) {
+	s.mu.Lock()
+	files := slices.Clone(s.holders[name])
+	s.mu.Unlock()
+	for _, f := range files {
+		for _, h := range s.holdings(f, name, 0) {
+			all = append(all, held{h, f})
 		}
-	})
-	if over {
-		return nil
 	}
-	var shards [][]byte
-	for f, list := range extents {
-		handle, err := os.Open(s.path(f, shardsSuffix))
-		if err != nil {
-			continue // pruned just now, or lost, which Scrub will notice
-		}
-		for _, e := range list {
-			b := make([]byte, min(e.size, shard.MaxSize))
-			if _, err := handle.ReadAt(b, int64(e.offset)); err == nil {
-				shards = append(shards, shard.Unabridged(b, e.header))
-			}
-		}
-		handle.Close()
-	}
-	return shards
+	return all
 }
+
+// Read yields, for each block, the encoded shards that the store has of the segment that holds
+// it, from its start through that block. They are as the disk gave them: the reader
+// checks them. A store that has none of that segment may yield an earlier one.
+func (s *Store) Read(track shard.Track, blocks ...uint64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		sections := map[sectionName][]held{}
+		for _, block := range blocks {
+			for _, h := range s.locate(track, block, sections) {
+				if !s.readShards(track, h, block, yield) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// locate returns what is held of the last segment that starts at or before a block, unless
+// that is known to end before the block. It adds the sections that it reads to known.
+func (s *Store) locate(track shard.Track, block uint64, known map[sectionName][]held) (found []held) {
+	name := sectionOf(shard.Segment{Track: track, Start: block})
+	for back := 0; back <= shard.MaxBlocks/sectionBlocks && len(found) == 0; back, name.number = back+1, name.number-1 {
+		if _, ok := known[name]; !ok {
+			known[name] = s.section(name)
+		}
+		for _, h := range known[name] {
+			switch {
+			case h.Start > block:
+			case len(found) == 0 || h.Start > found[0].Start:
+				found = append(found[:0], h)
+			case h.Start == found[0].Start:
+				found = append(found, h)
+			}
+		}
+	}
+	if slices.ContainsFunc(found, func(h held) bool { return h.End != 0 && h.End <= block }) {
+		return nil
+	}
+	return found
+}
+
+// readShards yields a holding's shards through a block, and reports whether to go on.
+func (s *Store) readShards(track shard.Track, h held, through uint64, yield func([]byte) bool) bool {
+	handle, err := openToRead(s.path(h.file, shardsSuffix))
+	if err != nil {
+		return true // pruned just now, or lost, which Scrub will notice
+	}
+	defer handle.Close()
+	header := shard.Shard{
+		Segment: shard.Segment{Track: track, Start: h.Start}, Limit: h.Promised,
+		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
+	}
+	for i, block := range h.Blocks {
+		if header.Block = h.Start + uint64(block); header.Block > through {
+			continue
+		}
+		b := make([]byte, min(h.Sizes[i], shard.MaxSize))
+		if _, err := handle.ReadAt(b, int64(h.Offsets[i])); err == nil && !yield(shard.Unabridged(b, header)) {
+			return false
+		}
+	}
+	return true
+}
+
+// A Checklist tells what a store holds of many segments. It is quickest when they come in order,
+// and may miss what was stored after its making. It is for one goroutine.
+type Checklist struct {
+	store   *Store
+	name    *sectionName // the last read
+	section []held
+}
+
+// Checklist returns a new checklist.
+func (s *Store) Checklist() *Checklist { return &Checklist{store: s} }
 
 // Held returns which of a segment's blocks the store has a shard of, less the
 // segment's start and in order, and whether it has the end mark.
-func (s *Store) Held(segment shard.Segment) (blocks []uint32, ended bool) {
-	s.eachHolding(segment, func(_ *file, h *vaultpb.Holding) {
-		blocks, ended = append(blocks, h.Blocks...), ended || h.End != 0
-	})
+func (c *Checklist) Held(segment shard.Segment) (blocks []uint32, ended bool) {
+	if name := sectionOf(segment); c.name == nil || *c.name != name {
+		c.name, c.section = &name, c.store.section(name)
+	}
+	for _, h := range c.section {
+		if h.Start == segment.Start {
+			blocks, ended = append(blocks, h.Blocks...), ended || h.End != 0
+		}
+	}
 	slices.Sort(blocks)
 	return blocks, ended
 }
 
-// Inventory lists the live holdings of the first file numbered from or higher.
-// To see everything ever stored, call it again with next: at once if more, else later.
-func (s *Store) Inventory(from uint64) (holdings []*vaultpb.Holding, next uint64, more bool) {
+// A Position is a place in a store's files. The zero Position is before them all.
+type Position struct {
+	File   uint64
+	Offset uint32
+}
+
+// Inventory lists the live shards from a position to the end of one file. To see
+// everything ever stored, call it again with next: at once if more, else later.
+// Its cost follows what it lists, so that peers can ask often.
+func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Position, more bool) {
 	s.mu.Lock()
-	i, _ := s.find(from)
+	i, same := s.find(from.File)
 	if i == len(s.files) {
 		s.mu.Unlock()
 		return nil, from, false
 	}
+	if !same {
+		from.Offset = 0
+	}
 	f := s.files[i]
+	next = Position{f.number, uint32(f.size)}
+	if more = f != s.active; more {
+		next = Position{File: f.number + 1}
+	}
+	names, dropped := slices.Collect(maps.Keys(f.index.sections)), s.dropped
 	s.mu.Unlock()
 
-	s.withIndex(f, func(x *index) {
-		for track, list := range x.tracks {
-			for _, h := range list {
-				if h.Start >= s.dropped[track] {
-					holdings = append(holdings, &vaultpb.Holding{
-						Track: h.Track, Start: h.Start, Data: h.Data, Parity: h.Parity,
-						Index: h.Index, Limit: h.Limit, End: h.End, Blocks: h.Blocks,
-					})
-				}
+	for _, name := range names {
+		track, below := name.track.Append(nil), dropped[name.track]
+		if name.number < below/sectionBlocks {
+			continue
+		}
+		for _, h := range s.holdings(f, name, from.Offset) {
+			if h.Start >= below {
+				first, _ := slices.BinarySearch(h.Offsets, from.Offset)
+				h.Track, h.Blocks, h.Offsets, h.Sizes = track, h.Blocks[first:], nil, nil
+				holdings = append(holdings, h)
 			}
 		}
-		if next, more = f.number, f != s.active; more {
-			next++
-		}
-	})
+	}
 	return holdings, next, more
 }

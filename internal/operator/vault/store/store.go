@@ -8,8 +8,8 @@
 // Files hold nothing but shards, so what is intact in a torn or damaged file is
 // found again by scanning it, except tiny shards that lean on a damaged header
 // (see [shard.Abridger]); the index beside each file only saves that scan.
-// Memory holds a few numbers for each track in each file, and nothing for a
-// segment, block or exchange. The store never claims that a shard does not
+// Of a finished file, memory holds a few numbers for each track and each thousand
+// blocks, and nothing for a segment or exchange. The store never claims that a shard does not
 // exist, only that it has one, so an old or empty disk cannot mislead anyone.
 package store
 
@@ -44,30 +44,27 @@ type Store struct {
 
 	// upkeep is held while files are scanned, indexed or removed, which must not hold up appends.
 	upkeep sync.Mutex
+	judged judged // guarded by upkeep
 
-	// loading is held while an index is read back. A large epoch's draw asks for thousands,
-	// and dozens at a time would take every thread from the appends.
-	loading sync.Mutex
-
+	// mu is taken by every sync. Nothing done under it may grow with the bytes stored.
 	mu      sync.Mutex
-	files   []*file // in order of number
-	active  *file   // the one being written, or nil
-	next    uint64  // the next file's number
+	files   []*file                 // in order of number
+	holders map[sectionName][]*file // the files whose indexes have each section
+	active  *file                   // the one being written, or nil
+	next    uint64                  // the next file's number
 	bytes   int64
 	syncs   uint64
 	losses  uint64
-	recent  []*file                // finished files whose index is loaded, least recently used first
-	dropped map[shard.Track]uint64 // segments that start below this are dead
+	dropped map[shard.Track]uint64 // segments that start below this are dead; replaced, never changed
 }
 
-// file is guarded by Store.mu.
+// file is guarded by Store.mu. Once it is finished, only holders of Store.upkeep change it.
 type file struct {
 	number uint64
 	size   int64
-	shards int // as of its last scan or append
+	shards int // that repair has been told are here
 	spans  spans
-	index  *index // nil unless it is unsaved or recently used
-	saved  bool   // the index is on disk
+	index  *index
 }
 
 func (s *Store) path(f *file, suffix string) string {
@@ -84,27 +81,62 @@ func Open(dir string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), dropped: map[shard.Track]uint64{}}
+	s := &Store{dir: dir, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), holders: map[sectionName][]*file{}}
 	for _, number := range numbers {
-		f := &file{number: number}
-		s.next = number + 1
-		// It will count as held, though a killed process or a restore may have left it only in memory.
-		if err := syncPath(s.path(f, shardsSuffix)); err != nil {
+		if err := s.adopt(&file{number: number}); err != nil {
 			return nil, err
 		}
-		x, err := readIndex(s.path(f, indexSuffix))
-		if f.saved = err == nil; !f.saved {
-			if x, err = s.rescan(f); err != nil {
-				return nil, err
-			}
-			f.index = x
-		}
-		f.size, f.shards, f.spans = x.size, x.shards, x.spans()
-		s.files = append(s.files, f)
-		s.bytes += f.size
+	}
+	if err := errors.Join(syncPath(dir), syncPath(filepath.Dir(dir))); err != nil {
+		return nil, err
 	}
 	go s.commit()
 	return s, nil
+}
+
+// adopt takes in a file that a start has found. It syncs it first: the file is about to count
+// as held, though a killed process or a restore may have left it only in the kernel's memory.
+func (s *Store) adopt(f *file) error {
+	if err := syncPath(s.path(f, shardsSuffix)); err != nil {
+		return err
+	}
+	x, noIndex := readIndex(s.path(f, indexSuffix))
+	if noIndex != nil {
+		b, err := salvage(s.path(f, shardsSuffix))
+		if err != nil {
+			return err
+		}
+		x = scan(b)
+	}
+	f.size, f.shards, f.spans = x.size, x.shards, x.spans()
+	if s.setIndex(f, x); noIndex == nil {
+		x.unload()
+	}
+	s.files, s.bytes, s.next = append(s.files, f), s.bytes+f.size, f.number+1
+	return nil
+}
+
+// note adds a shard that has been synced to the active file's index. The caller holds mu.
+func (s *Store) note(written *shard.Shard, offset int64, size int) {
+	f := s.active
+	h, began := f.index.add(written, offset, size)
+	if f.spans.add(written.Segment.Track, h); began {
+		name := sectionOf(written.Segment)
+		s.holders[name] = append(s.holders[name], f)
+	}
+}
+
+// setIndex gives a finished file another index. The caller holds mu.
+func (s *Store) setIndex(f *file, x *index) {
+	for name := range cmp.Or(f.index, newIndex()).sections {
+		if s.holders[name] = slices.DeleteFunc(s.holders[name], func(g *file) bool { return g == f }); len(s.holders[name]) == 0 {
+			delete(s.holders, name)
+		}
+	}
+	for name := range x.sections {
+		s.holders[name] = append(s.holders[name], f)
+	}
+	f.index = x
 }
 
 func listFiles(dir string) ([]uint64, error) {
@@ -131,13 +163,27 @@ func (s *Store) Close() {
 	_ = s.SaveIndexes() // without them the next start scans
 }
 
-// rescan indexes what can be read of a file. It syncs first: a process that
-// crashed may have left shards in the page cache, and they are about to count as stored.
+// rescan indexes what can still be read of a finished file. The caller holds upkeep.
 func (s *Store) rescan(f *file) (*index, error) {
-	path := s.path(f, shardsSuffix)
-	_ = syncPath(path) // a disk that cannot sync can still be read from
-	b, err := salvage(path)
-	return scan(b), err
+	b, err := salvage(s.path(f, shardsSuffix))
+	return scan(b[:min(int64(len(b)), f.size)]), err
+}
+
+// replaceIndex scans a file whose saved index cannot be read, unless somebody else has just done so.
+// Any shards that are gone too are left for Scrub to report.
+func (s *Store) replaceIndex(f *file, unreadable *index) error {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+	if f.index != unreadable {
+		return nil
+	}
+	x, err := s.rescan(f)
+	if err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.setIndex(f, x)
+	}
+	return err
 }
 
 // salvage returns what is left of a file. An error means that nothing is known
@@ -164,17 +210,12 @@ func syncPath(path string) error {
 func (s *Store) SaveIndexes() error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
-	for _, f := range s.filter(func(f *file) bool { return !f.saved && f != s.active }) {
-		b, err := f.index.encode() // only holders of upkeep replace an unsaved index
-		if err == nil {
-			err = os.WriteFile(s.path(f, indexSuffix), b, 0o600)
-		}
-		if err != nil {
+	for _, f := range s.filter(func(f *file) bool { return !f.index.saved && f != s.active }) {
+		if err := os.WriteFile(s.path(f, indexSuffix), f.index.encode(), 0o600); err != nil {
 			return err
 		}
 		s.mu.Lock()
-		f.saved = true
-		s.touch(f)
+		f.index.unload()
 		s.mu.Unlock()
 	}
 	return nil
@@ -207,7 +248,7 @@ func (s *Store) remove(f *file) error {
 		s.files = slices.Delete(s.files, i, i+1)
 		s.bytes -= f.size
 	}
-	f.spans = nil
+	s.setIndex(f, newIndex())
 	return nil
 }
 

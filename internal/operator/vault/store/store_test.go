@@ -4,14 +4,18 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
 var track = shard.Track{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
@@ -44,6 +48,13 @@ func put(t *testing.T, s *Store, from, to uint64, size int) {
 	}
 }
 
+func prune(s *Store, oldest uint64) (err error) {
+	for all := false; !all && err == nil; {
+		all, err = s.Prune(func(audit.LaneID) uint64 { return oldest })
+	}
+	return err
+}
+
 // fileOf returns the file that a store makes of some shards, and where each ends in it.
 func fileOf(t testing.TB, shards ...[]byte) (file []byte, ends []int) {
 	var a shard.Abridger
@@ -60,7 +71,7 @@ func fileOf(t testing.TB, shards ...[]byte) (file []byte, ends []int) {
 
 // blocks returns the intact blocks that a read gives.
 func blocks(s *Store, through uint64) (found []uint64) {
-	for _, b := range s.Read(track, through) {
+	for b := range s.Read(track, through) {
 		if parsed, _, err := shard.Parse(b); err == nil {
 			found = append(found, parsed.Block)
 		}
@@ -89,7 +100,7 @@ func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
 	}
 }
 
-func TestMemoryKeepsFewIndexesAndPruningFreesWholeFiles(t *testing.T) {
+func TestMemoryKeepsNoSavedIndexAndPruningFreesWholeFiles(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
 	put(t, s, 0, 300, 100<<10)
@@ -101,11 +112,13 @@ func TestMemoryKeepsFewIndexesAndPruningFreesWholeFiles(t *testing.T) {
 			t.Fatalf("reading through %d gave %v", block, got)
 		}
 	}
-	if loaded := len(s.filter(func(f *file) bool { return f.index != nil })); loaded > recentIndexes || s.Stats().Files <= recentIndexes {
-		t.Errorf("%d of %d indexes are in memory", loaded, s.Stats().Files)
+	for name, files := range s.holders {
+		if slices.ContainsFunc(files, func(f *file) bool { return f.index.sections[name].holdings != nil }) {
+			t.Error("an index is in memory")
+		}
 	}
 	for _, oldest := range []uint64{0, 9, 155, 299, 300} {
-		if err := s.Prune(func(audit.LaneID) uint64 { return oldest }); err != nil {
+		if err := prune(s, oldest); err != nil {
 			t.Fatal(err)
 		}
 		if oldest < 300 && len(blocks(s, oldest/10*10+9)) != 10 {
@@ -115,8 +128,8 @@ func TestMemoryKeepsFewIndexesAndPruningFreesWholeFiles(t *testing.T) {
 			t.Errorf("at %d, %d bytes are left", oldest, s.Stats().Bytes)
 		}
 	}
-	if left, _ := os.ReadDir(dir); len(left) > 0 {
-		t.Errorf("%d files are left", len(left))
+	if left, _ := os.ReadDir(dir); len(left)+len(s.holders) > 0 {
+		t.Errorf("%d files are left, and %d sections in memory", len(left), len(s.holders))
 	}
 }
 
@@ -130,9 +143,9 @@ func TestLaterWritesDoNotKeepWhatIsDead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	prune := func(oldest uint64, least, most int64) {
+	want := func(oldest uint64, least, most int64) {
 		t.Helper()
-		if err := s.Prune(func(audit.LaneID) uint64 { return oldest }); err != nil || s.Stats().Bytes < least || s.Stats().Bytes > most {
+		if err := prune(s, oldest); err != nil || s.Stats().Bytes < least || s.Stats().Bytes > most {
 			t.Fatalf("at %d, %d bytes are left: %v", oldest, s.Stats().Bytes, err)
 		}
 	}
@@ -140,10 +153,10 @@ func TestLaterWritesDoNotKeepWhatIsDead(t *testing.T) {
 	write(1, 10, 0)
 	write(2, 1000, minFileSize/2)
 	write(2, 20, 0)
-	prune(9, minFileSize*3/2, 2*minFileSize)
-	prune(10, minFileSize/2, minFileSize)
+	want(9, minFileSize*3/2, 2*minFileSize)
+	want(10, minFileSize/2, minFileSize)
 	write(3, 1000, 100)
-	prune(20, 100, 200)
+	want(20, 100, 200)
 }
 
 func TestAFlippedBitCostsOneShard(t *testing.T) {
@@ -162,10 +175,10 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	}
 	s = open(t, dir)
 	defer s.Close()
-	if _, _, err := s.Scrub(0); err != nil {
+	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err != nil {
 		t.Fatal(err)
 	}
-	if held, _ := s.Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
+	if held, _ := s.Checklist().Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
 		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
 	}
 }
@@ -204,7 +217,7 @@ func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
 		t.Errorf("%d bytes of shards take %d", unabridged, got)
 	}
 	for _, from := range []string{"memory", "the indexes", "a scan"} {
-		got := s.Read(track, 9)
+		got := slices.Collect(s.Read(track, 9))
 		for block := range uint64(10) {
 			if !slices.ContainsFunc(got, func(b []byte) bool { return bytes.Equal(b, sample(block, 5)) }) {
 				t.Errorf("by way of %s, block %d is lost", from, block)
@@ -236,10 +249,10 @@ func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
 	if _, err := Open(dir); err == nil {
 		t.Error("the store opened")
 	}
-	if _, _, err := s.Scrub(0); err == nil || len(blocks(s, 2)) > 0 {
+	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err == nil || len(blocks(s, 2)) > 0 {
 		t.Error("the file was read")
 	}
-	if err := errors.Join(s.SaveIndexes(), s.Prune(func(audit.LaneID) uint64 { return 0 }), os.Rename(path+".aside", path)); err != nil {
+	if err := errors.Join(s.SaveIndexes(), prune(s, 0), os.Rename(path+".aside", path)); err != nil {
 		t.Fatal(err)
 	}
 	if got := blocks(s, 2); len(got) != 3 {
@@ -247,19 +260,115 @@ func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
 	}
 }
 
+// Segments reach over several sections and files, and repair has put old ones among the new.
+func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
+	dir, r := t.TempDir(), rand.New(rand.NewPCG(1, 2))
+	var stored []shard.Shard
+	for start := uint64(0); start < 20*sectionBlocks; {
+		blocks := 1 + r.Uint64N([]uint64{10, 300, 3 * sectionBlocks}[r.IntN(3)])
+		s := shard.Shard{Segment: shard.Segment{Track: track, Start: start}, Limit: 1, Shape: shard.ShapeFor(9), Data: make([]byte, 60)}
+		if start += blocks; r.IntN(3) == 0 {
+			continue // it went to other vaults
+		}
+		for s.Block = s.Segment.Start; s.Block < start; s.Block++ {
+			stored = append(stored, s)
+		}
+		s.Block, s.Data = start-1, nil
+		stored = append(stored, s)
+	}
+	batches := slices.Collect(slices.Chunk(stored, 150))
+	r.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+
+	s := open(t, dir)
+	var at Position
+	for i, batch := range batches {
+		var encoded [][]byte
+		var want, got []uint64 // blocks, and for an end mark the block's complement
+		for _, one := range batch {
+			if encoded, want = append(encoded, one.Append(nil)), append(want, one.Block); one.Data == nil {
+				want[len(want)-1] = ^one.Block
+			}
+		}
+		if err := s.Put(encoded...); err != nil {
+			t.Fatal(err)
+		}
+		if i%7 == 0 {
+			s.finishActive()
+			_ = s.SaveIndexes()
+		}
+		for more := true; more; {
+			var holdings []*vaultpb.Holding
+			holdings, at, more = s.Inventory(at)
+			for _, h := range holdings {
+				for _, b := range h.Blocks {
+					got = append(got, h.Start+uint64(b))
+				}
+				if h.End != 0 && slices.Contains(want, ^(h.End-1)) { // it may be repeated with later shards
+					got = append(got, ^(h.End - 1))
+				}
+			}
+		}
+		slices.Sort(want)
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Fatalf("after storing %v, the inventory goes on with %v", want, got)
+		}
+	}
+
+	for _, from := range []string{"as written", "after a start", "with damaged indexes"} {
+		for range 100 {
+			var want []uint64
+			block := r.Uint64N(21 * sectionBlocks)
+			if i := slices.IndexFunc(stored, func(s shard.Shard) bool { return s.Block == block }); i >= 0 {
+				for b := stored[i].Segment.Start; b <= block; b++ {
+					want = append(want, b)
+				}
+			}
+			if got := blocks(s, block); !slices.Equal(got, want) {
+				t.Fatalf("%s, reading through %d gave %v", from, block, got)
+			}
+		}
+		s.Close()
+		s = open(t, dir)
+		if indexes, _ := filepath.Glob(filepath.Join(dir, "*"+indexSuffix)); from == "after a start" {
+			for _, path := range indexes {
+				b, _ := os.ReadFile(path)
+				b[len(b)/2] ^= 1
+				_ = os.WriteFile(path, b, 0o600)
+			}
+		}
+	}
+	s.Close()
+}
+
+func TestPruningAnEpochTakesSeveralSteps(t *testing.T) {
+	s := open(t, t.TempDir())
+	defer s.Close()
+	put(t, s, 0, 20, pruneStep/16)
+	before := s.Stats().Bytes
+	if all, err := s.Prune(func(audit.LaneID) uint64 { return 20 }); all || err != nil || s.Stats().Bytes > before-pruneStep {
+		t.Errorf("one step left %d of %d bytes: %v, %v", s.Stats().Bytes, before, all, err)
+	}
+	if err := prune(s, 20); err != nil || s.Stats().Files > 0 {
+		t.Errorf("%d files are left: %v", s.Stats().Files, err)
+	}
+}
+
 func FuzzFiles(f *testing.F) {
 	file, _ := fileOf(f, sample(0, 5), sample(1, 5), sample(11, 0))
-	saved, _ := scan(file).encode()
-	message, _ := unpack(saved)
+	x := scan(file)
+	saved := x.encode()
 	f.Add(file)
-	f.Add(message)
+	f.Add(saved)
+	f.Add((&shard.Cursor{Rest: saved[x.sections[sectionName{track: track}].offset:]}).Field())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if x, err := decodeIndex(pack(b)); err == nil {
-			x.spans()
+		withSection := appendChecked(appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Sections: 1}), b)
+		for _, saved := range [][]byte{b, withSection} {
+			if x, err := decodeIndex(saved); err == nil {
+				x.spans()
+			}
 		}
 		x := scan(b)
-		saved, _ := x.encode()
-		if again, err := decodeIndex(saved); err != nil || again.shards != x.shards || !maps.Equal(again.spans(), x.spans()) {
+		if again, err := decodeIndex(x.encode()); err != nil || again.shards != x.shards || !maps.Equal(again.spans(), x.spans()) {
 			t.Fatalf("the index changed on its way through a file: %v", err)
 		}
 	})

@@ -1,0 +1,200 @@
+//go:build linux
+
+package vault
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+var (
+	hourLength = flag.Duration("hour", time.Hour, "how much traffic BenchmarkTheEndOfAnHour stores first")
+	hourShard  = flag.Int("hour.shard", 200, "the size of its shards; 1,100 is real, and takes 20 GB an hour")
+	hourSpread = flag.Duration("hour.spread", 18*time.Second, "over how long its samples are opened")
+)
+
+// The Accord's load, as one vault sees it.
+const (
+	hourVaults, hourLinks, hourSamples = 27, 64, 3000
+
+	round = 8 * time.Millisecond
+	turn  = 1140 // rounds for which a link keeps its vaults
+)
+
+var blocksPerSegment = [...]uint64{shard.Frames: 190, shard.Requests: 12}
+
+func hourTrack(tap int, kind shard.Kind) shard.Track {
+	return shard.Track{Conn: link.ConnID{Lane: audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
+}
+
+// appendRound appends what the vault gets in the numbered round: a block of each track of a third of the links.
+func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
+	for tap := range hourLinks {
+		index := int(rand.NewPCG(uint64(tap), block/turn).Uint64() % hourVaults)
+		if index >= 9 {
+			continue
+		}
+		for kind, blocks := range blocksPerSegment {
+			start := block / blocks * blocks
+			s := shard.Shard{
+				Segment: shard.Segment{Track: hourTrack(tap, shard.Kind(kind)), Start: start},
+				Block:   block, Limit: start + blocks, Shape: shard.ShapeFor(hourVaults), Index: index, Data: data,
+			}
+			shards = append(shards, s.Append(nil))
+			if s.Data = nil; block+1 == start+blocks {
+				shards = append(shards, s.Append(nil))
+			}
+		}
+	}
+	return shards
+}
+
+// mirror stands in for a peer, with the vault's own store from some file on. So the
+// process both sends and receives as many inventories as a vault among its peers.
+type mirror struct {
+	server
+	from uint64
+}
+
+func (m mirror) Inventory(ctx context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
+	if request.From == nil {
+		request.From = &vaultpb.Cursor{Life: m.life, File: m.from}
+	}
+	return m.server.Inventory(ctx, request)
+}
+
+// BenchmarkTheEndOfAnHour times the appends of one vault that holds an hour of the Accord's load: at rest,
+// while it serves the reads of a draw from a cold disk, and while it drops the epoch.
+//
+//	go test ./internal/operator/vault -run '^$' -bench EndOfAnHour -benchtime 1x -cpu 2
+func BenchmarkTheEndOfAnHour(b *testing.B) {
+	cluster := nodetest.New(b, nodetest.Counts{audit.Vault: hourVaults})
+	self, data, rounds := cluster.Self("vault-0"), make([]byte, *hourShard), uint64(*hourLength/round)
+	v, err := Open(self, 0)
+	if err != nil {
+		b.Fatal(err)
+	}
+	var shards [][]byte
+	for block := range rounds {
+		if shards = appendRound(shards, block, data); len(shards) > 2000 || block == rounds-1 {
+			if err := v.store.Put(shards...); err != nil {
+				b.Fatal(err)
+			}
+			_ = v.store.SaveIndexes()
+			shards = nil
+		}
+	}
+	stored := v.store.Stats()
+	b.Logf("%d files, %d MB", stored.Files, stored.Bytes>>20)
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	running.Go(func() { _ = v.Serve(ctx) })
+	for i := 1; i < hourVaults; i++ {
+		peer := cluster.Self(fmt.Sprint("vault-", i))
+		srv := peer.Server(access)
+		vaultpb.RegisterVaultServer(srv, mirror{server{Vault: v}, uint64(stored.Files - 1)})
+		running.Go(func() { _ = peer.Serve(ctx, srv) })
+	}
+	var mu sync.Mutex
+	var waits []time.Duration
+	running.Go(func() {
+		for block, due := rounds, time.Now(); node.Sleep(ctx, time.Until(due)); block, due = block+1, due.Add(round) {
+			sent := due
+			_ = v.store.Append(appendRound(nil, block, data), func(error) {
+				mu.Lock()
+				defer mu.Unlock()
+				waits = append(waits, time.Since(sent))
+			})
+		}
+	})
+	measure := func(name string, during func()) {
+		evict(Folder(self.Dir))
+		mu.Lock()
+		waits = nil
+		mu.Unlock()
+		began, used := time.Now(), processorTime()
+		during()
+		time.Sleep(time.Second / 2) // for the appends that it held up
+		took := time.Since(began)
+		mu.Lock()
+		defer mu.Unlock()
+		slices.Sort(waits)
+		at := func(percent int) float64 { return waits[(len(waits)-1)*percent/100].Seconds() * 1000 }
+		b.Logf("%-6s %5.1f s, %.2f cores; appends p50 %.1f, p90 %.1f, p99 %.1f, worst %.0f ms",
+			name, took.Seconds(), (processorTime()-used).Seconds()/took.Seconds(), at(50), at(90), at(99), at(100))
+	}
+
+	time.Sleep(2 * time.Second)
+	measure("rest", func() { time.Sleep(25 * time.Second) })
+	measure("reveal", func() { readDraw(b, vaultpb.NewVaultClient(self.Dial(self.Name)), rounds) })
+	measure("prune", func() {
+		seal := new(audit.Seal)
+		for tap := range hourLinks {
+			seal.Cut = append(seal.Cut, audit.Entry{Head: audit.Head{Lane: hourTrack(tap, 0).Conn.Lane, Tally: audit.Tally{Oldest: rounds}}})
+		}
+		for v.Settled(seal); v.store.Stats().Files > stored.Files/8; {
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
+// readDraw asks a vault what all the ring's openers would: for each sample's frames, and then its request.
+func readDraw(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
+	var all errgroup.Group
+	all.SetLimit(hourVaults * openers)
+	random, began := rand.New(rand.NewPCG(1, 2)), time.Now()
+	for i := range time.Duration(hourSamples) {
+		time.Sleep(time.Until(began.Add(*hourSpread * i / hourSamples)))
+		tap, block := random.IntN(hourLinks), random.Uint64N(rounds)
+		all.Go(func() error {
+			for kind := range blocksPerSegment {
+				stream, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Track: hourTrack(tap, shard.Kind(kind)).Append(nil), Blocks: []uint64{block}})
+				for err == nil {
+					_, err = stream.Recv()
+				}
+			}
+			return nil
+		})
+	}
+	_ = all.Wait()
+}
+
+// evict takes a folder's files out of the kernel's memory.
+func evict(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, path := range paths {
+		if f, err := os.Open(path); err == nil {
+			_ = f.Sync()
+			_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED)
+			f.Close()
+		}
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

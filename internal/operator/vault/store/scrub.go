@@ -1,0 +1,138 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// ScrubStep is the most that Scrub reads at a time from a sound file, and the least burst of its limiter.
+const ScrubStep = 256 << 10
+
+// Scrub reads the first file numbered from or higher, at the limiter's rate in bytes, and forgets any shard in
+// it that is damaged or gone, so that repair replaces it. It returns where to go on, which is 0 after the last file.
+func (s *Store) Scrub(ctx context.Context, from uint64, pace *rate.Limiter) (next uint64, err error) {
+	s.mu.Lock()
+	i, _ := s.find(from)
+	if i == len(s.files) {
+		s.mu.Unlock()
+		return 0, nil
+	}
+	f := s.files[i]
+	size, shards := f.size, f.shards
+	s.mu.Unlock()
+
+	if handle, err := openToRead(s.path(f, shardsSuffix)); err == nil {
+		shards -= leadingShards(pacedReader{ctx, pace, io.LimitReader(handle, size)})
+		handle.Close()
+	}
+	if shards > 0 && ctx.Err() == nil {
+		err = s.forgetDamage(f)
+	}
+	return f.number + 1, err
+}
+
+type pacedReader struct {
+	ctx  context.Context
+	pace *rate.Limiter
+	from io.Reader
+}
+
+func (r pacedReader) Read(b []byte) (int, error) {
+	n, err := r.from.Read(b[:min(len(b), ScrubStep)])
+	if err == nil {
+		err = r.pace.WaitN(r.ctx, n)
+	}
+	return n, err
+}
+
+// leadingShards counts a file's shards up to the first damage.
+func leadingShards(r io.Reader) (n int) {
+	var file shard.Abridger
+	shards := bufio.NewScanner(r)
+	shards.Buffer(make([]byte, ScrubStep), shard.MaxSize)
+	shards.Split(func(b []byte, _ bool) (int, []byte, error) {
+		if _, size, err := file.Parse(b); err == nil {
+			return size, b[:size], nil
+		}
+		return 0, nil, nil // perhaps the rest of it is yet to be read
+	})
+	for shards.Scan() {
+		n++
+	}
+	return n
+}
+
+// forgetDamage indexes a file afresh, if it has lost shards. One that was damaged before may have lost no more.
+func (s *Store) forgetDamage(f *file) error {
+	s.upkeep.Lock()
+	defer s.upkeep.Unlock()
+	s.mu.Lock()
+	_, kept := s.find(f.number)
+	active := f == s.active
+	s.mu.Unlock()
+	if !kept {
+		return nil
+	}
+	if active {
+		s.finishActive()
+	}
+	x, err := s.rescan(f)
+	if err != nil || x.shards >= f.shards {
+		return err
+	}
+	_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
+	spans := x.spans()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bytes += x.size - f.size
+	f.size, f.shards, f.spans = x.size, x.shards, spans
+	s.setIndex(f, x)
+	s.losses++
+	return nil
+}
+
+// Report is what Check found in a store's folder.
+type Report struct {
+	Files, Shards int
+	Bytes         int64
+	Damage        []string // a line for each damaged file
+}
+
+// Check reads every shard in a store's folder, and changes nothing. The end of a
+// file that has no index yet is not held against it: a crash may have torn it.
+func Check(dir string) (Report, error) {
+	var r Report
+	numbers, err := listFiles(dir)
+	if err != nil {
+		return r, err
+	}
+	s := Store{dir: dir}
+	for _, number := range numbers {
+		f := &file{number: number}
+		path := s.path(f, shardsSuffix)
+		saved, noIndex := readIndex(s.path(f, indexSuffix)) // first, as a running vault writes it last
+		b, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue // a running vault pruned it
+		} else if err != nil {
+			return r, err
+		}
+		found := scan(b)
+		r.Files, r.Shards, r.Bytes = r.Files+1, r.Shards+found.shards, r.Bytes+int64(len(b))
+		if noIndex == nil && found.shards < saved.shards {
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))
+		} else if noIndex != nil && found.holes > 0 {
+			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d bytes between its shards are damaged", path, found.holes))
+		}
+	}
+	return r, nil
+}
