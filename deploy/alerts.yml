@@ -107,3 +107,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks an amendment that other nodes have"
           runbook: docs/runbook.md#a-node-missed-an-amendment
+      - alert: TapsealCallerRationed
+        expr: delta(tapseal_rationed[5m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is being flooded; its log says by which key"
+          runbook: docs/runbook.md#a-caller-is-over-its-ration

@@ -30,7 +30,7 @@ func (s *Self) Monitor() http.Handler {
 		return float64(len(s.Accord().Amendments()))
 	})
 	s.Gauge("rationed", "Times that a caller was held to its ration, since the start.", func() float64 {
-		return float64(s.accounts.held.Load())
+		return float64(s.rationed.Load())
 	})
 
 	mux := http.NewServeMux()

@@ -2,6 +2,7 @@
 //
 // All connections are mutual TLS, pinned to the keys in the accord. There is no certificate
 // authority and no expiry, so no clock matters. A method that names no roles cannot be called.
+// A caller from another party has a ration of connections, calls and bytes, so that it cannot starve the rest.
 package node
 
 import (
@@ -41,7 +42,8 @@ type Self struct {
 	standing context.Context
 	replace  context.CancelCauseFunc // ends standing
 	peers    sync.Map                // a set of *peerConn
-	accounts accounts
+	accounts sync.Map                // a caller's name to its *account
+	rationed atomic.Int64            // times that a caller was held to its ration
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn

@@ -51,7 +51,7 @@ func rationOf(caller, at audit.Node) (ration, bool) {
 type account struct {
 	ration
 	callRate, byteRate *rate.Limiter
-	held               *atomic.Int64 // counts the times that the ration held the caller back
+	hold               func() // reports that the ration held the caller back
 
 	mu    sync.Mutex
 	conns []*rationedConn // oldest first
@@ -60,20 +60,19 @@ type account struct {
 	ended chan struct{} // closed and replaced when a call ends
 }
 
-// accounts holds the account of each caller that has a ration.
-type accounts struct {
-	byName sync.Map
-	held   atomic.Int64
-}
-
 // connect charges a new connection to its caller. It returns nil if the caller has no ration.
-func (all *accounts) connect(conn net.Conn, caller, at audit.Node) *rationedConn {
-	r, rationed := rationOf(caller, at)
+func (s *Self) connect(conn net.Conn, caller audit.Node) *rationedConn {
+	r, rationed := rationOf(caller, s.Node())
 	if !rationed {
 		return nil
 	}
-	found, _ := all.byName.LoadOrStore(caller.Name, &account{
-		ration: r, held: &all.held, ended: make(chan struct{}),
+	seldom := rate.Sometimes{Interval: time.Minute}
+	hold := func() {
+		s.rationed.Add(1)
+		seldom.Do(func() { s.Log.Warn("a caller is over its ration", "caller", caller.Name) })
+	}
+	found, _ := s.accounts.LoadOrStore(caller.Name, &account{
+		ration: r, hold: hold, ended: make(chan struct{}),
 		callRate: rate.NewLimiter(rate.Limit(r.calls), r.calls), byteRate: rate.NewLimiter(rate.Limit(r.in), r.in),
 	})
 	a := found.(*account)
@@ -83,7 +82,7 @@ func (all *accounts) connect(conn net.Conn, caller, at audit.Node) *rationedConn
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.conns = append(a.conns, c); len(a.conns) > r.conns {
-		a.held.Add(1)
+		a.hold()
 		go a.conns[0].Close() // which may wait for the peer
 		a.conns = a.conns[1:]
 	}
@@ -109,7 +108,7 @@ func (c rationedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 	}
 	info := callerInfo{TLSInfo: auth.(credentials.TLSInfo)}
 	caller, _ := c.self.Peer(info.State) // a key that was retired just now gets the least
-	if info.conn = c.self.accounts.connect(conn, caller, c.self.Node()); info.conn != nil {
+	if info.conn = c.self.connect(conn, caller); info.conn != nil {
 		conn = info.conn
 	}
 	return conn, info, nil
@@ -138,7 +137,7 @@ func (a *account) begin(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.open.Len() == a.calls {
-		a.held.Add(1)
+		a.hold()
 		return errRation
 	}
 	call := a.open.PushBack(a.read)
@@ -174,11 +173,11 @@ type rationedConn struct {
 
 func (c *rationedConn) Read(b []byte) (int, error) {
 	if pause := max(debt(c.callRate), debt(c.byteRate)); pause > 0 {
-		c.held.Add(1)
+		c.hold()
 		Sleep(c.alive, pause)
 	}
 	for ended := c.full(); ended != nil && c.alive.Err() == nil; ended = c.full() {
-		c.held.Add(1)
+		c.hold()
 		select {
 		case <-ended:
 		case <-c.alive.Done():

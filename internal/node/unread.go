@@ -30,7 +30,7 @@ func charged(ctx context.Context, reply any) (any, error) {
 		owed += conn.owed.Load()
 	}
 	if owed >= int64(c.unread) {
-		c.held.Add(1)
+		c.hold()
 		return nil, errRation
 	}
 	return answer{reply.(proto.Message), c}, nil
