@@ -33,6 +33,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
+| [rations](rations.md) | Can one key exhaust a replica? | Not once it is charged for all that it sent since its oldest open call |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [reading](reading.md) | What did reading the code through find? | Two ways to delete sound data, and seven lesser faults, none in the simulated rules |

@@ -34,6 +34,21 @@ These came from thinking as the operator, not from failed runs. Each has a test 
 - **A gap counts whole against its budget.** Counting only the part inside each epoch, a 30-second budget could never be
   exceeded with 10-second epochs.
 
+## Who removed the receipt?
+
+Two honest checkers prove what arrived, not who sent it. Over plain HTTP, anybody on the path could delete one header, and an operator whose tap
+was running and had committed the answer got `bypassed`: concealment, for ever, and a red console.
+
+| Option | What goes wrong |
+|---|---|
+| Look the probe's exchange up in the lane | The third party can answer by itself, and never pass the request on. |
+| Forbid `http://` in an accord | Trials across machines would all need a certificate authority. |
+| Ignore such probes | The gap would be called an outage, with "no bypass seen". Plain HTTP would pay. |
+| **An outcome of their own, which leaves things unexplained** | Chosen. It adds a code to two lists, and changes no existing encoding. |
+
+The checker decides, since it knows what it dialled, and the accord may have been amended by the time a replica looks. An impostor on an `https` link fails
+the handshake, which is a dark probe. A bypass could use a bad certificate to look like one, but then it has no ordinary customers.
+
 ## What it cannot show
 
 - A bypass that recognises probes, by their source or their shape, and stays dark for them. An outage finding counts the probes

@@ -32,14 +32,21 @@ in how we called `net/http`, whose full-duplex mode gives up a check that it oth
 
 ## Left as it is
 
-- **Calls between nodes are not rationed**, so any key of the accord can exhaust a replica. A cap on calls in flight low enough to matter, at 64 MiB each,
-  could refuse an honest vault's openings, which is worse. The attack stops service and ledger time, and changes no verdict. The fix is a budget
-  of bytes for each caller, taken before a message is read, and gRPC has no hook for it.
+Three were taken up afterwards: calls between nodes are now [rationed](rations.md), a probe over plain HTTP [cannot accuse](gaps.md#who-removed-the-receipt),
+and a checker can probe with a customer's requests. These remain.
+
 - **A vault or a tap's key can fill the replicas' disks.** Honest openings can be that large, if the prompts are.
-- **Probes can be recognised**, so they catch a careless bypass only. They would need real customers' tokens and addresses.
+- **Probes are unstreamed.** A stream that is cut has no receipt, so only whole ones could count, and a bypass need never finish one. No probe
+  at all sees a bypass that serves only accomplices.
+- **The operator can grind bits into receipts**, because it can compute every hash in one before it sends the frame. Hiding the metadata salt is not enough,
+  since a vault needs every digest of a frame to open a byte sample. What would work is a nonce that the tap draws after the frame has come,
+  mixes into each metadata hash, and keeps in the frame's record. That changes the record, the digest and every verifier. It would remove an estimated 800 thousand
+  bits a second, and leave 320 thousand in a piece's place in its frame and 30 million in the timing of streams. So it should come with a fix for those.
+- **Trickled openings delay a verdict.** Any least rate would [accuse an honest operator that is overloaded](reveal-fact.md#slow-is-not-silent).
+  The delay buys no service and no clean record.
 - **Probes follow redirects**, so a link can make a checker send requests to addresses of its choice, though it does not see the answers.
   Otherwise a bypass could hide behind a redirect. Give a checker no more network than it needs.
-- **Probes of an `http://` link trust the network**, and a thief of a tap's key can frame the operator until an amendment retires it.
+- **A thief of a tap's key can frame the operator** until an amendment retires it.
 - **The console does not slow down guesses at its token**, which has at least 16 characters. Signing out does not void a copied cookie; changing the token does.
 - **A receipt covers the request and the text**, not `id`, `created` or `usage`.
 - **The lane shares assume at most 512 taps.** Beyond that, two lanes each come to more than 1,024.
