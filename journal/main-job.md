@@ -23,7 +23,8 @@ Two other numbers could have been the headline.
 
 ## The reference load
 
-The Accord's fleet serves 40,000 requests a second. Scaling published serving figures to 12,000 accelerators gives
+Tapseal is sized for one inspection, which we call the Accord: a fleet of 12,000 accelerators behind 64 links, with an epoch an hour and 3,000 samples
+in each. That fleet serves 40,000 requests a second. Scaling published serving figures to 12,000 accelerators gives
 about the sizes of Azure's 2023 conversation trace, so we use those: prompts of 1,155 tokens on average
 (p99 near 4,100), answers of 211 (p99 near 600), four bytes a token, mostly streamed, with a few tenants and links
 much busier than the rest. That is 8.4 million tokens a second, and 0.8 TB of text an hour.
