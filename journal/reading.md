@@ -14,11 +14,10 @@ them from end to end. One reading of those 15,600 lines found these. Each now ha
 | The report on a receipt for a lane that was never opened panicked, and lane 0's could share another's address. | The test's findings had every kind of evidence at once. | Both are shown. |
 | An outage of the replicas ended the office's alarm about rewritten history, until it looked again. | | Only a root that extends the last ends it. |
 | A checker that was cut off from the replicas kept every probe, each retrying. | Partitions were short. | It keeps 256 receipts, and 4,096 bypasses. |
+| Questions between replicas piled up behind a disk that hangs. | The test disk fails, but never hangs. | Beyond 1,024 they are refused. |
 
 The reading found nothing wrong in the rules for majorities, seals, deadlines and verdicts, which is what the simulations exercise. The faults lay beside them:
 in tidying up, in what an error is taken to mean, and in settings that no test has the time for.
-
-Left as it is: while a replica's own disk hangs, its questions to itself pile up, at about five goroutines a second.
 
 ## Names
 

@@ -50,7 +50,14 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 	return nil
 }
 
+// maxQuestions bounds those being answered. A sync cannot be cancelled, so behind a hung disk they would pile up.
+const maxQuestions = 1024
+
 func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
+	defer s.store.questions.Add(-1)
+	if s.store.questions.Add(1) > maxQuestions {
+		return nil, status.Error(codes.Unavailable, "too many questions are waiting for this replica's disk")
+	}
 	b := s.store.boot.Load()
 	if b == nil {
 		return nil, status.Error(codes.Unavailable, ErrCatchingUp.Error())

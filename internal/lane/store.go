@@ -47,6 +47,8 @@ type Store struct {
 	boot    atomic.Pointer[boot]
 	trouble atomic.Pointer[error] // why it has not caught up
 	syncing prometheus.Histogram
+
+	questions atomic.Int64 // being answered
 }
 
 // NewStore returns a store that does nothing until it is run.

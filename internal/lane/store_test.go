@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/lane/disk"
+	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
@@ -296,4 +299,34 @@ func TestBadBatchesAreRejected(t *testing.T) {
 	if _, err := pb.NewLanesClient(r.Self("office-0").Dial("replica-0")).Ask(t.Context(), inventory); status.Code(err) != codes.PermissionDenied {
 		t.Fatalf("the office may ask what only replicas may: %v", err)
 	}
+}
+
+// A hung disk finishes no sync while its lock is held.
+type hung struct {
+	disk.Disk
+	sync.RWMutex
+}
+
+func (d *hung) Sync(file string) error {
+	d.RLock()
+	defer d.RUnlock()
+	return d.Disk.Sync(file)
+}
+
+func TestQuestionsDoNotPileUpBehindAHungDisk(t *testing.T) {
+	s, d := NewStore(nodetest.New(t, nil).Self("replica-0"), Hooks{}), &hung{Disk: disktest.New()}
+	s.disk, s.limits = d, smallLimits
+	b, err := s.open(1)
+	must(t, err)
+	s.boot.Store(b)
+	d.Lock()
+	defer d.Unlock()
+	var refused atomic.Int64
+	for range 2 * maxQuestions {
+		go func() {
+			service{store: s}.Ask(t.Context(), &pb.Question{Starting: true, Kind: &pb.Question_PutBlobs{PutBlobs: new(pb.PutBlobs)}})
+			refused.Add(1)
+		}()
+	}
+	nodetest.Eventually(t, "the surplus is refused", func() bool { return refused.Load() == maxQuestions })
 }
