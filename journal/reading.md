@@ -7,6 +7,7 @@ them from end to end. One reading of those 15,600 lines found these. Each now ha
 |---|---|---|
 | **A read that failed for want of descriptors, memory or permission was taken for damage.** The pack was deleted; or the shelf started empty, and swept away its tiles. One cause can strike every replica at once. | The test disk loses, tears and rots data. It never merely declined to read it. | Such a read is an error, and the start is tried again. |
 | **A sweep could delete a tile that was being filled**, if all the earlier records in its file had expired. Replicas prune together, and get the same batch. | The simulation runs a sweep as one step. It also takes a window shorter than an idle lane needs to fill a tile, about a minute. | A file goes only when the pruning mark, which only rises, has passed its end. |
+| **An honest tap could be accused of a bypass.** A probe that gave no `max_tokens` was checked with the usual default, where a policy with a lower limit gives the tap another. | Made-up probes always give one. A checker's own file of requests need not. | The checker reads it as the tap does. |
 | **A closed lane could be kept for ever.** Replicas pruned by reading a seal between its expiry and its removal. An epoch archived after its window left them one tick to do so, and with hourly epochs every one is. | Test epochs are short beside their window. | Pruning reads the next seal and the permanent notes of closed lanes. |
 | A tap's key could fill the ledger, with one finding for each lane number that it made up, and a replica's memory likewise. | One made-up lane was tested. | One such finding for a tap at a time, and nothing is remembered of unknown lanes. |
 | A page of findings that hold large seals could outgrow a message, and blind the console for good. | Pages were bounded by count. | And by size. |

@@ -205,7 +205,7 @@ func (x probing) examine(a *audit.Accord, tap string) (sighting, *audit.Release)
 	if text == "" {
 		return dark, nil
 	}
-	request, _, err := openai.ParseRequest(x.request, openai.MaxTokens)
+	request, _, err := openai.ParseRequest(x.request, int(a.Policy.MaxTokens))
 	if err != nil {
 		return dark, nil // the checker's own fault
 	}

@@ -28,7 +28,7 @@ const completion = `{"choices":[{"message":{"role":"assistant","content":"hello"
 
 // receipt returns what the named tap would give for the request and the text.
 func (b bench) receipt(tap string, request []byte, text string) string {
-	q, _, err := openai.ParseRequest(request, openai.MaxTokens)
+	q, _, err := openai.ParseRequest(request, int(b.Accord.Policy.MaxTokens))
 	if err != nil {
 		b.t.Errorf("a tap would refuse the probe: %v", err)
 	}
@@ -203,6 +203,14 @@ func TestADisguisedProbeCatchesABypassThatServesOnlyCustomers(t *testing.T) {
 		if _, err := read(bad); err == nil || strings.Contains(err.Error(), marker) {
 			t.Errorf("%q: %v", bad, err)
 		}
+	}
+}
+
+func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
+	b := bench{nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.MaxTokens = 100 }), t}
+	request := []byte(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`)
+	if got, _ := (probing{request, []byte(completion), b.receipt("tap-0", request, "hello")}).examine(b.Accord, "tap-0"); got != receipted {
+		t.Errorf("an honest tap's answer counts as %q", got)
 	}
 }
 

@@ -17,7 +17,7 @@ var errGone = errors.New("the gateway is gone")
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
-	index, end uint64 // of its records in the lane; the first is the frame's
+	index, end uint64       // of its records in the lane; the first is the frame's
 	frame      link.Frame   // with no pieces, for a connection's end
 	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
 	metadata   []audit.Hash // one for each piece
