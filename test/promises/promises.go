@@ -218,7 +218,10 @@ func (r *run) restartCrashed() {
 		if !n.Running() && r.claims.claim(n) {
 			if !n.Running() {
 				r.count("exits of a node by itself", 1)
-				r.note("%s ended by itself", n)
+				r.note("%s ended by itself: %v", n, n.Exit())
+				if n.Exit().ExitCode() != 2 { // the status with which it says what is wrong
+					r.violate("crashes", "%s ended with no fault and no reason: %v", n, n.Exit())
+				}
 				n.Start()
 			}
 			r.claims.release(n)

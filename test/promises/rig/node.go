@@ -32,6 +32,7 @@ type Node struct {
 type process struct {
 	*os.Process
 	ended chan struct{}
+	state *os.ProcessState // once it has ended
 }
 
 func (n *Node) String() string { return n.Name }
@@ -44,10 +45,11 @@ func (n *Node) Start() {
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = append(n.rig.env(), "TAPSEAL_CLOCK="+n.clockFile()), log, log
 	must(cmd.Start())
-	p := &process{cmd.Process, make(chan struct{})}
+	p := &process{Process: cmd.Process, ended: make(chan struct{})}
 	n.process.Store(p)
 	go func() {
 		cmd.Wait()
+		p.state = cmd.ProcessState
 		close(p.ended)
 	}()
 }
@@ -61,6 +63,9 @@ func (n *Node) Running() bool {
 		return true
 	}
 }
+
+// Exit says how the process of a node that is not running ended.
+func (n *Node) Exit() *os.ProcessState { return n.process.Load().state }
 
 // Signal signals the node's process, if it has one.
 func (n *Node) Signal(s syscall.Signal) { n.process.Load().Signal(s) }
