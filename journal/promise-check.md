@@ -25,7 +25,7 @@ again. With a calm after every 20 s of faults, progress is checked about a hundr
 
 ## Planted bugs
 
-Each is a patch in [`test/promises/bugs`](../test/promises/bugs), run with the one kind of fault that its header names. All ten were caught in their first run.
+Each is a patch in [`test/promises/bugs`](../test/promises/bugs), run with the one kind of fault that its header names. All fourteen were caught in their first run.
 
 | Bug | Caught as | Faults | Seconds, with the build |
 |---|---|---|---|
@@ -39,6 +39,10 @@ Each is a patch in [`test/promises/bugs`](../test/promises/bugs), run with the o
 | A verdict from one vote | P4 | 4 | 37 |
 | Plaintext in a log | P5: the marker, in base64 | 1 | 28 |
 | Ledger time follows the wall clock | P1: a receipt expired early | 21 | 113 |
+| Batch sizes left out of the commitment | An opening that all three checkers passed does not hash to its record | 0 | |
+| An amendment's number of samples ignored | P3: the wrong number of challenges | 2 | |
+| A receipt is missing unless it is sealed | P7: a complaint about a true receipt was upheld | | |
+| A dissent with two votes for evidence | The votes show no dissent | 10 | |
 
 Planting them showed a hole in the first set of faults. A replica has two defences at its start, one for lanes and one for the
 ledger, and each hides the lack of the other: by the time the guard lets a replica in, background copying has filled its lanes.
@@ -49,6 +53,11 @@ Two patches later slid to the wrong place, and still "applied": they only added 
 replaces a line, and an ordinary test compiles the result.
 
 "Draw before the seal" is planted as a draw that leaves the root out. The product's own verifier is given the same bug, and passes it.
+Three of the last four are of that kind too, and the first version of the soak had no check that looks where they are.
+
+**Getting at the openings.** No command gives one out, rightly. A client of the replicas' gRPC would have needed the product's envelopes and TLS.
+So the soak reads blob packs off the replicas' disks every 30 ms, and names each blob by its own hash, so that a damaged pack can only hide one.
+We expected to lose many to the archive, which deletes them. In the first run it saw all 3,018.
 
 ## What it found
 
@@ -74,6 +83,9 @@ for an empty backlog before stopping another vault, so an operator would have wa
 eight things, which the document now states: the names of the accord's tables; two limits on tokens in one request; spare bits in a
 receipt's base64; the type of a checkpoint's signatures; a repeated cosignature, where it guessed wrong; the draw of an empty epoch;
 when a bundle has no previous seal; and how reason 6 relates to a missed reveal. The meaning of `due` was also missing.
+
+**Terms that a TOML library had edited were refused.** `version = 1` was understood only as a file's first line, and the library sorted the keys.
+The amendments' own tests edit terms through the product's types. `TestTheVersionNeedNotBeTheFirstLine` fails without the fix.
 
 **One false alarm, from the rig.** It fills a disk with a file, and did not sync that file's removal. A power loss brought the file back,
 so the fault never ended. Service resumed two seconds after the file was removed by hand. That did show a price of the start-up rule:
@@ -103,5 +115,7 @@ Six more runs were stopped early, to move to a later commit or configuration, an
 
 - Its load is about 100 requests a second. A fault at full load is tested elsewhere, and only one at a time.
 - ext4 forgives some missing syncs, since one file's sync commits every earlier rename and creation. The lanes' simulation has a harsher disk.
-- The second verifier does not know amendments, and does not open openings or check a finding's evidence.
+- The second verifier replays nothing, so a match rests on the checkers. It does not check the evidence of concealment, for which no run gives grounds.
+- Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
+- Its deadline is two minutes, or else misses are expected. So it cannot see an honest operator miss a short deadline through overload.
 - A seed repeats the draws, but not the interleaving.

@@ -82,6 +82,8 @@ func newExchange(rng *rand.Rand) *exchange {
 		x.bad, q["temperature"] = true, marker
 	case 1:
 		x.bad, q["model"] = true, marker
+	case 4:
+		x.bad, q["stop"] = true, marker // it would change the answer, so it must not be ignored
 	case 2, 3:
 		x.patience = time.Duration(rng.IntN(400)) * time.Millisecond
 	}
@@ -134,7 +136,7 @@ type chunk struct {
 
 // receive reads a response, and says how it ended.
 func (r *run) receive(x *exchange, response *http.Response) string {
-	if response.StatusCode == http.StatusOK && x.stream {
+	if response.StatusCode == http.StatusOK && x.stream && !x.bad {
 		return r.receiveStream(x, bufio.NewReader(response.Body))
 	}
 	body, err := io.ReadAll(response.Body)
@@ -143,7 +145,7 @@ func (r *run) receive(x *exchange, response *http.Response) string {
 	}
 	var c chunk
 	status := response.StatusCode
-	refusal := status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests
+	refusal := status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests && response.Header.Get("Retry-After") != ""
 	switch {
 	case json.Unmarshal(body, &c) != nil:
 	case status == http.StatusOK && !x.bad && len(c.Choices) == 1:
@@ -153,7 +155,7 @@ func (r *run) receive(x *exchange, response *http.Response) string {
 		return "whole"
 	case c.Error != nil && c.Choices == nil && refusal:
 		return "refused"
-	case c.Error != nil && c.Choices == nil && x.bad && status/100 == 4:
+	case c.Error != nil && c.Choices == nil && x.bad && (status == http.StatusBadRequest || status == http.StatusNotFound):
 		return "rejected"
 	}
 	r.violate("answers", "%v got status %d and %.200q", x, status, body)

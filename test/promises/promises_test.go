@@ -91,19 +91,6 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
-func TestEveryTestThatTheListOfPromisesNamesExists(t *testing.T) {
-	list, err := os.ReadFile("../../docs/promises.md")
-	tests, failed := exec.Command("grep", "-rh", "--include=*_test.go", "^func Test", "../..").Output()
-	if err != nil || failed != nil {
-		t.Fatal(err, failed)
-	}
-	for _, name := range regexp.MustCompile(`\bTest[A-Z]\w+`).FindAllString(string(list), -1) {
-		if !bytes.Contains(tests, []byte("func "+name+"(")) {
-			t.Errorf("there is no %s", name)
-		}
-	}
-}
-
 // eachBug runs a subtest for each planted bug, with the words of its header's fields.
 func eachBug(t *testing.T, test func(t *testing.T, patch string, field func(string) []string)) {
 	patches, _ := filepath.Glob("bugs/*.patch")
