@@ -64,6 +64,13 @@ its own. Opening them in order, with the last 16 segments remembered, took a vau
 by half between those runs, so trust the processor time more: 125 s over all vaults before, and 83 s after for four times the reveals, writes included.
 None of that helps at an hour's scale, where samples share nothing. The checkers are now the slowest stage, and they have no deadline.
 
+**Starved vaults still missed reveals.** On two cores of a 32-core Xeon VM whose load was 300, `TestATapKilledInMidStreamIsAnOutageAndDodgesNothing` gave an
+honest operator 34 missed reveals of 291. A deadline of silence assumes no speed, but the vault did: it gave each attempt at an opening 1.25 s, and
+then started over. A paced stream crosses dozens of small segments, so none finished, every vault looked quiet, and each took on the others'
+samples too. Now the limit is on each segment and not on the opening, small segments are remembered by the hundred, and a vault drops a sample
+that another has revealed. On one core shared with 20 busy loops, that test went from 141 s and 60 s of processor time to 62 s and 21 s, in one run
+each. Both passed, so the miss itself was seen only once. A vault that is slow still cannot be told from one that is dead.
+
 ## Cost
 
 Three replicas and their clients in one process, with 3 KB openings, over ten epochs of 3,000 to 3,721 samples:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -20,15 +21,26 @@ import (
 
 // An Opener remembers the segments that it read last. In a small epoch many samples share one, and
 // opening them in falling order of lane, connection and frame reads each about once. It is for one goroutine.
-type Opener struct{ recent []*decoded }
+type Opener struct {
+	// Patience, if set, is how long the vaults have to give one segment. There is no limit on a whole
+	// opening: starting over would lose the work done, and on a starved machine none would ever finish.
+	Patience time.Duration
 
-// remembered is how many segments an Opener keeps.
-const remembered = 16
+	recent []*decoded // the most recently used last
+}
+
+// An Opener keeps so many segments, or more if they are small: a slow stream crosses dozens of small ones.
+const (
+	remembered      = 16
+	rememberedSmall = 256
+	rememberedBytes = 4 << 20
+)
 
 // decoded is a segment, from its first block through some other.
 type decoded struct {
 	track       shard.Track
 	first, last uint64
+	size        int // of its plaintext
 	frames      []columns
 	requests    []link.Exchange
 }
@@ -36,11 +48,11 @@ type decoded struct {
 // Open returns the opening of a sample, given the record that holds it. It reads
 // the segments that the exchange touched, so its cost does not depend on how much
 // else is retained. What it returns has been checked against the record.
-// After a failure, it reads everything afresh.
+// After a failure it reads everything afresh, unless it was only cancelled.
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	o, err := r.open(sample, record)
-	if err != nil {
+	if err != nil && ctx.Err() == nil {
 		op.recent = nil
 	}
 	return o, err
@@ -92,9 +104,15 @@ var decoders = sync.Pool{New: func() any {
 
 // read returns the plaintext of the segment that holds a block, through that block, and where it starts.
 func (r *reader) read(track shard.Track, block uint64) (plain []byte, start uint64, err error) {
-	stripes := Search{Track: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(r.ctx, r.self)
+	ctx := r.ctx
+	if r.Patience > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, r.Patience)
+		defer cancel()
+	}
+	stripes := Search{Track: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
 	if !stripes.readable(block) {
-		return nil, 0, cmp.Or(r.ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
+		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
 	}
 	name := stripes[block][0].Segment
 	coder := shard.NewCoder(r.self.Secrets.Retention[:], name)
@@ -135,7 +153,7 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &decoded{track: track, first: start, last: block}
+	s := &decoded{track: track, first: start, last: block, size: len(plain)}
 	if kind == shard.Frames {
 		if s.frames, err = splitFrames(plain); err != nil || uint64(len(s.frames)) != block-start+1 {
 			return nil, errMalformed
@@ -143,10 +161,20 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
 	} else if s.requests, err = splitRequests(plain); err != nil {
 		return nil, err
 	}
-	if r.recent = append(r.recent, s); len(r.recent) > remembered {
-		r.recent = slices.Delete(r.recent, 0, 1)
-	}
+	r.remember(s)
 	return s, nil
+}
+
+func (op *Opener) remember(s *decoded) {
+	op.recent = append(op.recent, s)
+	size := 0
+	for _, s := range op.recent {
+		size += s.size
+	}
+	for len(op.recent) > rememberedSmall || len(op.recent) > remembered && size > rememberedBytes {
+		size -= op.recent[0].size
+		op.recent = slices.Delete(op.recent, 0, 1)
+	}
 }
 
 // frames returns a frame, after the earlier ones of its segment.

@@ -81,10 +81,13 @@ func (r *revealer) run(ctx context.Context) {
 // task is the state of one challenge in this vault.
 type task struct {
 	Challenge
-	settled atomic.Bool // the ledger has a reveal for it
-	taken   bool
-	rest    time.Time // until when its opener rests afterwards
+	unsettled context.Context // ends when the ledger has a reveal for it, or the work on its epoch stops
+	settle    context.CancelFunc
+	taken     bool
+	rest      time.Time // until when its opener rests afterwards
 }
+
+func (t *task) settled() bool { return t.unsettled.Err() != nil }
 
 // answer reveals this vault's share of an epoch, and what others leave undone,
 // until ctx ends. status is the ledger's, as of now.
@@ -101,6 +104,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	tasks := make([]task, len(drawn.Samples))
 	for i := range tasks {
 		tasks[i].Challenge = Challenge{drawn.Samples[i], drawn.Proofs[i].Record}
+		tasks[i].unsettled, tasks[i].settle = context.WithCancel(ctx)
 	}
 	inOrder := make([]*task, len(tasks)) // the one that retention.Opener is quickest in
 	for i := range tasks {
@@ -125,7 +129,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 		quiet := func(vault string) bool { return look > 0 && !active[vault] }
 		elapsed := status.Time - drawn.Draw.At + time.Since(began)
 		mine := slices.DeleteFunc(slices.Clone(inOrder), func(t *task) bool {
-			return t.taken || t.settled.Load() || !turns.mine(t.Sample, elapsed, quiet)
+			return t.taken || t.settled() || !turns.mine(t.Sample, elapsed, quiet)
 		})
 		for i, t := range mine {
 			t.taken, t.rest = true, time.Now().Add((spread-elapsed)*time.Duration(i+1)/time.Duration(len(mine)))
@@ -141,11 +145,11 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 // look marks the tasks that have been settled since the last look, and returns who
 // settled them. If the ledger does not answer, nobody seems to have.
 func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) map[string]bool {
-	reveals, _ := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled.Load() })
+	reveals, _ := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled() })
 	active := map[string]bool{}
 	for _, reveal := range reveals {
 		if reveal.Epoch == epoch {
-			tasks[reveal.Index].settled.Store(true)
+			tasks[reveal.Index].settle()
 			active[reveal.Signer] = true
 		}
 	}
@@ -158,9 +162,9 @@ func (r *revealer) open(ctx context.Context, t *task, first place, step time.Dur
 	r.pending.Add(1)
 	defer r.pending.Add(-1)
 	for attempt := 0; ; attempt++ {
-		o, err := r.read(ctx, t, first, 2*step<<min(attempt, 10))
+		o, err := r.read(t, first, 2*step<<min(attempt, 10))
 		first = nil
-		if t.settled.Load() || ctx.Err() != nil {
+		if t.settled() {
 			return
 		}
 		if err == nil && r.options.Reveal != nil {
@@ -184,8 +188,8 @@ func (r *revealer) open(ctx context.Context, t *task, first place, step time.Dur
 }
 
 // read waits for its place in the backlog, or without one for a slot.
-// It returns nothing if the task is settled meanwhile.
-func (r *revealer) read(ctx context.Context, t *task, first place, patience time.Duration) (*link.Opening, error) {
+// It gives up as soon as the task is settled, as by another vault.
+func (r *revealer) read(t *task, first place, patience time.Duration) (*link.Opening, error) {
 	opener := new(retention.Opener)
 	if first != nil {
 		opener = <-first
@@ -194,12 +198,11 @@ func (r *revealer) read(ctx context.Context, t *task, first place, patience time
 		r.retries <- struct{}{}
 		defer func() { <-r.retries }()
 	}
-	if t.settled.Load() || ctx.Err() != nil {
+	if t.settled() {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	return opener.Open(ctx, r.self, t.Sample, &t.Record)
+	opener.Patience = patience
+	return opener.Open(t.unsettled, r.self, t.Sample, &t.Record)
 }
 
 // post sends what became ready during one call to the ledger with the next. When calls are

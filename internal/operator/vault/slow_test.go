@@ -1,0 +1,88 @@
+package vault_test
+
+import (
+	"context"
+	"encoding/hex"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+)
+
+// laggard waits before it passes on each thing that it is sent.
+type laggard struct{ io.Writer }
+
+func (l laggard) Write(p []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return l.Writer.Write(p)
+}
+
+// slowDown restarts a ring's only vault behind a laggard.
+func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
+	ring.Stop(0)
+	self := ring.Self("vault-0")
+	host, _, _ := net.SplitHostPort(self.Node().Addr)
+	self.Bind = net.JoinHostPort(host, "7000") // the ring has its host to itself, and starts above this port
+	v, err := vault.Open(self, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	front, err := net.Listen("tcp", self.Node().Addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		for in, err := front.Accept(); err == nil; in, err = front.Accept() {
+			go func() {
+				defer in.Close()
+				if out, err := net.Dial("tcp", self.Bind); err == nil {
+					defer out.Close()
+					go io.Copy(laggard{out}, in)
+					io.Copy(in, out)
+				}
+			}()
+		}
+	}()
+	ctx, cancel := context.WithCancel(t.Context())
+	var served sync.WaitGroup
+	served.Go(func() { v.Serve(ctx) })
+	stop = func() { front.Close(); cancel(); served.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+// A limit on the whole opening once made starved vaults start every long one over, until the reveal was missed.
+func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
+	t.Parallel()
+	const segments, patience = 40, 3 * time.Second
+	ring := vaulttest.Start(t, 1, shortSegments)
+	l := ring.Link(ring.Client(), 1)
+	number, _ := l.Ask([]byte("go on"))
+	for range segments {
+		confirm(t, l.Send(l.Piece(number, hex.EncodeToString(noise(10_000)), audit.Open)))
+	}
+	draw, stop := l.Draws[segments-1], slowDown(t, ring)
+
+	opener, reader := &retention.Opener{Patience: patience}, ring.Self("vault-0")
+	var took time.Duration
+	nodetest.Eventually(t, "the opening", func() bool { // the first tries may find no connection
+		began := time.Now()
+		_, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record)
+		took = time.Since(began)
+		return err == nil
+	})
+	if took < patience {
+		t.Errorf("it took only %v, which shows nothing", took)
+	}
+	stop()
+	if _, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record); err != nil {
+		t.Errorf("its segments were not remembered: %v", err)
+	}
+}
