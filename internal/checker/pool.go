@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -47,7 +46,7 @@ func newPool(self *node.Self) *pool {
 	return &pool{self: self, offers: make(chan offer)}
 }
 
-func (p *pool) server() *grpc.Server {
+func (p *pool) server() *node.Server {
 	srv := p.self.Server(node.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Checker}})
 	checkerpb.RegisterCheckerServer(srv, p)
 	return srv

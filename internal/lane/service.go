@@ -5,7 +5,6 @@ import (
 	"iter"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -21,7 +20,7 @@ var Access = node.Access{
 }
 
 // Register adds the service by which taps and other replicas reach the store.
-func (s *Store) Register(srv *grpc.Server) { pb.RegisterLanesServer(srv, service{store: s}) }
+func (s *Store) Register(srv *node.Server) { pb.RegisterLanesServer(srv, service{store: s}) }
 
 type service struct {
 	pb.UnimplementedLanesServer

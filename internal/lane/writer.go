@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
@@ -29,9 +27,9 @@ type Writer struct {
 	streams []stream
 }
 
-// A stream is the goroutine that sends to one replica.
+// A stream is the way to one replica. It is zero while there is none.
 type stream struct {
-	wake   chan struct{}
+	pipe   *node.Pipe
 	hangUp context.CancelFunc
 }
 
@@ -41,11 +39,8 @@ func NewWriter(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 	w := &Writer{start: time.Now(), sender: newSender(id, len(replicas), self.Sign, usualLimits), streams: make([]stream, len(replicas))}
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
-	for i := range w.streams {
-		w.streams[i] = stream{wake: make(chan struct{}, 1), hangUp: func() {}}
-	}
 	for i, name := range replicas {
-		go w.follow(ctx, i, pb.NewLanesClient(self.Dial(name)))
+		go w.follow(ctx, self, i, name)
 	}
 	go func() {
 		defer cancel()
@@ -63,7 +58,7 @@ func (w *Writer) Append(records []audit.Record, tally audit.Tally) (first uint64
 	first, now := w.sender.spine.Size, time.Since(w.start)
 	if len(records) > 0 {
 		w.sender.add(records, tally, now)
-		w.wake(now)
+		w.send(now)
 	}
 	return first
 }
@@ -116,11 +111,11 @@ func (w *Writer) InStep() (n int) {
 	return n
 }
 
-// wake rouses the streams that have something to send. The caller holds mu.
-func (w *Writer) wake(now time.Duration) {
-	for i := range w.streams {
-		if w.sender.due(i, now) {
-			signal(w.streams[i].wake)
+// send posts whatever is due. The sender's window limits what a pipe has to queue. The caller holds mu.
+func (w *Writer) send(now time.Duration) {
+	for i, s := range w.streams {
+		for s.pipe != nil && w.sender.due(i, now) {
+			s.pipe.Post(w.sender.next(i, now))
 		}
 	}
 }
@@ -138,7 +133,7 @@ func (w *Writer) step(change func(now time.Duration)) {
 	defer w.mu.Unlock()
 	now, committed := time.Since(w.start), w.sender.committed
 	change(now)
-	w.wake(now)
+	w.send(now)
 	err := w.ended
 	if err == nil {
 		err = w.sender.err(now)
@@ -174,46 +169,21 @@ func (w *Writer) watch(ctx context.Context) {
 	}
 }
 
-// follow keeps a stream open to replica i.
-func (w *Writer) follow(ctx context.Context, i int, client pb.LanesClient) {
+// follow keeps a stream open to replica i, and takes its acks.
+func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string) {
 	for ctx.Err() == nil {
-		w.converse(ctx, i, client)
-		w.step(func(time.Duration) { w.sender.broke(i) })
-		node.Sleep(ctx, retryAfter)
-	}
-}
-
-// converse runs one stream until it fails.
-func (w *Writer) converse(ctx context.Context, i int, client pb.LanesClient) {
-	var receiver sync.WaitGroup
-	defer receiver.Wait()
-	ctx, hangUp := context.WithCancel(ctx)
-	defer hangUp()
-	call, err := client.Append(ctx, grpc.WaitForReady(true))
-	if err != nil {
-		return
-	}
-	w.step(func(time.Duration) { w.streams[i].hangUp = hangUp })
-	receiver.Go(func() {
-		defer hangUp()
-		for ack := new(pb.Ack); call.RecvMsg(ack) == nil; {
-			w.step(func(now time.Duration) { w.sender.ack(i, ack, now) })
-		}
-	})
-	for {
-		w.mu.Lock()
-		batch := w.sender.next(i, time.Since(w.start))
-		w.mu.Unlock()
-		if batch != nil {
-			if call.Send(batch) != nil {
-				return
+		call, hangUp := context.WithCancel(ctx)
+		if pipe, err := self.Pipe(call, name, pb.Lanes_Append_FullMethodName); err == nil {
+			w.step(func(time.Duration) { w.streams[i] = stream{pipe, hangUp} })
+			for ack := new(pb.Ack); pipe.RecvMsg(ack) == nil; {
+				w.step(func(now time.Duration) { w.sender.ack(i, ack, now) })
 			}
-			continue
 		}
-		select {
-		case <-w.streams[i].wake:
-		case <-ctx.Done():
-			return
-		}
+		hangUp()
+		w.step(func(time.Duration) {
+			w.streams[i] = stream{}
+			w.sender.broke(i)
+		})
+		node.Sleep(ctx, retryAfter)
 	}
 }

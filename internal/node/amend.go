@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/credentials"
@@ -40,30 +41,36 @@ func (s *Self) Standing() context.Context { return s.standing }
 // A stream's caller is checked only when it opens, and may stay for days.
 type peerCredentials struct {
 	credentials.TransportCredentials
-	self *Self
-}
-
-func (s *Self) credentials(name string) peerCredentials {
-	return peerCredentials{credentials.NewTLS(s.TLS(name)), s}
+	self   *Self
+	server *Server // nil at the end that dials
 }
 
 func (c peerCredentials) Clone() credentials.TransportCredentials { return c }
 
 func (c peerCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return c.remember(c.TransportCredentials.ClientHandshake(ctx, authority, raw))
+	return c.self.remember(c.TransportCredentials.ClientHandshake(ctx, authority, raw))
 }
 
+// ServerHandshake keeps a connection that asks for a pipe from gRPC, and returns when its call has ended.
 func (c peerCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return c.remember(c.TransportCredentials.ServerHandshake(raw))
+	under := &socket{Conn: raw}
+	conn, info, err := c.self.remember(c.TransportCredentials.ServerHandshake(under))
+	if peer, ok := conn.(*peerConn); ok {
+		if method, ok := strings.CutPrefix(peer.info.State.NegotiatedProtocol, pipeProtocol); ok {
+			c.server.servePipe(peer, under, method)
+			return nil, nil, credentials.ErrConnDispatched
+		}
+	}
+	return conn, info, err
 }
 
-func (c peerCredentials) remember(conn net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
+func (s *Self) remember(conn net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	peer := &peerConn{conn, c.self, info.(credentials.TLSInfo)}
-	c.self.peers.Store(peer, nil)
-	if _, err := c.self.Peer(peer.info.State); err != nil { // retired during the handshake
+	peer := &peerConn{conn, s, info.(credentials.TLSInfo)}
+	s.peers.Store(peer, nil)
+	if _, err := s.Peer(peer.info.State); err != nil { // retired during the handshake
 		peer.Close()
 		return nil, nil, err
 	}

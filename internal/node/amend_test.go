@@ -17,17 +17,17 @@ import (
 func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
 	c := nodetest.New(t, nil)
 	server := c.Self("replica-0")
-	echo := grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true, Handler: func(_ any, s grpc.ServerStream) error {
+	desc := grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true, Handler: func(_ any, s grpc.ServerStream) error {
 		for m := new(emptypb.Empty); s.RecvMsg(m) == nil; {
 			s.SendMsg(m)
 		}
 		return nil
 	}}
 	srv := server.Server(node.Access{"/test/Echo": {audit.Replica}})
-	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{echo}}, nil)
+	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{desc}}, nil)
 	go server.Serve(t.Context(), srv)
-	open := func(self *node.Self) (echoes func() bool) {
-		stream, err := self.Dial("replica-0").NewStream(t.Context(), &echo, "/test/Echo", grpc.WaitForReady(true))
+	open := func(self *node.Self) func() bool {
+		stream, err := self.Dial("replica-0").NewStream(t.Context(), &desc, "/test/Echo", grpc.WaitForReady(true))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -37,7 +37,8 @@ func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
 	}
 	retired, bystander := c.Self("replica-1"), c.Self("replica-2")
 	retiredEchoes, bystanderEchoes := open(retired), open(bystander)
-	if !retiredEchoes() || !bystanderEchoes() {
+	pipe, err := retired.Pipe(t.Context(), "replica-0", "/test/Echo")
+	if err != nil || !echoes(pipe) || !retiredEchoes() || !bystanderEchoes() {
 		t.Fatal("no echo before the amendment")
 	}
 
@@ -51,7 +52,7 @@ func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
 		t.Fatal(err)
 	}
 	server.SetAccord(amended)
-	for deadline := time.Now().Add(30 * time.Second); retiredEchoes(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); retiredEchoes() || echoes(pipe); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("a stream outlives its key")
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -14,6 +15,8 @@ const maxFields = 1 << 20
 // A waryCodec counts a large message's fields before it decodes them. An empty element of a list
 // takes two bytes, so one message full of them would otherwise take gigabytes of memory.
 type waryCodec struct{ encoding.CodecV2 }
+
+var wary = waryCodec{encoding.GetCodecV2(proto.Name)}
 
 func (c waryCodec) Marshal(v any) (mem.BufferSlice, error) {
 	if a, ok := v.(answer); ok {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/url"
@@ -12,8 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
@@ -34,11 +34,15 @@ const (
 	pingAfter   = 10 * time.Second // the least that gRPC allows
 	pingTimeout = 5 * time.Second
 
+	connectTimeout = 3 * time.Second
+
 	// These hold for every connection, whatever its caller's ration.
 	maxStreams       = 1024
 	maxHeaders       = 8 << 10
 	handshakeTimeout = 15 * time.Second
 )
+
+var redial = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond}
 
 // Dial returns the shared connection to the named node. It connects in the
 // background, and again whenever it breaks.
@@ -56,11 +60,8 @@ func (s *Self) Dial(name string) *grpc.ClientConn {
 func (s *Self) DialNew(name string) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+name,
 		grpc.WithContextDialer(s.dialTCP),
-		grpc.WithTransportCredentials(s.credentials(name)),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
-			MinConnectTimeout: 3 * time.Second,
-		}),
+		grpc.WithTransportCredentials(peerCredentials{credentials.NewTLS(s.TLS(name)), s, nil}),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: connectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingTimeout, PermitWithoutStream: true}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithReadBufferSize(ioBuffer), grpc.WithWriteBufferSize(ioBuffer),
@@ -94,31 +95,38 @@ func Caller(ctx context.Context) audit.Node {
 	return n
 }
 
-// Server returns a gRPC server that admits only the calls that one of the tables allows.
-func (s *Self) Server(tables ...Access) *grpc.Server {
-	tables = append(slices.Clip(tables), readinessAccess)
-	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		method := call.FullMethodName
-		n, err := s.Peer(callerOf(ctx).State)
-		if err != nil {
-			return ctx, status.Error(codes.Unauthenticated, err.Error())
+// A Server serves gRPC, and on the same port each two-way stream as a [Pipe].
+type Server struct {
+	*grpc.Server
+	self   *Self
+	tables []Access
+	pipes  map[string]func(*Pipe) error // by full method name
+
+	running context.Context
+	stop    context.CancelFunc
+}
+
+// Server returns a server that admits only the calls that one of the tables allows.
+func (s *Self) Server(tables ...Access) *Server {
+	srv := &Server{self: s, tables: append(slices.Clip(tables), readinessAccess), pipes: map[string]func(*Pipe) error{}}
+	srv.running, srv.stop = context.WithCancel(context.Background())
+	config := s.TLS("")
+	for _, table := range tables {
+		for method := range table {
+			config.NextProtos = append(config.NextProtos, pipeProtocol+method)
 		}
-		if !slices.ContainsFunc(tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
-			return ctx, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
-		}
-		return context.WithValue(ctx, callerKey{}, n), nil
 	}
-	srv := grpc.NewServer(
-		grpc.Creds(rationedCredentials{s.credentials(""), s}),
+	srv.Server = grpc.NewServer(
+		grpc.Creds(rationedCredentials{peerCredentials{credentials.NewTLS(config), s, srv}, s}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
-		grpc.ForceServerCodecV2(waryCodec{encoding.GetCodecV2(proto.Name)}),
+		grpc.ForceServerCodecV2(wary),
 		grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) { // unlike an interceptor, before a message is read
-			ctx, err := admit(ctx, call)
+			ctx, err := srv.admit(ctx, callerOf(ctx).State, call.FullMethodName)
 			return ctx, charge(ctx, err)
 		}),
 		grpc.UnaryInterceptor(chargeReply), grpc.StreamInterceptor(chargeStream),
@@ -128,8 +136,49 @@ func (s *Self) Server(tables ...Access) *grpc.Server {
 	return srv
 }
 
+func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method string) (context.Context, error) {
+	n, err := srv.self.Peer(state)
+	if err != nil {
+		return ctx, status.Error(codes.Unauthenticated, err.Error())
+	}
+	if !slices.ContainsFunc(srv.tables, func(t Access) bool { return slices.Contains(t[method], n.Role) }) {
+		return ctx, status.Errorf(codes.PermissionDenied, "the role %s may not call %s", n.Role, method)
+	}
+	return context.WithValue(ctx, callerKey{}, n), nil
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
+	srv.Server.RegisterService(service, impl)
+	for _, s := range service.Streams {
+		if s.ClientStreams && s.ServerStreams {
+			srv.pipes["/"+service.ServiceName+"/"+s.StreamName] = func(p *Pipe) error { return s.Handler(impl, p) }
+		}
+	}
+}
+
+// servePipe runs a call until it ends.
+func (srv *Server) servePipe(conn *peerConn, under *socket, method string) {
+	_ = conn.SetDeadline(time.Time{}) // the handshake's
+	ctx, err := srv.admit(srv.running, conn.info.State, method)
+	if _, rationed := rationOf(Caller(ctx), srv.self.Node()); err == nil && rationed {
+		err = status.Error(codes.PermissionDenied, "a caller with a ration must use gRPC, which is metered")
+	}
+	p := newPipe(ctx, conn, under)
+	if handle := srv.pipes[method]; err == nil && handle != nil {
+		err = handle(p)
+	}
+	p.end(err)
+}
+
+// Stop ends every call, and waits for their handlers.
+func (srv *Server) Stop() {
+	srv.stop()
+	srv.Server.Stop()
+}
+
 // Serve runs srv on the node's address until ctx ends.
-func (s *Self) Serve(ctx context.Context, srv *grpc.Server) error {
+func (s *Self) Serve(ctx context.Context, srv *Server) error {
 	l, err := Listen(cmp.Or(s.Bind, s.Node().Addr))
 	if err != nil {
 		return err

@@ -80,7 +80,7 @@ func (c *cluster) start(name string) {
 
 // blockable registers a service whose streams lose every message while a flag is set.
 type blockable struct {
-	srv     *grpc.Server
+	srv     *node.Server
 	blocked *atomic.Bool
 }
 

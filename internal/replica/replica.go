@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane"
@@ -74,7 +73,7 @@ func newReplica(self *node.Self) *replica {
 	return r
 }
 
-func (r *replica) run(ctx context.Context, srv *grpc.Server) error {
+func (r *replica) run(ctx context.Context, srv *node.Server) error {
 	r.lanes.Register(srv)
 	replicapb.RegisterReplicaServer(srv, service{replica: r})
 

@@ -5,10 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 
@@ -27,7 +26,7 @@ type conn struct {
 	shift      *shift
 	number     uint32
 	rank       int
-	stream     linkpb.Link_ConnectClient
+	stream     *node.Pipe
 	drop       context.CancelCauseFunc
 	ordered    chan struct{}
 	committing chan *commit
@@ -50,7 +49,7 @@ func (s *shift) connect(ctx context.Context, gateway string, rank int) {
 	defer time.Sleep(link.Pulse) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
-	stream, err := linkpb.NewLinkClient(s.self.Dial(gateway)).Connect(live, grpc.WaitForReady(true))
+	stream, err := s.self.Pipe(live, gateway, linkpb.Link_Connect_FullMethodName)
 	if err != nil {
 		return
 	}
@@ -86,7 +85,7 @@ func (c *conn) wake() {
 func (c *conn) send(ctx context.Context) error {
 	id := link.ConnID{Lane: c.shift.id, Conn: c.number}
 	for data := canon.Encode(id.Code); ; {
-		if err := c.stream.Send(&linkpb.Message{Data: data}); err != nil {
+		if err := c.stream.SendMsg(&linkpb.Message{Data: data}); err != nil {
 			return err
 		}
 		time.Sleep(orderGap)
@@ -106,8 +105,8 @@ func (c *conn) send(ctx context.Context) error {
 // receive commits frames until the connection breaks or one breaks the protocol.
 func (c *conn) receive() error {
 	for first := true; ; first = false {
-		msg, err := c.stream.Recv()
-		if err != nil {
+		msg := new(linkpb.Message)
+		if c.stream.RecvMsg(msg) != nil {
 			return errGone // what the operator says of it is not for the tap's log
 		}
 		c.heard.Store(int64(time.Since(c.shift.started)))

@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -18,6 +17,8 @@ const (
 	// It gets the rest by repair.
 	maxBacklog = 4 << 20
 	maxMessage = 1 << 20
+	// maxUnacknowledged is the bytes beyond which a vault is sent no more.
+	maxUnacknowledged = 8 << 20
 	// redial is the wait before a new stream to a vault that ended the last one.
 	redial = 50 * time.Millisecond
 )
@@ -46,25 +47,27 @@ type parcel struct {
 	stripe *stripe
 }
 
-// vault is the queue to one vault. Nothing waits on it but its own goroutines,
+// vault is the queue to one vault. Nothing waits on it but its own goroutine,
 // so a slow vault delays nobody.
 type vault struct {
 	client *Client
 	name   string
 	ctx    context.Context
 	stop   context.CancelFunc
-	wake   chan struct{}
 	health atomic.Int32
 
 	mu       sync.Mutex
+	pipe     *node.Pipe // nil until the vault has greeted
 	queued   []parcel
 	backlog  int      // bytes queued
 	sent     []parcel // on the present stream, and not acknowledged
+	flying   int      // bytes in sent
+	behind   bool     // the last flush left some queued
 	progress int64    // the last tick at which the vault acknowledged shards, or owed none
 }
 
 func (c *Client) connect(name string) *vault {
-	v := &vault{client: c, name: name, wake: make(chan struct{}, 1)}
+	v := &vault{client: c, name: name}
 	v.ctx, v.stop = context.WithCancel(c.ctx)
 	go v.run()
 	return v
@@ -86,15 +89,14 @@ func (v *vault) enqueue(p parcel) {
 	}
 }
 
+// flush sends whatever is queued, without waiting. If that fails, the stream learns why.
 func (v *vault) flush() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if len(v.queued) > 0 {
-		select {
-		case v.wake <- struct{}{}:
-		default:
-		}
+	for v.pipe != nil && len(v.queued) > 0 && v.flying < maxUnacknowledged {
+		v.pipe.Post(&vaultpb.Shards{Shards: v.take()})
 	}
+	v.behind = len(v.queued) > 0
 }
 
 // abandon gives up a parcel after the queue has stopped. If only this vault has
@@ -125,20 +127,16 @@ func (v *vault) expire(now int64) {
 }
 
 func (v *vault) run() {
-	conn := v.client.self.DialNew(v.name)
-	defer conn.Close()
 	for v.ctx.Err() == nil {
-		err := v.stream(vaultpb.NewVaultClient(conn))
+		err := v.stream()
 		if health(v.health.Swap(int32(absent))) != absent && v.ctx.Err() == nil {
 			v.client.self.Log.Warn("a vault stopped storing", "vault", v.name, "reason", err)
 		}
 		v.client.reviewHealth()
 
 		v.mu.Lock() // what was not acknowledged is sent again, unchanged
-		for _, p := range v.sent {
-			v.backlog += len(p.shard)
-		}
-		v.queued, v.sent = append(v.sent, v.queued...), nil
+		v.queued, v.backlog = append(v.sent, v.queued...), v.backlog+v.flying
+		v.pipe, v.sent, v.flying = nil, nil, 0
 		v.mu.Unlock()
 		select {
 		case <-v.ctx.Done():
@@ -154,31 +152,20 @@ func (v *vault) run() {
 }
 
 // stream runs one stream until it breaks.
-func (v *vault) stream(rpc vaultpb.VaultClient) error {
+func (v *vault) stream() error {
 	ctx, cancel := context.WithCancel(v.ctx)
-	var sender sync.WaitGroup
-	defer sender.Wait()
 	defer cancel()
-	stream, err := rpc.Write(ctx, grpc.WaitForReady(true))
-	if err != nil {
-		return err
-	}
-	var synced uint64
-	for first := true; ; first = false {
-		ack, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		if err := v.acknowledged(ack.Synced-synced, ack.NearlyFull); err != nil {
-			return err
-		}
-		if synced = ack.Synced; first { // a full vault does not greet, so nothing is sent to it
-			sender.Go(func() { v.sendAll(ctx, stream) })
+	pipe, err := v.client.self.Pipe(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
+	for ack := new(vaultpb.Ack); err == nil; {
+		before := ack.Synced
+		if err = pipe.RecvMsg(ack); err == nil {
+			err = v.acknowledged(pipe, ack.Synced-before, ack.NearlyFull)
 		}
 	}
+	return err
 }
 
-func (v *vault) acknowledged(n uint64, low bool) error {
+func (v *vault) acknowledged(pipe *node.Pipe, n uint64, low bool) error {
 	v.mu.Lock()
 	if n > uint64(len(v.sent)) {
 		v.mu.Unlock()
@@ -186,6 +173,7 @@ func (v *vault) acknowledged(n uint64, low bool) error {
 	}
 	for _, p := range v.sent[:n] {
 		p.stripe.synced()
+		v.flying -= len(p.shard)
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
 	v.progress = v.client.now.Load()
@@ -194,35 +182,20 @@ func (v *vault) acknowledged(n uint64, low bool) error {
 		now = nearlyFull
 	}
 	changed := health(v.health.Swap(int32(now))) != now
+	behind := v.behind || v.pipe == nil
+	v.pipe = pipe // a full vault does not greet, so nothing is sent to it
 	v.mu.Unlock()
+	if behind {
+		v.flush()
+	}
 	if changed {
 		v.client.reviewHealth()
 	}
 	return nil
 }
 
-// sendAll sends whatever is queued, without waiting for acknowledgements. If a
-// send fails, the receiving side learns why.
-func (v *vault) sendAll(ctx context.Context, stream vaultpb.Vault_WriteClient) {
-	for {
-		if shards := v.take(); len(shards) > 0 {
-			if stream.Send(&vaultpb.Shards{Shards: shards}) != nil {
-				return
-			}
-			continue
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-v.wake:
-		}
-	}
-}
-
-// take moves a message's worth of shards from queued to sent.
+// take moves a message's worth of shards from queued to sent. The caller holds mu.
 func (v *vault) take() (shards [][]byte) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
 	size := 0
 	for _, p := range v.queued {
 		if size >= maxMessage {
@@ -232,6 +205,6 @@ func (v *vault) take() (shards [][]byte) {
 	}
 	v.sent = append(v.sent, v.queued[:len(shards)]...)
 	v.queued = slices.Delete(v.queued, 0, len(shards))
-	v.backlog -= size
+	v.backlog, v.flying = v.backlog-size, v.flying+size
 	return shards
 }

@@ -2,7 +2,7 @@ package vault
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -35,21 +35,33 @@ var errFull = status.Error(codes.ResourceExhausted, "the vault is out of space")
 func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 	ctx, fail := context.WithCancelCause(stream.Context())
 	defer fail(nil)
-	var synced atomic.Uint64
-	wake := make(chan struct{}, 1)
-	// stored runs on the store's goroutine, in order. A count covers every shard
-	// before it, so none may be added after a failure.
+	var mu sync.Mutex
+	var last *vaultpb.Ack
+	// acknowledge counts more shards as synced, and tells the gateway if anything has changed.
+	// A count covers every shard before it, so none may be added after a failure.
+	acknowledge := func(shards int) {
+		mu.Lock()
+		defer mu.Unlock()
+		room := room(s.room.Load())
+		if room == full {
+			fail(errFull)
+		}
+		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: room == nearlyFull}
+		if ctx.Err() == nil && (last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull) {
+			if err := stream.Send(ack); err != nil {
+				fail(err)
+			}
+			last = ack
+		}
+	}
+	// stored runs on the store's goroutine, in order. Sending an ack does not hold that up:
+	// a pipe queues far more of them than a gateway leaves unanswered.
 	stored := func(shards int, err error) {
 		if err != nil {
 			s.writeFailed(err)
 			fail(status.Error(codes.Unavailable, "the vault's disk refused a write"))
-		} else if ctx.Err() == nil {
-			synced.Add(uint64(shards))
-			select {
-			case wake <- struct{}{}:
-			default:
-			}
 		}
+		acknowledge(shards)
 	}
 	go func() {
 		for ctx.Err() == nil {
@@ -62,29 +74,10 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 			}
 		}
 	}()
-
-	ticker := time.NewTicker(upkeepEvery)
-	defer ticker.Stop()
-	var last *vaultpb.Ack
-	for {
-		room := room(s.room.Load())
-		if room == full {
-			return errFull
-		}
-		ack := &vaultpb.Ack{Synced: synced.Load(), NearlyFull: room == nearlyFull}
-		if last == nil || ack.Synced != last.Synced || ack.NearlyFull != last.NearlyFull {
-			if err := stream.Send(ack); err != nil {
-				return err
-			}
-			last = ack
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-wake:
-		case <-ticker.C:
-		}
+	for pause := time.Duration(0); node.Sleep(ctx, pause); pause = upkeepEvery {
+		acknowledge(0)
 	}
+	return context.Cause(ctx)
 }
 
 func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) error {

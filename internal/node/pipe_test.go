@@ -1,0 +1,173 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+const pipeMethod = "/test/Pipe"
+
+// servePipe has vault-0 serve a method that gateways and checkers may call.
+func servePipe(ctx context.Context, server *node.Self, handle func(grpc.ServerStream) error) {
+	srv := server.Server(node.Access{pipeMethod: {audit.Gateway, audit.Checker}})
+	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{
+		StreamName: "Pipe", ClientStreams: true, ServerStreams: true,
+		Handler: func(_ any, s grpc.ServerStream) error { return handle(s) },
+	}}}, nil)
+	go server.Serve(ctx, srv)
+}
+
+func openPipe(t *testing.T, from *node.Self) *node.Pipe {
+	t.Helper()
+	p, err := from.Pipe(t.Context(), "vault-0", pipeMethod)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func echo(s grpc.ServerStream) error {
+	for m := new(wrapperspb.BytesValue); ; s.SendMsg(m) {
+		if err := s.RecvMsg(m); err != nil {
+			return err
+		}
+	}
+}
+
+func echoes(p *node.Pipe) bool {
+	p.Post(wrapperspb.Bytes(nil))
+	return p.RecvMsg(new(wrapperspb.BytesValue)) == nil
+}
+
+func TestPostDoesNotWaitForAPeerThatIsNotReading(t *testing.T) {
+	c, resume := nodetest.New(t, nil), make(chan struct{})
+	servePipe(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error { <-resume; return echo(s) })
+	p := openPipe(t, c.Self("gateway-0"))
+	message := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i*i*i) } // 25 MB in all
+	for i := range 100 {
+		p.Post(wrapperspb.Bytes(message(i)))
+	}
+	close(resume)
+	for i, m := 0, new(wrapperspb.BytesValue); i < 100; i++ {
+		if err := p.RecvMsg(m); err != nil || !bytes.Equal(m.Value, message(i)) {
+			t.Fatalf("message %d came back with %d bytes: %v", i, len(m.Value), err)
+		}
+	}
+}
+
+func TestSendWaitsForAPeerThatIsNotReading(t *testing.T) {
+	c := nodetest.New(t, nil)
+	serving, stop := context.WithTimeout(t.Context(), 2*time.Second)
+	defer stop()
+	servePipe(serving, c.Self("vault-0"), func(s grpc.ServerStream) error { <-s.Context().Done(); return nil })
+	p, megabyte := openPipe(t, c.Self("gateway-0")), wrapperspb.Bytes(make([]byte, 1<<20))
+	for sent := 0; p.SendMsg(megabyte) == nil; sent++ {
+		if sent == 64 {
+			t.Fatal("it queued 64 MB")
+		}
+	}
+}
+
+func TestAPipeIsOnlyForTheRolesOfItsMethod(t *testing.T) {
+	c := nodetest.New(t, nil)
+	servePipe(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
+		return status.Error(codes.NotFound, node.Caller(s.Context()).Name)
+	})
+	if s := status.Convert(openPipe(t, c.Self("gateway-0")).RecvMsg(nil)); s.Code() != codes.NotFound || s.Message() != "gateway-0" {
+		t.Errorf("a gateway got %v", s)
+	}
+	for _, name := range []string{"vault-0", "checker-0"} { // the wrong role, and one that has a ration
+		if err := openPipe(t, c.Self(name)).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
+			t.Errorf("%s got %v", name, err)
+		}
+	}
+
+	stranger := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
+	stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
+	if err := openPipe(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
+		t.Errorf("a stranger got past the handshake: %v", err)
+	}
+}
+
+func TestAPipeDoesNotDecodeMillionsOfFields(t *testing.T) {
+	c := nodetest.New(t, nil)
+	servePipe(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
+		if s.RecvMsg(new(vaultpb.Shards)) == nil {
+			t.Error("it did")
+		}
+		return nil
+	})
+	p := openPipe(t, c.Self("gateway-0"))
+	p.Post(&vaultpb.Shards{Shards: make([][]byte, 2<<20)})
+	p.RecvMsg(nil)
+}
+
+// A valve passes writes on until it is shut, and then loses them.
+type valve struct {
+	io.Writer
+	shut *atomic.Bool
+}
+
+func (v valve) Write(b []byte) (int, error) {
+	if v.shut.Load() {
+		return len(b), nil
+	}
+	return v.Writer.Write(b)
+}
+
+// relay accepts one connection, and passes it on through valves.
+func relay(l net.Listener, to string, shut *atomic.Bool) {
+	in, _ := l.Accept()
+	out, err := net.Dial("tcp", to)
+	for ; err != nil; out, err = net.Dial("tcp", to) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	go io.Copy(valve{in, shut}, out)
+	go io.Copy(valve{out, shut}, in)
+}
+
+func TestBothEndsGiveUpASilentPeerButNotAnIdleOne(t *testing.T) {
+	c, ended := nodetest.New(t, nil), make(chan error, 2)
+	server := c.Self("vault-0")
+	l, err := net.Listen("tcp", server.Node().Addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	host, _, _ := net.SplitHostPort(server.Node().Addr)
+	server.Bind = host + ":6999"
+	servePipe(t.Context(), server, func(s grpc.ServerStream) error { ended <- echo(s); return nil })
+	var open, shut atomic.Bool
+	go func() { relay(l, server.Bind, &open); relay(l, server.Bind, &shut) }()
+	idle, cut := openPipe(t, c.Self("gateway-0")), openPipe(t, c.Self("gateway-0"))
+	idleEnded := make(chan error, 1)
+	go func() { idleEnded <- idle.RecvMsg(new(wrapperspb.BytesValue)) }()
+	if !echoes(cut) {
+		t.Fatal("no echo")
+	}
+	shut.Store(true)
+	began := time.Now()
+	if echoes(cut) || <-ended == nil || time.Since(began) > 25*time.Second {
+		t.Errorf("after %v", time.Since(began))
+	}
+	idle.Post(wrapperspb.Bytes(nil))
+	if err := <-idleEnded; err != nil {
+		t.Errorf("the idle pipe ended: %v", err)
+	}
+}

@@ -1,0 +1,115 @@
+package node
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+)
+
+// keptBuffer is the most that a pipe keeps of a buffer for its next message.
+const keptBuffer = 1 << 20
+
+// A socket lies under TLS. Until takeOver it is the plain connection. From then on Write only
+// queues, and push sends the queue without waiting: in one system call, made by the caller itself,
+// unless the peer has stopped reading.
+type socket struct {
+	net.Conn
+	in    *bufio.Reader // nil until takeOver
+	raw   syscall.RawConn
+	heard atomic.Bool // set by each read
+
+	mu       sync.Mutex
+	queue    []byte
+	draining bool      // a goroutine is waiting for the kernel to take more
+	drained  sync.Cond // signalled when it takes the queue, or ends
+	err      error
+}
+
+// takeOver follows the handshake, before anything else is read or written.
+func (s *socket) takeOver() (err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.in, s.drained.L = bufio.NewReaderSize(s.Conn, 64<<10), &s.mu
+	s.raw, err = s.Conn.(syscall.Conn).SyscallConn()
+	return err
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.in == nil {
+		return s.Conn.Read(b)
+	}
+	defer s.heard.Store(true)
+	return s.in.Read(b)
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	if s.in == nil {
+		s.mu.Unlock()
+		return s.Conn.Write(b)
+	}
+	defer s.mu.Unlock()
+	if s.err == nil && len(s.queue) > 2*MaxMessage {
+		s.err = errors.New("the peer does not read")
+	}
+	if s.err != nil {
+		return 0, s.err
+	}
+	s.queue = append(s.queue, b...)
+	return len(b), nil
+}
+
+func (s *socket) push() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.draining || s.err != nil {
+		return s.err
+	}
+	var n int
+	s.err = s.raw.Write(func(fd uintptr) bool {
+		n, _ = syscall.Write(int(fd), s.queue) // drain meets any lasting error again
+		return true
+	})
+	if s.err == nil && n < len(s.queue) {
+		s.queue, s.draining = s.queue[max(n, 0):], true
+		go s.drain()
+	} else {
+		s.queue = emptied(s.queue)
+	}
+	return s.err
+}
+
+func (s *socket) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.queue) > 0 && s.err == nil {
+		taken := s.queue
+		s.queue = nil
+		s.drained.Broadcast()
+		s.mu.Unlock()
+		_, err := s.Conn.Write(taken)
+		s.mu.Lock()
+		s.err = errors.Join(s.err, err)
+	}
+	s.draining = false
+	s.drained.Broadcast()
+}
+
+// await returns once at most a window is queued, or the connection is closed.
+func (s *socket) await() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.draining && len(s.queue) > streamWindow {
+		s.drained.Wait()
+	}
+}
+
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > keptBuffer {
+		return nil
+	}
+	return buffer[:0]
+}
