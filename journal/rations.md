@@ -31,7 +31,7 @@ whose call is cancelled at that moment, which would slowly have locked honest ca
 
 The seventeenth connection closes the oldest. Refusing it instead would lock a restarted vault out for as long as its dead connections lasted,
 which can be longer than a deadline. Replicas among themselves, the operator's nodes among themselves, and a checker's replayers at that checker have no ration.
-Frames are not metered, so serving pays nothing.
+A tap's pipes count as connections, and each holds one message at a time. Their bytes are not metered, so serving pays nothing.
 
 ## Processors and disk
 

@@ -161,8 +161,14 @@ func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 func (srv *Server) servePipe(conn *peerConn, under *socket, method string) {
 	_ = conn.SetDeadline(time.Time{}) // the handshake's
 	ctx, err := srv.admit(srv.running, conn.info.State, method)
-	if _, rationed := rationOf(Caller(ctx), srv.self.Node()); err == nil && rationed {
-		err = status.Error(codes.PermissionDenied, "a caller with a ration must use gRPC, which is metered")
+	if caller := Caller(ctx); err == nil {
+		// A pipe counts as a connection, and holds one message at a time. Its bytes are not metered.
+		if counted := srv.self.connect(conn, caller); counted != nil {
+			defer counted.leave()
+			if caller.Role != audit.Tap {
+				err = status.Error(codes.PermissionDenied, "of the callers with a ration, only taps may use a pipe")
+			}
+		}
 	}
 	p := newPipe(ctx, conn, under)
 	if handle := srv.pipes[method]; err == nil && handle != nil {

@@ -23,9 +23,9 @@ import (
 
 const pipeMethod = "/test/Pipe"
 
-// servePipe has vault-0 serve a method that gateways and checkers may call.
+// servePipe has vault-0 serve a method that gateways, checkers and taps may call.
 func servePipe(ctx context.Context, server *node.Self, handle func(grpc.ServerStream) error) {
-	srv := server.Server(node.Access{pipeMethod: {audit.Gateway, audit.Checker}})
+	srv := server.Server(node.Access{pipeMethod: {audit.Gateway, audit.Checker, audit.Tap}})
 	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{
 		StreamName: "Pipe", ClientStreams: true, ServerStreams: true,
 		Handler: func(_ any, s grpc.ServerStream) error { return handle(s) },
@@ -102,6 +102,22 @@ func TestAPipeIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 	stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
 	if err := openPipe(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
 		t.Errorf("a stranger got past the handshake: %v", err)
+	}
+}
+
+func TestATapsSeventeenthPipeEndsItsFirst(t *testing.T) {
+	c := nodetest.New(t, nil)
+	servePipe(t.Context(), c.Self("vault-0"), echo)
+	tap := c.Self("tap-0")
+	var pipes []*node.Pipe
+	for range 17 {
+		if pipes = append(pipes, openPipe(t, tap)); !echoes(pipes[len(pipes)-1]) {
+			t.Fatal("no echo")
+		}
+	}
+	nodetest.Eventually(t, "the first to end", func() bool { return !echoes(pipes[0]) })
+	if !echoes(pipes[1]) {
+		t.Error("the second ended too")
 	}
 }
 

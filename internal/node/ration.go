@@ -33,8 +33,6 @@ func rationOf(caller, at audit.Node) (ration, bool) {
 	switch {
 	case caller.Name == at.Name, operator(caller) && operator(at), caller.Role == audit.Replica && at.Role == audit.Replica:
 		return ration{}, false
-	case caller.Role == audit.Tap && (at.Role == audit.Replica || at.Role == audit.Gateway):
-		return ration{}, false // every frame goes this way
 	case at.Role == audit.Replica && caller.Role == audit.Vault:
 		return ration{conns: 16, calls: 1024, in: 128 << 20, unread: 32 << 20}, true // six of the largest openings
 	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
@@ -200,9 +198,14 @@ func debt(l *rate.Limiter) time.Duration {
 }
 
 func (c *rationedConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}
+
+// leave takes the connection off its account.
+func (c *rationedConn) leave() {
 	c.close()
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.conns = slices.DeleteFunc(c.conns, func(other *rationedConn) bool { return other == c })
-	c.mu.Unlock()
-	return c.Conn.Close()
 }
