@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"os"
-	"runtime"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -90,83 +87,4 @@ func (r *reply) sent(seen int64, last bool) {
 	r.ticket.release()
 	r.conn.reply.Store(nil)
 	close(r.done)
-}
-
-// A writer is the working memory of one of the writers.
-type writer struct {
-	wire    []byte
-	n       int
-	attempt func(fd uintptr)
-}
-
-var writerPool = sync.Pool{New: func() any {
-	w := new(writer)
-	w.attempt = func(fd uintptr) { w.n, _ = syscall.Write(int(fd), w.wire) }
-	return w
-}}
-
-// write returns what of w.wire the socket did not take at once. Writing that again reports any error.
-func (w *writer) write(raw syscall.RawConn) (unsent []byte) {
-	if w.n = 0; len(w.wire) > 0 {
-		_ = raw.Control(w.attempt)
-	}
-	return w.wire[max(w.n, 0):]
-}
-
-// share is how many waiting replies it takes to start another writer: about 100 µs of work.
-const share = 16
-
-// writers are the goroutines that flush replies. A frame's releases come in a burst, which costs
-// the backend one goroutine start where a goroutine for each reply would cost a wake-up each.
-type writers struct {
-	mu      sync.Mutex
-	queue   []*reply
-	running int
-}
-
-func (ws *writers) add(r *reply) {
-	ws.mu.Lock()
-	ws.queue = append(ws.queue, r)
-	more := len(ws.queue) > share*ws.running && ws.running < runtime.NumCPU()
-	if more {
-		ws.running++
-	}
-	ws.mu.Unlock()
-	if more {
-		go ws.run()
-	}
-}
-
-func (ws *writers) run() {
-	w := writerPool.Get().(*writer)
-	defer writerPool.Put(w)
-	var mine [share]*reply
-	for n := ws.next(&mine); n > 0; n = ws.next(&mine) {
-		for _, r := range mine[:n] {
-			r.flush(w)
-		}
-	}
-}
-
-// next takes a share of the queue. If there is none, the caller must end.
-func (ws *writers) next(mine *[share]*reply) int {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	n := copy(mine[:], ws.queue)
-	clear(ws.queue[:n])
-	if n == len(ws.queue) {
-		ws.queue = ws.queue[:0]
-	} else {
-		ws.queue = ws.queue[n:]
-	}
-	if n == 0 {
-		ws.running--
-	}
-	return n
-}
-
-func (ws *writers) waiting() int64 {
-	ws.mu.Lock()
-	defer ws.mu.Unlock()
-	return int64(len(ws.queue))
 }

@@ -73,7 +73,7 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
 	o.Patience = cmp.Or(o.Patience, 10*time.Second)
-	s := &server{Options: o, backend: backend}
+	s := &server{Options: o, backend: backend, writers: writers{most: mostWriters()}}
 
 	metrics := promauto.With(o.Metrics)
 	gauge := func(name, help string, value func() int64) {
