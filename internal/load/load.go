@@ -68,12 +68,12 @@ func Links(a *audit.Accord) (links []string) {
 	return links
 }
 
-// Threads returns how many threads the run can use, with about twice the room that it needs.
-// With more, the runtime spends its time waking them.
+// Threads returns how many threads the run can use, with room to spare. With more, the runtime
+// spends its time waking them, and every burst of tokens takes the processors from the servers.
 func (c *Config) Threads() int {
 	cost := 200 * time.Microsecond // for a request
 	if c.Pace > 0 {
-		cost += AnswerMean * 25 * time.Microsecond
+		cost += AnswerMean * 12 * time.Microsecond
 	}
 	if c.EveryRelease || c.History != nil || c.Long > 0 {
 		cost *= 2

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -16,9 +17,11 @@ import (
 // writers' queue, until rest brings it back to zero. So one goroutine writes at a time, and
 // releases that come meanwhile go out together in its next write.
 type reply struct {
-	conn *conn
-	call *Call
-	done chan struct{} // closed once nothing more will be written
+	conn    *conn
+	raw     syscall.RawConn // conn's, like writers: going through it would cost each token a cache miss
+	writers *writers
+	call    *Call
+	done    chan struct{} // closed once nothing more will be written
 
 	wakes  atomic.Int64
 	ticket ticket
@@ -28,21 +31,21 @@ type reply struct {
 
 // newReply returns a reply that its caller owns, and must rest.
 func newReply(c *conn, t ticket) *reply {
-	r := &reply{conn: c, ticket: t, done: make(chan struct{})}
+	r := &reply{conn: c, raw: c.raw, writers: &c.server.writers, ticket: t, done: make(chan struct{})}
 	r.wakes.Store(1)
 	return r
 }
 
 func (r *reply) wake() {
 	if r.wakes.Add(1) == 1 {
-		r.conn.server.writers.add(r)
+		r.writers.add(r)
 	}
 }
 
 // rest gives the reply up, given how many wakes have been seen to.
 func (r *reply) rest(seen int64) {
 	if r.wakes.Add(-seen) > 0 {
-		r.conn.server.writers.add(r)
+		r.writers.add(r)
 	}
 }
 
@@ -59,7 +62,7 @@ func (r *reply) flush(w *writer) {
 	if cap(r.spare) > 4<<10 {
 		r.spare = nil
 	}
-	unsent := w.write(r.conn.raw)
+	unsent := w.write(r.raw)
 	if len(unsent) == 0 {
 		r.sent(seen, out.last)
 		return

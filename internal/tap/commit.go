@@ -49,6 +49,10 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	}
 	c.frames = f.Number
 
+	// In a loop of their own, the cache misses of thousands of cold transcripts overlap.
+	for i, x := range m.exchanges {
+		x.transcript.Add(&f.Pieces[i])
+	}
 	type ended struct {
 		piece  int
 		digest audit.Hash
@@ -58,7 +62,6 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	m.hashes = slices.Grow(m.hashes, 2*len(f.Pieces)+16) // and the nodes above them
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
-		x.transcript.Add(p)
 		text, metadata := x.transcript.Hashes()
 		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
 		m.metadata, m.hashes = append(m.metadata, metadata), append(m.hashes, leaf.Hash())

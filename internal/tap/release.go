@@ -24,26 +24,38 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	moment.At("release")
 	c.shift.committed(m.received)
 	defer c.shift.released(time.Now())
-	var receipt audit.Receipt
-	var line []byte
-	for i, x := range m.exchanges {
-		p := &m.frame.Pieces[i]
-		if x.failed {
-			continue
+	var r receipts
+	for _, first := range []bool{true, false} { // first tokens go first
+		for i := range m.frame.Pieces {
+			p, x := &m.frame.Pieces[i], m.exchanges[i]
+			if first != (p.Model != audit.Hash{}) || x.failed {
+				continue
+			}
+			var receipt []byte
+			if p.Ending != audit.Open || x.call.EveryRelease {
+				receipt = r.of(c.shift, m, i)
+			}
+			x.call.Release(p.Text, p.Steps.Len(), p.Ending, receipt)
 		}
-		if p.Ending == audit.Open && !x.call.EveryRelease {
-			x.call.Release(p.Text, p.Steps.Len(), p.Ending, nil)
-			continue
-		}
-		if receipt.Release.Pieces == 0 { // one signature serves the whole frame
-			receipt.Release = audit.Release{Lane: c.shift.id, Index: m.index, Pieces: uint32(len(m.frame.Pieces)), Root: m.tree.Root()}
-			c.shift.self.Sign(&receipt.Release)
-		}
-		receipt.Piece, receipt.Size, receipt.Path = uint32(i), uint32(len(p.Text)), m.tree.AppendPath(receipt.Path[:0], i)
-		receipt.Salt, receipt.Metadata = x.salt, m.metadata[i]
-		line = receipt.Append(line[:0])
-		x.call.Release(p.Text, p.Steps.Len(), p.Ending, line)
 	}
+}
+
+// receipts makes those of one committed frame, under one signature.
+type receipts struct {
+	audit.Receipt
+	line []byte
+}
+
+// of returns the receipt of piece i, which lasts until the next call.
+func (r *receipts) of(s *shift, m *commit, i int) []byte {
+	if r.Release.Pieces == 0 {
+		r.Release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.frame.Pieces)), Root: m.tree.Root()}
+		s.self.Sign(&r.Release)
+	}
+	r.Piece, r.Size, r.Path = uint32(i), uint32(len(m.frame.Pieces[i].Text)), m.tree.AppendPath(r.Path[:0], i)
+	r.Salt, r.Metadata = m.exchanges[i].salt, m.metadata[i]
+	r.line = r.Append(r.line[:0])
+	return r.line
 }
 
 // fail refuses the rest of an exchange to its client.

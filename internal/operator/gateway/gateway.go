@@ -47,7 +47,7 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int)
 		return err
 	}
 	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), retention: client}
-	g.encoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards.")
+	g.encoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards and hashing its pieces.")
 	g.retained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
 	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })
 	self.SetReady(g.ready)

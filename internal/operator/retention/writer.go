@@ -53,6 +53,7 @@ type Writer struct {
 	open        map[uint64]*exchange
 	encoder     frameEncoder
 	saved       []byte
+	unhashed    []*exchange // that the frame being written leaves open, in its order
 }
 
 // exchange is what a writer remembers of an open exchange.
@@ -180,6 +181,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return decided(nil)
 	}
 
+	defer w.hash(f) // after the shards have left: only a later segment needs it
 	defer w.client.together()()
 	bound := w.bound.Load()
 	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.over(w.client, sizePerStream*len(w.open))) {
@@ -267,7 +269,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}
 		w.encoder.add(p, from)
 		x.at = origin{Kind: shard.Frames, Block: f.Number}
 		if p.Ending == audit.Open {
-			x.hashes(accord).Add(p)
+			w.unhashed = append(w.unhashed, x)
 		} else {
 			delete(w.open, p.Exchange)
 		}
@@ -283,6 +285,18 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}
 	}
 	requests, w.compressing = w.compressing, nil
 	return requests, nil
+}
+
+// hash adds the pieces that were just encoded to their transcripts.
+func (w *Writer) hash(f *link.Frame) {
+	accord, rest := w.client.self.Accord(), w.unhashed
+	for i := 0; len(rest) > 0; i++ {
+		if p := &f.Pieces[i]; p.Ending == audit.Open {
+			rest[0].hashes(accord).Add(p)
+			rest = rest[1:]
+		}
+	}
+	w.unhashed = slices.Delete(w.unhashed, 0, len(w.unhashed))
 }
 
 func (w *Writer) endFrames() {

@@ -1,0 +1,30 @@
+package openai
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestFirstTokensAreWrittenFirstButStarveNoStream(t *testing.T) {
+	var ws writers // none may start, so the test takes their part
+	queue := func(n int, begun bool) (replies []*reply) {
+		for range n {
+			r := &reply{begun: begun}
+			ws.add(r)
+			replies = append(replies, r)
+		}
+		return replies
+	}
+	later, first := queue(7, true), queue(5, false)
+	for i, want := range [][]*reply{
+		slices.Concat(first[:2], later[:2]),
+		slices.Concat(first[2:4], later[2:4]),
+		slices.Concat(first[4:], later[4:]),
+		nil,
+	} {
+		var mine [4]*reply
+		if n := ws.next(mine[:]); !slices.Equal(mine[:n], want) {
+			t.Fatalf("share %d has the wrong replies, %d of them", i, n)
+		}
+	}
+}
