@@ -57,5 +57,5 @@ draws, but not against a steady rate that is too high. Now a draw also waits whi
 pace, and a vault that withholds goes quiet and holds up nothing. The wait ends in any case when those openings are due. So where
 the deadline is shorter than the epoch, as it should be, no vault can make the draws fall behind.
 
-We first waited for the epoch just before, and the figures in the drills are from that version. It left the vaults idle while the next draw was
+We first waited for the epoch just before, and the drills quoted on this page are from that version. It left the vaults idle while the next draw was
 proved and read. Side by side for 40 s on a starved machine, with 600 samples a second, one epoch in flight drew 10,908 samples and three drew 13,619.
