@@ -64,7 +64,7 @@ func NewClient(ctx context.Context, self *node.Self) (*Client, error) {
 }
 
 // NewClientWithCode is NewClient with another choice of code. Shards name their
-// own shape, so vaults and readers need not be told.
+// own shape, so vaults and readers need not be told. None may be wider than [shard.Widest].
 func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vaults int) shard.Shape) (*Client, error) {
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")

@@ -16,12 +16,15 @@ import (
 // Shape is a Reed-Solomon code: any Data of a stripe's shards give the block.
 type Shape struct{ Data, Parity int }
 
+// Widest is the most vaults that ShapeFor spreads a stripe over.
+const Widest = 9
+
 // ShapeFor returns the code used over that many vaults. From four vaults on it
 // has three parity shards: one for the loss that a confirmed write must
 // survive, one for a vault that is down, and one so that the slowest of the
 // rest is not waited for.
 func ShapeFor(vaults int) Shape {
-	width := min(vaults, 9)
+	width := min(vaults, Widest)
 	data := max(1, width-3)
 	return Shape{Data: data, Parity: width - data}
 }
@@ -33,8 +36,11 @@ func (s Shape) Width() int { return s.Data + s.Parity }
 // to lose one more, if the code allows that at all.
 func (s Shape) Quorum() int { return min(s.Data+1, s.Width()) }
 
+// maxWidth is what the four bits of a shard's index allow.
+const maxWidth = 15
+
 // Valid reports whether a shard can carry the shape.
-func (s Shape) Valid() bool { return s.Data >= 1 && s.Parity >= 0 && s.Width() <= 15 }
+func (s Shape) Valid() bool { return s.Data >= 1 && s.Parity >= 0 && s.Width() <= maxWidth }
 
 var codes sync.Map // Shape to reedsolomon.Encoder, which caches its inverted matrices
 
@@ -169,7 +175,7 @@ func arrange(shards []Shard) ([][]byte, error) {
 
 // Enough reports whether some shards of one stripe suffice for its block.
 func Enough(shards []Shard) bool {
-	var seen [15]bool
+	var seen [maxWidth]bool
 	distinct := 0
 	for _, s := range shards {
 		if !seen[s.Index] {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
@@ -46,11 +48,16 @@ func hourTrack(tap int, kind shard.Kind) shard.Track {
 	return shard.Track{Conn: link.ConnID{Lane: audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
 }
 
+// hourIndex returns how far round the ring the vault is from the start of a block's stripe.
+func hourIndex(tap int, block uint64) int {
+	return int(rand.NewPCG(uint64(tap), block/turn).Uint64() % hourVaults)
+}
+
 // appendRound appends what the vault gets in the numbered round: a block of each track of a third of the links.
 func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 	for tap := range hourLinks {
-		index := int(rand.NewPCG(uint64(tap), block/turn).Uint64() % hourVaults)
-		if index >= 9 {
+		index := hourIndex(tap, block)
+		if index >= shard.Widest {
 			continue
 		}
 		for kind, blocks := range blocksPerSegment {
@@ -82,8 +89,8 @@ func (m mirror) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 	return m.server.Inventory(ctx, request)
 }
 
-// BenchmarkTheEndOfAnHour times the appends of one vault that holds an hour of the Accord's load: at rest,
-// while it serves the reads of a draw from a cold disk, and while it drops the epoch.
+// BenchmarkTheEndOfAnHour times the appends of one vault that holds an hour of the Accord's load: at rest, while
+// it serves a draw and then a neighbour's repair from a cold disk, and while it drops the epoch.
 //
 //	go test ./internal/operator/vault -run '^$' -bench EndOfAnHour -benchtime 1x -cpu 2
 func BenchmarkTheEndOfAnHour(b *testing.B) {
@@ -148,7 +155,9 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 
 	time.Sleep(2 * time.Second)
 	measure("rest", func() { time.Sleep(25 * time.Second) })
-	measure("reveal", func() { readDraw(b, vaultpb.NewVaultClient(self.Dial(self.Name)), rounds) })
+	client := vaultpb.NewVaultClient(self.Dial(self.Name))
+	measure("reveal", func() { readDraw(b, client, rounds) })
+	measure("repair", func() { readForRepair(b, client, rounds) })
 	measure("prune", func() {
 		seal := new(audit.Seal)
 		for tap := range hourLinks {
@@ -170,15 +179,48 @@ func readDraw(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 		tap, block := random.IntN(hourLinks), random.Uint64N(rounds)
 		all.Go(func() error {
 			for kind := range blocksPerSegment {
-				stream, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Track: hourTrack(tap, shard.Kind(kind)).Append(nil), Blocks: []uint64{block}})
-				for err == nil {
-					_, err = stream.Recv()
-				}
+				read(b, vault, hourTrack(tap, shard.Kind(kind)), block)
 			}
 			return nil
 		})
 	}
 	_ = all.Wait()
+}
+
+// readForRepair asks a vault for ten seconds what a wiped neighbour would: two thirds of all that it rebuilds.
+func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
+	const realShard = 1100
+	ctx, cancel := context.WithTimeout(b.Context(), 10*time.Second)
+	defer cancel()
+	var all errgroup.Group
+	all.SetLimit(menders)
+	pace := rate.NewLimiter(repairRate*2/3/realShard, turn)
+	for first := uint64(0); first < rounds && ctx.Err() == nil; first += turn {
+		for tap := range hourLinks {
+			for kind, blocks := range blocksPerSegment {
+				var lasts []uint64
+				for block := first + blocks - 1; block < first+turn && hourIndex(tap, first) < shard.Widest; block += blocks {
+					lasts = append(lasts, block)
+				}
+				for batch := range slices.Chunk(lasts, min(batchSegments, 1+batchBlocks/int(blocks))) {
+					if pace.WaitN(ctx, len(batch)*int(blocks)) == nil {
+						all.Go(func() error { read(b, vault, hourTrack(tap, shard.Kind(kind)), batch...); return nil })
+					}
+				}
+			}
+		}
+	}
+	_ = all.Wait()
+}
+
+func read(b *testing.B, vault vaultpb.VaultClient, track shard.Track, blocks ...uint64) {
+	stream, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Track: track.Append(nil), Blocks: blocks})
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if err != io.EOF {
+		b.Error(err)
+	}
 }
 
 // evict takes a folder's files out of the kernel's memory.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
@@ -26,10 +27,14 @@ const (
 	peerPatience = 2 * time.Second
 	// stragglers bounds the wait for the peers that were not needed to rebuild a stripe.
 	stragglers = 250 * time.Millisecond
-	// batchSize is how many segments are fetched with one call to each peer, and stored with one sync.
-	batchSize = 16
+	// A batch is fetched with one call to each peer, and stored with one sync. It ends
+	// at so many segments, or once it has so many blocks, each of which costs a peer a read.
+	batchSegments = 16
+	batchBlocks   = 256
 	// menders is how many batches are rebuilt at once. Each mostly waits, for peers and then for a sync.
 	menders = 3
+	// repairRate is the most bytes a second that a vault rebuilds. Its peers read and send six times that.
+	repairRate = 24 << 20
 	// roundSize bounds the holdings taken from one peer in one round.
 	roundSize = 4096
 	// maxOwed bounds the segments remembered as not yet repairable, and
@@ -46,6 +51,7 @@ type repair struct {
 	cursors map[string]*vaultpb.Cursor // how far each peer has been dealt with
 	reached map[string]*vaultpb.Cursor // how far this round's survey got, with those that answered
 	losses  uint64
+	pace    *rate.Limiter
 	// owed has the segments of which too few shards could be found. Some never
 	// will be, since a gateway died before they were confirmed; they go when pruned.
 	owed map[shard.Segment]*due
@@ -61,7 +67,7 @@ type due struct {
 }
 
 func newRepair(v *Vault) *repair {
-	r := &repair{Vault: v, cursors: map[string]*vaultpb.Cursor{}, owed: map[shard.Segment]*due{}}
+	r := &repair{Vault: v, cursors: map[string]*vaultpb.Cursor{}, owed: map[shard.Segment]*due{}, pace: rate.NewLimiter(repairRate, repairRate/4)}
 	gauge := func(name, help string, n *atomic.Int64) {
 		v.self.Gauge("vault_repair_"+name, help, func() float64 { return float64(n.Load()) })
 	}
@@ -105,7 +111,7 @@ func (r *repair) run(ctx context.Context) {
 	}
 }
 
-// survey adds to dues what the peers have stored since their cursors.
+// survey adds to dues what the peers that can share a stripe with this vault have stored since their cursors.
 func (r *repair) survey(ctx context.Context, dues map[shard.Segment]*due) (cursors map[string]*vaultpb.Cursor, more bool) {
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
@@ -115,7 +121,8 @@ func (r *repair) survey(ctx context.Context, dues map[shard.Segment]*due) (curso
 	var mu sync.Mutex
 	var peers sync.WaitGroup
 	for there, name := range ring {
-		if there == here || here < 0 {
+		behind := (here - there + len(ring)) % len(ring)
+		if here < 0 || behind == 0 || min(behind, len(ring)-behind) >= shard.Widest {
 			continue
 		}
 		peers.Go(func() {
@@ -129,7 +136,7 @@ func (r *repair) survey(ctx context.Context, dues map[shard.Segment]*due) (curso
 				page = next
 				mu.Lock()
 				for _, h := range page.Holdings {
-					note(dues, h, (int(h.Index)+here-there+len(ring))%len(ring))
+					note(dues, h, (int(h.Index)+behind)%len(ring))
 				}
 				cursors[name] = page.Next
 				mu.Unlock()
@@ -225,13 +232,17 @@ func (d *due) subtract(held []uint32, ended bool) bool {
 
 // firstBatch returns the leading dues that lie on the same vaults, and can be fetched together.
 func firstBatch(dues []*due) []*due {
-	first, n := dues[0].header, 1
-	for ; n < min(len(dues), batchSize) && first.Segment.Track.Kind != shard.Bulk; n++ { // one of those is large enough
-		if next := dues[n].header; next.Segment.Track != first.Segment.Track || next.Index != first.Index {
-			break
-		}
+	first, blocks := dues[0].header, 0
+	if first.Segment.Track.Kind == shard.Bulk {
+		return dues[:1] // which is large enough
 	}
-	return dues[:n]
+	for n, d := range dues {
+		if n == batchSegments || blocks >= batchBlocks || d.header.Segment.Track != first.Segment.Track || d.header.Index != first.Index {
+			return dues[:n]
+		}
+		blocks += len(d.blocks)
+	}
+	return dues
 }
 
 // rebuild stores as much of a batch as it can, and returns the dues that it could not complete.
@@ -241,6 +252,7 @@ func (r *repair) rebuild(ctx context.Context, batch []*due) (incomplete []*due) 
 	}
 	stripes := r.gather(ctx, batch)
 	var shards, marks [][]byte
+	var size int
 	for _, d := range batch {
 		complete := true
 		for _, b := range d.blocks {
@@ -248,7 +260,7 @@ func (r *repair) rebuild(ctx context.Context, batch []*due) (incomplete []*due) 
 			if index, ok := vacancy(stripe, d.header); !ok {
 				continue
 			} else if s, err := shard.Rebuild(stripe, index); err == nil {
-				shards = append(shards, s)
+				shards, size = append(shards, s), size+len(s)
 			} else {
 				complete = false
 			}
@@ -267,6 +279,7 @@ func (r *repair) rebuild(ctx context.Context, batch []*due) (incomplete []*due) 
 		return batch
 	}
 	r.rebuilt.Add(int64(len(shards)))
+	_ = r.pace.WaitN(ctx, min(size, r.pace.Burst())) // it fails only when ctx ends
 	return incomplete
 }
 

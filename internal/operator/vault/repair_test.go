@@ -11,7 +11,7 @@ import (
 )
 
 func TestEveryVaultCanBeLostInTurn(t *testing.T) {
-	for name, vaults := range map[string]int{"each holds every stripe": 9, "stripes spread": 12} {
+	for name, vaults := range map[string]int{"each holds every stripe": 9, "stripes spread": 12, "some share no stripe": 18} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			ring := vaulttest.Start(t, vaults, shortSegments)
