@@ -1,19 +1,27 @@
 package store
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
+	"slices"
 	"syscall"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// pruneStep is the size at which one Prune removes no more. Syncs wait while a file
-// system frees a file, and an epoch's files come due at the same instant on every vault.
-const pruneStep = maxFileSize
+// Syncs wait while a file system frees space, and an epoch's files come due at the same instant on every
+// vault. So a file is freed a step at a time, with rests, and one Prune stops once it has freed pruneStep.
+const (
+	freeStep  = 4 << 20
+	freeRest  = 8 * time.Millisecond
+	pruneStep = 2 * maxFileSize
+)
 
 // Prune removes the oldest files in which every segment is dead, and reports whether that was all of them.
 // For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if it does not know.
@@ -38,6 +46,29 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 		removed += f.size
 	}
 	return true, nil
+}
+
+// remove deletes a finished file. The caller holds upkeep. The index goes first,
+// so that a crash cannot leave one behind for a later file of the same number.
+func (s *Store) remove(f *file) error {
+	handle, _ := os.OpenFile(s.path(f, shardsSuffix), os.O_WRONLY, 0) // it keeps the space; without it, all goes at once
+	defer handle.Close()
+	for _, suffix := range []string{indexSuffix, shardsSuffix} {
+		if err := os.Remove(s.path(f, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for size := f.size - freeStep; size > 0 && handle.Truncate(size) == nil; size -= freeStep {
+		time.Sleep(freeRest)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, ok := s.find(f.number); ok {
+		s.files = slices.Delete(s.files, i, i+1)
+		s.bytes -= f.size
+	}
+	s.setIndex(f, newIndex())
+	return nil
 }
 
 // judged is how far Store.dropped is up to date. What a finished file says changes

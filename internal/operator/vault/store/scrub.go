@@ -121,6 +121,9 @@ func Check(dir string) (Report, error) {
 		path := s.path(f, shardsSuffix)
 		saved, noIndex := readIndex(s.path(f, indexSuffix)) // first, as a running vault writes it last
 		b, err := os.ReadFile(path)
+		if err == nil {
+			_, err = os.Stat(path) // a file shrinks only after its name has gone
+		}
 		if errors.Is(err, fs.ErrNotExist) {
 			continue // a running vault pruned it
 		} else if err != nil {

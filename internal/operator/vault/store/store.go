@@ -234,24 +234,6 @@ func (s *Store) filter(keep func(*file) bool) []*file {
 	return kept
 }
 
-// remove deletes a finished file. The caller holds upkeep. The index goes first,
-// so that a crash cannot leave one behind for a later file of the same number.
-func (s *Store) remove(f *file) error {
-	for _, suffix := range []string{indexSuffix, shardsSuffix} {
-		if err := os.Remove(s.path(f, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if i, ok := s.find(f.number); ok {
-		s.files = slices.Delete(s.files, i, i+1)
-		s.bytes -= f.size
-	}
-	s.setIndex(f, newIndex())
-	return nil
-}
-
 // find returns the place of the first file with at least that number. The caller holds mu.
 func (s *Store) find(number uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.files, number, func(f *file, n uint64) int { return cmp.Compare(f.number, n) })
