@@ -137,7 +137,7 @@ a trickle of probes kept the file being written alive, with all that was dead in
 The office stayed away for 48 leaps and 414 epochs, and then all 2,556 challenges matched. With a six-hour expiry planted in the vault, it fails at the sixth leap.
 
 One that would have lost data was found by reading. A file that could not be opened scanned as empty, and an empty file is dead: a wrong owner
-after a restore would have erased every vault at once. Only a missing file or an I/O error now counts as loss.
+after a restore would have erased every vault at once. Only a missing file or a bad checksum now counts as loss. After an I/O error a file is rebuilt, but also kept.
 
 With 5 s epochs at 2,000 requests/s, over eight epochs, the disks peaked at 1.32-1.52 epochs' worth and fell to 0.40-0.50. The remainder is the
 time to reveal, and the segments and files that straddle the cut. One long stream keeps all files from its start, so the accord's `max_age` bounds the worst case.

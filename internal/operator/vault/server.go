@@ -107,6 +107,9 @@ func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) 
 	if c := request.From; c.GetLife() == s.life {
 		from = store.Position{File: c.GetFile(), Offset: c.GetOffset()}
 	}
-	holdings, next, more := s.store.Inventory(from)
+	holdings, next, more, err := s.store.Inventory(from)
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, "the vault cannot read one of its files")
+	}
 	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: s.life, File: next.File, Offset: next.Offset}, More: more}, nil
 }

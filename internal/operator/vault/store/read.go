@@ -10,15 +10,15 @@ import (
 )
 
 // holdings returns those of a file's section that have grown at or after an offset in the file.
-// They are the caller's own, but not their lists. If the file cannot be read, there are none.
-func (s *Store) holdings(f *file, name sectionName, from uint32) []*vaultpb.Holding {
+// They are the caller's own, but not their lists.
+func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Holding, error) {
 	for {
 		s.mu.Lock()
 		x := f.index
 		in := x.sections[name]
 		if in == nil || in.newest < from {
 			s.mu.Unlock()
-			return nil
+			return nil, nil
 		}
 		if !x.saved {
 			var found []*vaultpb.Holding
@@ -28,15 +28,15 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) []*vaultpb.Hold
 				}
 			}
 			s.mu.Unlock()
-			return found
+			return found, nil
 		}
 		s.mu.Unlock()
 
 		if found, err := readSection(s.path(f, indexSuffix), name, *in); err == nil {
-			return slices.DeleteFunc(found, func(h *vaultpb.Holding) bool { return h.Newest < from })
+			return slices.DeleteFunc(found, func(h *vaultpb.Holding) bool { return h.Newest < from }), nil
 		}
-		if s.replaceIndex(f, x) != nil {
-			return nil
+		if err := s.replaceIndex(f, x); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -53,7 +53,8 @@ func (s *Store) section(name sectionName) (all []held) {
 	files := slices.Clone(s.holders[name])
 	s.mu.Unlock()
 	for _, f := range files {
-		for _, h := range s.holdings(f, name, 0) {
+		found, _ := s.holdings(f, name, 0) // what cannot be read is not offered
+		for _, h := range found {
 			all = append(all, held{h, f})
 		}
 	}
@@ -158,12 +159,12 @@ type Position struct {
 // Inventory lists the live shards from a position to the end of one file. To see
 // everything ever stored, call it again with next: at once if more, else later.
 // Its cost follows what it lists, so that peers can ask often.
-func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Position, more bool) {
+func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Position, more bool, err error) {
 	s.mu.Lock()
 	i, same := s.find(from.File)
 	if i == len(s.files) {
 		s.mu.Unlock()
-		return nil, from, false
+		return nil, from, false, nil
 	}
 	if !same {
 		from.Offset = 0
@@ -181,7 +182,11 @@ func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Posi
 		if name.number < below/sectionBlocks {
 			continue
 		}
-		for _, h := range s.holdings(f, name, from.Offset) {
+		found, err := s.holdings(f, name, from.Offset)
+		if err != nil {
+			return nil, from, false, err
+		}
+		for _, h := range found {
 			if h.Start >= below {
 				first, _ := slices.BinarySearch(h.Offsets, from.Offset)
 				h.Track, h.Blocks, h.Offsets, h.Sizes = track, h.Blocks[first:], nil, nil
@@ -189,5 +194,5 @@ func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Posi
 			}
 		}
 	}
-	return holdings, next, more
+	return holdings, next, more, nil
 }

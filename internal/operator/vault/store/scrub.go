@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -27,14 +28,14 @@ func (s *Store) Scrub(ctx context.Context, from uint64, pace *rate.Limiter) (nex
 		return 0, nil
 	}
 	f := s.files[i]
-	size, shards := f.size, f.shards
+	size, shards, unread := f.size, f.shards, f.unread
 	s.mu.Unlock()
 
 	if handle, err := openToRead(s.path(f, shardsSuffix)); err == nil {
 		shards -= leadingShards(pacedReader{ctx, pace, io.LimitReader(handle, size)})
 		handle.Close()
 	}
-	if shards > 0 && ctx.Err() == nil {
+	if (shards > 0 || unread) && ctx.Err() == nil {
 		err = s.forgetDamage(f)
 	}
 	return f.number + 1, err
@@ -71,7 +72,8 @@ func leadingShards(r io.Reader) (n int) {
 	return n
 }
 
-// forgetDamage indexes a file afresh, if it has lost shards. One that was damaged before may have lost no more.
+// forgetDamage indexes a file afresh, if it has lost shards or was unread.
+// One that was damaged before may have lost no more.
 func (s *Store) forgetDamage(f *file) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
@@ -86,18 +88,23 @@ func (s *Store) forgetDamage(f *file) error {
 		s.finishActive()
 	}
 	x, err := s.rescan(f)
-	if err != nil || x.shards >= f.shards {
+	unread, lost := errors.Is(err, syscall.EIO), x.shards < f.shards
+	if err != nil && !unread || !lost && !f.unread {
 		return err
 	}
-	_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
-	spans := x.spans()
+	size, spans := f.size, f.spans
+	if !unread {
+		_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
+		size, spans = x.size, x.spans()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.bytes += x.size - f.size
-	f.size, f.shards, f.spans = x.size, x.shards, spans
-	s.setIndex(f, x)
-	s.losses++
-	return nil
+	s.bytes += size - f.size
+	f.size, f.shards, f.spans, f.unread = size, x.shards, spans, unread
+	if s.setIndex(f, x); lost {
+		s.losses++
+	}
+	return err
 }
 
 // Report is what Check found in a store's folder.

@@ -24,7 +24,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -65,6 +64,9 @@ type file struct {
 	shards int // that repair has been told are here
 	spans  spans
 	index  *index
+	// unread means that the disk would not give all of it, which may pass. Its index lacks the
+	// rest, so that repair replaces that, but is not saved. Its size and spans are as they were.
+	unread bool
 }
 
 func (s *Store) path(f *file, suffix string) string {
@@ -104,7 +106,7 @@ func (s *Store) adopt(f *file) error {
 	if noIndex != nil {
 		b, err := salvage(s.path(f, shardsSuffix))
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 		}
 		x = scan(b)
 	}
@@ -186,12 +188,12 @@ func (s *Store) replaceIndex(f *file, unreadable *index) error {
 	return err
 }
 
-// salvage returns what is left of a file. An error means that nothing is known
-// about it: a wrong owner or a lack of descriptors must not pass for lost shards,
+// salvage returns what is left of a file. An error means that nothing is known of the rest: a wrong
+// owner, a lack of descriptors or a disk that is out of reach must not pass for lost shards,
 // or the file would be removed as empty, perhaps on every vault at once.
 func salvage(path string) ([]byte, error) {
 	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	return b, err
@@ -210,7 +212,7 @@ func syncPath(path string) error {
 func (s *Store) SaveIndexes() error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
-	for _, f := range s.filter(func(f *file) bool { return !f.index.saved && f != s.active }) {
+	for _, f := range s.filter(func(f *file) bool { return !f.index.saved && !f.unread && f != s.active }) {
 		if err := os.WriteFile(s.path(f, indexSuffix), f.index.encode(), 0o600); err != nil {
 			return err
 		}

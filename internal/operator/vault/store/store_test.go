@@ -298,7 +298,7 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 		}
 		for more := true; more; {
 			var holdings []*vaultpb.Holding
-			holdings, at, more = s.Inventory(at)
+			holdings, at, more, _ = s.Inventory(at)
 			for _, h := range holdings {
 				for _, b := range h.Blocks {
 					got = append(got, h.Start+uint64(b))

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// outage makes every read of a folder's files fail with EIO, as a disk does that has lost its path.
+func outage(t *testing.T, dir string) (end func()) {
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, path := range paths {
+		if err := errors.Join(os.Rename(path, path+".aside"), os.Symlink("/proc/self/mem", path)); err != nil { // its first pages are not mapped
+			t.Fatal(err)
+		}
+	}
+	return func() {
+		for _, path := range paths {
+			if err := os.Rename(path+".aside", path); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+}
+
+// Vaults may share their storage, so an outage of it can strike them all.
+func TestADiskThatFailsToReadForAWhileLosesNothing(t *testing.T) {
+	scrub := func(s *Store) { _, _ = s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)) }
+	for name, meanwhile := range map[string]func(*testing.T, *Store){
+		"a read": func(_ *testing.T, s *Store) { blocks(s, 2) },
+		"a scrub": func(t *testing.T, s *Store) {
+			scrub(s)
+			if held, _ := s.Checklist().Held(shard.Segment{Track: track}); len(held) > 0 || s.Stats().Losses != 1 {
+				t.Errorf("repair is not told: it holds %v after %d losses", held, s.Stats().Losses)
+			}
+		},
+		"an inventory": func(t *testing.T, s *Store) {
+			if _, next, _, err := s.Inventory(Position{}); err == nil {
+				t.Errorf("a peer is sent on to %v, past shards that it was not told of", next)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			s := open(t, dir)
+			put(t, s, 0, 3, 5)
+			s.Close()
+			s = open(t, dir)
+
+			end := outage(t, dir)
+			meanwhile(t, s)
+			end()
+			if err := errors.Join(s.SaveIndexes(), prune(s, 0)); err != nil {
+				t.Fatal(err)
+			}
+			scrub(s)
+			for _, when := range []string{"afterwards", "after a start"} {
+				if got := blocks(s, 2); len(got) != 3 {
+					t.Errorf("%s it gives blocks %v", when, got)
+				}
+				s.Close()
+				s = open(t, dir)
+			}
+			s.Close()
+		})
+	}
+}
+
+func TestAFileWithABadSectorIsStillPruned(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	defer s.Close()
+	put(t, s, 0, 3, 5)
+	outage(t, dir)
+	_, _ = s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0))
+	if err := prune(s, 10); err != nil || s.Stats().Files > 0 {
+		t.Errorf("%d files are left: %v", s.Stats().Files, err)
+	}
+}
