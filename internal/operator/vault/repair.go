@@ -45,13 +45,15 @@ const (
 
 // repair follows what each peer stores, and rebuilds the siblings that belong
 // here and are missing. It is the same loop whether one shard is missing or all
-// are, and it always runs: after a start, or a loss, it just begins at the beginning.
+// are, and it always runs: after a start, a loss, or a change of the ring, which may have
+// taken a vault from stripes that now reach this one, it just begins at the beginning.
 type repair struct {
 	*Vault
 	cursors map[string]*vaultpb.Cursor // how far each peer has been dealt with
 	reached map[string]*vaultpb.Cursor // how far this round's survey got, with those that answered
 	losses  uint64
 	pace    *rate.Limiter
+	ring    []string
 	// owed has the segments of which too few shards could be found. Some never
 	// will be, since a gateway died before they were confirmed; they go when pruned.
 	owed map[shard.Segment]*due
@@ -79,8 +81,9 @@ func newRepair(v *Vault) *repair {
 
 func (r *repair) run(ctx context.Context) {
 	for round := 1; ; round++ {
-		if losses := r.store.Stats().Losses; losses != r.losses {
-			r.losses = losses
+		losses, ring := r.store.Stats().Losses, r.self.Accord().Names(audit.Vault)
+		if losses != r.losses || !slices.Equal(ring, r.ring) {
+			r.losses, r.ring = losses, ring
 			clear(r.cursors)
 		}
 		dues := map[shard.Segment]*due{}

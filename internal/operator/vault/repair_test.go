@@ -28,6 +28,20 @@ func TestEveryVaultCanBeLostInTurn(t *testing.T) {
 	}
 }
 
+// The vaults that remain had nothing to do with some stripes, and had long since gone past them.
+func TestVaultsCanBeRetiredInTurn(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 13, shortSegments)
+	draws := spread(t, ring, 20)
+	ring.AwaitRepair(ring.All()...)
+	for last := 12; last >= 9; last-- {
+		ring.Retire(last)
+		ring.AwaitRepair(ring.All()[:last]...)
+	}
+	ring.Wipe(8)
+	mustOpen(t, ring, draws)
+}
+
 // Each harm is followed by the loss of three other vaults, so that every block needs the harmed one.
 func TestAHarmedVaultMendsItself(t *testing.T) {
 	eachFile := func(t *testing.T, dir, pattern string, edit func([]byte) []byte) {

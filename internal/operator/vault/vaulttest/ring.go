@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -27,6 +29,8 @@ type Ring struct {
 	t      testing.TB
 	reader *node.Self
 	nodes  []running
+
+	gateways []*node.Self
 }
 
 type running struct {
@@ -88,6 +92,28 @@ func (r *Ring) Wipe(numbers ...int) {
 	r.Stop(numbers...)
 	for _, i := range numbers {
 		r.check(os.RemoveAll(r.Folder(i)))
+	}
+}
+
+// Retire amends the accord to leave vaults out, and stops them.
+func (r *Ring) Retire(numbers ...int) {
+	r.t.Helper()
+	next := uint64(len(r.Accord.Amendments()) + 1)
+	m := &audit.Amendment{Number: next, From: next + 1, Terms: r.Accord.Terms}
+	m.Terms.Nodes = slices.DeleteFunc(slices.Clone(m.Terms.Nodes), func(n audit.Node) bool {
+		return slices.ContainsFunc(numbers, func(i int) bool { return n.Name == r.nodes[i].self.Name })
+	})
+	m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
+	r.Sign(m, "office-0")
+	amended, err := r.Accord.Amend(m)
+	r.check(err)
+	r.Stop(numbers...)
+	r.Accord = amended
+	for _, n := range r.nodes {
+		n.self.SetAccord(amended)
+	}
+	for _, self := range append(r.gateways, r.reader) {
+		self.SetAccord(amended)
 	}
 }
 
@@ -156,6 +182,7 @@ func (r *Ring) Client() *retention.Client { r.t.Helper(); return r.ClientUntil(r
 func (r *Ring) ClientUntil(ctx context.Context) *retention.Client {
 	r.t.Helper()
 	self := r.Self("gateway-0")
+	r.gateways = append(r.gateways, self)
 	c, err := retention.NewClient(ctx, self)
 	r.check(err)
 	nodetest.Eventually(r.t, "the vaults to greet", func() bool {
