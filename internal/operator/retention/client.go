@@ -220,6 +220,7 @@ func (c *Client) flush() {
 func (c *Client) queue(p place, shards [][]byte, conf *Confirmation) {
 	s := &stripe{client: c, conf: conf, born: c.now.Load()}
 	s.lacking.Store(int32(p.shape.Quorum()))
+	s.spare.Store(int32(len(p.vaults) - p.shape.Quorum()))
 	c.unconfirmed.Add(1)
 	c.shardBytes.Add(int64(len(shards) * len(shards[0])))
 	for i, v := range p.vaults {
@@ -233,6 +234,7 @@ type stripe struct {
 	conf    *Confirmation // nil for end marks, which nobody waits for
 	born    int64
 	lacking atomic.Int32
+	spare   atomic.Int32 // how many more of its vaults may leave the accord
 	settled atomic.Bool
 }
 

@@ -100,10 +100,12 @@ func (v *vault) flush() {
 }
 
 // abandon gives up a parcel after the queue has stopped. If only this vault has
-// left the accord, the stripe's fate lies with the others.
+// left the accord, the stripe's fate lies with the others, while they are enough.
 func (v *vault) abandon(p parcel) {
 	if err := v.client.ctx.Err(); err != nil {
 		p.stripe.settle(err)
+	} else if p.stripe.spare.Add(-1) < 0 {
+		p.stripe.settle(ErrTooFewVaults)
 	}
 }
 

@@ -2,6 +2,7 @@ package vault_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -203,5 +204,21 @@ func TestOnlyVaultsMayRead(t *testing.T) {
 		if status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%s got %v", name, err)
 		}
+	}
+}
+
+// The other vaults have all answered, so no queue is left in which the write could time out.
+func TestAWriteFailsIfTheVaultsThatItWaitsForAreRetired(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 9)
+	l := ring.Link(ring.Client(), 1)
+	number, _ := l.Ask([]byte("a question"))
+	ring.Stop(6, 7, 8)
+	write := l.Send(l.Piece(number, "an answer", audit.Stop))
+	ring.Retire(6, 7, 8)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := write.Wait(ctx); !errors.Is(err, retention.ErrTooFewVaults) {
+		t.Errorf("the write ends with %v", err)
 	}
 }
