@@ -83,7 +83,9 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	c.shift.mu.Lock()
 	defer c.shift.mu.Unlock()
 	for _, e := range endings {
-		records = append(records, c.end(m.exchanges[e.piece], f.Pieces[e.piece].Ending, e.digest))
+		p := &f.Pieces[e.piece]
+		r := c.end(m.exchanges[e.piece], p.Ending, e.digest)
+		records, p.Ending = append(records, r), r.Ending // the client, too, is told why the tap cancelled
 	}
 	m.index, m.end = c.shift.append(records)
 	return m, nil

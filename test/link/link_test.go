@@ -258,8 +258,9 @@ func TestAnOverAgeExchangeIsCancelled(t *testing.T) {
 	c, o := r.ask(false)
 	<-r.cancelled
 	o.answer("", audit.Cancelled)
-	if resp, _ := c.rest(); resp.StatusCode == http.StatusOK || r.tally(1).Unanswered != [3]uint64{audit.ByTap: 7} {
-		t.Errorf("got %s and the tally %+v", resp.Status, r.tally(1))
+	resp, body := c.rest()
+	if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.tally(1).Unanswered != [3]uint64{audit.ByTap: 7} {
+		t.Errorf("got %s, %s and the tally %+v", resp.Status, body, r.tally(1))
 	}
 }
 
