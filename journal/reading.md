@@ -20,6 +20,21 @@ them from end to end. One reading of those 15,600 lines found these. Each now ha
 The reading found nothing wrong in the rules for majorities, seals, deadlines and verdicts, which is what the simulations exercise. The faults lay beside them:
 in tidying up, in what an error is taken to mean, and in settings that no test has the time for.
 
+## The serving side
+
+A second reading took the vaults, retention, the tap, the gateway, the link, the HTTP server and the console's pages. Each of these has a test that failed first.
+
+| What could happen | Why no test had seen it | Now |
+|---|---|---|
+| **A disk that gave I/O errors for a while lost its files for good.** A read or a scrub indexed each as empty, and an empty file is pruned. Vaults that share storage would all do so at once. | No test disk failed a read and then recovered. | Repair replaces what cannot be read, but the file is kept until it is dead, and taken back if it reads again. |
+| **Vaults retired one at a time, waiting for repair each time, lost confirmed exchanges.** The vault that should take a stripe over had long since passed it in its peers' inventories, and reported no backlog. | Vaults were only ever added. | Repair begins again when the ring changes. |
+| An inventory stepped over a file that it could not read, so the peer never heard of those shards from it. | As for the first. | It fails, and is asked again. |
+| A write waited for ever, and held up its link, if three of its vaults were retired at once. | Writes time out in the vaults' queues, and it was in none. | It fails. |
+| The client of an over-age exchange was told `unavailable`, and never `over_age`. | The test asked only for an error. | It is told the ending that is recorded. |
+
+It found nothing wrong in the order of retaining, committing and releasing, in the limits that decide pruning, or in the parsing of requests.
+Again the faults lay in what an error is taken to mean, and in a change that no test had made.
+
 ## Names
 
 A word that had two meanings kept one. A **boot** is a replica's, and a tap's time on one lane is a **shift**. A **life** is the random number
