@@ -106,11 +106,11 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 		tasks[i].Challenge = Challenge{drawn.Samples[i], drawn.Proofs[i].Record}
 		tasks[i].unsettled, tasks[i].settle = context.WithCancel(ctx)
 	}
-	inOrder := make([]*task, len(tasks)) // the one that retention.Opener is quickest in
+	untaken := make([]*task, len(tasks)) // in the order that retention.Opener is quickest in
 	for i := range tasks {
-		inOrder[i] = &tasks[i]
+		untaken[i] = &tasks[i]
 	}
-	slices.SortFunc(inOrder, func(b, a *task) int {
+	slices.SortFunc(untaken, func(b, a *task) int {
 		return cmp.Or(a.Lane.Compare(b.Lane), cmp.Compare(a.Record.Conn, b.Record.Conn), cmp.Compare(a.Record.Frame, b.Record.Frame))
 	})
 	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
@@ -125,12 +125,11 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	ready := make(chan ledger.Opening, len(tasks))
 	work.Go(func() { r.post(ctx, epoch, 2*turns.step(), ready) })
 	for look := 0; ; look++ {
-		active := r.look(ctx, epoch, tasks)
-		quiet := func(vault string) bool { return look > 0 && !active[vault] }
+		active, err := r.look(ctx, epoch, tasks)
+		quiet := func(vault string) bool { return look > 0 && err == nil && !active[vault] }
 		elapsed := status.Time - drawn.Draw.At + time.Since(began)
-		mine := slices.DeleteFunc(slices.Clone(inOrder), func(t *task) bool {
-			return t.taken || t.settled() || !turns.mine(t.Sample, elapsed, quiet)
-		})
+		untaken = slices.DeleteFunc(untaken, func(t *task) bool { return t.taken || t.settled() })
+		mine := turns.take(untaken, elapsed, quiet)
 		for i, t := range mine {
 			t.taken, t.rest = true, time.Now().Add((spread-elapsed)*time.Duration(i+1)/time.Duration(len(mine)))
 			place := r.backlog.join(epoch)
@@ -142,10 +141,9 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	}
 }
 
-// look marks the tasks that have been settled since the last look, and returns who
-// settled them. If the ledger does not answer, nobody seems to have.
-func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) map[string]bool {
-	reveals, _ := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled() })
+// look marks the tasks that have been settled since the last look, and returns who settled them.
+func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) (map[string]bool, error) {
+	reveals, err := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled() })
 	active := map[string]bool{}
 	for _, reveal := range reveals {
 		if reveal.Epoch == epoch {
@@ -153,7 +151,7 @@ func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) map[str
 			active[reveal.Signer] = true
 		}
 	}
-	return active
+	return active, err
 }
 
 // open builds and encrypts one opening. It tries until the challenge is settled,

@@ -2,6 +2,7 @@ package vault
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -24,21 +25,33 @@ type turns struct {
 // step is how often a vault looks at what the others have revealed.
 func (t turns) step() time.Duration { return min(t.window/16, 2*time.Second) }
 
-// mine reports whether it is this vault's turn at a sample. quiet tells whether a
-// vault revealed nothing during the last step.
-func (t turns) mine(s audit.Sample, elapsed time.Duration, quiet func(vault string) bool) bool {
-	n := len(t.vaults)
-	first := int((s.Epoch + uint64(s.Index/2)) % uint64(n)) // in pairs, as samples by byte cost more
-	order := append(append(make([]string, 0, n), t.vaults[first:]...), t.vaults[:first]...)
-	rand.New(rand.NewPCG(s.Epoch, uint64(s.Index))).Shuffle(n-1, func(i, j int) {
-		order[1+i], order[1+j] = order[1+j], order[1+i]
-	})
-	allQuiet := true
-	for i, vault := range order {
-		if rank := time.Duration(i); vault == t.self {
-			return allQuiet && elapsed >= rank*t.step() || elapsed >= t.window/(rank+2)*rank
+// take returns those of some tasks at which it is this vault's turn. quiet tells whether a vault revealed
+// nothing during the last step.
+//
+// They keep their order, except that those for which it is earlier in line come first. Vaults that are
+// all slow take each other for quiet, and must not then all set about the same samples.
+func (t turns) take(tasks []*task, elapsed time.Duration, quiet func(vault string) bool) []*task {
+	byRank := make([][]*task, len(t.vaults))
+	for _, task := range tasks {
+		line := t.line(task.Sample)
+		rank := slices.Index(line, t.self)
+		if rank < 0 {
+			return nil // an amendment has removed this vault
 		}
-		allQuiet = allQuiet && quiet(vault)
+		allQuiet := !slices.ContainsFunc(line[:rank], func(vault string) bool { return !quiet(vault) })
+		if n := time.Duration(rank); allQuiet && elapsed >= n*t.step() || elapsed >= t.window/(n+2)*n {
+			byRank[rank] = append(byRank[rank], task)
+		}
 	}
-	return false
+	return slices.Concat(byRank...)
+}
+
+// line returns the order of the vaults for a sample.
+func (t turns) line(s audit.Sample) []string {
+	first := int((s.Epoch + uint64(s.Index/2)) % uint64(len(t.vaults))) // in pairs, as samples by byte cost more
+	line := slices.Concat(t.vaults[first:], t.vaults[:first])
+	rand.New(rand.NewPCG(s.Epoch, uint64(s.Index))).Shuffle(len(line)-1, func(i, j int) {
+		line[1+i], line[1+j] = line[1+j], line[1+i]
+	})
+	return line
 }

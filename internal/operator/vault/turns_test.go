@@ -2,18 +2,25 @@ package vault
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
 
-func TestWhoseTurnItIs(t *testing.T) {
-	const window, samples = 16 * time.Second, 900
-	var vaults []string
-	for i := range 9 {
-		vaults = append(vaults, fmt.Sprint(i))
+const window, samples = 16 * time.Second, 900
+
+var vaults = strings.Fields("0 1 2 3 4 5 6 7 8")
+
+func draw() (tasks []*task) {
+	for i := range uint32(samples) {
+		tasks = append(tasks, &task{Challenge: Challenge{Sample: audit.Sample{Epoch: 7, Index: i}}})
 	}
+	return tasks
+}
+
+func TestWhoseTurnItIs(t *testing.T) {
 	for _, c := range []struct {
 		name       string
 		elapsed    time.Duration
@@ -28,16 +35,13 @@ func TestWhoseTurnItIs(t *testing.T) {
 		{"the last one alive takes all by half time", window / 2, 1, false, samples, 0},
 	} {
 		quiet := func(v string) bool { return !c.busy || v >= fmt.Sprint(c.alive) }
-		taken, most := map[int]bool{}, 0
+		taken, most := map[uint32]bool{}, 0
 		for _, self := range vaults[:c.alive] {
-			n := 0
-			for i := range samples {
-				if (turns{vaults, self, window}).mine(audit.Sample{Epoch: 7, Index: uint32(i)}, c.elapsed, quiet) {
-					taken[i] = true
-					n++
-				}
+			mine := turns{vaults, self, window}.take(draw(), c.elapsed, quiet)
+			for _, task := range mine {
+				taken[task.Index] = true
 			}
-			most = max(most, n)
+			most = max(most, len(mine))
 		}
 		if left := samples - len(taken); most > c.most || left != c.left {
 			t.Errorf("%s: one vault took %d, and %d were left", c.name, most, left)
@@ -48,7 +52,25 @@ func TestWhoseTurnItIs(t *testing.T) {
 func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
 	second := turns{[]string{"slow", "second"}, "second", 9 * time.Second}
 	never := func(string) bool { return false }
-	if second.mine(audit.Sample{}, 2*time.Second, never) || !second.mine(audit.Sample{}, 3*time.Second, never) {
+	one := []*task{{}}
+	if len(second.take(one, 2*time.Second, never)) != 0 || len(second.take(one, 3*time.Second, never)) != 1 {
 		t.Error("the second in line should start when a third of the time is gone")
+	}
+}
+
+// On a starved machine a look comes late, and finds every vault quiet. Each then takes every sample.
+func TestVaultsThatTakeEachOtherForQuietDoNotRepeatEachOthersWork(t *testing.T) {
+	begun := map[uint32]bool{}
+	for _, self := range vaults {
+		mine := turns{vaults, self, window}.take(draw(), window, func(string) bool { return true })
+		if len(mine) != samples {
+			t.Fatalf("vault %s would leave %d samples to the others", self, samples-len(mine))
+		}
+		for _, task := range mine[:samples/len(vaults)] {
+			begun[task.Index] = true
+		}
+	}
+	if len(begun) != samples {
+		t.Errorf("the vaults' first %d openings are of only %d samples", samples, len(begun))
 	}
 }
