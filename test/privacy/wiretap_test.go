@@ -56,7 +56,7 @@ func newWiretap(t *testing.T, c *clustertest.Cluster, names ...string) *wiretap 
 		_, port, _ := net.SplitHostPort(self.Node().Addr)
 		behind := net.JoinHostPort("127.0.0.2", port)
 		c.RestartWith(name, "--listen="+behind)
-		l := must(tls.Listen("tcp", self.Node().Addr, overHTTP2(self.TLS(""))))
+		l := must(tls.Listen("tcp", self.Node().Addr, anyProtocol(self.TLS(""))))
 		t.Cleanup(func() { l.Close() })
 		go func() {
 			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -68,9 +68,13 @@ func newWiretap(t *testing.T, c *clustertest.Cluster, names ...string) *wiretap 
 	return w
 }
 
-func overHTTP2(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{"h2"}
-	return config
+// anyProtocol makes a listener speak whatever its caller asks for: gRPC, or a pipe.
+func anyProtocol(config *tls.Config) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		agreeing := config.Clone()
+		agreeing.NextProtos = hello.SupportedProtos
+		return agreeing, nil
+	}}
 }
 
 func (w *wiretap) relay(in *tls.Conn, callee *node.Self, addr string) {
@@ -79,7 +83,9 @@ func (w *wiretap) relay(in *tls.Conn, callee *node.Self, addr string) {
 		return
 	}
 	caller := must(callee.Peer(in.ConnectionState())).Name
-	out, err := tls.Dial("tcp", addr, overHTTP2(w.selves[caller].TLS(callee.Name)))
+	config := w.selves[caller].TLS(callee.Name)
+	config.NextProtos = []string{in.ConnectionState().NegotiatedProtocol}
+	out, err := tls.Dial("tcp", addr, config)
 	if err != nil {
 		return
 	}
