@@ -28,12 +28,14 @@ A second reading took the vaults, retention, the tap, the gateway, the link, the
 |---|---|---|
 | **A disk that gave I/O errors for a while lost its files for good.** A read or a scrub indexed each as empty, and an empty file is pruned. Vaults that share storage would all do so at once. | No test disk failed a read and then recovered. | Repair replaces what cannot be read, but the file is kept until it is dead, and taken back if it reads again. |
 | **Vaults retired one at a time, waiting for repair each time, lost confirmed exchanges.** The vault that should take a stripe over had long since passed it in its peers' inventories, and reported no backlog. | Vaults were only ever added. | Repair begins again when the ring changes. |
+| **Vaults started on the folders of an earlier accord could not open new exchanges.** Lanes are numbered from 1 again, so old and new shards had the same names. The runbook's last resort is a new accord. | Every test starts with new folders. | A vault marks its folder, and refuses another accord's. |
+| **A gateway whose key came from another `operator.key` served what no vault could open.** Nothing showed it until every one of its samples had been missed. | Tests make all keys at once. | A vault greets with its key's fingerprint, and the gateway refuses requests. |
 | An inventory stepped over a file that it could not read, so the peer never heard of those shards from it. | As for the first. | It fails, and is asked again. |
 | A write waited for ever, and held up its link, if three of its vaults were retired at once. | Writes time out in the vaults' queues, and it was in none. | It fails. |
 | The client of an over-age exchange was told `unavailable`, and never `over_age`. | The test asked only for an error. | It is told the ending that is recorded. |
 
 It found nothing wrong in the order of retaining, committing and releasing, in the limits that decide pruning, or in the parsing of requests.
-Again the faults lay in what an error is taken to mean, and in a change that no test had made.
+Again the faults lay in what an error is taken to mean, and in changes and mistakes that no test had made.
 
 ## Names
 

@@ -70,7 +70,9 @@ type Ack struct {
 	// How many shards of this stream are on disk, counted from its start.
 	Synced uint64 `protobuf:"varint,1,opt,name=synced,proto3" json:"synced,omitempty"`
 	// The vault still stores, but no new request should be admitted on its account.
-	NearlyFull    bool `protobuf:"varint,2,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	NearlyFull bool `protobuf:"varint,2,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// In the first Ack: the fingerprint of the key with which the vault would open what it is sent.
+	Key           uint64 `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +119,13 @@ func (x *Ack) GetNearlyFull() bool {
 		return x.NearlyFull
 	}
 	return false
+}
+
+func (x *Ack) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -597,11 +606,12 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\n" +
 	"\x19proto/vaultpb/vault.proto\x12\x05vault\" \n" +
 	"\x06Shards\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\fR\x06shards\">\n" +
+	"\x06shards\x18\x01 \x03(\fR\x06shards\"P\n" +
 	"\x03Ack\x12\x16\n" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
-	"nearlyFull\";\n" +
+	"nearlyFull\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\x06R\x03key\";\n" +
 	"\vReadRequest\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\fR\x05track\x12\x16\n" +
 	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"H\n" +

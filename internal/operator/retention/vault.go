@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -22,6 +23,8 @@ const (
 	// redial is the wait before a new stream to a vault that ended the last one.
 	redial = 50 * time.Millisecond
 )
+
+var errOtherKey = errors.New("it has another retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key")
 
 type health int32
 
@@ -129,10 +132,13 @@ func (v *vault) expire(now int64) {
 }
 
 func (v *vault) run() {
-	for v.ctx.Err() == nil {
-		err := v.stream()
+	for err := error(nil); v.ctx.Err() == nil; {
+		before := err
+		err = v.stream()
 		if health(v.health.Swap(int32(absent))) != absent && v.ctx.Err() == nil {
 			v.client.self.Log.Warn("a vault stopped storing", "vault", v.name, "reason", err)
+		} else if err == errOtherKey && before != errOtherKey {
+			v.client.self.Log.Error("a vault cannot be used", "vault", v.name, "reason", err)
 		}
 		v.client.reviewHealth()
 
@@ -160,7 +166,10 @@ func (v *vault) stream() error {
 	pipe, err := v.client.self.Pipe(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
 	for ack := new(vaultpb.Ack); err == nil; {
 		before := ack.Synced
-		if err = pipe.RecvMsg(ack); err == nil {
+		err = pipe.RecvMsg(ack)
+		if err == nil && ack.Key != 0 && ack.Key != shard.Fingerprint(v.client.self.Secrets.Retention[:]) {
+			return errOtherKey
+		} else if err == nil {
 			err = v.acknowledged(pipe, ack.Synced-before, ack.NearlyFull)
 		}
 	}

@@ -74,6 +74,11 @@ func NewCoder(key []byte, segment Segment) *Coder {
 	return &Coder{aead: must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(derived))))}
 }
 
+// Fingerprint tells retention keys apart, and gives nothing of one away.
+func Fingerprint(key []byte) uint64 {
+	return binary.BigEndian.Uint64(must(hkdf.Key(sha256.New, key, nil, "tapseal retention fingerprint", 8)))
+}
+
 // must is for calls that fail only on sizes that are constant here.
 func must[T any](v T, err error) T {
 	if err != nil {

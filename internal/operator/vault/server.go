@@ -47,6 +47,9 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 			fail(errFull)
 		}
 		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: room == nearlyFull}
+		if last == nil {
+			ack.Key = shard.Fingerprint(s.self.Secrets.Retention[:])
+		}
 		if ctx.Err() == nil && (last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull) {
 			if err := stream.Send(ack); err != nil {
 				fail(err)

@@ -18,8 +18,11 @@ package vault
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,11 +60,30 @@ type Vault struct {
 // Folder returns where in a node's data folder a vault keeps its shards.
 func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
 
+// claim marks a data folder as the accord's, by the name of an empty file, unless it is another's.
+// Each accord numbers its lanes from 1, so another's shards would be mixed with these, and have them pruned.
+func claim(dataDir string, a *audit.Accord) error {
+	const prefix = "accord-"
+	mark := prefix + a.ID().String()
+	entries, _ := os.ReadDir(dataDir) // the store says what is wrong with the folder
+	for _, e := range entries {
+		if id, ok := strings.CutPrefix(e.Name(), prefix); ok && len(e.Name()) == len(mark) && e.Name() != mark {
+			return fmt.Errorf("%s belongs to another accord, %s: check the data folder, or empty it", dataDir, id)
+		}
+	}
+	_ = os.MkdirAll(dataDir, 0o700)
+	_ = os.WriteFile(filepath.Join(dataDir, mark), nil, 0o600) // a full disk must still give its shards
+	return nil
+}
+
 // Open opens the node's store, which may be missing, old or damaged. If capacity
 // is not 0, the vault uses no more than about that many bytes.
 func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
+	}
+	if err := claim(self.Dir, self.Accord()); err != nil {
+		return nil, err
 	}
 	s, err := store.Open(Folder(self.Dir))
 	if err != nil {
