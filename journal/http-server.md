@@ -40,7 +40,7 @@ It borrows a buffer only once there are bytes. That took a stream from 33 KB to 
 | | µs a request | µs a paced release |
 |---|---|---|
 | A goroutine for each release | 142 | 14.2 |
-| **A queue, with one writer for every 16 waiting** | 130 | 12.8 |
+| **A queue, with one writer for every 16 waiting** ([since changed](paced-streams.md)) | 130 | 12.8 |
 | The backend's own goroutine, without blocking | 122 | 11.0 |
 
 Writing in place is the cheapest, and we did not take it. A link has one releasing goroutine, so at 11 µs a write it would stop at 90,000 releases

@@ -93,7 +93,7 @@ type generator struct {
 	verifier *openai.Verifier // nil for a bare server
 
 	ctx     context.Context
-	stopped func() time.Time // when ctx ended; to be called only after that
+	stopped func() time.Time // when the run was interrupted; to be called only once ctx has ended
 	pending sync.WaitGroup   // arrivals handed out
 	clients sync.WaitGroup
 

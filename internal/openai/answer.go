@@ -19,7 +19,7 @@ type Answer struct {
 	Cut     string // the code of the error event that ended a stream
 
 	// Nearly every chunk of a stream differs from the one before only in its text. Once one has
-	// been read in full, the rest are known by what surrounds theirs, at a tenth of the cost.
+	// been read in full, the rest are known by what surrounds theirs, which is far cheaper.
 	opening []byte // of the last chunk, up to its text, if it was such a one
 }
 

@@ -7,7 +7,7 @@
 // cannot send anything else out. No client can make a backend wait, or make
 // the server's memory grow without bound.
 //
-// The usual cleartext request takes a short path of our own (conn.go, reply.go).
+// The usual cleartext request takes a short path of our own (conn.go, reply.go, writers.go).
 // Everything else, TLS and HTTP/2 included, is served by net/http (handler.go).
 package openai
 

@@ -20,7 +20,8 @@ type commit struct {
 	index, end uint64       // of its records in the lane; the first is the frame's
 	frame      link.Frame   // with no pieces, for a connection's end
 	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
-	metadata   []audit.Hash // one for each piece
+	digests    []audit.Hash // one for each piece
+	metadata   []audit.Hash // likewise
 	hashes     []audit.Hash // the tree's memory
 	tree       audit.Tree
 }
@@ -32,7 +33,10 @@ var commits = sync.Pool{New: func() any { return new(commit) }}
 func (m *commit) recycle() {
 	clear(m.frame.Pieces)
 	clear(m.exchanges)
-	*m = commit{frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0], metadata: m.metadata[:0], hashes: m.hashes[:0]}
+	*m = commit{
+		frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
+		digests: m.digests[:0], metadata: m.metadata[:0], hashes: m.hashes[:0],
+	}
 	commits.Put(m)
 }
 
@@ -53,18 +57,13 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	for i, x := range m.exchanges {
 		x.transcript.Add(&f.Pieces[i])
 	}
-	type ended struct {
-		piece  int
-		digest audit.Hash
-	}
-	var endings []ended
 	var size uint32
 	m.hashes = slices.Grow(m.hashes, 2*len(f.Pieces)+16) // and the nodes above them
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
 		text, metadata := x.transcript.Hashes()
 		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
-		m.metadata, m.hashes = append(m.metadata, metadata), append(m.hashes, leaf.Hash())
+		m.digests, m.metadata, m.hashes = append(m.digests, leaf.Digest), append(m.metadata, metadata), append(m.hashes, leaf.Hash())
 		size += leaf.Size
 		x.size += leaf.Size
 		x.tokensLeft -= p.Steps.Len()
@@ -72,20 +71,17 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			x.first = f.Number
 			c.shift.answered(x.admitted)
 		}
-		if p.Ending != audit.Open {
-			endings = append(endings, ended{i, leaf.Digest})
-		}
 	}
 	m.tree = audit.NewTree(m.hashes)
 
-	records := make([]audit.Record, 1, 1+len(endings))
-	records[0] = audit.Record{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces)), Size: size, Digest: m.tree.Root()}
+	records := []audit.Record{{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces)), Size: size, Digest: m.tree.Root()}}
 	c.shift.mu.Lock()
 	defer c.shift.mu.Unlock()
-	for _, e := range endings {
-		p := &f.Pieces[e.piece]
-		r := c.end(m.exchanges[e.piece], p.Ending, e.digest)
-		records, p.Ending = append(records, r), r.Ending // the client, too, is told why the tap cancelled
+	for i, x := range m.exchanges {
+		if p := &f.Pieces[i]; p.Ending != audit.Open {
+			r := c.end(x, p.Ending, m.digests[i])
+			records, p.Ending = append(records, r), r.Ending // the client, too, is told why the tap cancelled
+		}
 	}
 	m.index, m.end = c.shift.append(records)
 	return m, nil

@@ -50,6 +50,13 @@ type exchange struct {
 	cancelled bool
 }
 
+// stop cancels the exchange, now or once the engine has it. The caller holds conn.mu.
+func (e *exchange) stop() {
+	if e.cancelled = true; e.cancel != nil {
+		e.cancel()
+	}
+}
+
 type frame struct {
 	data      []byte
 	cut, sent time.Time // to the vaults
@@ -137,9 +144,7 @@ func (c *conn) cancel(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if e := c.open[number]; e != nil {
-		if e.cancelled = true; e.cancel != nil {
-			e.cancel()
-		}
+		e.stop()
 	}
 }
 
@@ -247,9 +252,7 @@ func (c *conn) close() {
 	defer c.mu.Unlock()
 	c.closed = true
 	for _, e := range c.open {
-		if e.cancelled = true; e.cancel != nil {
-			e.cancel()
-		}
+		e.stop()
 	}
 	for {
 		select {
