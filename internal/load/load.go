@@ -73,7 +73,7 @@ func Links(a *audit.Accord) (links []string) {
 func (c *Config) Threads() int {
 	cost := 200 * time.Microsecond // for a request
 	if c.Pace > 0 {
-		cost += AnswerMean * 12 * time.Microsecond
+		cost += AnswerMean * 16 * time.Microsecond
 	}
 	if c.EveryRelease || c.History != nil || c.Long > 0 {
 		cost *= 2
