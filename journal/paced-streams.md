@@ -56,7 +56,7 @@ knows a chunk that differs from the last only in its text by comparing them, whi
   threads fell behind: the median longest gap rose from 70-81 ms to 84-134. It never got beyond a sketch.
 - **Writing with a raw `sendto`**, unseen by the scheduler: perhaps 4% of the tap's time in the kernel, for the price of `unsafe`.
 - **Asking for huge pages** from inside the process. With thousands of cold streams, most of the time in user space is cache and TLB misses, and in two runs each, huge pages saved the
-  tap a quarter of it, and the gateway and the generator a little less. They gained nothing unpaced, and doubled the vaults' time in the kernel. So that is left to whoever sets up a tap's host:
+  tap a quarter of it, and the gateway and the generator a little less. They gained nothing unpaced, and nearly doubled the vaults' time in the kernel. So that is left to whoever sets up a tap's host:
   `always` in `/sys/kernel/mm/transparent_hugepage/enabled`.
 
 ## The generator flattered us
