@@ -50,6 +50,7 @@ type Writer struct {
 	framesMu    sync.Mutex
 	frames      *segment
 	frameLimits limits
+	framed      uint64 // above every exchange number in a frame so far
 	open        map[uint64]*exchange
 	encoder     frameEncoder
 	saved       []byte
@@ -93,7 +94,7 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 		return nil
 	}
 	w.used.Store(w.client.now.Load())
-	if s := w.requests; s != nil && request.Number >= s.limit {
+	if s := w.requests; s != nil && (request.Number >= s.limit || !s.pending && s.over(w.client, 0)) {
 		w.endRequests()
 	}
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
@@ -173,6 +174,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return decided(errClosed)
 	}
 	w.used.Store(w.client.now.Load())
+	streams := len(w.open) // those that arrive now would cost a new segment nothing
 	w.admitArrived()
 	if !slices.ContainsFunc(f.Pieces, w.hasOutput) {
 		for i := range f.Pieces {
@@ -184,7 +186,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	defer w.hash(f) // after the shards have left: only a later segment needs it
 	defer w.client.together()()
 	bound := w.bound.Load()
-	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.over(w.client, sizePerStream*len(w.open))) {
+	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.over(w.client, sizePerStream*streams)) {
 		w.endFrames()
 	}
 	start := f.Number
@@ -267,6 +269,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}
 			from = nil
 		}
 		w.encoder.add(p, from)
+		w.framed = max(w.framed, p.Exchange+1)
 		x.at = origin{Kind: shard.Frames, Block: f.Number}
 		if p.Ending == audit.Open {
 			w.unhashed = append(w.unhashed, x)
@@ -300,7 +303,7 @@ func (w *Writer) hash(f *link.Frame) {
 }
 
 func (w *Writer) endFrames() {
-	w.frames.end(w.bound.Load())
+	w.frames.end(w.framed)
 	w.frames = nil
 }
 

@@ -3,6 +3,7 @@ package vault_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/link"
@@ -125,4 +126,24 @@ func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
 	}
 	ring.Settled(closing)
 	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.Puzzled(0) })
+}
+
+// A probe comes some time after a burst, and is open at the cut. It must share no segment with the burst, nor raise one's limit.
+func TestALateRequestDoesNotKeepTheFilesBeforeIt(t *testing.T) {
+	t.Parallel()
+	const epoch = 2 * time.Second
+	ring := vaulttest.Start(t, 3, func(terms *audit.Terms) { terms.Policy.Epoch.Duration = epoch })
+	l := ring.Link(ring.Client(), 1)
+	filler(t, l, 3)
+	large, _ := l.Ask(noise(200_000)) // which fills the file
+	confirm(t, l.Send(l.Piece(large, "done", audit.Stop)))
+	time.Sleep(epoch / 3) // for segments to grow old, and not for the writer to find itself idle
+	probe, _ := l.Ask([]byte("anyone there?"))
+	confirm(t, l.Send(l.Piece(probe, "Yes", audit.Open)))
+	cut, _ := l.Cut()
+	ring.Settled(cut)
+	awaitBelow(t, ring, 100_000)
+
+	confirm(t, l.Send(l.Piece(probe, ", still here", audit.Stop)))
+	mustOpen(t, ring, l.Draws)
 }
