@@ -7,6 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
@@ -88,7 +89,7 @@ func (c *conn) send(ctx context.Context) error {
 		if err := c.stream.SendMsg(&linkpb.Message{Data: data}); err != nil {
 			return err
 		}
-		time.Sleep(orderGap)
+		nap.For(orderGap)
 		select {
 		case <-c.ordered:
 		case <-ctx.Done():

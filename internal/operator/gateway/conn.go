@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
@@ -214,7 +215,7 @@ func (c *conn) cut(ctx context.Context) {
 				return
 			}
 		}
-		time.Sleep(time.Until(c.rounds.after(start)))
+		nap.For(time.Until(c.rounds.after(start)))
 	}
 }
 

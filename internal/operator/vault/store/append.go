@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -21,6 +22,10 @@ const (
 	// gather is how long an append waits for the rest of its round, when several gateways are busy.
 	gather = time.Millisecond
 )
+
+// zeros are written ahead of a busy file's shards. A sync that only overwrites has no size or
+// blocks to record, and so waits for the disk twice, not four times.
+var zeros [512 << 10]byte
 
 // appendRequest with a nil done only asks that the active file be finished.
 type appendRequest struct {
@@ -81,7 +86,7 @@ func (s *Store) commit() {
 	var company bool
 	for first := range s.appends {
 		if company && len(s.appends) == 0 {
-			time.Sleep(gather)
+			nap.For(gather)
 		}
 		group, buf, out.sizes = append(group[:0], first), buf[:0], out.sizes[:0]
 		for i := 0; i < len(group); i++ {
@@ -111,6 +116,8 @@ type output struct {
 	*Store
 	handle *os.File
 	size   int64
+	length int64 // of the file, with its zeros
+	limit  int64 // the size at which it is full
 	full   bool
 	rooted bool // the folder's own name is durable
 
@@ -140,6 +147,7 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 	}
 	_, err := o.handle.WriteAt(buf, o.size)
 	if err == nil {
+		o.extend(o.size + int64(len(buf)))
 		err = syncData(o.handle)
 	}
 	if err != nil {
@@ -161,8 +169,17 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 	f.size, f.shards = o.size, f.index.shards
 	o.bytes += int64(len(buf))
 	o.syncs++
-	o.full = f.size >= min(max(o.bytes/8, minFileSize), maxFileSize) || f.shards >= maxFileShards
+	o.limit = min(max(o.bytes/8, minFileSize), maxFileSize)
+	o.full = f.size >= o.limit || f.shards >= maxFileShards
 	return nil
+}
+
+// extend writes more zeros once the shards have passed the last. If that fails, syncs are only slower.
+func (o *output) extend(end int64) {
+	if ahead := min(int64(len(zeros)), end/2, o.limit-end); end > o.length && end > minFileSize && ahead > 0 {
+		_, _ = o.handle.WriteAt(zeros[:ahead], end)
+		o.length = end + ahead
+	}
 }
 
 // create starts a file, and makes its name durable before anything in it is acknowledged.
@@ -187,7 +204,7 @@ func (o *output) create() error {
 	if err != nil {
 		return errors.Join(err, handle.Close(), os.Remove(handle.Name()))
 	}
-	o.handle, o.size, o.rooted = handle, 0, true
+	o.handle, o.size, o.length, o.rooted = handle, 0, 0, true
 
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -199,6 +216,9 @@ func (o *output) finish() {
 	o.abridger = shard.Abridger{} // no shard leans on another file, or on a write that failed
 	if o.handle == nil {
 		return
+	}
+	if o.length > o.size {
+		_ = o.handle.Truncate(o.size) // zeros that stay do no harm
 	}
 	_ = o.handle.Close() // all that was acknowledged is synced
 	o.handle, o.full = nil, false

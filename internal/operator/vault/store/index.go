@@ -19,10 +19,17 @@ import (
 type index struct {
 	size     int64 // where its last shard ends
 	shards   int   // end marks included
-	holes    int64 // bytes before that end that a scan had to step over
+	holes    int64 // bytes before that end that a scan had to step over, but for a torn end
 	sections map[sectionName]*section
 	saved    bool // the holdings are on disk, and not in memory
 }
+
+// A last write that is torn, or under way, leaves holes among the zeros that it should have
+// replaced: within tornEnd of the file's end, and with more zeros in a row than any shard has.
+const (
+	tornEnd   = maxGroup + 3*int64(len(zeros))
+	unwritten = 16
+)
 
 // sectionBlocks is the range of starts that a section covers.
 const sectionBlocks = 1 << 10
@@ -97,7 +104,9 @@ func scan(b []byte) *index {
 	for at := 0; at < len(b); {
 		s, size, err := file.Parse(b[at:])
 		if err == nil {
-			x.holes += int64(at) - x.size
+			if hole := b[x.size:at]; int64(len(b))-x.size > tornEnd || !bytes.Contains(hole, zeros[:unwritten]) {
+				x.holes += int64(len(hole))
+			}
 			x.add(&s, int64(at), size)
 		}
 		at += max(size, 1)

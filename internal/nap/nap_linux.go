@@ -1,0 +1,38 @@
+package nap
+
+import (
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An alarm is a kernel timer that the runtime waits for as it does for a socket.
+type alarm struct {
+	fd    int
+	file  *os.File // closes fd once the pool has let go of it
+	count [8]byte
+}
+
+var alarms sync.Pool
+
+// onTime sleeps for d, or reports that it cannot.
+func onTime(d time.Duration) bool {
+	a, _ := alarms.Get().(*alarm)
+	if a == nil {
+		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+		if err != nil {
+			return false
+		}
+		a = &alarm{fd: fd, file: os.NewFile(uintptr(fd), "alarm")}
+	}
+	err := unix.TimerfdSettime(a.fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil)
+	if err == nil {
+		_, err = a.file.Read(a.count[:])
+	}
+	if err == nil {
+		alarms.Put(a)
+	}
+	return err == nil
+}

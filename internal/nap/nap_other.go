@@ -1,0 +1,7 @@
+//go:build !linux
+
+package nap
+
+import "time"
+
+func onTime(time.Duration) bool { return false }
