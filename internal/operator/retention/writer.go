@@ -193,12 +193,13 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	if w.frames != nil {
 		start = w.frames.header.Segment.Start
 	}
-	requests, err := w.encode(f, start)
+	requestBlocks, err := w.encode(f, start)
 	if err != nil {
 		conf := w.order.add()
 		conf.settle(err)
 		return conf
 	}
+	conf, requests := w.follow(requestBlocks)
 	if w.frames == nil {
 		w.frames = w.client.begin(w.segment(shard.Frames, start), w.frameLimits.next(bound))
 	}
@@ -209,7 +210,6 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		w.frames.field(column)
 	}
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
-	conf := w.order.add()
 	w.frames.cut(conf)
 	for _, queued := range requests {
 		<-queued
@@ -236,25 +236,23 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 }
 
 // encode fills the columns with a frame of the segment that begins at start, and
-// sees to it that the requests it refers to are confirmed before it. It returns
-// what to wait on until their blocks are queued.
-func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}, err error) {
+// returns how many blocks of requests it needs.
+func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	accord := w.client.self.Accord()
-	var requestBlocks uint64
 	w.encoder.reset()
 	for i := range f.Pieces {
 		p := &f.Pieces[i]
 		x := w.open[p.Exchange]
 		if x == nil {
-			return nil, errors.New("a frame has a piece of an exchange that is not open")
+			return 0, errors.New("a frame has a piece of an exchange that is not open")
 		}
 		if err := p.Check(); err != nil {
-			return nil, err
+			return 0, err
 		}
 		if !w.hasOutput(*p) {
 			x.at = origin{} // it is never opened, so its leaf can do with its transcript
 		} else if x.at.Kind == shard.Frames && x.at.Block == 0 {
-			return nil, errors.New("a frame has output for a request that was not retained")
+			return 0, errors.New("a frame has output for a request that was not retained")
 		}
 		from := &x.at
 		switch {
@@ -278,7 +276,13 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}
 		}
 	}
 	w.encoder.endRun()
+	return requestBlocks, nil
+}
 
+// follow gives a frame its place in the order, after that many blocks of requests, and returns what to
+// wait on until all blocks before it are queued. These are one step: a block that came between
+// them would miss the frame's flush, and hold up its confirmation for a whole round.
+func (w *Writer) follow(requestBlocks uint64) (conf *Confirmation, requests []<-chan struct{}) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if requestBlocks > w.requestBlock {
@@ -287,7 +291,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requests []<-chan struct{}
 		}
 	}
 	requests, w.compressing = w.compressing, nil
-	return requests, nil
+	return w.order.add(), requests
 }
 
 // hash adds the pieces that were just encoded to their transcripts.
