@@ -22,6 +22,7 @@ func TestASearchEndsJustBelowTheHighestRate(t *testing.T) {
 }
 
 func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
+	t.Parallel()
 	for _, cheats := range [][]string{nil, {"--cheat=other-model"}} {
 		var report strings.Builder
 		flags := append([]string{"--taps=1", "--epoch=2s", "--samples=10", "--deadline=1m"}, cheats...)
@@ -39,6 +40,7 @@ func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
 }
 
 func TestAnInterruptedTrialMeasuresStreamsThatAreStillOpen(t *testing.T) {
+	t.Parallel()
 	c, err := Setup{Binary: clustertest.Binary(t)}.Start(t.Context(), "--taps=1", "--bare", "--pace=2")
 	if err != nil {
 		t.Fatal(err)

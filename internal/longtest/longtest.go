@@ -5,10 +5,14 @@ package longtest
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -25,12 +29,36 @@ func Only(t testing.TB) {
 	}
 }
 
+// Variant skips a test that a small machine can bear, but whose promise other tests protect too.
+// It runs among the long tests, and with TAPSEAL_VARIANTS=1, which CI sets on every machine.
+func Variant(t testing.TB) {
+	t.Helper()
+	if !On() && os.Getenv("TAPSEAL_VARIANTS") != "1" {
+		t.Skip("set TAPSEAL_VARIANTS=1")
+	}
+}
+
 // Pick returns short, or long if the long tests are wanted.
 func Pick[T any](short, long T) T {
 	if On() {
 		return long
 	}
 	return short
+}
+
+// Overlap lets at least six parallel tests run at once, where "go test" would allow one for each
+// core. It is for the TestMain of a package whose tests mostly wait for timers. The -parallel flag
+// overrides it, and the race detector leaves no processor time to spare.
+func Overlap() {
+	if !Race() && runtime.GOMAXPROCS(0) < 6 {
+		flag.Set("test.parallel", "6")
+	}
+}
+
+// Race reports whether the test was built with the race detector.
+func Race() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // WantCaught builds the package under test with one passage of a file made wrong, and runs its

@@ -72,6 +72,7 @@ func TestPostDoesNotWaitForAPeerThatIsNotReading(t *testing.T) {
 }
 
 func TestSendWaitsForAPeerThatIsNotReading(t *testing.T) {
+	t.Parallel()
 	c := nodetest.New(t, nil)
 	serving, stop := context.WithTimeout(t.Context(), 2*time.Second)
 	defer stop()
@@ -159,6 +160,7 @@ func relay(l net.Listener, to string, shut *atomic.Bool) {
 }
 
 func TestBothEndsGiveUpASilentPeerButNotAnIdleOne(t *testing.T) {
+	t.Parallel()
 	c, ended := nodetest.New(t, nil), make(chan error, 2)
 	server := c.Self("vault-0")
 	l, err := net.Listen("tcp", server.Node().Addr)

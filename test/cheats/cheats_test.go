@@ -62,7 +62,11 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 			continue
 		}
 		t.Run(string(kind), func(t *testing.T) {
-			if kind != cheat.Refit && kind != cheat.Late { // test/e2e has two more, and package cheat replays each in one process
+			switch kind { // test/e2e catches two more, and package cheat replays each in one process
+			case cheat.Late:
+			case cheat.Refit:
+				longtest.Variant(t)
+			default:
 				longtest.Only(t)
 			}
 			t.Parallel()
@@ -103,6 +107,7 @@ func wantLateOpeningsRefused(t *testing.T, c *clustertest.Cluster) {
 }
 
 func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
+	longtest.Variant(t) // test/checkers has a liar that does both
 	t.Parallel()
 	for name, flags := range map[string][]string{"match": nil, "mismatch": {"--cheat=other-model"}} {
 		t.Run(name, func(t *testing.T) {

@@ -179,6 +179,7 @@ func TestThroughputGrowsWithReplayers(t *testing.T) {
 }
 
 func TestReplayersMayBeLostAtAnyTime(t *testing.T) {
+	longtest.Variant(t) // package checker's own tests lose replayers too
 	t.Parallel()
 	c := start(t, "--replayers=2", "--samples=50")
 	stopLoad := c.StartLoad("--rate=20", "--model=small")

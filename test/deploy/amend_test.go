@@ -135,6 +135,7 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 // The accord declares other weights than the operator serves. The checkers come
 // to those answers only after an amendment has declared the real ones.
 func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
+	longtest.Variant(t) // the replica's rules are tested for this too
 	t.Parallel()
 	c := startAmendable(t, "--models=nano="+audit.Hash{1}.String(), "--policy=max_age=2s")
 	checkers := []string{"checker-0", "checker-1", "checker-2"}

@@ -33,6 +33,7 @@ func curl(t *testing.T, link string, stream bool, flags ...string) clustertest.A
 }
 
 func TestCurlWorks(t *testing.T) {
+	longtest.Variant(t) // the parties' deployment uses curl too, over TLS
 	t.Parallel()
 	c := clustertest.Start(t)
 	whole, streamed := curl(t, c.Links[0], false), curl(t, c.Links[0], true)

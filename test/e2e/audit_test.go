@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func TestAnHonestOperatorPasses(t *testing.T) {
@@ -53,6 +54,9 @@ func TestACheatingOperatorIsCaught(t *testing.T) {
 	t.Parallel()
 	for cheat, verdict := range map[string]string{"other-model": "mismatch", "withhold": "reveal-missed"} {
 		t.Run(cheat, func(t *testing.T) {
+			if cheat == "other-model" { // the demo catches it too
+				longtest.Variant(t)
+			}
 			t.Parallel()
 			c := clustertest.Start(t, "--cheat", cheat, "--deadline=3s")
 			for _, node := range c.Nodes("tap", "replica", "office", "checker", "replayer") {

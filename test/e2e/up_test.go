@@ -10,6 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 func wantGone(t *testing.T, nodes []cluster.Node) {
@@ -59,6 +60,7 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 }
 
 func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
+	longtest.Variant(t) // every Restart shows it for one node
 	t.Parallel()
 	c := clustertest.Start(t)
 	c.KillUp()

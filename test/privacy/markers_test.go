@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
@@ -208,6 +209,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 // An operator posts openings that hold a prompt and cannot be parsed, in the
 // hope that an error message will carry the prompt to the office as a reason.
 func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
+	longtest.Variant(t) // package checker tests this in one process
 	t.Parallel()
 	c := clustertest.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
 		"--node-flag=checker=--log-level=debug", "--node-flag=replica=--log-level=debug")

@@ -6,10 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // Unlike a disk that fills slowly, this one gives no warning: the kernel cuts a write short and fails it.
 func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
+	longtest.Variant(t) // a full vault is among the faults of TestAnyOneVaultCanFailUnderLoad
 	t.Parallel()
 	c := clustertest.Start(t)
 	c.Stop("office-0")

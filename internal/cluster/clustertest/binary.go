@@ -6,8 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -65,8 +63,7 @@ func noteSources() {
 
 // race reports whether nodes get the race detector: if the test has it, and the machine has room.
 func race() bool {
-	info, ok := debug.ReadBuildInfo()
-	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) && runtime.NumCPU() >= coresUnderRace
+	return longtest.Race() && runtime.NumCPU() >= coresUnderRace
 }
 
 // BinaryWith builds a tapseal command in which each path has the given text, and returns where it is.

@@ -10,28 +10,34 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/longtest"
 )
 
-// With an epoch every second, an idle cluster keeps about one core busy, or
-// three under the race detector. These leave room for its load.
+// With an epoch every second, a cluster keeps half a core busy when idle and about one under a
+// test's load, or three under the race detector. These leave room for the long tests' loads.
 const (
 	coresPerCluster = 4
 	coresUnderRace  = 12
 )
 
+// turns is how many tests may run clusters at once.
 func turns() int {
-	if race() {
-		return runtime.NumCPU() / coresUnderRace
+	cores := runtime.NumCPU()
+	switch {
+	case race():
+		return cores / coresUnderRace
+	case longtest.On():
+		return max(1, cores/coresPerCluster)
 	}
-	return max(1, runtime.NumCPU()/coresPerCluster)
+	return max(min(cores, 2), cores/coresPerCluster) // an ordinary test mostly waits for epochs
 }
 
 // holders records the top-level tests that have a turn.
 var holders sync.Map
 
-// takeTurn limits the tests that run clusters at once, across all packages, to
-// one for every few cores. A test's further clusters share its turn, so that
-// no test waits for itself.
+// takeTurn limits the tests that run clusters at once, across all packages.
+// A test's further clusters share its turn, so that no test waits for itself.
 func takeTurn(t testing.TB) {
 	for name := t.Name(); name != "."; name = filepath.Dir(name) {
 		if _, held := holders.Load(name); held {

@@ -82,6 +82,7 @@ func (h *history) step(ctx context.Context, m *Member, rng *rand.Rand) error {
 }
 
 func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
+	t.Parallel()
 	for _, n := range []int{3, 5} {
 		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
 			t.Parallel()
