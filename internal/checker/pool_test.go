@@ -163,3 +163,16 @@ func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
 		}
 	}
 }
+
+func TestAskingForASlotOverAPipeDoesNotCrashTheChecker(t *testing.T) {
+	b := newBench(t)
+	self := b.Self("checker-0")
+	go self.Serve(t.Context(), newPool(self).server())
+	pipe, err := b.Self("checker-0").Pipe(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := pipe.RecvMsg(new(checkerpb.Job)); status.Code(err) != codes.Unimplemented {
+		t.Fatal(err)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 )
@@ -129,6 +130,11 @@ func (p *Pipe) check(err error) error {
 
 // Context ends when the pipe does.
 func (p *Pipe) Context() context.Context { return p.ctx }
+
+// SendHeader fails, so a method that needs headers is served only by gRPC.
+func (p *Pipe) SendHeader(metadata.MD) error {
+	return status.Error(codes.Unimplemented, "a pipe has no headers")
+}
 
 // Post sends a message, and never waits for the peer. So the caller must limit what is unanswered.
 // If it fails, the pipe ends, and RecvMsg says why.
