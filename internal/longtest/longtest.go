@@ -46,12 +46,12 @@ func Pick[T any](short, long T) T {
 	return short
 }
 
-// Overlap lets at least six parallel tests run at once, where "go test" would allow one for each
+// Overlap lets at least four parallel tests run at once, where "go test" would allow one for each
 // core. It is for the TestMain of a package whose tests mostly wait for timers. The -parallel flag
 // overrides it, and the race detector leaves no processor time to spare.
 func Overlap() {
-	if !Race() && runtime.GOMAXPROCS(0) < 6 {
-		flag.Set("test.parallel", "6")
+	if !Race() && runtime.GOMAXPROCS(0) < 4 {
+		flag.Set("test.parallel", "4")
 	}
 }
 

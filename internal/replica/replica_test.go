@@ -18,7 +18,6 @@ import (
 )
 
 func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
-	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()

@@ -11,7 +11,6 @@ import (
 )
 
 func TestEveryVaultCanBeLostInTurn(t *testing.T) {
-	t.Parallel()
 	for name, vaults := range map[string]int{"each holds every stripe": 9, "stripes spread": 12, "some share no stripe": 18} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -45,7 +44,6 @@ func TestVaultsCanBeRetiredInTurn(t *testing.T) {
 
 // Each harm is followed by the loss of three other vaults, so that every block needs the harmed one.
 func TestAHarmedVaultMendsItself(t *testing.T) {
-	t.Parallel()
 	eachFile := func(t *testing.T, dir, pattern string, edit func([]byte) []byte) {
 		files, _ := filepath.Glob(filepath.Join(dir, pattern))
 		for _, file := range files {
