@@ -105,11 +105,22 @@ those flags. Exchanges include refusals, which are about 30%. The kinds of fault
 | 2cb410e | `--seed 11 --rate 200` | 7 | 181 | 86,360 | 3,217 | 0 |
 | 0dcfa36, with both fixes | `--seed 1 --replicas 3` | 16 | 448 | 96,223 | 8,564 | 0 |
 | 0dcfa36 | `--seed 22 --replicas 5 --cheat` | 16 | 467 | 101,716 | 8,998 | 0 |
+| 8869897 | `--seed 1 --replicas 3` | 60 | 1,519 | 347,802 | 30,848 | 0 |
+| 8869897 | `--seed 2 --replicas 5 --cheat` | 60 | 1,606 | 355,812 | 29,735 | 0 |
+| The first with amendments | `--seed 31 --amend --storm 6s` | 6 | 70 | 40,590 | 3,018 | 0 |
+| 107da14 | `--seed 41 --rate 3000` | 6 | 59 | 690,113 | 3,482 | 0 |
+| 0e4d4a5 | `--seed 51 --amend` | 10 | 260 | 60,627 | 5,032 | 0 |
+| 0e4d4a5 | `--seed 52 --replicas 5 --cheat --amend` | 10 | 261 | 61,451 | 5,251 | 0 |
 
-No whole hour has yet passed clean on code with both fixes. In the last two runs no replica lost a batch of files to a power loss,
-which had happened five times in 16 minutes of runs just before the fix.
+In the runs on 0dcfa36 no replica lost a batch of files to a power loss, which had happened five times in 16 minutes of runs just before the fix.
 
-Six more runs were stopped early, to move to a later commit or configuration, and so lack the final checks. With their 1,226 faults they had no violation.
+At `--rate 3000` the clients were short of processors, and sent about 2,000 a second. An earlier try at it was stopped after 46 faults and no violation,
+since other work left it a third of the 3,000. A first try with `--amend` was stopped by the file that began with another line than its version.
+
+In the run with seed 31 a tap was found dead at the end of a 42 s absence, with nothing on its standard error but its log. The soak then only counted such exits,
+and restarted the node. We did not find the cause; a stray signal from other work on the machine would fit. It is now a violation, with the exit status.
+
+Six more runs, before 8869897, were stopped early, to move to a later commit or configuration, and so lack the final checks. With their 1,226 faults they had no violation.
 
 ## What it does not show
 

@@ -64,7 +64,6 @@ func wantKept(t *testing.T, flags ...string) {
 }
 
 func TestPromisesHoldThroughOneStorm(t *testing.T) {
-	longtest.Variant(t) // of the soaks below; it alone takes two minutes of processor time
 	wantKept(t, "--seed=1", "--duration=1s", "--storm=12s")
 }
 
