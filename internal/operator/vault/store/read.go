@@ -47,18 +47,45 @@ type held struct {
 	file *file
 }
 
-// section returns what all files hold of a section.
+// section returns what all files hold of a section. The caller must change none of it.
 func (s *Store) section(name sectionName) (all []held) {
 	s.mu.Lock()
 	files := slices.Clone(s.holders[name])
 	s.mu.Unlock()
 	for _, f := range files {
-		found, _ := s.holdings(f, name, 0) // what cannot be read is not offered
+		s.mu.Lock()
+		in, saved := f.index.sections[name], f.index.saved
+		found, ok := s.recent.sections[in]
+		s.mu.Unlock()
+		if !ok {
+			found, _ = s.holdings(f, name, 0) // what cannot be read is not offered
+		}
+		if !ok && saved && len(found) > 0 {
+			s.mu.Lock()
+			s.recent.add(in, found)
+			s.mu.Unlock()
+		}
 		for _, h := range found {
 			all = append(all, held{h, f})
 		}
 	}
 	return all
+}
+
+// recent holds saved sections that were read lately. The samples of a small epoch ask for the same few
+// thousands of times. Those of a large one share none, so it is simply emptied when it is full.
+type recent struct {
+	sections map[*section][]*vaultpb.Holding
+	holdings int
+}
+
+const recentHoldings = 8192
+
+func (r *recent) add(in *section, holdings []*vaultpb.Holding) {
+	if r.sections == nil || r.holdings > recentHoldings {
+		*r = recent{sections: map[*section][]*vaultpb.Holding{}}
+	}
+	r.sections[in], r.holdings = holdings, r.holdings+len(holdings)
 }
 
 // Read yields, for each block, the encoded shards that the store has of the segment that holds

@@ -49,8 +49,9 @@ type Store struct {
 	mu      sync.Mutex
 	files   []*file                 // in order of number
 	holders map[sectionName][]*file // the files whose indexes have each section
-	active  *file                   // the one being written, or nil
-	next    uint64                  // the next file's number
+	recent  recent
+	active  *file  // the one being written, or nil
+	next    uint64 // the next file's number
 	bytes   int64
 	syncs   uint64
 	losses  uint64
