@@ -11,8 +11,8 @@ import (
 
 // timerSlack is how late the kernel may end a child's sleeps. Go's monitor thread polls every 20 µs
 // while its process makes system calls, and two dozen of them take three cores of a busy machine.
-// No timer of ours is finer than this anyway.
-const timerSlack = time.Millisecond
+// The threads that serve requests give the slack up again: see package nap.
+const timerSlack = 4 * time.Millisecond
 
 // startWithSlack must run on a locked thread, whose slack the child inherits.
 func startWithSlack(cmd *exec.Cmd) error {

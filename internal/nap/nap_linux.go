@@ -17,8 +17,16 @@ type alarm struct {
 
 var alarms sync.Pool
 
+// usualSlack is the kernel's default.
+const usualSlack = 50 * time.Microsecond
+
 // onTime sleeps for d, or reports that it cannot.
 func onTime(d time.Duration) bool {
+	// A node starts with much timer slack, which is meant for the runtime's monitor thread alone: on any
+	// other it also stretches the scheduler's pauses of microseconds. Only a thread itself may change
+	// its slack, and sooner or later every thread but the monitor passes here.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0)
+
 	a, _ := alarms.Get().(*alarm)
 	if a == nil {
 		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)

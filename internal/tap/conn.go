@@ -15,7 +15,7 @@ import (
 const (
 	// orderGap is the least time between messages to a gateway. A quiet link never
 	// notices it; a busy one would otherwise wake the gateway for every request.
-	orderGap = time.Millisecond
+	orderGap = 500 * time.Microsecond
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
