@@ -39,7 +39,7 @@ its process has been making system calls, and every wake-up of a halted virtual 
 
 Changing one thread needs privileges and a guess at which it is. Raw calls need `unsafe`, and hide sockets from the race detector. Slack for the whole
 process is one `prctl` that a child inherits, so `up` does that. The bare server goes without, since it was half a millisecond quicker so.
-Under systemd the same is `TimerSlackNSec=1ms`.
+Under systemd the same is `TimerSlackNSec`.
 
 ## 5. Twelve syncing processes on one disk
 
@@ -79,5 +79,4 @@ The machine saturates with five cores idle, and for a long time that looked like
 | `fallocate`, with `O_DIRECT` | A sync of 1.0 ms, not 1.3, in a microbenchmark; but every reveal and scrub would then read the disk. |
 | Vaults on one thread | Half a core less, but a reveal then holds up writes. |
 
-Not tried: plain TLS in place of gRPC on the three hot paths, compressing one frame on several cores, and profile-guided builds. We expect none to be
-worth more than a core, and 40,000 needs about ten.
+[pipes.md](pipes.md) goes on from here. It changed the slack of step 4, and found a way to have vaults overwrite.
