@@ -27,10 +27,10 @@ func turns() int {
 	switch {
 	case race():
 		return cores / coresUnderRace
-	case longtest.On():
+	case longtest.On() || longtest.Race(): // a small machine races the test, though not the nodes
 		return max(1, cores/coresPerCluster)
 	}
-	return max(min(cores, 2), cores/coresPerCluster) // an ordinary test mostly waits for epochs
+	return max(min(cores+1, 3), cores/coresPerCluster) // an ordinary test mostly waits for epochs
 }
 
 // holders records the top-level tests that have a turn.
