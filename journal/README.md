@@ -22,6 +22,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [batching](batching.md) | How long may a frame wait to fill? | As long as the vaults took over the last |
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |
+| [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |
 | **Surviving** | | |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others at every start; etcd's Raft, not its server |

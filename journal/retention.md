@@ -91,7 +91,7 @@ there, and paced it has six. Decoding every file of a ten-second run showed wher
 - **A gateway below 4 MB of text a second compresses harder**, with zstd's default level: 0.047 less for prompts. The next level would
   save only 0.01 more. A busy gateway still uses the fastest.
 - **Segments promise a limit 1,024 exchanges ahead**, not 32. The low promise ended a quiet link's segments early, and each new one saves every open stream's transcript.
-- **Indexes are compressed.**
+- **Indexes were compressed.** They no longer are, which [costs 0.007](full-vault.md#finding-a-segment).
 
 Counted nonces would save 0.02 when paced, which is not worth the risk of ever repeating one. The paced figure depends on the machine, which makes
 more and smaller frames the less busy it is: the two runs were at load averages of about 400 and 110. There is still a floor. A lone paced stream pays
@@ -111,7 +111,7 @@ and uses the first that suffice, so nobody records where a segment went.
 | 1 million | 188 MB | 13.8 s | 56 MB |
 | 10 million | 1,883 MB | 13.2 s | 74 MB |
 
-Memory is not quite constant: it holds about a hundred bytes for each track in each file, and a large store's files are 64 MiB. An opening does cost
+Memory is not quite constant: it holds a few hundred bytes for each track in each file, and a large store's files are 64 MiB. An opening does cost
 more the longer its stream lasted and the busier its link was, since it reads the link's frames over that time.
 
 ## Dropping
@@ -179,7 +179,7 @@ deadline is a chance for an outage to look like a refusal, and a permanent seal 
   and their wake-ups, about 300 µs for each sync in a vault. Fewer frames are the remedy.
 - **Recycled files.** With nine writers of 15 KB, a sync cost 168-179 µs of CPU on a growing file, 133-159 on a preallocated one and 67-76 on a reused one.
   Neither is used: space held in reserve is disk that does not fall, and an hour's epoch has nothing to reuse until it ends.
-- **Repair is slow.** It ran at 5 MB/s in the runs above, and on real machines, because a small vault rebuilt one segment at a time and each waits for peers and
-  then for a sync. It now works on six at once. With all nine vaults sharing three threads, that took it from 7.3-7.6 to 14.6-16.1 MB/s in three alternate runs; the
-  latency during repair was measured before. A vault should be small enough to refill in a fraction of an epoch, which at the full load means dozens of them.
+- **Repair was slow.** It ran at 5 MB/s in the runs above, and on real machines, because a small vault rebuilt one segment at a time and each waits for peers and
+  then for a sync. Six at once took it from 7.3-7.6 to 14.6-16.1 MB/s, with all nine vaults sharing three threads. It now fetches them in batches
+  ([full-vault.md](full-vault.md#repair)). A vault should be small enough to refill in a fraction of an epoch, which at the full load means dozens of them.
 - There is one retention key, with no rotation.

@@ -24,7 +24,7 @@ later carried three times the load at a quarter of the p99. There were more of t
 ## A draw is a burst
 
 With 1,000 samples every ten seconds on small machines, the p90 was 65 ms. Our first guess was the disk, and moving to another changed nothing. It was the audit itself: every vault opened its share flat out,
-and replicas and checkers followed. Vaults now spread a fresh draw over up to three seconds, unless the next one is waiting. With that and 200 samples, the p90 was 23 ms.
+and replicas and checkers followed. So vaults spread a fresh draw over three seconds, unless the next one is waiting. With that and 200 samples, the p90 was 23 ms.
 
 ## The reveal of a large epoch stalled serving
 
@@ -40,7 +40,7 @@ We reproduced it in two minutes, with 240,000 requests a second, an epoch of 100
 | Any number of loads at once | 231 ms | 111 ms | 6 s |
 | **One at a time** | **38 ms** | **23 ms** | 11 s |
 
-The second run still had one second at 392 ms, near its end, which we have not explained. The hour was not repeated, and its reveal will now take longer than 30 s. The better fix is for an opening to ask only the vaults that hold its segment.
+The second run still had one second at 392 ms, near its end, which we have not explained. The hour was not repeated, and its reveal will now take longer than 30 s. That stop-gap has since given way to indexes that are read in small sections ([full-vault.md](full-vault.md)).
 
 ## A writer that took distance for a queue
 
@@ -49,7 +49,7 @@ started before the delay was set, and remembered 1 ms for ever. That was the tes
 
 ## Repair was slow
 
-The replaced vault took 13 minutes to rebuild 17 minutes' worth of shards, one segment at a time. It now works on six ([retention.md](retention.md)).
+The replaced vault took 13 minutes to rebuild 17 minutes' worth of shards, one segment at a time. It now works in batches ([full-vault.md](full-vault.md#repair)).
 
 ## What we expected to break, and did not
 
