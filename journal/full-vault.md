@@ -12,7 +12,7 @@ At the Accord's load, each of 27 vaults ends an epoch with 19 million shards in 
 
 Twenty gigabytes did not fit, so there are two cases of about 4 GB. One has the hour's files and indexes, with shards of 200 bytes. The other has shards of the real size,
 for 11 minutes (`-hour 11m -hour.shard 1100`). The machine was a 32-core Xeon VM at 2.3 GHz, **busy with other work on the same cores and the same virtual disk**. Cores
-and durations repeat well. A p99 often shows only the neighbours, so the p90 is given too. Ranges are over two to five runs.
+and durations repeat well. A p99 often shows only the neighbours, so the p90 is given too. Ranges are over two to five runs. "Before" already loads one index at a time.
 
 | | Cores | The hour: p90 and p99 of appends, ms | Cores | Real shards: p90 and p99 |
 |---|---|---|---|---|
