@@ -51,6 +51,17 @@ and a checker can probe with a customer's requests. These remain.
 - **A receipt covers the request and the text**, not `id`, `created` or `usage`.
 - **The lane shares assume at most 512 taps.** Beyond that, two lanes each come to more than 1,024.
 
+## A second reading
+
+What came later, up to `9ef9749`, was read in the same way: the pipes and their three users, the vault's sectioned index, its zeros ahead and
+its pruning in steps, and the tap's reuse of commits. There were two faults. Pipes were not counted against a tap's ration
+(`TestATapsSeventeenthPipeEndsItsFirst`). And whoever held a checker's key could crash that checker, by asking for a replayer's slot over a pipe
+(`TestAskingForASlotOverAPipeDoesNotCrashTheChecker`).
+
+Eight fuzzers ran for 120 s each with two workers, on a busy machine, and none failed. At `b774482`: `FuzzReadMessage` (622,353 inputs),
+`FuzzChunksReadTheSameAloneAndInAStream` (222,863), `FuzzOpeningsFindingsAndAmendments` (1,510,619) and `FuzzFindings` (469,234).
+At `915911f`: `FuzzFiles` (490,791), `FuzzSegment` (416,966), `FuzzProbeResponse` (413,432) and `FuzzConnection` (33,555).
+
 ## Fuzzing
 
 Each of the 34 targets ran for 150 s with two workers, on a 32-core Xeon VM at 2.3 GHz that was very busy (load average 250 to 500):
