@@ -47,7 +47,7 @@ be reached without privileges, and those that the monitor starts inherit its sla
 **A race.** Ending busy segments sooner should have helped, and made p90 5 ms worse in every quiet trial. While a frame was being compressed, a newer block of requests could take a
 place before it in the order of confirmations, miss its flush, and hold it up for a round. Smaller segments only made that more frequent. A frame now takes its place first.
 
-| Each against its neighbours in one session | Rate | p50 / p99 |
+| Each against its neighbours, run in turn | Rate | p50 / p99 |
 |---|---|---|
 | gRPC | 20,000 | 17.8 / 35 |
 | Pipes | | 14.2 / 30 |
