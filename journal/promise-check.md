@@ -94,7 +94,7 @@ once every replica has restarted, one full disk out of five stops service until 
 ## Totals
 
 On a 32-core Xeon VM at 2.3 GHz, with a load average of 30 to 500 from other work. Each row is `go run ./test/promises/soak` with
-those flags. Exchanges include refusals, which are about 30%. The kinds of fault grew between commits, so a seed's draws differ between some rows.
+those flags. Exchanges include refusals, which are 10 to 30%. The kinds of fault grew between commits, so a seed's draws differ between some rows.
 
 | Commit | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
 |---|---|---|---|---|---|---|
@@ -111,20 +111,23 @@ those flags. Exchanges include refusals, which are about 30%. The kinds of fault
 | 107da14 | `--seed 41 --rate 3000` | 6 | 59 | 690,113 | 3,482 | 0 |
 | 0e4d4a5 | `--seed 51 --amend` | 10 | 260 | 60,627 | 5,032 | 0 |
 | 0e4d4a5 | `--seed 52 --replicas 5 --cheat --amend` | 10 | 261 | 61,451 | 5,251 | 0 |
+| cb126f4 | `--seed 53 --rate 1000 --amend` | 11 | 274 | 647,171 | 4,761 | 0 |
+| 9ef9749 | `--seed 103 --rate 3000` | 9 | 159 | 1,375,634 | 4,962 | 0 |
 
 In the runs on 0dcfa36 no replica lost a batch of files to a power loss, which had happened five times in 16 minutes of runs just before the fix.
 
-At `--rate 3000` the clients were short of processors, and sent about 2,000 a second. An earlier try at it was stopped after 46 faults and no violation,
+At `--rate 3000` the clients were short of processors, and sent about 2,000 a second on 107da14, and 2,550 on 9ef9749. An earlier try was stopped after 46 faults and no violation,
 since other work left it a third of the 3,000. A first try with `--amend` was stopped by the file that began with another line than its version.
 
 In the run with seed 31 a tap was found dead at the end of a 42 s absence, with nothing on its standard error but its log. The soak then only counted such exits,
-and restarted the node. We did not find the cause; a stray signal from other work on the machine would fit. It is now a violation, with the exit status.
+and restarted the node. Such an exit is now a violation, with its status. One short run has failed by that since, with a hangup: the shell that had started
+it in the background exited while a node was paused. That had also happened during the tap's absence, so it is the likely cause there too. Start a long soak with `setsid`.
 
 Six more runs, before 8869897, were stopped early, to move to a later commit or configuration, and so lack the final checks. With their 1,226 faults they had no violation.
 
 ## What it does not show
 
-- Its load is about 100 requests a second. A fault at full load is tested elsewhere, and only one at a time.
+- The hours ran at 100 requests a second, and thousands only for minutes. A fault at full load is tested elsewhere, and only one at a time.
 - ext4 forgives some missing syncs, since one file's sync commits every earlier rename and creation. The lanes' simulation has a harsher disk.
 - The second verifier replays nothing, so a match rests on the checkers. It does not check the evidence of concealment, for which no run gives grounds.
 - Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
