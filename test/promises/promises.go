@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -39,7 +40,7 @@ type Config struct {
 	Withhold bool     // the vaults withhold some openings, so that deadlines pass among the faults
 	Amend    bool     // some rounds begin with an amendment, which takes effect among their faults
 	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
-	FailFast bool     // stop at the first violation
+	Until    []string // stop at the first violation of one of these promises
 	Out      io.Writer
 }
 
@@ -130,12 +131,14 @@ func start(c Config, stop func()) (*run, error) {
 	if c.Withhold {
 		flags = append(flags, "--cheat=withhold=0.03")
 	}
-	if !c.FailFast {
-		stop = func() {}
+	violated := func(promise string) {
+		if slices.Contains(c.Until, promise) {
+			stop()
+		}
 	}
 	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}}
 	var err error
-	if r.record, err = newRecord(c.Dir, c.Out, stop); err != nil {
+	if r.record, err = newRecord(c.Dir, c.Out, violated); err != nil {
 		return nil, err
 	}
 	if r.rig, err = rig.New(c.Dir, c.Binary, names, flags); err != nil {

@@ -127,7 +127,7 @@ func TestEveryPlantedBugIsCaught(t *testing.T) {
 		t.Parallel()
 		turns <- struct{}{}
 		defer func() { <-turns }()
-		out, exit := soak(t, append(field("Run"), "--bug", patch, "--fail-fast", "--duration=10m")...)
+		out, exit := soak(t, append(field("Run"), "--bug", patch, "--until", strings.Join(field("Breaks"), ","), "--duration=10m")...)
 		if breaks := strings.Join(field("Breaks"), "|"); exit != 1 || !regexp.MustCompile(`VIOLATION (`+breaks+`):`).MatchString(out) {
 			t.Errorf("exit status %d, and no violation of %s", exit, breaks)
 		}

@@ -20,13 +20,13 @@ import (
 type record struct {
 	timeline, exchanges *os.File
 	out                 io.Writer
-	violated            func()
+	violated            func(promise string)
 
 	mu     sync.Mutex
 	counts map[string]int
 }
 
-func newRecord(dir string, out io.Writer, violated func()) (*record, error) {
+func newRecord(dir string, out io.Writer, violated func(promise string)) (*record, error) {
 	timeline, err1 := os.Create(filepath.Join(dir, "timeline"))
 	exchanges, err2 := os.Create(filepath.Join(dir, "exchanges"))
 	return &record{timeline: timeline, exchanges: exchanges, out: out, violated: violated, counts: map[string]int{"violations": 0}}, errors.Join(err1, err2)
@@ -49,7 +49,7 @@ func (r *record) violate(promise, format string, args ...any) {
 			fmt.Fprintln(r.out, stamp(time.Now()), line)
 		}
 	}
-	r.violated()
+	r.violated(promise)
 }
 
 func (r *record) count(what string, n int) int {

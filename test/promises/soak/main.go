@@ -34,7 +34,7 @@ var flags struct {
 	Storm    time.Duration `default:"20s" help:"For how long each round starts faults."`
 	Patience time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
 	Deadline time.Duration `default:"2m" help:"The reveal deadline. It must outlast a storm, or an honest operator may miss it."`
-	FailFast bool          `help:"Stop at the first violation."`
+	Until    []string      `placeholder:"PROMISE" help:"Stop at the first violation of one of these."`
 	Dir      string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
 	Binary   string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
 	Bug      string        `type:"existingfile" help:"A patch to build with."`
@@ -65,7 +65,7 @@ func soak() (violations int, err error) {
 	fmt.Println("the timeline and the logs are in", dir)
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience, Deadline: flags.Deadline,
-		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, FailFast: flags.FailFast, Out: os.Stdout,
+		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
 	})
 	return violations, err
 }
