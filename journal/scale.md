@@ -40,7 +40,8 @@ We reproduced it in two minutes, with 240,000 requests a second, an epoch of 100
 | Any number of loads at once | 231 ms | 111 ms | 6 s |
 | **One at a time** | **38 ms** | **23 ms** | 11 s |
 
-The second run still had one second at 392 ms, near its end, which we have not explained. The hour was not repeated, and its reveal will now take longer than 30 s. That stop-gap has since given way to indexes that are read in small sections ([full-vault.md](full-vault.md)).
+The second run still had one second at 392 ms, near its end, which we have not explained. And that only hid the cost. We thought that the cure was to ask only the vaults that hold a segment. It was to make
+asking cheap: an index is now searched on the disk, with one small read ([full-vault.md](full-vault.md)). In the second hour the reveal took 18 s, by choice, and a second's p99 was 60 ms at worst.
 
 ## A writer that took distance for a queue
 
@@ -49,7 +50,18 @@ started before the delay was set, and remembered 1 ms for ever. That was the tes
 
 ## Repair was slow
 
-The replaced vault took 13 minutes to rebuild 17 minutes' worth of shards, one segment at a time. It now works in batches ([full-vault.md](full-vault.md#repair)).
+The replaced vault took 13 minutes to rebuild 17 minutes' worth of shards, one segment at a time. It now fetches them in batches ([full-vault.md](full-vault.md)), and in the second hour rebuilt 16 minutes' worth in 6.
+
+## The second hour, and a miss by 1.4 ms
+
+With [pipes](pipes.md) and the new vault, the hour ran on 214 cores instead of 304, and added 26.4 ms instead of 58. We tried the layout first at a quarter of its size, on quiet hosts and older code: a p99 of 14 to 17 ms,
+with two thirds of each machine idle. That misled us. At full size, on later code and other hosts, a 15 s trial gave 18 to 21 ms on thirteen machines, and 24 to 37 on three.
+
+We replaced two of those three. It bought little, because stolen time moves: a machine that lost 0.06 cores in the trial lost 2.0 a quarter of an hour later. Each of 16 machines carries 6% of the requests, so one or two bad ones set
+the p99 of all. More and smaller shares would not help, while the same share of hosts is bad. Hosts of one's own should.
+
+The part that is ours is the round. A frame's wait for the vaults averaged 5.4 ms, and anything over 4 makes a round last 8. That rule was tuned where a slow confirmation means a busy disk. Here the vaults
+were a third busy, and much of the wait was probably the network. A round that follows only the wait *beyond the fastest seen* should stay at 4 ms, and might save 2 to 4 ms, for more frames. It is untried, and would be our next change.
 
 ## What we expected to break, and did not
 
