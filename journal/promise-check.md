@@ -113,6 +113,14 @@ those flags. Exchanges include refusals, which are 10 to 30%. The kinds of fault
 | 0e4d4a5 | `--seed 52 --replicas 5 --cheat --amend` | 10 | 261 | 61,451 | 5,251 | 0 |
 | cb126f4 | `--seed 53 --rate 1000 --amend` | 11 | 274 | 647,171 | 4,761 | 0 |
 | 9ef9749 | `--seed 103 --rate 3000` | 9 | 159 | 1,375,634 | 4,962 | 0 |
+| **9ef9749** | `--seed 101 --replicas 3 --amend` | 60 | 1,607 | 353,169 | 29,761 | **0** |
+| **9ef9749** | `--seed 102 --replicas 5 --cheat --amend` | 60 | 1,735 | 359,252 | 29,739 | **0** |
+
+The last two hours came after the last change to the product, with new seeds. They checked 10.4 million receipts, opened every opening, and passed 52 amendments.
+The honest one's challenges all matched. The cheating one had 3,976 mismatches.
+
+The complaints broke the test of planted bugs. A lost record now showed first as an upheld complaint, under P7, and that stopped the run before the check of P1 had its turn.
+A run now goes on `--until` the promise that its patch names. Its seed, faults and limits are the same, and all 14 are caught.
 
 In the runs on 0dcfa36 no replica lost a batch of files to a power loss, which had happened five times in 16 minutes of runs just before the fix.
 
