@@ -50,6 +50,7 @@ const (
 	lyingChecker  = "checker-2"
 	receiptWindow = 40 * time.Second
 	silence       = 2 * time.Second
+	grace         = 8 * time.Second
 )
 
 type run struct {
@@ -123,7 +124,7 @@ func start(c Config, stop func()) (*run, error) {
 	}
 	flags := []string{
 		"--epoch=2s", "--samples=20", "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
-		fmt.Sprint("--policy=silence=", silence), "--policy=grace=8s", "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
+		fmt.Sprint("--policy=silence=", silence), fmt.Sprint("--policy=grace=", grace), "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
 	}
 	if c.Cheat {
 		flags = append(flags, "--cheat=lying-checker=0.3", "--node-flag=gateway-4=--cheat=other-model=1", "--node-flag=gateway-5=--cheat=other-model=1")

@@ -47,6 +47,9 @@ var kinds = []kind{
 	{"restart-while-short", 2, (*fault).restartWhileShort},
 	{"last-copy", 2, (*fault).lastCopy},
 	{"zombie-tap", 3, (*fault).zombie},
+	{"lone-checker", 2, (*fault).loneChecker},
+	{"late-draw", 2, (*fault).lateDraw},
+	{"clock-leap", 2, (*fault).clockLeap},
 	{"aim", 16, func(f *fault) { f.aim(moments[f.rng.IntN(len(moments))]) }},
 }
 

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -86,12 +87,21 @@ func (r *run) askEpochs(ctx context.Context, replica string, from uint64) bool {
 
 // askChallenges asks about an epoch that is being judged, or was lately.
 func (r *run) askChallenges(ctx context.Context) {
+	if n := min(r.history.published(time.Now()), max(r.history.audited(), 1)+rand.N[uint64](3)); n > 0 {
+		r.askChallengesOf(ctx, n)
+	}
+}
+
+// loneVotes counts the reports that could have shown a verdict from one vote.
+const loneVotes = "reports of a challenge with one vote"
+
+func (r *run) askChallengesOf(ctx context.Context, n uint64) {
 	asked := time.Now()
-	last := r.history.published(asked)
-	if n := min(last, max(r.history.audited(), 1)+rand.N[uint64](3)); n > 0 {
-		if rows, ok := ask[challengeRow](ctx, r, nil, "challenges", "--epoch", fmt.Sprint(n)); ok {
-			r.count("reports of challenges", 1)
-			r.history.sawChallenges(asked, n, rows)
+	if rows, ok := ask[challengeRow](ctx, r, nil, "challenges", "--epoch", fmt.Sprint(n)); ok {
+		r.count("reports of challenges", 1)
+		r.history.sawChallenges(asked, n, rows)
+		if slices.ContainsFunc(rows, func(row challengeRow) bool { return len(row.Votes) == 1 }) {
+			r.count(loneVotes, 1)
 		}
 	}
 }

@@ -1,0 +1,70 @@
+//go:build linux
+
+package promises
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+// These faults each bring about a state that chance seldom does, and hold it until it has been seen.
+
+// until holds a fault until done, and reports whether that came. It gives up
+// in the end, since another fault may stand in the way, and be waiting too.
+func (f *fault) until(done func() bool) bool {
+	for began := time.Now(); time.Since(began) < 30*time.Second && sleep(f.ctx, 100*time.Millisecond); {
+		if done() {
+			return true
+		}
+	}
+	f.count("faults that gave up: "+f.name, 1)
+	return false
+}
+
+// loneChecker pauses two checkers until a challenge is reported with only the third's vote.
+// Half the time they then stay away for the grace period, after which an epoch with its verdicts is frozen.
+func (f *fault) loneChecker() {
+	away := f.take(f.rig.Role("checker"), 2)
+	if len(away) < 2 {
+		return
+	}
+	if f.rng.IntN(2) == 0 {
+		f.hold += grace
+	}
+	defer f.strike(fmt.Sprint(away, " until a vote stands alone, and"), away...)()
+	defer f.suspend(away)()
+	before := f.total(loneVotes)
+	if f.until(func() bool {
+		for n := f.history.audited() + 1; n <= f.history.published(time.Now()); n++ {
+			f.askChallengesOf(f.ctx, n)
+		}
+		return f.total(loneVotes) > before
+	}) {
+		sleep(f.ctx, f.hold)
+	}
+}
+
+// lateDraw pauses the office while five epochs are published. The vaults must keep them all.
+func (f *fault) lateDraw() {
+	office := f.take(f.rig.Role("office"), 1)
+	if office == nil {
+		return
+	}
+	defer f.strike(fmt.Sprint(office, " for five epochs, and"), office...)()
+	defer f.suspend(office)()
+	from := f.history.published(time.Now())
+	if f.until(func() bool { return f.history.published(time.Now()) >= from+5 }) {
+		sleep(f.ctx, f.hold)
+	}
+}
+
+// clockLeap puts every wall clock ahead at once, as a bad time server would, and further
+// each time. Whichever node is trusted with the time, every window and deadline has passed for it.
+func (f *fault) clockLeap() {
+	by := time.Duration(1+f.total("faults: "+f.name)) * 24 * time.Hour
+	defer f.strike(fmt.Sprint("by ", by), f.rig.Nodes...)()
+	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(by) })
+	sleep(f.ctx, f.hold)
+}
