@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -48,5 +51,65 @@ func TestAMessageOfMillionsOfFieldsIsNotDecoded(t *testing.T) {
 		if _, err := client.Submit(ctx, &pb.Submission{Blobs: blobs}, grpc.WaitForReady(true)); status.Code(err) != want {
 			t.Errorf("%d blobs: %v", len(blobs), err)
 		}
+	}
+}
+
+func TestARefusedCallLeavesNothingBehindHoweverFarOffItsDeadline(t *testing.T) {
+	c, _ := serveSubmit(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	client := pb.NewReplicaClient(c.Self("replica-1").Dial("replica-0"))
+	objectsAfter := func(calls int) int {
+		for range calls {
+			if _, err := client.Submit(ctx, nil, grpc.WaitForReady(true)); status.Code(err) != codes.PermissionDenied {
+				t.Fatal(err)
+			}
+		}
+		var heap runtime.MemStats
+		runtime.GC()
+		runtime.GC() // the first only ages what is pooled
+		runtime.ReadMemStats(&heap)
+		return int(heap.HeapObjects)
+	}
+	const calls = 3000
+	before := objectsAfter(1)
+	if kept := objectsAfter(calls) - before; kept >= calls {
+		t.Errorf("%d refused calls left %d objects", calls, kept)
+	}
+}
+
+func TestStoppingDoesNotWaitForAStrangersHandshake(t *testing.T) {
+	c := nodetest.New(t, nil)
+	server, stopped := c.Self("replica-0"), make(chan error)
+	serving, stop := context.WithCancel(t.Context())
+	go func() { stopped <- server.Serve(serving, server.Server()) }()
+	var conn net.Conn
+	nodetest.Eventually(t, "the server to listen", func() bool {
+		conn, _ = net.Dial("tcp", server.Node().Addr)
+		return conn != nil
+	})
+	defer conn.Close()
+
+	var took time.Duration
+	tls.Client(conn, &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error {
+		began := time.Now()
+		stop()
+		<-stopped
+		took = time.Since(began)
+		return nil
+	}}).Handshake()
+	if took == 0 || took > 12*time.Second { // a handshake may take 15
+		t.Errorf("it took %v", took)
+	}
+}
+
+func TestAStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
+	c, ctx := serveSubmit(t)
+	call, err := pb.NewReplicaClient(c.Self("vault-0").Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
+	if err == nil {
+		_, err = call.Recv()
+	}
+	if status.Code(err) != codes.PermissionDenied {
+		t.Fatal(err)
 	}
 }

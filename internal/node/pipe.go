@@ -14,7 +14,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -80,10 +79,12 @@ func (s *Self) dialPipe(ctx context.Context, name, method string) (*Pipe, error)
 	under, config := &socket{Conn: raw}, s.TLS(name)
 	config.NextProtos = []string{pipeProtocol + method}
 	secure := tls.Client(under, config)
-	err = secure.HandshakeContext(attempt)
-	conn, _, err := s.remember(secure, credentials.TLSInfo{State: secure.ConnectionState()}, err)
-	if err != nil {
+	if err := secure.HandshakeContext(attempt); err != nil {
 		raw.Close()
+		return nil, err
+	}
+	conn, _, err := s.remember(secure, secure.ConnectionState())
+	if err != nil {
 		return nil, err
 	}
 	return newPipe(ctx, conn, under), nil

@@ -11,8 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
@@ -85,36 +83,6 @@ func (s *Self) connect(conn net.Conn, caller audit.Node) *rationedConn {
 		a.conns = a.conns[1:]
 	}
 	return c
-}
-
-// rationedCredentials put each connection to a server under its caller's ration.
-type rationedCredentials struct {
-	credentials.TransportCredentials
-	self *Self
-}
-
-// A callerInfo is what gRPC is told of a connection.
-type callerInfo struct {
-	credentials.TLSInfo
-	conn *rationedConn // nil if the caller has no ration
-}
-
-func (c rationedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, auth, err := c.TransportCredentials.ServerHandshake(raw)
-	if err != nil {
-		return nil, nil, err
-	}
-	info := callerInfo{TLSInfo: auth.(credentials.TLSInfo)}
-	caller, _ := c.self.Peer(info.State) // a key that was retired just now gets the least
-	if info.conn = c.self.connect(conn, caller); info.conn != nil {
-		conn = info.conn
-	}
-	return conn, info, nil
-}
-
-func callerOf(ctx context.Context) callerInfo {
-	p, _ := peer.FromContext(ctx)
-	return p.AuthInfo.(callerInfo)
 }
 
 var errRation = status.Error(codes.ResourceExhausted, "the caller is over its ration")

@@ -54,18 +54,7 @@ type onFree func()
 func (onFree) Get(int) *[]byte { panic("not a pool") }
 func (f onFree) Put(*[]byte)   { f() }
 
-func chargeReply(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	reply, err := handle(ctx, request)
-	if err != nil {
-		return nil, err
-	}
-	return charged(ctx, reply)
-}
-
-func chargeStream(impl any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	return handle(impl, chargedStream{stream})
-}
-
+// A chargedStream charges for each answer that is sent on it.
 type chargedStream struct{ grpc.ServerStream }
 
 func (s chargedStream) SendMsg(reply any) error {
