@@ -22,7 +22,11 @@ type fault struct {
 	rng     *rand.Rand
 	hold    time.Duration
 	claimed nodes
+	gentle  bool // it only slows its targets
 }
+
+// spares reports whether the fault must leave a role alone.
+func (f *fault) spares(role string) bool { return f.SpareVaults && role == "vault" && !f.gentle }
 
 func (f *fault) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(f.rng.Int64N(int64(most-least)))
@@ -31,7 +35,7 @@ func (f *fault) between(least, most time.Duration) time.Duration {
 // role draws one of the given roles, or of all. Replicas get the most.
 func (f *fault) role(among ...string) string {
 	deck := []string{"replica", "replica", "replica", "replica", "vault", "vault", "tap", "tap", "gateway", "office", "checker", "replayer"}
-	deck = slices.DeleteFunc(deck, func(role string) bool { return among != nil && !slices.Contains(among, role) })
+	deck = slices.DeleteFunc(deck, func(role string) bool { return among != nil && !slices.Contains(among, role) || f.spares(role) })
 	return deck[f.rng.IntN(len(deck))]
 }
 
@@ -49,7 +53,7 @@ func (f *fault) pick(roles ...string) nodes { return f.take(f.rig.Role(f.role(ro
 // take claims up to so many of the given nodes.
 func (f *fault) take(from nodes, most int) (taken nodes) {
 	for _, n := range f.shuffled(from) {
-		if len(taken) < most && f.claims.claim(n) {
+		if len(taken) < most && !f.spares(n.Role) && f.claims.claim(n) {
 			taken = append(taken, n)
 		}
 	}
@@ -160,7 +164,7 @@ func (f *fault) drop(from, to nodes) (heal func()) {
 }
 
 func (f *fault) split(these nodes) {
-	these = f.shuffled(these)
+	these = slices.DeleteFunc(f.shuffled(these), func(n *rig.Node) bool { return f.spares(n.Role) })
 	at := 1 + f.rng.IntN(len(these)/2)
 	if f.rng.IntN(4) == 0 {
 		f.hold += 12 * time.Second // long enough for a seal to be overdue

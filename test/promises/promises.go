@@ -42,6 +42,9 @@ type Config struct {
 	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
 	Until    []string // stop at the first violation of one of these promises
 	Out      io.Writer
+
+	Samples     int  // an epoch
+	SpareVaults bool // vaults are only ever slowed, so no deadline is too short to be promised
 }
 
 const (
@@ -123,7 +126,7 @@ func start(c Config, stop func()) (*run, error) {
 		}
 	}
 	flags := []string{
-		"--epoch=2s", "--samples=20", "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
+		"--epoch=2s", fmt.Sprint("--samples=", c.Samples), "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
 		fmt.Sprint("--policy=silence=", silence), fmt.Sprint("--policy=grace=", grace), "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
 	}
 	if c.Cheat {

@@ -12,54 +12,38 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
 )
 
 // Linux has no namespace for the wall clock, and Go reads it without a system call. So the
-// binary is built with a time package that adds an offset, from a file that the rig shares with it.
+// binary is built with a time package that adds an offset, from the node's switches.
 const (
 	readsClock = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
-	addsOffset = readsClock + "\tsec += *offset\n"
-	mapsOffset = `package time
-
-import (
-	"syscall"
-	"unsafe"
+	addsOffset = readsClock + "\tsec += offset()\n"
+	getsOffset = "package time\n\nimport \"syscall\"\n\nfunc offset() int64 { return syscall.ClockOffset() }\n"
 )
 
-var offset = func() *int64 {
-	path, _ := syscall.Getenv("TAPSEAL_CLOCK")
-	fd, _ := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
-	shared, err := syscall.Mmap(fd, 0, 8, syscall.PROT_READ, syscall.MAP_SHARED)
-	if err != nil {
-		return new(int64)
-	}
-	return (*int64)(unsafe.Pointer(&shared[0]))
-}()
-`
-)
+func (n *Node) switchesFile() string { return n.rig.hardware(n.Name + ".switches") }
 
-func (n *Node) clockFile() string { return n.rig.hardware(n.Name + ".clock") }
-
-func (n *Node) fitClock() error {
-	f, err := os.Create(n.clockFile())
+func (n *Node) fitSwitches() error {
+	const size = unsafe.Sizeof(switches{})
+	f, err := os.Create(n.switchesFile())
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	if err := f.Truncate(8); err != nil {
+	if err := f.Truncate(int64(size)); err != nil {
 		return err
 	}
-	shared, err := syscall.Mmap(int(f.Fd()), 0, 8, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	n.clock = (*atomic.Int64)(unsafe.Pointer(unsafe.SliceData(shared)))
+	shared, err := syscall.Mmap(int(f.Fd()), 0, int(size), syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	n.switches = (*switches)(unsafe.Pointer(unsafe.SliceData(shared)))
 	return err
 }
 
 // SetClock makes the node's wall clock wrong by so much, from now on and through restarts.
-func (n *Node) SetClock(offset time.Duration) { n.clock.Store(int64(offset / time.Second)) }
+func (n *Node) SetClock(offset time.Duration) { n.switches.clock.Store(int64(offset / time.Second)) }
 
 func goCommand(dir string, args ...string) (string, error) {
 	cmd := exec.Command("go", args...)
@@ -71,8 +55,8 @@ func goCommand(dir string, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// Build builds the product from the module of the working directory, with its pause points and
-// a clock that can be set. A patch, if one is named, is applied to copies of the files that it touches.
+// Build builds the product from the module of the working directory, with its pause points, a clock that can be set
+// and system calls that can fail. A patch, if one is named, is applied to copies of the files that it touches.
 func Build(binary, patch string) error {
 	scratch, err := os.MkdirTemp("", "tapseal-overlay")
 	if err != nil {
@@ -87,13 +71,18 @@ func Build(binary, patch string) error {
 	if err != nil {
 		return err
 	}
-	source, err := os.ReadFile(filepath.Join(goroot, "src/time/time.go"))
-	if err != nil || !bytes.Contains(source, []byte(readsClock)) {
-		return errors.Join(err, errors.New("this Go's time.Now is not the one that the rig knows"))
+	files := map[string]string{"time/offset.go": getsOffset, "syscall/faulty.go": failsCalls}
+	for name, change := range map[string][2]string{"time/time.go": {readsClock, addsOffset}, "syscall/syscall_linux.go": {makesCall, mayFail}} {
+		source, err := os.ReadFile(filepath.Join(goroot, "src", name))
+		if err != nil || !bytes.Contains(source, []byte(change[0])) {
+			return errors.Join(err, fmt.Errorf("this Go's %s is not the one that the rig knows", name))
+		}
+		files[name] = strings.ReplaceAll(string(source), change[0], change[1])
 	}
-	for name, text := range map[string]string{"time.go": strings.Replace(string(source), readsClock, addsOffset, 1), "offset.go": mapsOffset} {
-		overlay[filepath.Join(goroot, "src/time", name)] = filepath.Join(scratch, name)
-		err = errors.Join(err, os.WriteFile(filepath.Join(scratch, name), []byte(text), 0o644))
+	for name, text := range files {
+		edited := filepath.Join(scratch, filepath.Base(name))
+		overlay[filepath.Join(goroot, "src", name)] = edited
+		err = errors.Join(err, os.WriteFile(edited, []byte(text), 0o644))
 	}
 	return errors.Join(err, buildWith(root, scratch, overlay, "-tags=faults", "-o", binary, "./cmd/tapseal"))
 }

@@ -26,7 +26,8 @@ const (
 func (n *Node) HasDisk() bool { return n.Role == "replica" || n.Role == "vault" || n.Role == "office" }
 
 func (n *Node) disk() string   { return n.rig.hardware(n.Name) }
-func (n *Node) image() string  { return n.disk() + ".ext4" }
+func (n *Node) medium() string { return n.disk() + ".medium" }
+func (n *Node) image() string  { return filepath.Join(n.medium(), "ext4") }
 func (n *Node) backup() string { return n.disk() + ".backup" }
 
 // fitDisk moves the node's data to a file system of its own.
@@ -47,13 +48,55 @@ func (n *Node) fitDisk() error {
 
 func (n *Node) format() error {
 	if !RealDisks() {
-		return syscall.Mount("disk", n.disk(), "tmpfs", 0, "size="+smallDiskSize)
+		return errors.Join(syscall.Mount("disk", n.disk(), "tmpfs", 0, "size="+smallDiskSize), n.noteDevice())
 	}
-	return errors.Join(run("", "mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16", n.image(), diskSize), n.mount())
+	return errors.Join(os.Mkdir(n.medium(), 0o755), syscall.Mount("medium", n.medium(), "tmpfs", 0, "size="+diskSize),
+		run("", "mkfs.ext4", "-q", "-m0", "-b4096", "-Jsize=16", "-N32768", "-Epacked_meta_blocks=1,lazy_itable_init=0", n.image(), diskSize), n.mount())
 }
 
 func (n *Node) mount() error {
-	return retry(func() error { return run("", "mount", "-o", "loop,discard", n.image(), n.disk()) })
+	return errors.Join(retry(func() error { return run("", "mount", "-o", "loop,discard", n.image(), n.disk()) }), n.noteDevice())
+}
+
+func (n *Node) noteDevice() error {
+	var stat unix.Stat_t
+	err := unix.Stat(n.disk(), &stat)
+	n.switches.device.Store(int64(stat.Dev))
+	return err
+}
+
+// Exhaust makes the medium under the node's file system refuse blocks that it has not stored before, as a thin
+// volume does whose pool is full. The kernel then fails a sync, once, and goes on showing the data that it could not
+// write, for as long as it has them in memory. Call [Node.LosePower] after mend, in case the file system has given up.
+// Without [RealDisks] it does nothing.
+func (n *Node) Exhaust() (mend func()) {
+	if !RealDisks() {
+		return func() {}
+	}
+	const tablesAndJournal = 26 << 20 // which format packs at the start
+	must(run("", "fallocate", "-l", fmt.Sprint(tablesAndJournal), n.image()))
+	resize := func(size any) error {
+		return syscall.Mount("", n.medium(), "", syscall.MS_REMOUNT, fmt.Sprint("size=", size))
+	}
+	mended, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		for { // since what is deleted makes room
+			var medium unix.Statfs_t
+			must(unix.Statfs(n.medium(), &medium))
+			resize((medium.Blocks - medium.Bfree) * uint64(medium.Bsize)) // which fails if it has grown meanwhile
+			select {
+			case <-mended:
+				return
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}()
+	return func() {
+		close(mended)
+		<-done
+		must(resize(diskSize))
+	}
 }
 
 // retry waits out the kernel's release of a loop device, or a forked child's hold on a file.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -15,6 +16,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Node is an entry of cluster.json, and the machine under it.
@@ -23,10 +26,10 @@ type Node struct {
 	Name, Role, Data, Log, Monitor string
 	Argv                           []string
 
-	rig     *Rig
-	host    int
-	clock   *atomic.Int64
-	process atomic.Pointer[process]
+	rig      *Rig
+	host     int
+	switches *switches
+	process  atomic.Pointer[process]
 }
 
 type process struct {
@@ -43,7 +46,7 @@ func (n *Node) Start() {
 	must(err)
 	defer log.Close()
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(n.rig.env(), "TAPSEAL_CLOCK="+n.clockFile()), log, log
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(n.rig.env(), "TAPSEAL_SWITCHES="+n.switchesFile()), log, log
 	must(cmd.Start())
 	p := &process{Process: cmd.Process, ended: make(chan struct{})}
 	n.process.Store(p)
@@ -85,6 +88,42 @@ func (n *Node) Pause() {
 	for p.Signal(syscall.SIGSTOP); !p.paused(); p.Signal(syscall.SIGSTOP) {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// Starve lets the node run for only a moment at a time, on average so far apart, until feed is called.
+func (n *Node) Starve(apart time.Duration) (feed func()) {
+	fed, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		defer n.Signal(syscall.SIGCONT)
+		for {
+			n.Signal(syscall.SIGSTOP)
+			select {
+			case <-fed:
+				return
+			case <-time.After(apart/2 + rand.N(apart)):
+			}
+			n.Signal(syscall.SIGCONT)
+			time.Sleep(time.Millisecond)
+		}
+	}()
+	return func() {
+		close(fed)
+		<-done
+	}
+}
+
+// LimitFiles lets the node's process open only so many more files and sockets than it has, until lift is called.
+// If that is negative, what it closes is at first no use to it.
+func (n *Node) LimitFiles(more int) (lift func()) {
+	pid := n.process.Load().Pid
+	open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
+	var was unix.Rlimit
+	if unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, &was) != nil {
+		return func() {} // it has ended
+	}
+	unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: uint64(max(0, len(open)+more)), Max: was.Max}, nil)
+	return func() { unix.Prlimit(pid, unix.RLIMIT_NOFILE, &was, nil) }
 }
 
 // awaitPause gives up in the end, since another fault may have resumed the process.

@@ -96,7 +96,7 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 	}
 	for _, n := range r.Nodes {
 		n.rig, n.host = r, slices.Index(names, n.Name)
-		if err := errors.Join(n.fitClock(), n.fitDisk()); err != nil {
+		if err := errors.Join(n.fitSwitches(), n.fitDisk()); err != nil {
 			return nil, err
 		}
 	}

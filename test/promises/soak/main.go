@@ -23,21 +23,23 @@ import (
 )
 
 var flags struct {
-	Seed     uint64        `default:"1" help:"Chooses the faults and the requests."`
-	Duration time.Duration `default:"1h" help:"No round starts after this long."`
-	Replicas int           `default:"3" enum:"3,5" help:"3 or 5."`
-	Rate     float64       `default:"100" help:"Mean requests a second."`
-	Cheat    bool          `help:"One link serves another model, and one checker lies."`
-	Withhold bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
-	Amend    bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
-	Faults   []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
-	Storm    time.Duration `default:"20s" help:"For how long each round starts faults."`
-	Patience time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
-	Deadline time.Duration `default:"2m" help:"The reveal deadline. It must outlast a storm, or an honest operator may miss it."`
-	Until    []string      `placeholder:"PROMISE" help:"Stop at the first violation of one of these."`
-	Dir      string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
-	Binary   string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
-	Bug      string        `type:"existingfile" help:"A patch to build with."`
+	Seed        uint64        `default:"1" help:"Chooses the faults and the requests."`
+	Duration    time.Duration `default:"1h" help:"No round starts after this long."`
+	Replicas    int           `default:"3" enum:"3,5" help:"3 or 5."`
+	Rate        float64       `default:"100" help:"Mean requests a second."`
+	Cheat       bool          `help:"One link serves another model, and one checker lies."`
+	Withhold    bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
+	Amend       bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
+	Faults      []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
+	Storm       time.Duration `default:"20s" help:"For how long each round starts faults."`
+	Patience    time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
+	Deadline    time.Duration `default:"2m" help:"The reveal deadline. Unless the vaults are spared it must outlast a storm, or an honest operator may miss it."`
+	Samples     int           `default:"20" help:"Samples in each epoch of two seconds."`
+	SpareVaults bool          `help:"Faults only slow the vaults, and never stop them or cut them off. Give a short --deadline too."`
+	Until       []string      `placeholder:"PROMISE" help:"Stop at the first violation of one of these."`
+	Dir         string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
+	Binary      string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
+	Bug         string        `type:"existingfile" help:"A patch to build with."`
 }
 
 func main() {
@@ -66,6 +68,7 @@ func soak() (violations int, err error) {
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
+		Samples: flags.Samples, SpareVaults: flags.SpareVaults,
 	})
 	return violations, err
 }
