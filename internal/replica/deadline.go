@@ -13,7 +13,8 @@ import (
 // can tell which. So slowness is never taken for refusal, and is never worth anything either:
 //
 //   - An epoch's reveals are missed after a whole deadline in which no opening came, for it or for an
-//     earlier epoch. Each opening can be posted only once, so that time always comes.
+//     earlier epoch. Each opening can be posted only once, so that time always comes. Vaults answer
+//     the oldest epoch first, so none is missed before an earlier one, whose deadline may be longer.
 //   - A draw waits while openings are coming for an epoch well before it, but not beyond the time when they are due.
 //   - Openings that come after they are due, or that make the draws fall behind, are a finding.
 //   - If they are still coming once they are overdue, service stops until the epoch is settled.
@@ -84,11 +85,15 @@ func (b book) heldUntil(epoch uint64) (until time.Duration) {
 
 // deadlines notes new openings, and settles every challenge whose deadline has passed.
 func (b book) deadlines() (txns []member.Txn) {
-	busy := false // on this epoch or an earlier one
+	busy := false         // on this epoch or an earlier one
+	var due time.Duration // the latest deadline of those that are owed openings
 	for epoch, drawn := b.frozen()+1, b.drawn(); epoch <= drawn; epoch++ {
 		p, owed := b.pace(epoch), uint32(b.unrevealed(epoch))
 		if owed < p.owed {
 			busy, txns = true, append(txns, b.revealsOverdue(epoch, p.owed)...)
+		}
+		if owed > 0 && p.owed > 0 {
+			due = max(due, b.deadline(epoch))
 		}
 		switch {
 		case p.owed == 0 && owed == 0:
@@ -96,9 +101,10 @@ func (b book) deadlines() (txns []member.Txn) {
 			txns = append(txns, b.missed(epoch)...)
 		case busy:
 			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{stamp{b.now()}, owed})))
-		case b.now() > b.deadline(epoch):
-			// The note goes first, so that the misses are not taken for openings.
-			txns = append(append(txns, unfrozen(epoch, b.setPace(epoch, pace{heard: p.heard}))), b.missed(epoch)...)
+		case b.now() > due:
+			// The note goes first, so that the misses are not taken for openings. It dates the deadline, for the checkers.
+			passed := pace{heard: stamp{p.heard.at + due - b.deadline(epoch)}}
+			txns = append(append(txns, unfrozen(epoch, b.setPace(epoch, passed))), b.missed(epoch)...)
 		}
 	}
 	return txns

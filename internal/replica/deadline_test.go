@@ -39,6 +39,33 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	w.wantFindings()
 }
 
+// Vaults work on the oldest epoch first, so a later one must not run out while they are in time with that.
+func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
+	w := newWorld(t, 1)
+	w.lanes[w.open("tap-0")].add(1)
+	w.commit(w.proposeSeal(3*w.Accord.Policy.Epoch.Duration, 0))
+	w.cosign("replica-0", "replica-1")
+	long := w.book().sealed()
+	must(t, w.draw(long))
+	w.skip(time.Minute)
+	short := w.drawn()
+
+	for _, c := range []struct {
+		wait    time.Duration
+		settled uint64
+	}{{200 * time.Second, 0}, {41 * time.Second, short}} {
+		w.skip(c.wait)
+		w.commit(w.book().deadlines()...)
+		b := w.book()
+		if missed := b.reveal(short, 0) != nil; missed != (c.settled > 0) || b.settled(0) != c.settled {
+			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", b.now(), b.settled(0), missed)
+		}
+		if len(b.judged(short, b.count(short))) > 0 {
+			t.Fatalf("at %v the checkers are blamed for the wait", b.now())
+		}
+	}
+}
+
 // A race is what came of running epochs of 2 s against a vault, with an office that draws as soon as it may.
 type race struct {
 	served, missed int           // epochs with output, and challenges

@@ -80,7 +80,7 @@ func (b book) judged(epoch uint64, c *count) (txns []member.Txn) {
 			txns = append(txns, b.find(&audit.Finding{Cause: audit.Dissented, Subject: t.Checker, Epoch: epoch, Votes: c.dissents[t.Checker]})...)
 		}
 	}
-	if late := b.now() - b.deadline(epoch); c.pending() > 0 && late > b.accord.At(epoch).Policy.Overdue.Duration {
+	if late := b.now() - b.deadline(epoch); c.reveals == c.challenges && c.pending() > 0 && late > b.accord.At(epoch).Policy.Overdue.Duration {
 		txns = append(txns, b.find(&audit.Finding{Cause: audit.VerdictOverdue, Subject: "checkers", Epoch: epoch, Length: late, Count: uint64(c.pending())})...)
 	}
 	return txns
