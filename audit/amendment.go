@@ -99,7 +99,30 @@ func (a *Accord) successor(t Terms) (*Accord, error) {
 	if replaced > 1 {
 		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it")
 	}
+	if err := checkRing(a.Names(Vault), next.Names(Vault)); err != nil {
+		return nil, err
+	}
 	return next, nil
+}
+
+// WidestStripe is how many neighbouring vaults share each thing that is retained. Where there are fewer, all do.
+const WidestStripe = 9
+
+// checkRing refuses a change of vaults that could lose what they hold. Nobody reads a retired vault, and a
+// confirmed write is only sure to survive one loss. Repair then needs a vault to rebuild on, and finds shards by their order.
+func checkRing(was, is []string) error {
+	shared := func(names, others []string) []string {
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(others, name) })
+	}
+	switch kept, least := shared(was, is), min(len(was), WidestStripe); {
+	case len(kept) < max(len(was)-1, 1):
+		return errors.New("an amendment may retire only one vault, and not the only one, so that the others can rebuild its shards")
+	case len(is) < least:
+		return fmt.Errorf("an amendment must leave at least %d vaults, one for each shard of a stripe: add one in the place of the one that is retired", least)
+	case !slices.Equal(kept, shared(is, was)):
+		return errors.New("an amendment may not change the order of the vaults, by which they find each other's shards")
+	}
+	return nil
 }
 
 // Merge returns the accord with those of the amendments, oldest first, that it lacks.

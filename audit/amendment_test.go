@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +51,35 @@ func TestAnAmendmentCannotChangeWhatSafetyRestsOn(t *testing.T) {
 	} {
 		if _, err := p.Accord.Amend(m); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAnAmendmentCannotLoseWhatTheVaultsHold(t *testing.T) {
+	base := newParties(t).Accord.Terms
+	with := func(vaults string) audit.Terms {
+		terms := base
+		terms.Nodes = slices.DeleteFunc(slices.Clone(base.Nodes), func(n audit.Node) bool { return n.Role == audit.Vault })
+		for _, v := range vaults {
+			terms.Nodes = append(terms.Nodes, audit.Node{Name: fmt.Sprint("vault-", v), Role: audit.Vault, Key: audit.Key{byte(v)}, Addr: fmt.Sprint("vaults:", v)})
+		}
+		return terms
+	}
+	for _, c := range []struct{ was, is, refusal string }{
+		{"abcdefghij", "abcdfghij", ""},
+		{"abcdefghi", "abcdxfghi", ""},
+		{"abc", "bcx", ""},
+		{"a", "xayz", ""},
+		{"abcdefghi", "abcdefgh", "at least 9"},
+		{"abcde", "abcd", "at least 5"},
+		{"abcdefghijkl", "abcdefghij", "only one vault"},
+		{"abcdefghi", "xycdefghi", "only one vault"},
+		{"a", "x", "not the only one"},
+		{"abcdefghij", "acegibdfhj", "order"},
+	} {
+		err := must(audit.NewAccord(with(c.was))).CheckChange(with(c.is))
+		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("from vaults %s to %s: got %v, want %q", c.was, c.is, err, c.refusal)
 		}
 	}
 }

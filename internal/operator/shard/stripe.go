@@ -11,13 +11,15 @@ import (
 	"sync"
 
 	"github.com/klauspost/reedsolomon"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // Shape is a Reed-Solomon code: any Data of a stripe's shards give the block.
 type Shape struct{ Data, Parity int }
 
 // Widest is the most vaults that ShapeFor spreads a stripe over.
-const Widest = 9
+const Widest = audit.WidestStripe
 
 // ShapeFor returns the code used over that many vaults. From four vaults on it
 // has three parity shards: one for the loss that a confirmed write must

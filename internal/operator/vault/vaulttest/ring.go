@@ -95,19 +95,31 @@ func (r *Ring) Wipe(numbers ...int) {
 	}
 }
 
-// Retire amends the accord to leave vaults out, and stops them.
+// Retire amends the accord to leave vaults out, one by one, and stops them. Where
+// the ring may not shrink, each gives its place to a vault that never starts.
 func (r *Ring) Retire(numbers ...int) {
+	r.t.Helper()
+	for _, number := range numbers {
+		r.retire(number)
+	}
+}
+
+func (r *Ring) retire(number int) {
 	r.t.Helper()
 	next := uint64(len(r.Accord.Amendments()) + 1)
 	m := &audit.Amendment{Number: next, From: next + 1, Terms: r.Accord.Terms}
-	m.Terms.Nodes = slices.DeleteFunc(slices.Clone(m.Terms.Nodes), func(n audit.Node) bool {
-		return slices.ContainsFunc(numbers, func(i int) bool { return n.Name == r.nodes[i].self.Name })
-	})
+	m.Terms.Nodes = slices.Clone(m.Terms.Nodes)
+	i := slices.IndexFunc(m.Terms.Nodes, func(n audit.Node) bool { return n.Name == r.nodes[number].self.Name })
+	if len(r.Accord.Names(audit.Vault)) > audit.WidestStripe {
+		m.Terms.Nodes = slices.Delete(m.Terms.Nodes, i, i+1)
+	} else {
+		m.Terms.Nodes[i].Name = fmt.Sprint("vault-", len(r.nodes)+number)
+	}
 	m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
 	r.Sign(m, "office-0")
 	amended, err := r.Accord.Amend(m)
 	r.check(err)
-	r.Stop(numbers...)
+	r.Stop(number)
 	r.Accord = amended
 	for _, n := range r.nodes {
 		n.self.SetAccord(amended)
