@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"io"
 	"slices"
 	"time"
 
@@ -25,8 +26,13 @@ type Search struct {
 	Enough func(Stripes) bool
 }
 
-// likelyPatience is how long the likely vaults have before the others are asked too.
-const likelyPatience = 500 * time.Millisecond
+const (
+	// likelyPatience is how long the likely vaults have before the others are asked too.
+	likelyPatience = 500 * time.Millisecond
+	// askAgain is the wait before a vault that failed is asked again, if another has yet to answer.
+	// One whose disk hangs never will, and must not hide that the others are back.
+	askAgain = 500 * time.Millisecond
+)
 
 // Gather returns as soon as it has enough, so a slow vault is not waited for, or else when
 // every vault has answered or ctx ends. Asking all of them means that nobody need remember
@@ -38,21 +44,43 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	names := self.Accord().Names(audit.Vault)
 	likely, askOthers := context.WithTimeout(ctx, likelyPatience)
 	defer askOthers()
-	answers := make(chan []shard.Shard, len(names))
+	type answer struct {
+		shards []shard.Shard
+		first  bool
+	}
+	answers := make(chan answer)
 	for _, name := range names {
 		go func() {
 			if !slices.Contains(s.Likely, name) {
 				<-likely.Done()
 			}
-			answers <- ask(ctx, vaultpb.NewVaultClient(self.Dial(name)), request)
+			for first := true; ctx.Err() == nil; first = false {
+				shards, err := ask(ctx, vaultpb.NewVaultClient(self.Dial(name)), request)
+				select {
+				case answers <- answer{shards, first}:
+				case <-ctx.Done():
+				}
+				if err == io.EOF || !node.Sleep(ctx, askAgain) {
+					return
+				}
+			}
 		}()
 	}
 	stripes := Stripes{}
-	for answered := range names {
+	for answered := 0; answered < len(names); {
 		if answered == len(s.Likely) {
 			askOthers()
 		}
-		for _, found := range <-answers {
+		var a answer
+		select {
+		case a = <-answers:
+		case <-ctx.Done():
+			return stripes
+		}
+		if a.first {
+			answered++
+		}
+		for _, found := range a.shards {
 			if found.Segment.Track == s.Track {
 				stripes[found.Block] = append(stripes[found.Block], found)
 			}
@@ -65,11 +93,8 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	return stripes
 }
 
-// ask returns what one vault gives. An error only means fewer shards.
-func ask(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard) {
-	if ctx.Err() != nil {
-		return nil
-	}
+// ask returns what one vault gives, and io.EOF if that is all that it has.
+func ask(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard, err error) {
 	stream, err := vault.Read(ctx, request)
 	for err == nil {
 		var m *vaultpb.Shards
@@ -80,7 +105,7 @@ func ask(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRe
 			}
 		}
 	}
-	return shards
+	return shards, err
 }
 
 // readable reports whether a block, and all before it in its segment, can be decoded.

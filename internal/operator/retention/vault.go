@@ -146,10 +146,7 @@ func (v *vault) run() {
 		v.queued, v.backlog = append(v.sent, v.queued...), v.backlog+v.flying
 		v.pipe, v.sent, v.flying = nil, nil, 0
 		v.mu.Unlock()
-		select {
-		case <-v.ctx.Done():
-		case <-time.After(redial):
-		}
+		node.Sleep(v.ctx, redial)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()

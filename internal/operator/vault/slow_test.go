@@ -9,11 +9,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/connectivity"
+
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
 // laggard waits before it passes on each thing that it is sent.
@@ -85,4 +89,50 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	if _, err := opener.Open(t.Context(), reader, draw.Sample, &draw.Record); err != nil {
 		t.Errorf("its segments were not remembered: %v", err)
 	}
+}
+
+// hung is a vault that keeps its connections, but whose disk never answers.
+type hung struct {
+	vaultpb.UnimplementedVaultServer
+	asked func()
+}
+
+func (h hung) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) error {
+	h.asked()
+	<-stream.Context().Done()
+	return nil
+}
+
+// A revealer's patience doubles with each failure, and soon exceeds the deadline.
+func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 9)
+	l := ring.Link(ring.Client(), 1)
+	filler(t, l, 1)
+	ring.AwaitRepair(ring.All()...)
+	ring.Stop(5, 6, 7, 8)
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	asked, self, reader := make(chan struct{}), ring.Self("vault-8"), ring.Self("vault-0")
+	srv := self.Server(node.Access{vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
+	vaultpb.RegisterVaultServer(srv, hung{asked: sync.OnceFunc(func() { close(asked) })})
+	running.Go(func() { _ = self.Serve(ctx, srv) })
+	conn := reader.Dial("vault-8")
+	nodetest.Eventually(t, "a connection", func() bool { conn.Connect(); return conn.GetState() == connectivity.Ready })
+
+	running.Go(func() {
+		if _, err := new(retention.Opener).Open(ctx, reader, l.Draws[0].Sample, &l.Draws[0].Record); err != nil {
+			t.Error(err)
+		}
+		cancel()
+	})
+	select {
+	case <-asked:
+		ring.Restart(5)
+	case <-ctx.Done():
+	}
+	<-ctx.Done()
 }
