@@ -37,6 +37,23 @@ A second reading took the vaults, retention, the tap, the gateway, the link, the
 It found nothing wrong in the order of retaining, committing and releasing, in the limits that decide pruning, or in the parsing of requests.
 Again the faults lay in what an error is taken to mean, and in changes and mistakes that no test had made.
 
+## The vaults again
+
+A third reading took only the vaults, their store and retention. Each of these has a test that failed first.
+
+| What could happen | Why no test had seen it | Now |
+|---|---|---|
+| **A file that was missing for a moment, or read once as zeros, was lost for good.** A scrub indexed it as empty, and it was pruned. A read saved an empty index and told nobody; the scrub found the file itself sound, and the next start pruned it. | The last reading had mended this for I/O errors alone. | One function indexes a file afresh, and tells repair. What a file was known to hold keeps it until that is dead. |
+| **Files that had given I/O errors were withheld until the scrub came round**, which takes 40 minutes at full size. After an outage of shared storage, reveals would be missed with every byte in place. | A test's store is scrubbed in an instant. | The byte that failed is tried every two seconds. |
+| A vault under repair went past a peer's file while that was away, and never heard of it again. | | A file that comes back sends peers to the beginning. |
+| **One vault with a hung disk could make a reveal late.** If three others were briefly down, the opener waited for the hung one, with a patience that doubles, and did not ask the three again. | A paused process loses its connections. One with a hung disk keeps them. | Vaults that failed are asked again meanwhile. |
+| **One amendment could retire any number of vaults**, even all, or leave repair nowhere to rebuild, or shuffle the ring by which it finds shards. | The documents said not to. | Each is refused. A ring of nine or fewer cannot shrink, since every stripe lies on all of it, but a vault can be replaced. |
+| A vault would not start if a file without an index gave an I/O error, and did not count damage that it found at a start. | | It starts, counts it, and keeps the file until it can tell what is in it. An index is trusted only for a file of its length. |
+| One file that could not be removed kept all later ones, until the disk was full. | | Pruning goes on past it. |
+
+Three things remain. Nothing makes the operator wait for repair between two retirements. A file that reads as zeros is still pruned if the vault
+starts before it has been read rightly. And one that has no index and never reads again stays until somebody removes it.
+
 ## Names
 
 A word that had two meanings kept one. A **boot** is a replica's, and a tap's time on one lane is a **shift**. A **life** is the random number

@@ -184,9 +184,8 @@ func add(dues map[shard.Segment]*due, d *due) {
 // one small append, so that gateways' writes never queue behind much of it.
 func (r *repair) mend(ctx context.Context, dues map[shard.Segment]*due) {
 	var lacking []*due
-	checklist := r.store.Checklist()
 	for _, segment := range slices.SortedFunc(maps.Keys(dues), shard.Segment.Compare) {
-		if d := dues[segment]; !r.dead(d) && d.subtract(checklist.Held(segment)) {
+		if d := dues[segment]; !r.dead(d) && d.subtract(r.store.Held(segment)) {
 			lacking = append(lacking, d)
 		}
 	}

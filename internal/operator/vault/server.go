@@ -107,12 +107,13 @@ func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServ
 
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	var from store.Position
-	if c := request.From; c.GetLife() == s.life {
+	life := s.life + s.store.Stats().Returns // peers start again when there may be shards behind their cursors
+	if c := request.From; c.GetLife() == life {
 		from = store.Position{File: c.GetFile(), Offset: c.GetOffset()}
 	}
 	holdings, next, more, err := s.store.Inventory(from)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, "the vault cannot read one of its files")
 	}
-	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: s.life, File: next.File, Offset: next.Offset}, More: more}, nil
+	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: life, File: next.File, Offset: next.Offset}, More: more}, nil
 }

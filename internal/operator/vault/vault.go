@@ -90,6 +90,9 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 		return nil, err
 	}
 	v := &Vault{self: self, store: s, capacity: capacity, life: rand.Uint64()}
+	if damaged := s.Stats().Losses; damaged > 0 {
+		self.Log.Warn("files are damaged or unreadable; their shards will be rebuilt", "files", damaged)
+	}
 	v.reviewRoom()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
@@ -111,6 +114,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 	background.Go(func() { repair.run(ctx) })
 	background.Go(func() { v.upkeep(ctx) })
 	background.Go(func() { v.scrub(ctx) })
+	background.Go(func() { v.reread(ctx) })
 
 	v.self.SetReady(func() error {
 		if room(v.room.Load()) == full {
@@ -154,6 +158,14 @@ func (v *Vault) scrub(ctx context.Context) {
 		} else if v.store.Stats().Losses > losses {
 			v.self.Log.Warn("a file is damaged or gone; its shards will be rebuilt", "file", next-1)
 			pace.SetLimit(rate.Inf) // damage seldom comes alone
+		}
+	}
+}
+
+func (v *Vault) reread(ctx context.Context) {
+	for node.Sleep(ctx, scrubRest) {
+		if err := v.store.Reread(); err != nil {
+			v.self.Log.Error("cannot check a file", "err", err)
 		}
 	}
 }

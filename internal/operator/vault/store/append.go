@@ -166,11 +166,11 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 			o.size, sizes = o.size+int64(sizes[0]), sizes[1:]
 		}
 	}
-	f.size, f.shards = o.size, f.index.shards
+	f.size = o.size
 	o.bytes += int64(len(buf))
 	o.syncs++
 	o.limit = min(max(o.bytes/8, minFileSize), maxFileSize)
-	o.full = f.size >= o.limit || f.shards >= maxFileShards
+	o.full = f.size >= o.limit || f.index.shards >= maxFileShards
 	return nil
 }
 

@@ -33,8 +33,8 @@ func TestZerosAheadOfTheShardsAreNeitherDamageNorKept(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(dir, "000000000000"+shardsSuffix), data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if r, err := Check(dir); err != nil || len(r.Damage) != damage || r.Shards != f.shards+1-damage {
-			t.Errorf("with %d bits flipped in %d shards: %+v, %v", damage, f.shards, r, err)
+		if r, err := Check(dir); err != nil || len(r.Damage) != damage || r.Shards != f.index.shards+1-damage {
+			t.Errorf("with %d bits flipped in %d shards: %+v, %v", damage, f.index.shards, r, err)
 		}
 		data[size/2] ^= 1
 	}

@@ -17,9 +17,9 @@ import (
 // An index says where each shard of one file lies. It is divided into sections of a few
 // kilobytes, so that finding a segment takes one small read, whatever the size of the store.
 type index struct {
-	size     int64 // where its last shard ends
+	size     int64 // of the file, or of as much as could be read
 	shards   int   // end marks included
-	holes    int64 // bytes before that end that a scan had to step over, but for a torn end
+	holes    int64 // bytes before its last shard that a scan had to step over, but for a torn end
 	sections map[sectionName]*section
 	saved    bool // the holdings are on disk, and not in memory
 }
@@ -111,6 +111,7 @@ func scan(b []byte) *index {
 		}
 		at += max(size, 1)
 	}
+	x.size = int64(len(b))
 	return x
 }
 

@@ -37,15 +37,16 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 			continue
 		}
 		if removed >= pruneStep {
-			return false, nil
-		}
-		moment.At("drop")
-		if err := s.remove(f); err != nil {
 			return false, err
 		}
-		removed += f.size
+		moment.At("drop")
+		if stuck := s.remove(f); stuck != nil {
+			err = stuck // one such file must not keep the rest, and fill the disk
+		} else {
+			removed += f.size
+		}
 	}
-	return true, nil
+	return err == nil, err
 }
 
 // remove deletes a finished file. The caller holds upkeep. The index goes first,
@@ -144,7 +145,7 @@ func (s *Store) dead(f *file) bool {
 			return false
 		}
 	}
-	return true
+	return f.spans != nil
 }
 
 // Lanes returns the lanes of which the store holds anything.

@@ -47,33 +47,49 @@ type held struct {
 	file *file
 }
 
-// section returns what all files hold of a section. The caller must change none of it.
-func (s *Store) section(name sectionName) (all []held) {
+// latest returns what all files hold of the last segment in a section that starts at or before a block.
+func (s *Store) latest(name sectionName, block uint64) (found []held) {
 	s.mu.Lock()
 	files := slices.Clone(s.holders[name])
 	s.mu.Unlock()
 	for _, f := range files {
 		s.mu.Lock()
-		in, saved := f.index.sections[name], f.index.saved
-		found, ok := s.recent.sections[in]
+		for _, h := range slices.Backward(s.section(f, name)) {
+			if h.Start > block || len(found) > 0 && h.Start < found[0].Start {
+				continue
+			}
+			if len(found) > 0 && h.Start > found[0].Start {
+				found = found[:0]
+			}
+			found = append(found, held{snapshot(h), f})
+		}
 		s.mu.Unlock()
-		if !ok {
-			found, _ = s.holdings(f, name, 0) // what cannot be read is not offered
-		}
-		if !ok && saved && len(found) > 0 {
-			s.mu.Lock()
-			s.recent.add(in, found)
-			s.mu.Unlock()
-		}
-		for _, h := range found {
-			all = append(all, held{h, f})
-		}
 	}
-	return all
+	return found
 }
 
-// recent holds saved sections that were read lately. The samples of a small epoch ask for the same few
-// thousands of times. Those of a large one share none, so it is simply emptied when it is full.
+// section returns a file's holdings in a section, for use under mu. The caller
+// holds mu, which is let go if they must be read. What cannot be read is not offered.
+func (s *Store) section(f *file, name sectionName) []*vaultpb.Holding {
+	in := f.index.sections[name]
+	if in == nil {
+		return nil
+	} else if !f.index.saved {
+		return in.holdings
+	}
+	found, ok := s.recent.sections[in]
+	if !ok {
+		s.mu.Unlock()
+		found, _ = s.holdings(f, name, 0)
+		if s.mu.Lock(); len(found) > 0 {
+			s.recent.add(in, found)
+		}
+	}
+	return found
+}
+
+// recent holds saved sections that were read lately. Repair asks for each many times in a row, and the samples of a
+// small epoch for the same few thousands of times. Those of a large one share none, so it is simply emptied when it is full.
 type recent struct {
 	sections map[*section][]*vaultpb.Holding
 	holdings int
@@ -93,9 +109,8 @@ func (r *recent) add(in *section, holdings []*vaultpb.Holding) {
 // checks them. A store that has none of that segment may yield an earlier one.
 func (s *Store) Read(track shard.Track, blocks ...uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		sections := map[sectionName][]held{}
 		for _, block := range blocks {
-			for _, h := range s.locate(track, block, sections) {
+			for _, h := range s.locate(track, block) {
 				if !s.readShards(track, h, block, yield) {
 					return
 				}
@@ -105,22 +120,11 @@ func (s *Store) Read(track shard.Track, blocks ...uint64) iter.Seq[[]byte] {
 }
 
 // locate returns what is held of the last segment that starts at or before a block, unless
-// that is known to end before the block. It adds the sections that it reads to known.
-func (s *Store) locate(track shard.Track, block uint64, known map[sectionName][]held) (found []held) {
+// that is known to end before the block.
+func (s *Store) locate(track shard.Track, block uint64) (found []held) {
 	name := sectionOf(shard.Segment{Track: track, Start: block})
 	for back := 0; back <= shard.MaxBlocks/sectionBlocks && len(found) == 0; back, name.number = back+1, name.number-1 {
-		if _, ok := known[name]; !ok {
-			known[name] = s.section(name)
-		}
-		for _, h := range known[name] {
-			switch {
-			case h.Start > block:
-			case len(found) == 0 || h.Start > found[0].Start:
-				found = append(found[:0], h)
-			case h.Start == found[0].Start:
-				found = append(found, h)
-			}
-		}
+		found = s.latest(name, block)
 	}
 	if slices.ContainsFunc(found, func(h held) bool { return h.End != 0 && h.End <= block }) {
 		return nil
@@ -151,24 +155,10 @@ func (s *Store) readShards(track shard.Track, h held, through uint64, yield func
 	return true
 }
 
-// A Checklist tells what a store holds of many segments. It is quickest when they come in order,
-// and may miss what was stored after its making. It is for one goroutine.
-type Checklist struct {
-	store   *Store
-	name    *sectionName // the last read
-	section []held
-}
-
-// Checklist returns a new checklist.
-func (s *Store) Checklist() *Checklist { return &Checklist{store: s} }
-
 // Held returns which of a segment's blocks the store has a shard of, less the
 // segment's start and in order, and whether it has the end mark.
-func (c *Checklist) Held(segment shard.Segment) (blocks []uint32, ended bool) {
-	if name := sectionOf(segment); c.name == nil || *c.name != name {
-		c.name, c.section = &name, c.store.section(name)
-	}
-	for _, h := range c.section {
+func (s *Store) Held(segment shard.Segment) (blocks []uint32, ended bool) {
+	for _, h := range s.latest(sectionOf(segment), segment.Start) {
 		if h.Start == segment.Start {
 			blocks, ended = append(blocks, h.Blocks...), ended || h.End != 0
 		}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"syscall"
 
 	"golang.org/x/time/rate"
 
@@ -28,17 +27,34 @@ func (s *Store) Scrub(ctx context.Context, from uint64, pace *rate.Limiter) (nex
 		return 0, nil
 	}
 	f := s.files[i]
-	size, shards, unread := f.size, f.shards, f.unread
+	size, shards := f.size, f.index.shards
 	s.mu.Unlock()
 
 	if handle, err := openToRead(s.path(f, shardsSuffix)); err == nil {
 		shards -= leadingShards(pacedReader{ctx, pace, io.LimitReader(handle, size)})
 		handle.Close()
 	}
-	if (shards > 0 || unread) && ctx.Err() == nil {
-		err = s.forgetDamage(f)
+	if shards != 0 && ctx.Err() == nil {
+		err = s.recheck(f)
 	}
 	return f.number + 1, err
+}
+
+// Reread takes back the files that were missing or unreadable, if the disk now gives the byte at which
+// it failed. Until then their shards are not offered, and Scrub may take an hour to come round.
+func (s *Store) Reread() (err error) {
+	for _, f := range s.filter(func(f *file) bool { return f.unread }) {
+		s.mu.Lock()
+		failed := f.index.size
+		s.mu.Unlock()
+		if handle, missing := openToRead(s.path(f, shardsSuffix)); missing == nil {
+			_, still := handle.ReadAt(make([]byte, 1), failed)
+			if handle.Close(); still == nil || still == io.EOF {
+				err = errors.Join(err, s.recheck(f))
+			}
+		}
+	}
+	return err
 }
 
 type pacedReader struct {
@@ -72,9 +88,8 @@ func leadingShards(r io.Reader) (n int) {
 	return n
 }
 
-// forgetDamage indexes a file afresh, if it has lost shards or was unread.
-// One that was damaged before may have lost no more.
-func (s *Store) forgetDamage(f *file) error {
+// recheck indexes a file afresh, unless it gives just what it gave before, as one that is damaged may.
+func (s *Store) recheck(f *file) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	s.mu.Lock()
@@ -87,22 +102,12 @@ func (s *Store) forgetDamage(f *file) error {
 	if active {
 		s.finishActive()
 	}
-	x, err := s.rescan(f)
-	unread, lost := errors.Is(err, syscall.EIO), x.shards < f.shards
-	if err != nil && !unread || !lost && !f.unread {
-		return err
+	x, err := salvage(s.path(f, shardsSuffix))
+	if (err == nil || unread(err)) && (x.shards != f.index.shards || f.unread) {
+		s.reindex(f, x, err)
 	}
-	size, spans := f.size, f.spans
-	if !unread {
-		_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
-		size, spans = x.size, x.spans()
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.bytes += size - f.size
-	f.size, f.shards, f.spans, f.unread = size, x.shards, spans, unread
-	if s.setIndex(f, x); lost {
-		s.losses++
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	return err
 }

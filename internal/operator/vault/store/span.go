@@ -55,8 +55,8 @@ func (m spans) add(track shard.Track, h *vaultpb.Holding) {
 	m[track] = s
 }
 
-func (x *index) spans() spans {
-	m := spans{}
+// addTo adds what the index lists to m, and returns m.
+func (x *index) addTo(m spans) spans {
 	for name, section := range x.sections {
 		for _, h := range section.holdings {
 			m.add(name.track, h)

@@ -18,12 +18,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -55,6 +57,7 @@ type Store struct {
 	bytes   int64
 	syncs   uint64
 	losses  uint64
+	returns uint64
 	dropped map[shard.Track]uint64 // segments that start below this are dead; replaced, never changed
 }
 
@@ -62,11 +65,12 @@ type Store struct {
 type file struct {
 	number uint64
 	size   int64
-	shards int // that repair has been told are here
-	spans  spans
-	index  *index
-	// unread means that the disk would not give all of it, which may pass. Its index lacks the
-	// rest, so that repair replaces that, but is not saved. Its size and spans are as they were.
+	// spans never shrink, so what the disk fails to give cannot make a file look dead.
+	// They are nil, and the file is kept, until it or its index has been read whole.
+	spans spans
+	index *index
+	// unread means that the file is missing, or that the disk would not give all of it. Either may
+	// pass. Its index ends where the reading did, so that repair replaces the rest, but is not saved.
 	unread bool
 }
 
@@ -86,7 +90,7 @@ func Open(dir string) (*Store, error) {
 	}
 	s := &Store{dir: dir, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), holders: map[sectionName][]*file{}}
 	for _, number := range numbers {
-		if err := s.adopt(&file{number: number}); err != nil {
+		if err := s.adopt(&file{number: number, index: newIndex()}); err != nil {
 			return nil, err
 		}
 	}
@@ -100,22 +104,28 @@ func Open(dir string) (*Store, error) {
 // adopt takes in a file that a start has found. It syncs it first: the file is about to count
 // as held, though a killed process or a restore may have left it only in the kernel's memory.
 func (s *Store) adopt(f *file) error {
-	if err := syncPath(s.path(f, shardsSuffix)); err != nil {
-		return err
+	s.files, s.next = append(s.files, f), f.number+1
+	path := s.path(f, shardsSuffix)
+	saved, err := readIndex(s.path(f, indexSuffix))
+	if err != nil {
+		saved = newIndex()
+	} else if info, err := os.Stat(path); err == nil && info.Size() == saved.size && syncPath(path) == nil {
+		f.size, f.spans, s.bytes = saved.size, saved.addTo(spans{}), s.bytes+saved.size
+		saved.unload()
+		s.setIndex(f, saved)
+		return nil
 	}
-	x, noIndex := readIndex(s.path(f, indexSuffix))
-	if noIndex != nil {
-		b, err := salvage(s.path(f, shardsSuffix))
-		if err != nil {
-			return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
-		}
-		x = scan(b)
+	x, err := salvage(path)
+	if err != nil && !unread(err) {
+		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
-	f.size, f.shards, f.spans = x.size, x.shards, x.spans()
-	if s.setIndex(f, x); noIndex == nil {
-		x.unload()
+	if err != nil || x.shards < saved.shards || saved.shards == 0 && x.holes > 0 {
+		s.losses++
 	}
-	s.files, s.bytes, s.next = append(s.files, f), s.bytes+f.size, f.number+1
+	if saved.shards > 0 {
+		f.spans = saved.addTo(spans{})
+	}
+	s.reindex(f, x, err)
 	return nil
 }
 
@@ -131,7 +141,7 @@ func (s *Store) note(written *shard.Shard, offset int64, size int) {
 
 // setIndex gives a finished file another index. The caller holds mu.
 func (s *Store) setIndex(f *file, x *index) {
-	for name := range cmp.Or(f.index, newIndex()).sections {
+	for name := range f.index.sections {
 		if s.holders[name] = slices.DeleteFunc(s.holders[name], func(g *file) bool { return g == f }); len(s.holders[name]) == 0 {
 			delete(s.holders, name)
 		}
@@ -166,38 +176,57 @@ func (s *Store) Close() {
 	_ = s.SaveIndexes() // without them the next start scans
 }
 
-// rescan indexes what can still be read of a finished file. The caller holds upkeep.
-func (s *Store) rescan(f *file) (*index, error) {
-	b, err := salvage(s.path(f, shardsSuffix))
-	return scan(b[:min(int64(len(b)), f.size)]), err
+// salvage indexes what is left of a file, and syncs it. An error means that nothing is known of the rest:
+// a wrong owner, a lack of descriptors or a disk that is out of reach must not pass for lost shards,
+// or the file would be removed as empty, perhaps on every vault at once.
+func salvage(path string) (*index, error) {
+	b, err := os.ReadFile(path)
+	if err == nil {
+		err = syncPath(path)
+	}
+	return scan(b), err
+}
+
+// unread reports whether an error is the file's or the disk's own, so that repair should replace the shards.
+func unread(err error) bool { return errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist) }
+
+// reindex gives a finished file the index that salvage made, with an error that is nil or unread.
+// The caller holds upkeep.
+func (s *Store) reindex(f *file, x *index, err error) {
+	size, known := x.size, f.spans
+	if err == nil {
+		_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
+		known = spans{}
+		maps.Copy(known, f.spans)
+		x.addTo(known)
+		s.judged = judged{}
+	} else if errors.Is(err, syscall.EIO) {
+		size = max(size, f.size)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if x.shards < f.index.shards {
+		s.losses++
+	} else if x.shards > f.index.shards {
+		s.returns++
+	}
+	s.bytes += size - f.size
+	f.size, f.spans, f.unread = size, known, err != nil
+	s.setIndex(f, x)
 }
 
 // replaceIndex scans a file whose saved index cannot be read, unless somebody else has just done so.
-// Any shards that are gone too are left for Scrub to report.
 func (s *Store) replaceIndex(f *file, unreadable *index) error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	if f.index != unreadable {
 		return nil
 	}
-	x, err := s.rescan(f)
-	if err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.setIndex(f, x)
+	x, err := salvage(s.path(f, shardsSuffix))
+	if err == nil { // otherwise the saved one may yet come back, and Scrub tells repair
+		s.reindex(f, x, nil)
 	}
 	return err
-}
-
-// salvage returns what is left of a file. An error means that nothing is known of the rest: a wrong
-// owner, a lack of descriptors or a disk that is out of reach must not pass for lost shards,
-// or the file would be removed as empty, perhaps on every vault at once.
-func salvage(path string) ([]byte, error) {
-	b, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return b, err
 }
 
 func syncPath(path string) error {
@@ -249,11 +278,13 @@ type Stats struct {
 	Syncs uint64
 	// Losses counts the times that shards once held were found damaged or gone.
 	Losses uint64
+	// Returns counts the times that a file gave more shards than before. Inventories have missed those.
+	Returns uint64
 }
 
 // Stats returns the current figures.
 func (s *Store) Stats() Stats {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Stats{Files: len(s.files), Bytes: s.bytes, Syncs: s.syncs, Losses: s.losses}
+	return Stats{Files: len(s.files), Bytes: s.bytes, Syncs: s.syncs, Losses: s.losses, Returns: s.returns}
 }

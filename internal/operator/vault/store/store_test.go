@@ -178,8 +178,76 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err != nil {
 		t.Fatal(err)
 	}
-	if held, _ := s.Checklist().Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
+	if held, _ := s.Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
 		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
+	}
+}
+
+// firstFile returns a stopped store with five shards, and the paths of their file and its index.
+func firstFile(t *testing.T) (dir, shards, index string) {
+	dir = t.TempDir()
+	s := open(t, dir)
+	put(t, s, 0, 5, 2000)
+	s.Close()
+	return dir, s.path(s.files[0], shardsSuffix), s.path(s.files[0], indexSuffix)
+}
+
+func TestAStartCountsDamageAndTrustsNoIndexOfAnotherLength(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit          func(file []byte) []byte
+		unindexed     bool
+		held, damaged int
+	}{
+		"a flipped bit": {func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, true, 4, 1},
+		"a torn tail":   {func(b []byte) []byte { return b[:len(b)-1] }, true, 4, 0},
+		"cut short":     {func(b []byte) []byte { return b[:len(b)-1] }, false, 4, 1},
+		"an old index":  {func(b []byte) []byte { return append(b, sample(5, 2000)...) }, false, 6, 0},
+	} {
+		dir, shards, index := firstFile(t)
+		b, err := os.ReadFile(shards)
+		if c.unindexed {
+			err = errors.Join(err, os.Remove(index))
+		}
+		if err := errors.Join(err, os.WriteFile(shards, c.edit(b), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		s := open(t, dir)
+		if held, _ := s.Held(shard.Segment{Track: track}); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
+			t.Errorf("%s: it holds %v after %d losses", name, held, s.Stats().Losses)
+		}
+		s.Close()
+	}
+}
+
+// A controller gives zeros for a moment, and reports no error.
+func TestWhatIsMisreadOnceIsNeitherPrunedNorForgotten(t *testing.T) {
+	scrub := func(s *Store) { _, _ = s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)) }
+	for name, meanwhile := range map[string]func(*Store){"a read": func(s *Store) { blocks(s, 4) }, "a scrub": scrub} {
+		dir, shards, index := firstFile(t)
+		s := open(t, dir)
+		b, err := os.ReadFile(shards)
+		err = errors.Join(err, os.WriteFile(shards, make([]byte, len(b)), 0o600), os.Truncate(index, 0))
+		if meanwhile(s); s.Stats().Losses != 1 {
+			t.Errorf("%s did not tell repair", name)
+		}
+		err = errors.Join(err, os.WriteFile(shards, b, 0o600), s.SaveIndexes(), prune(s, 0))
+		if scrub(s); err != nil || len(blocks(s, 4)) != 5 {
+			t.Errorf("after %s it gives blocks %v: %v", name, blocks(s, 4), err)
+		}
+		s.Close()
+	}
+}
+
+func TestAFileThatCannotBeRemovedKeepsNoOther(t *testing.T) {
+	dir, _, index := firstFile(t)
+	s := open(t, dir)
+	defer s.Close()
+	put(t, s, 10, 11, 5)
+	if err := errors.Join(os.Remove(index), os.MkdirAll(filepath.Join(index, "in the way"), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if err := prune(s, 20); err == nil || s.Stats().Files != 1 {
+		t.Errorf("%d files are left: %v", s.Stats().Files, err)
 	}
 }
 
@@ -364,11 +432,11 @@ func FuzzFiles(f *testing.F) {
 		withSection := appendChecked(appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Sections: 1}), b)
 		for _, saved := range [][]byte{b, withSection} {
 			if x, err := decodeIndex(saved); err == nil {
-				x.spans()
+				x.addTo(spans{})
 			}
 		}
 		x := scan(b)
-		if again, err := decodeIndex(x.encode()); err != nil || again.shards != x.shards || !maps.Equal(again.spans(), x.spans()) {
+		if again, err := decodeIndex(x.encode()); err != nil || again.shards != x.shards || !maps.Equal(again.addTo(spans{}), x.addTo(spans{})) {
 			t.Fatalf("the index changed on its way through a file: %v", err)
 		}
 	})

@@ -13,9 +13,14 @@ import (
 
 // outage makes every read of a folder's files fail with EIO, as a disk does that has lost its path.
 func outage(t *testing.T, dir string) (end func()) {
+	return standIn(t, dir, "/proc/self/mem") // its first pages are not mapped
+}
+
+// standIn puts links to another path in the place of a folder's files.
+func standIn(t *testing.T, dir, other string) (end func()) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
 	for _, path := range paths {
-		if err := errors.Join(os.Rename(path, path+".aside"), os.Symlink("/proc/self/mem", path)); err != nil { // its first pages are not mapped
+		if err := errors.Join(os.Rename(path, path+".aside"), os.Symlink(other, path)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -35,7 +40,7 @@ func TestADiskThatFailsToReadForAWhileLosesNothing(t *testing.T) {
 		"a read": func(_ *testing.T, s *Store) { blocks(s, 2) },
 		"a scrub": func(t *testing.T, s *Store) {
 			scrub(s)
-			if held, _ := s.Checklist().Held(shard.Segment{Track: track}); len(held) > 0 || s.Stats().Losses != 1 {
+			if held, _ := s.Held(shard.Segment{Track: track}); len(held) > 0 || s.Stats().Losses != 1 {
 				t.Errorf("repair is not told: it holds %v after %d losses", held, s.Stats().Losses)
 			}
 		},
@@ -45,29 +50,52 @@ func TestADiskThatFailsToReadForAWhileLosesNothing(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			s := open(t, dir)
-			put(t, s, 0, 3, 5)
-			s.Close()
-			s = open(t, dir)
-
-			end := outage(t, dir)
-			meanwhile(t, s)
-			end()
-			if err := errors.Join(s.SaveIndexes(), prune(s, 0)); err != nil {
-				t.Fatal(err)
-			}
-			scrub(s)
-			for _, when := range []string{"afterwards", "after a start"} {
-				if got := blocks(s, 2); len(got) != 3 {
-					t.Errorf("%s it gives blocks %v", when, got)
-				}
+		for fault, other := range map[string]string{"EIO": "/proc/self/mem", "ENOENT": "nowhere"} {
+			t.Run(name+" gets "+fault, func(t *testing.T) {
+				dir := t.TempDir()
+				s := open(t, dir)
+				put(t, s, 0, 3, 5)
 				s.Close()
 				s = open(t, dir)
-			}
-			s.Close()
-		})
+
+				end := standIn(t, dir, other)
+				meanwhile(t, s)
+				end()
+				if err := errors.Join(s.SaveIndexes(), prune(s, 0), s.Reread()); err != nil {
+					t.Fatal(err)
+				}
+				for _, when := range []string{"afterwards", "after a start"} {
+					if got := blocks(s, 2); len(got) != 3 {
+						t.Errorf("%s it gives blocks %v", when, got)
+					}
+					s.Close()
+					s = open(t, dir)
+				}
+				s.Close()
+			})
+		}
+	}
+}
+
+// Nothing tells what such a file holds, so it must outlast any pruning.
+func TestAStartKeepsAFileThatItCannotRead(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	put(t, s, 0, 3, 5)
+	s.Close()
+	end := outage(t, dir)
+	s = open(t, dir)
+	defer s.Close()
+	put(t, s, 10, 11, 5)
+	if err := errors.Join(s.Reread(), s.SaveIndexes(), prune(s, 9)); err != nil || s.Stats().Losses != 1 {
+		t.Errorf("%d losses: %v", s.Stats().Losses, err)
+	}
+	end()
+	if err := s.Reread(); err != nil || len(blocks(s, 2)) != 3 {
+		t.Errorf("once it can be read, it gives blocks %v: %v", blocks(s, 2), err)
+	}
+	if err := prune(s, 20); err != nil || s.Stats().Files > 0 || s.Stats().Bytes != 0 {
+		t.Errorf("%+v is left: %v", s.Stats(), err)
 	}
 }
 

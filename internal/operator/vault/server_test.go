@@ -1,0 +1,44 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// A peer that is being repaired may go past the file while it is away.
+func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
+	t.Parallel()
+	self := nodetest.New(t, nodetest.Counts{audit.Vault: 1}).Self("vault-0")
+	v, err := Open(self, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var served sync.WaitGroup
+	defer served.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	served.Go(func() { _ = v.Serve(ctx) })
+
+	one := shard.Shard{Limit: 1, Shape: shard.ShapeFor(1), Data: []byte("data")}
+	file := Folder(self.Dir) + "/000000000000.shards"
+	if err := errors.Join(v.store.Put(one.Append(nil)), os.Rename(file, file+".aside")); err != nil {
+		t.Fatal(err)
+	}
+	nodetest.Eventually(t, "the loss to be noticed", func() bool { return v.store.Stats().Losses > 0 })
+	past, err := server{Vault: v}.Inventory(ctx, new(vaultpb.InventoryRequest))
+	if err := errors.Join(err, os.Rename(file+".aside", file)); err != nil || len(past.Holdings) > 0 {
+		t.Fatalf("it offers %v: %v", past.GetHoldings(), err)
+	}
+	nodetest.Eventually(t, "the peer to hear of it", func() bool {
+		page, _ := server{Vault: v}.Inventory(ctx, &vaultpb.InventoryRequest{From: past.Next})
+		return len(page.GetHoldings()) == 1
+	})
+}
