@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -86,8 +87,20 @@ type Comparison struct {
 func (c *Comparison) Added() P99 { return c.Audited.P99().Over(c.Bare.P99()) }
 
 // Sustained reports whether the audited cluster met the targets.
-func (c *Comparison) Sustained() bool {
-	return c.Audit.KeptUp && c.Audited.Answered() >= MinAnswered && c.Added().Worst() <= MaxAdded
+func (c *Comparison) Sustained() bool { return c.Audit.KeptUp && c.Audited.near(c.Bare) }
+
+// within reports whether the trial was answered, with a p99 up to the limit besides the gap that a pace makes.
+func (t *Trial) within(limit time.Duration) bool {
+	if t.Plan.Pace > 0 {
+		limit += time.Duration(float64(time.Second) / t.Plan.Pace)
+	}
+	return t.Answered() >= MinAnswered && t.P99().Worst() <= limit
+}
+
+// near reports whether an audited trial added little to the bare one. A bare
+// trial that was itself queueing is no baseline: beside it any delay would look small.
+func (t *Trial) near(bare *Trial) bool {
+	return bare.within(maxBare) && t.Answered() >= MinAnswered && t.P99().Over(bare.P99()).Worst() <= MaxAdded
 }
 
 // Compare sends a plan to both clusters, and checks the audit.
@@ -99,15 +112,17 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 	if c.Audit, err = b.Audited.Audit(ctx); err != nil {
 		return nil, err
 	}
-	c.Bare, err = b.Run(ctx, b.Bare, p)
-	return c, err
+	if c.Bare, err = b.Run(ctx, b.Bare, p); err != nil {
+		return nil, err
+	}
+	return c, errors.Join(b.Audited.whole(), b.Bare.whole())
 }
 
 // HighestBare returns the trial at the highest rate that the bare server sustains.
 func (b *Bench) HighestBare(ctx context.Context) (best *Trial, err error) {
 	_, err = search(b.guess(2000), func(rate float64) (bool, error) {
 		t, err := b.Run(ctx, b.Bare, b.short(rate))
-		if err != nil || t.Answered() < MinAnswered || t.P99().Worst() > maxBare+b.tokenTime() {
+		if err != nil || !t.within(maxBare) {
 			return false, err
 		}
 		best = t
@@ -122,14 +137,14 @@ func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
 	rate, err := search(b.guess(750), func(rate float64) (bool, error) {
 		plan := b.short(rate)
 		t, err := b.Run(ctx, b.Audited, plan)
-		if err != nil || t.Answered() < MinAnswered || t.P99().Worst() > MaxAdded+maxBare+b.tokenTime() {
+		if err != nil || !t.within(maxBare+MaxAdded) {
 			return false, err
 		}
 		if t.P99().Worst() <= MaxAdded { // whatever the bare server would take
 			return true, nil
 		}
 		bare, err := b.Run(ctx, b.Bare, plan)
-		return err == nil && t.P99().Over(bare.P99()).Worst() <= MaxAdded, err
+		return err == nil && t.near(bare), err
 	})
 	for step := resolution; err == nil; rate, step = rate/step, step*resolution {
 		var c *Comparison
@@ -154,14 +169,6 @@ func (b *Bench) guess(perCore float64) float64 {
 		perCore /= 20 // every token is then a release of its own
 	}
 	return perCore * float64(runtime.NumCPU())
-}
-
-// tokenTime is the gap that the pace itself makes.
-func (b *Bench) tokenTime() time.Duration {
-	if b.Pace == 0 {
-		return 0
-	}
-	return time.Duration(float64(time.Second) / b.Pace)
 }
 
 const minRate = 20

@@ -17,11 +17,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tapseal/tapseal/internal/cluster"
 )
 
 // patience is how long a cluster may take to start, or its audit to catch up.
-const patience = time.Minute
+const patience = 2 * time.Minute
 
 // A Setup says which cluster to measure.
 type Setup struct {
@@ -126,32 +128,58 @@ type Audit struct {
 	Verdicts int64 // so far, all of them matches
 }
 
-// Audit is called as a trial ends. It waits until everything answered is in closed
-// epochs. A verdict that is not a match is an error.
-func (c *Cluster) Audit(ctx context.Context) (a Audit, err error) {
-	a.KeptUp = true
-	err = c.await(ctx, "the audit to cover every answer", func() (bool, error) {
+// Audit is called as a trial ends. It waits for the verdicts of every epoch that
+// can hold the trial's answers. One that is not a match is an error.
+func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
+	j := judgement{answered: c.answered}
+	err := c.await(ctx, "the audit to cover every answer", func() (bool, error) {
 		epochs, err := c.Epochs(ctx)
 		if err != nil {
 			return false, err
 		}
-		var open, covered int64
-		a.Verdicts = 0
-		for _, e := range epochs {
-			switch {
-			case e.State != "closed":
-				open++
-			case e.Match != e.Challenges:
-				return false, fmt.Errorf("%w: %d of epoch %d's %d challenges matched", ErrUnsound, e.Match, e.Epoch, e.Challenges)
-			default:
-				covered += e.Exchanges
-				a.Verdicts += e.Match
-			}
-		}
-		a.KeptUp = a.KeptUp && open <= maxOpenEpochs
-		return covered >= c.answered && a.Verdicts > 0, nil
+		return j.see(epochs)
 	})
-	return a, err
+	return j.Audit, err
+}
+
+// A judgement follows the epochs from the end of a trial.
+type judgement struct {
+	Audit
+	answered int64
+	last     int // the last epoch to wait for, or 0 before the first look
+}
+
+// see reports whether the audit has covered the trial. Counting exchanges is not enough
+// for that, since epochs also hold warm-ups, probes and requests that were given up.
+func (j *judgement) see(epochs []Epoch) (done bool, err error) {
+	if j.last == 0 {
+		j.last, j.KeptUp = len(epochs)+2, true // the next seal may have made its cut already
+	}
+	var open, covered int64
+	j.Verdicts, done = 0, len(epochs) >= j.last
+	for i, e := range epochs {
+		switch {
+		case e.State != "closed":
+			open, done = open+1, done && i >= j.last
+		case e.Match != e.Challenges:
+			return false, fmt.Errorf("%w: %d of epoch %d's %d challenges matched", ErrUnsound, e.Match, e.Epoch, e.Challenges)
+		default:
+			covered += e.Exchanges
+			j.Verdicts += e.Match
+		}
+	}
+	j.KeptUp = j.KeptUp && open <= maxOpenEpochs
+	return done && covered >= j.answered && j.Verdicts > 0, nil
+}
+
+// whole returns an error if a node has ended. The cluster may serve on, but it is then a cheaper one.
+func (c *Cluster) whole() error {
+	for _, n := range c.Nodes {
+		if _, err := procfs.NewProc(n.PID); err != nil {
+			return fmt.Errorf("%w: %s has ended: %s", ErrUnsound, n.Name, cluster.LogTail(n.Log, 1))
+		}
+	}
+	return nil
 }
 
 func (a Audit) String() string {

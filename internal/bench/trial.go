@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 // streamsPerGenerator keeps each generator well inside a common limit of 20,000 open files.
@@ -71,12 +72,12 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		commands, roles[cmd.Process.Pid] = append(commands, cmd), "load"
 	}
 
-	sleepUntil(ctx, start.Add(p.Warmup))
+	node.Sleep(ctx, time.Until(start.Add(p.Warmup)))
 	before := cpuTimes(roles)
 	if p.During != nil {
 		go p.During()
 	}
-	sleepUntil(ctx, start.Add(p.Warmup+p.Duration))
+	node.Sleep(ctx, time.Until(start.Add(p.Warmup+p.Duration)))
 	t := &Trial{Plan: p, CPU: map[string]time.Duration{}}
 	for pid, used := range cpuTimes(roles) {
 		t.CPU[roles[pid]] += used - before[pid]
@@ -115,13 +116,6 @@ func timeout(pace float64) time.Duration {
 		return time.Duration(5+4000/pace) * time.Second
 	}
 	return 5 * time.Second
-}
-
-func sleepUntil(ctx context.Context, t time.Time) {
-	select {
-	case <-time.After(time.Until(t)):
-	case <-ctx.Done():
-	}
 }
 
 // cpuTimes returns the user and system time of those processes that still exist.
@@ -175,10 +169,15 @@ func (t *Trial) String() string {
 }
 
 // Cost returns the microseconds of CPU that the given roles, or all of them, used for each answer.
+// Answers that came after the measured period are left out, as is the CPU that made them.
 func (t *Trial) Cost(roles ...string) (us float64) {
+	var completed int64
+	for _, group := range t.Groups {
+		completed += group.Completed
+	}
 	for role, used := range t.CPU {
 		if len(roles) == 0 || slices.Contains(roles, role) {
-			us += 1e6 * used.Seconds() / float64(max(t.Counts().Answered, 1))
+			us += 1e6 * used.Seconds() / float64(max(completed, 1))
 		}
 	}
 	return us
