@@ -17,12 +17,7 @@ import (
 
 // Serve answers clients on l from the engine, which has the named models, until ctx ends.
 func Serve(ctx context.Context, l net.Listener, engine link.Engine, models []string, o openai.Options) error {
-	return openai.Serve(ctx, l, NewBackend(engine, models), o)
-}
-
-// NewBackend returns the backend that Serve uses.
-func NewBackend(engine link.Engine, models []string) openai.Backend {
-	return &backend{engine: engine, models: models}
+	return openai.Serve(ctx, l, &backend{engine: engine, models: models}, o)
 }
 
 type backend struct {

@@ -2,6 +2,7 @@ package bare_test
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,15 +10,18 @@ import (
 	"github.com/tapseal/tapseal/internal/bare"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/openai/openaitest"
 )
 
 func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 	engine := model.NewEngine(model.Options{})
 	defer engine.Close()
-	address := openaitest.Serve(t, bare.NewBackend(engine, nil).Start, openai.Options{})
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go bare.Serve(t.Context(), l, engine, []string{"nano"}, openai.Options{})
 	ask := func(members string) string {
-		response, err := http.Post("http://"+address+"/v1/chat/completions", "application/json", strings.NewReader(
+		response, err := http.Post("http://"+l.Addr().String()+"/v1/chat/completions", "application/json", strings.NewReader(
 			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))
 		if err != nil {
 			t.Fatal(err)

@@ -184,6 +184,8 @@ func (c *client) receive() error {
 		c.hangUp()
 	}
 	switch {
+	case h.status != 200 && h.status < 400:
+		return fault("neither an answer nor a refusal")
 	case h.status != 200:
 		s.outcome, s.reason = refused, "status "+strconv.Itoa(h.status)
 		return nil
@@ -198,6 +200,8 @@ func (c *client) receive() error {
 		}
 	case len(c.buf) > 0 || !c.answer.Done && c.answer.Cut == "":
 		return fault("a stream with no end")
+	case c.unreceipted():
+		return fault("text without a receipt")
 	case c.answer.Cut != "":
 		s.outcome, s.reason = failed, "stream cut with an error event"
 		return nil
@@ -214,6 +218,11 @@ func (c *client) receive() error {
 	return nil
 }
 
+// unreceipted reports whether the last release lacks the receipt that was asked for.
+func (c *client) unreceipted() bool {
+	return c.EveryRelease && c.verifier != nil && c.covered != len(c.answer.Text)
+}
+
 // readEvents takes the whole lines at the start of data.
 func (c *client) readEvents(data []byte) (used int, err error) {
 	had := len(c.answer.Text)
@@ -222,11 +231,11 @@ func (c *client) readEvents(data []byte) (used int, err error) {
 		if len(line) == 1 {
 			continue
 		}
-		before := len(c.answer.Text)
+		before, owed := len(c.answer.Text), c.unreceipted()
 		if c.answer.ReadLine(line) != nil {
 			return 0, fault("a malformed event")
 		}
-		if c.EveryRelease && c.verifier != nil && len(c.answer.Text) > before && c.covered != before {
+		if owed && len(c.answer.Text) > before {
 			return 0, fault("text without a receipt")
 		}
 		if receipt := c.answer.Receipt; receipt != "" {

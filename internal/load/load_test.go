@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -117,6 +119,22 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 	if n := run(t, c).Counts(); n.Wrong != n.Sent {
 		t.Errorf("with a release that lacks its receipt: %+v", n)
 	}
+
+	c = serve(t, func(r *release) { r.receipt, r.ending = nil, audit.Aborted })
+	c.EveryRelease, c.Unstreamed = true, 0
+	if n := run(t, c).Counts(); n.Wrong != n.Sent {
+		t.Errorf("with such a release, and then a cut: %+v", n)
+	}
+
+	elsewhere := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		http.Error(w, "An answer.", http.StatusCreated)
+	}))
+	defer elsewhere.Close()
+	c.Links = []string{elsewhere.URL}
+	if n := run(t, c).Counts(); n.Wrong != n.Sent {
+		t.Errorf("with a status that is no error: %+v", n)
+	}
 }
 
 func TestWaitingForAConnectionIsLatency(t *testing.T) {
@@ -159,6 +177,47 @@ func TestSilenceTimesOutAndARunCanBeStopped(t *testing.T) {
 	c.Duration, c.Timeout, c.Progress = time.Hour, time.Hour, func(Counts) { stop() }
 	if r, err := Run(ctx, c); err != nil || r.Counts().Sent > 0 || r.Seconds > 100 || r.Group(Ordinary).FirstToken.At(100) < 500*time.Millisecond {
 		t.Errorf("%+v, with a longest wait of %v", r, r.Group(Ordinary).FirstToken.At(100))
+	}
+}
+
+func TestTheTimeThatStoppingTakesIsNoDelayOfTheServers(t *testing.T) {
+	hungUp := make(chan time.Time, 1)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateClosed {
+			hungUp <- time.Now()
+		}
+	}
+	server.StartTLS()
+	defer server.Close()
+
+	// The only client stops the run from within its handshake, and is then slow to notice.
+	ctx, stop := context.WithCancel(t.Context())
+	began, stopped := time.Now(), time.Time{}
+	slow := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error {
+		stop()
+		stopped = <-hungUp
+		time.Sleep(2 * stopped.Sub(began))
+		return nil
+	}}
+	r, err := Run(ctx, Config{Links: []string{server.URL}, TLS: slow, Connections: 1, Rate: 20, Duration: time.Hour})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, most := r.Group(Ordinary).FirstToken.At(100), stopped.Sub(r.Start); got == 0 || got > most+most/100 {
+		t.Errorf("a stream waited %v, in a run of %v", got, most)
+	}
+}
+
+func TestWhatIsReadWhileStoppingIsNotTimed(t *testing.T) {
+	ours, theirs := net.Pipe()
+	defer theirs.Close()
+	go io.WriteString(theirs, "a token, read late because thousands of connections are closing")
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	if n, err := (&conn{Conn: ours, ctx: ctx, timeout: time.Hour}).Read(make([]byte, 100)); n > 0 || err == nil {
+		t.Errorf("read %d bytes: %v", n, err)
 	}
 }
 

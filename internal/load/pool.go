@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -58,13 +59,9 @@ func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
 			return nil, nil, fmt.Errorf("the link %q is not an http or https URL", g.Links[i])
 		}
-		port := u.Port()
-		if port == "" {
-			port = u.Scheme
-		}
 		newPool := func(share float64) *pool {
 			return &pool{
-				generator: g, url: u, address: net.JoinHostPort(u.Hostname(), port), tap: g.tapAt(g.Links[i]),
+				generator: g, url: u, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)), tap: g.tapAt(g.Links[i]),
 				limit: max(1, int(share*weight*float64(g.Connections))),
 			}
 		}
