@@ -103,8 +103,14 @@ func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, p
 	return r, nil
 }
 
+// evidence is what a drill needs of a [ledger.Client], which a test with a clock of its own cannot use.
+type evidence interface {
+	Await(context.Context, func(ledger.Status) bool) (ledger.Status, error)
+	Bundle(context.Context, uint64) (*audit.Bundle, error)
+}
+
 // finished waits until all three checkers have voted on an epoch, and returns its evidence.
-func (d Drill) finished(ctx context.Context, client *ledger.Client, epoch uint64) (*audit.Bundle, error) {
+func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*audit.Bundle, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.Epoch+patience)
 	defer cancel()
 	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Frozen >= epoch }); err != nil {

@@ -5,7 +5,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
 // With epochs of an hour, the last client's first turn is over half an hour away.
@@ -23,4 +28,28 @@ func TestTrafficStopsAtOnceHoweverLongTheEpoch(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Fatal("the clients are still waiting for their turns")
 	}
+}
+
+// A lateLedger finishes an epoch that long after it is asked.
+type lateLedger time.Duration
+
+func (l lateLedger) Await(ctx context.Context, _ func(ledger.Status) bool) (ledger.Status, error) {
+	node.Sleep(ctx, time.Duration(l))
+	return ledger.Status{}, ctx.Err()
+}
+
+func (lateLedger) Bundle(context.Context, uint64) (*audit.Bundle, error) {
+	return new(audit.Bundle), nil
+}
+
+func TestPatienceBeginsWhenTheEpochEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := Drill{Epoch: time.Hour}
+		if _, err := d.finished(t.Context(), lateLedger(time.Hour+time.Minute), 1); err != nil {
+			t.Errorf("an audit that took a minute: %v", err)
+		}
+		if _, err := d.finished(t.Context(), lateLedger(2*time.Hour), 1); err == nil {
+			t.Error("an audit that took an hour was waited for")
+		}
+	})
 }

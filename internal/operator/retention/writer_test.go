@@ -1,0 +1,54 @@
+package retention
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
+	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
+	c.refusal.Store(new(error))
+	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vault{{client: c, ctx: t.Context()}}})
+	w := c.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
+	defer w.Close()
+	request := func(number uint64) { w.Request(&link.Exchange{Number: number}) }
+	unconfirmed := func() []*Confirmation {
+		w.order.mu.Lock()
+		defer w.order.mu.Unlock()
+		return slices.Clone(w.order.waiting)
+	}
+	request(1)
+
+	// A block of requests is cut just as the frame asks for its compressor.
+	var late *Confirmation
+	usual := thoroughEncoders
+	thoroughEncoders = &sync.Pool{New: func() any {
+		thoroughEncoders = usual
+		request(2)
+		request(1 << 20) // beyond the limit of its segment
+		late = unconfirmed()[len(unconfirmed())-1]
+		return usual.Get()
+	}}
+	piece := link.Piece{Exchange: 1, Text: []byte("hi"), Steps: link.Steps{}.Append(1, 2), Ending: audit.Length}
+	frame := w.Frame(&link.Frame{Number: 1, Pieces: []link.Piece{piece}})
+	if late == nil || late == frame {
+		t.Fatal("no block of requests was cut")
+	}
+
+	for _, conf := range unconfirmed() {
+		if conf != late { // which missed the frame's flush
+			conf.settle(nil)
+		}
+	}
+	select {
+	case <-frame.Done():
+	default:
+		t.Error("the frame waits for a block that it does not need")
+	}
+}
