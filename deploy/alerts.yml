@@ -66,6 +66,12 @@ groups:
         annotations:
           summary: "There is a new finding; run tapseal findings"
           runbook: docs/runbook.md#there-is-a-finding
+      - alert: TapsealChallengeFailed
+        expr: tapseal_console_failed_challenges > min_over_time(tapseal_console_failed_challenges[1d]) # a day spans an outage of the office
+        labels: {severity: page}
+        annotations:
+          summary: "A challenge ended as mismatch or reveal-missed; run tapseal epochs"
+          runbook: docs/runbook.md#a-challenge-is-a-mismatch-or-reveal-missed
       - alert: TapsealTapRefusing
         expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"429|503"}[5m])) > 1
         for: 5m

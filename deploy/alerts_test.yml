@@ -40,3 +40,18 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate='firing'})
         eval_time: 10m
         exp_samples: [{labels: '{instance="b"}', value: 1}]
+
+  - name: a failed challenge is raised for a day, even one from while the office was down, and a restart is not
+    interval: 10m
+    input_series:
+      - {series: 'tapseal_console_failed_challenges{instance="up"}', values: 0x20 1x200}
+      - {series: 'tapseal_console_failed_challenges{instance="down"}', values: 4 4 stale _x18 NaN 5x200}
+      - {series: 'tapseal_console_failed_challenges{instance="restarted"}', values: 4 4 stale _x18 NaN 4x200}
+    promql_expr_test:
+      - {expr: "ALERTS{alertstate='firing'}", eval_time: 3h, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
+        eval_time: 4h
+        exp_samples:
+          - {labels: '{alertname="TapsealChallengeFailed",instance="up"}', value: 1}
+          - {labels: '{alertname="TapsealChallengeFailed",instance="down"}', value: 1}
+      - {expr: "ALERTS{alertstate='firing'}", eval_time: 28h, exp_samples: []}

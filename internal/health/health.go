@@ -46,7 +46,7 @@ type Line struct {
 var advice = map[audit.Role]map[State]string{
 	audit.Replica: {
 		Down:     "start it, with an empty data folder if its disk is lost, before any other replica restarts",
-		NotReady: "it catches up once the other replicas run, and its /readyz says what it waits for; never run genesis again",
+		NotReady: "its /readyz says why: it may need the other replicas to run, or room on its disk; never run genesis again",
 	},
 	audit.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let repair finish before another stops",

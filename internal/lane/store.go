@@ -177,6 +177,14 @@ func (s *Store) Err() error {
 	return err
 }
 
+// Full returns an error while records and blobs are refused for lack of space. What is held can still be read.
+func (s *Store) Full() error {
+	if b := s.boot.Load(); b != nil && b.full.Load() {
+		return errFull
+	}
+	return nil
+}
+
 // Cut returns a head for each lane, which a majority holds. It is not below Previous, and covers
 // every record committed before the call; if the lane was to be fenced, every record that ever will be.
 // It fails with ErrFenced if one of the lanes is already closed: the caller has missed a seal.

@@ -69,7 +69,7 @@ func newReplica(self *node.Self) *replica {
 		Fork:  func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 	})
 	r.measure()
-	self.SetReady(func() error { return errors.Join(r.ledger.Err(), r.lanes.Err(), r.overdue(r.local())) })
+	self.SetReady(func() error { return errors.Join(r.ledger.Err(), r.lanes.Err(), r.lanes.Full(), r.overdue(r.local())) })
 	return r
 }
 

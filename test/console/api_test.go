@@ -68,6 +68,9 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 		var shown clustertest.Epoch
 		return json.Unmarshal(api("/epochs/%d", bad.Epoch), &shown) == nil && shown == bad
 	})
+	if counted := c.Metric("office-0", "console_failed_challenges"); !(counted >= float64(bad.Mismatch)) {
+		t.Errorf("the alert's gauge is %v after %d mismatches", counted, bad.Mismatch)
+	}
 	for _, want := range c.Challenges(bad.Epoch) {
 		var got struct{ By, Verdict, Reason string }
 		must(0, json.Unmarshal(api("/epochs/%d/challenges/%d", bad.Epoch, want.Index), &got))

@@ -85,6 +85,9 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
 		return float64(max(c.snapshot.Load().read.Unix(), 0))
 	})
+	self.Gauge("console_failed_challenges", "Challenges that ended as mismatch or reveal-missed, ever.", func() float64 {
+		return c.snapshot.Load().failed()
+	})
 	background := []func(context.Context){c.watch, c.watchReplicas}
 	if o.Webhook != "" {
 		hook, err := newWebhook(c)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -88,6 +89,14 @@ func get[T any](t *testing.T, c *console, path string) (value T) {
 		t.Fatalf("%s: status %d, %v", path, w.Code, err)
 	}
 	return value
+}
+
+func TestFailedChallengesAreCountedOnceTheLedgerIsRead(t *testing.T) {
+	w := newWorld(3)
+	w.epochs[0].ByByte, w.epochs[2].ByRequest = audit.Verdicts{Challenges: 9, Mismatch: 2}, audit.Verdicts{Challenges: 9, Missed: 3}
+	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), new(snapshot).failed(); read != 5 || !math.IsNaN(unread) {
+		t.Errorf("%v, and %v before", read, unread)
+	}
 }
 
 func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {

@@ -3,6 +3,7 @@ package console
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -76,6 +77,18 @@ func (s *snapshot) with(summaries []audit.Summary, recorded []audit.Finding) *sn
 	}
 	next.findings = listFindings(next.epochs, next.recorded)
 	return next
+}
+
+// failed counts the verdicts that are not matches. Before the first reading it is not a number, or each restart would look like a rise.
+func (s *snapshot) failed() (n float64) {
+	if s.read.IsZero() {
+		return math.NaN()
+	}
+	for _, e := range s.epochs {
+		v := e.Verdicts()
+		n += float64(v.Mismatch + v.Missed)
+	}
+	return n
 }
 
 func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
