@@ -50,7 +50,8 @@ So `tapseal bench` on `v0.1.0` includes a dearer generator than on later commits
 
 `tapseal bench` starts an audited cluster and a bare one, and sends both the same requests. Short trials search for the highest rate with 99.99% answered and
 at most 25 ms added at p99, to within 6%. That rate is then lowered until a trial long enough to span a seal bears it out, with the audit no more than two
-epochs behind and every verdict a match. The bare server's own highest rate is where its p99 passes 100 ms: a generous line, because a higher one counts against us.
+epochs behind, every verdict a match and every node still running. The bare server's own highest rate is where its p99 passes 100 ms: a generous line, because a higher one counts against us.
+A bare trial beyond that line is no baseline, and the audited one beside it does not count. [Reading the benchmark through](reading.md#connections-and-the-measuring-tools) found four ways in which it could flatter.
 
 One bad trial sends the search down for good, so on a busy machine it finds the noise: 459 requests a second, once, where a fixed 10,000 had all been answered.
 `--rate` reports CPU for each request by role, which noise moves far less. Use that to judge a change.

@@ -43,7 +43,8 @@ a request's path now use a kernel timer. The tap's was then halved.
 
 **Slack for the monitor thread alone.** With slack on every thread, the scheduler's own pause of 3 µs, before it takes a goroutine from a busy thread, lasts as long as the slack.
 A node now starts with 4 ms, and any thread that naps gives it up, which the monitor never does. Resetting all other threads once at the start did not work: some cannot
-be reached without privileges, and those that the monitor starts inherit its slack.
+be reached without privileges, and those that the monitor starts inherit its slack. So it is done at every nap. That system call takes 0.2 µs of a nap's 70 µs of CPU
+on a busy Xeon VM, and merely asking which thread this is, to do it only once, would take 0.1.
 
 **A race.** Ending busy segments sooner should have helped, and made p90 5 ms worse in every quiet trial. While a frame was being compressed, a newer block of requests could take a
 place before it in the order of confirmations, miss its flush, and hold it up for a round. Smaller segments only made that more frequent. A frame now takes its place first.

@@ -32,6 +32,9 @@ whose call is cancelled at that moment, which would slowly have locked honest ca
 The seventeenth connection closes the oldest. Refusing it instead would lock a restarted vault out for as long as its dead connections lasted,
 which can be longer than a deadline. Replicas among themselves, the operator's nodes among themselves, and a checker's replayers at that checker have no ration.
 A tap's pipes count as connections, and each holds one message at a time. Their bytes are not metered, so serving pays nothing.
+The price is that a stolen tap's key can hold sixteen messages of 64 MiB at a replica or a gateway.
+
+A call is judged as soon as its headers are read, but refused only by its handler. We first refused at once, in gRPC's tap handle, and [that leaked](reading.md#connections-and-the-measuring-tools).
 
 ## Processors and disk
 

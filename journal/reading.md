@@ -54,6 +54,24 @@ A third reading took only the vaults, their store and retention. Each of these h
 Three things remain. Nothing makes the operator wait for repair between two retirements. A file that reads as zeros is still pruned if the vault
 starts before it has been read rightly. And one that has no index and never reads again stays until somebody removes it.
 
+## Connections, and the measuring tools
+
+Another reading took `node`, `load`, `bench` and `bare`. Each of these has a test that fails without its fix.
+
+| What could happen | Why no test had seen it | Now |
+|---|---|---|
+| **Any key could fill any node's memory with calls that were refused.** gRPC does not cancel a call that its tap handle turns away, so the call stayed until a deadline of the caller's choosing, and kept its connection from being collected. 3,000 refusals left 9,200 objects. | Floods were of calls that are allowed, and short. | The handler refuses, still before a message is read. |
+| A stranger who opened a connection and said nothing delayed a node's stopping by 15 s. | Tests' handshakes finish. | Stopping ends them. |
+| **The benchmark could report "every verdict a match" before the last trial's epochs were judged.** It waited for closed epochs to hold as many exchanges as were answered. But they also hold every earlier trial's warm-up, which after a search can outweigh the last trial. Replays could then also run beside the bare trial, and slow it. | Its test runs one trial, with no search. | It waits until two more epochs are published and closed. |
+| **A bad baseline could excuse any delay.** The bare trial had only to be as slow as the audited one, and need not have answered. | The bare server seldom fails first. | It must meet its own limits: 99.99% answered, and a p99 of 100 ms. |
+| A node that died went unnoticed, and its CPU dropped out of the cost. | Service goes on without it, as it should. | The run does not count. |
+| Under overload, CPU for each request was too low: answers that came after the period were counted, and their CPU was not. | Costs are quoted at rates that are sustained. | It is divided by the answers that ended in the period. |
+| A stream that lacked its last receipt and was then cut counted as failed, not wrong. A status such as 201 or 302 counted as a refusal. | Neither counts as answered. | Both are wrong, and fail the run. |
+
+Figures that were measured before these fixes were not measured again for them. What is left: `load --pace` takes the pace on trust, so against a faster server its total
+latency is too low. Noise in a bare trial, short of 100 ms, still counts in the audit's favour, which is why both trials are printed. And the audit "keeps up" by its count of
+published epochs that lack verdicts, which would not show seals that come late.
+
 ## Names
 
 A word that had two meanings kept one. A **boot** is a replica's, and a tap's time on one lane is a **shift**. A **life** is the random number
