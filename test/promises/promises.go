@@ -94,11 +94,14 @@ func Run(c Config) (violations int, _ error) {
 		if alive = r.calm(ctx, true); alive {
 			r.checkOldEvidence(ctx)
 		}
-		if alive && round%10 == 0 {
+		if alive && round%10 == 1 {
 			r.checkFindings(ctx)
 		}
 		r.checkPrivacy(round%10 == 0)
 		fmt.Fprintf(c.Out, "round %d ended at %v: %s\n", round, time.Since(began).Round(time.Second), r.totals("faults", "exchanges", "epochs", "challenges", "violations"))
+	}
+	if alive {
+		r.await(ctx, "every watcher has had an answer", r.unheard)
 	}
 	stopLoad()
 	loading.Wait()

@@ -53,6 +53,18 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	})
 }
 
+// unheard returns an error while some watcher has had nothing to check. A short
+// run on a busy machine could otherwise end before it had, and would show nothing.
+func (r *run) unheard() (err error) {
+	for _, what := range []string{
+		"reports by the office", "reports of challenges", "complaints that were rightly dismissed",
+		"bytes traced from a receipt to a draw", "openings compared with what a client sent and got",
+	} {
+		err = errors.Join(err, unless(r.total(what) > 0, "there are no %s", what))
+	}
+	return err
+}
+
 // ask runs a command that prints an object a line, and says whether it succeeded.
 func ask[Row any](ctx context.Context, r *run, stdin []byte, args ...string) (rows []Row, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
