@@ -12,8 +12,8 @@ import (
 	"github.com/tapseal/tapseal/test/promises/rig"
 )
 
-// restartWhileShort restarts a replica while too few others are there for it to catch up.
-func (f *fault) restartWhileShort() {
+// restartWhileShort restarts a replica, perhaps on an old or empty disk, while too few others are there for it to catch up.
+func (f *fault) restartWhileShort(damaged bool) {
 	these := f.take(f.rig.Role("replica"), f.Replicas/2+1)
 	if len(these) < 2 {
 		return
@@ -23,7 +23,7 @@ func (f *fault) restartWhileShort() {
 	f.hold = 0
 	started, ok := func() {}, false
 	var how func(*rig.Node)
-	if f.rng.IntN(3) > 0 {
+	if damaged {
 		if started, ok = f.mayDamage(these[0]); ok {
 			how = []func(*rig.Node){(*rig.Node).Wipe, (*rig.Node).Restore}[f.rng.IntN(2)]
 		}
@@ -129,7 +129,7 @@ func (f *fault) hit(caught nodes) {
 	}
 }
 
-// zombie cuts a tap off until its lane is being closed, and lets it back in at just that moment.
+// zombie cuts a tap off until its lane is being fenced, and lets it back in at just that moment.
 func (f *fault) zombie() {
 	tap := f.take(f.rig.Role("tap"), 1)
 	if tap == nil {

@@ -4,6 +4,8 @@ package promises
 
 import (
 	"fmt"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/test/promises/rig"
@@ -14,7 +16,7 @@ import (
 // until holds a fault until done, and reports whether that came. It gives up
 // in the end, since another fault may stand in the way, and be waiting too.
 func (f *fault) until(done func() bool) bool {
-	for began := time.Now(); time.Since(began) < 30*time.Second && sleep(f.ctx, 100*time.Millisecond); {
+	for began := time.Now(); time.Since(began) < 30*time.Second && sleep(f.ctx, 50*time.Millisecond); {
 		if done() {
 			return true
 		}
@@ -67,4 +69,46 @@ func (f *fault) clockLeap() {
 	defer f.strike(fmt.Sprint("by ", by), f.rig.Nodes...)()
 	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(by) })
 	sleep(f.ctx, f.hold)
+}
+
+// refusal pauses a majority of replicas until a request is refused, and for a second or more after.
+func (f *fault) refusal() {
+	away := f.take(f.rig.Role("replica"), f.Replicas/2+1)
+	if len(away) <= f.Replicas/2 {
+		return
+	}
+	f.hold += time.Second
+	defer f.strike(fmt.Sprint(away, " until a request is refused, and"), away...)()
+	defer f.suspend(away)()
+	before := f.total("exchanges refused")
+	if f.until(func() bool { return f.total("exchanges refused") > before }) {
+		sleep(f.ctx, f.hold)
+	}
+}
+
+// lastWord pauses the busiest tap until its lane is being closed. The lane is surveyed twice: to open
+// its gap, and for the seal. The sealer is held after the second, until the tap has answered a request.
+func (f *fault) lastWord() {
+	tap := f.take(f.rig.Role("tap")[:1], 1)
+	if tap == nil {
+		return
+	}
+	resume := f.suspend(tap)
+	defer resume()
+	f.hold = silence + 6*time.Second
+	defer f.strike(tap, tap...)()
+	first := f.catch("fence", f.hold)
+	if first == nil {
+		return
+	}
+	first[0].Signal(syscall.SIGCONT)
+	f.claimed = slices.DeleteFunc(f.claimed, func(n *rig.Node) bool { return n == first[0] })
+	f.claims.release(first...)
+	if sealer := f.catch("fence", f.hold); sealer != nil {
+		f.note("%v held at the seal's fence", sealer)
+		defer f.suspend(sealer)()
+		before := f.served[0].get()
+		resume()
+		f.until(func() bool { return f.served[0].get().After(before) })
+	}
 }
