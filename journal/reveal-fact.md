@@ -73,6 +73,22 @@ each. Both passed, so the miss itself was seen only once. A vault that is slow s
 so that mistake was made cheap. A vault that takes over many samples at once begins with those for which it is earliest in line, which are nobody else's first;
 they all used to begin with the same ones. And when the ledger does not answer, that no longer makes the others look quiet.
 
+## A replica's own queue
+
+Ledger time slows when ticks do, but a tick is not an opening. It waits for no turn among the vaults' calls, and overwrites a journal where an opening makes
+a file under a lock. So replicas could tick briskly, and pass the client's checks, while an opening waited in every one of them. With the vaults' turns
+held on all three, an opening that was posted at once was missed (`TestAnOpeningThatWaitsAtTheReplicasIsNotMissed`). We do not know whether this was behind the 34 misses above.
+
+| Option, on paper | What goes wrong |
+|---|---|
+| A tick takes a vault's turn | The operator can fill that queue, and so stop all ledger time, in which its own lateness is measured too. |
+| The steward empties its queue before a miss | The opening may be at another replica. |
+| A slow call starts the deadline afresh | Each stumble of a replica gives a withholder a whole deadline more. |
+| **While a vault's call has been at a replica for over a second, that replica keeps half of the deadline in hand** | Chosen. It writes nothing in a deadline's first half. A flood of calls puts off a miss, as trickling does. |
+
+The second is ledger time, so an outage is no excuse twice over, and a call whose vault has hung up does not count. A replica that is too starved to write the excuse should fail the client's
+checks too, which sends the opening to another. The excuse moves the same note that an opening does, so a flood that outlasts `overdue` stops service.
+
 ## Cost
 
 Three replicas and their clients in one process, with 3 KB openings, over ten epochs of 3,000 to 3,721 samples:

@@ -15,13 +15,15 @@ import (
 //   - An epoch's reveals are missed after a whole deadline in which no opening came, for it or for an
 //     earlier epoch. Each opening can be posted only once, so that time always comes. Vaults answer
 //     the oldest epoch first, so none is missed before an earlier one, whose deadline may be longer.
+//   - While a replica keeps a vault's call waiting, the silence is ours, and half of the deadline is always left.
+//     A vault can bring that about with a flood of calls, and gains no more by it than by trickling.
 //   - A draw waits while openings are coming for an epoch well before it, but not beyond the time when they are due.
 //   - Openings that come after they are due, or that make the draws fall behind, are a finding.
 //   - If they are still coming once they are overdue, service stops until the epoch is settled.
 
 // A pace is the steward's note of how a drawn epoch's reveals are coming.
 type pace struct {
-	heard stamp  // the draw, or else when it last saw a new opening of this epoch or an earlier one
+	heard stamp  // the draw, or else when it last saw a new opening of this epoch or an earlier one; see also excuses
 	owed  uint32 // the challenges that were unrevealed then; 0 also once the deadline has passed
 }
 
@@ -83,7 +85,7 @@ func (b book) heldUntil(epoch uint64) (until time.Duration) {
 	return until
 }
 
-// deadlines notes new openings, and settles every challenge whose deadline has passed.
+// deadlines notes new openings, and in two rounds settles every challenge whose deadline has passed.
 func (b book) deadlines() (txns []member.Txn) {
 	busy := false         // on this epoch or an earlier one
 	var due time.Duration // the latest deadline of those that are owed openings
@@ -97,14 +99,28 @@ func (b book) deadlines() (txns []member.Txn) {
 		}
 		switch {
 		case p.owed == 0 && owed == 0:
-		case p.owed == 0: // the last steward got only this far
+		case p.owed == 0:
 			txns = append(txns, b.missed(epoch)...)
 		case busy:
 			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{stamp{b.now()}, owed})))
 		case b.now() > due:
-			// The note goes first, so that the misses are not taken for openings. It dates the deadline, for the checkers.
-			passed := pace{heard: stamp{p.heard.at + due - b.deadline(epoch)}}
-			txns = append(append(txns, unfrozen(epoch, b.setPace(epoch, passed))), b.missed(epoch)...)
+			// This note is the commit point, and dates the deadline for the checkers. The misses follow in a later round.
+			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{heard: stamp{p.heard.at + due - b.deadline(epoch)}})))
+		}
+	}
+	return txns
+}
+
+// keptWaiting is how long a call may take at a replica, in ledger time, before that excuses the vault.
+const keptWaiting = time.Second
+
+// excuses leave every unsettled epoch half of its deadline. Ledger time alone would not do: a tick
+// waits in no queue with the vaults' calls, and writes no file as an opening does.
+func (b book) excuses() (txns []member.Txn) {
+	for epoch, drawn := b.frozen()+1, b.drawn(); epoch <= drawn; epoch++ {
+		d, p := b.draw(epoch), b.pace(epoch)
+		if heard := b.now() - (d.Due-d.At)/2; p.owed > 0 && heard > b.heard(epoch) {
+			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{stamp{heard}, p.owed})))
 		}
 	}
 	return txns
@@ -134,15 +150,19 @@ func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
 // stalled returns an epoch after a settled one whose openings are overdue and still coming, or 0.
 func (b book) stalled(settled uint64) uint64 {
 	for epoch, drawn := max(settled, b.frozen())+1, b.drawn(); epoch <= drawn; epoch++ {
-		if b.unrevealed(epoch) > 0 && b.heard(epoch) > b.draw(epoch).Due+b.accord.At(epoch).Policy.Overdue.Duration {
+		if b.unrevealed(epoch) > 0 && b.pace(epoch).owed > 0 && b.heard(epoch) > b.draw(epoch).Due+b.accord.At(epoch).Policy.Overdue.Duration {
 			return epoch
 		}
 	}
 	return 0
 }
 
-// watchReveals is every replica's duty of deciding, away from the taps' path, whether to go on serving.
-func (r *replica) watchReveals(_ context.Context, b book) error {
+// watchReveals is every replica's duty of deciding, away from the taps' path, whether
+// to go on serving, and of owning up when it is what keeps the vaults from being heard.
+func (r *replica) watchReveals(ctx context.Context, b book) error {
 	r.stalled.Store(b.stalled(r.progress(b).Settled))
-	return nil
+	if !r.turns.vaultWaits(b.now() - keptWaiting) {
+		return nil
+	}
+	return r.commit(ctx, b.excuses()...)
 }

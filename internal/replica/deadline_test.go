@@ -2,6 +2,7 @@ package replica
 
 import (
 	"crypto/sha256"
+	"sync"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	must(t, err)
 
 	w.skip(tickEvery)
-	w.commit(w.book().deadlines()[0]) // and the steward dies
+	w.commit(w.book().deadlines()...)
 	want(t, w.reveal(epoch, 2, "too late"), ledger.ErrConflict)
 	w.commit(w.book().deadlines()...)
 	want(t, collision(late, w.commit(*slow)[0].Conflict), ledger.ErrConflict)
@@ -55,7 +56,8 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 		settled uint64
 	}{{200 * time.Second, 0}, {41 * time.Second, short}} {
 		w.skip(c.wait)
-		w.commit(w.book().deadlines()...)
+		w.commit(w.book().deadlines()...) // the note
+		w.commit(w.book().deadlines()...) // the misses
 		b := w.book()
 		if missed := b.reveal(short, 0) != nil; missed != (c.settled > 0) || b.settled(0) != c.settled {
 			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", b.now(), b.settled(0), missed)
@@ -63,6 +65,72 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 		if len(b.judged(short, b.count(short))) > 0 {
 			t.Fatalf("at %v the checkers are blamed for the wait", b.now())
 		}
+	}
+}
+
+func TestMissesAreNotTakenForOpeningsThoughTheStewardWasOvertaken(t *testing.T) {
+	w := newWorld(t, 1)
+	epoch := w.drawn()
+	w.skip(100*time.Second + tickEvery)
+	paused := w.book().deadlines()
+	must(t, w.reveal(epoch, 0, "just before the note"))
+	w.commit(w.book().deadlines()...)
+	w.commit(paused...)
+	w.skip(time.Second)
+	w.commit(w.book().deadlines()...)
+	if owed := w.book().unrevealed(epoch); owed != 3 {
+		t.Errorf("%d openings are owed a second after one came", owed)
+	}
+	w.wantFindings()
+}
+
+// The replicas tick briskly, and answer the client's checks, but get to none of the vaults' calls.
+func TestAnOpeningThatWaitsAtTheReplicasIsNotMissed(t *testing.T) {
+	t.Parallel()
+	const deadline = 8 * time.Second
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Deadline.Duration = deadline })
+	epoch, vault := c.sealed(c.tap("tap-0").serve(5)), c.client("vault-0")
+	for _, r := range c.replicas {
+		must(t, r.turns.of(audit.Node{Role: audit.Vault}).Acquire(c.ctx, turnsAtOnce))
+	}
+	var results []error
+	var posting sync.WaitGroup
+	c.drawThrough(epoch)
+	posting.Go(func() {
+		for results == nil && c.ctx.Err() == nil {
+			results, _ = vault.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+		}
+	})
+	drawn, err := c.office.Challenges(c.ctx, epoch)
+	must(t, err)
+	c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+time.Second })
+	for _, r := range c.replicas {
+		r.turns.of(audit.Node{Role: audit.Vault}).Release(turnsAtOnce)
+	}
+	posting.Wait()
+	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the rest are withheld
+	reveals, err := c.office.Reveals(c.ctx, epoch, func(uint32) bool { return true })
+	must(t, err)
+	for _, r := range reveals {
+		if r.Missed() != (r.Index > 0) {
+			t.Fatalf("challenge %d: missed is %v", r.Index, r.Missed())
+		}
+	}
+}
+
+func TestAFloodThatKeepsTheDeadlineAwayStopsService(t *testing.T) {
+	w := newWorld(t, 1)
+	epoch := w.drawn()
+	d, overdue := w.book().draw(epoch), w.Accord.Policy.Overdue.Duration
+	if len(w.book().excuses()) > 0 {
+		t.Error("a fresh deadline was moved")
+	}
+	for window := d.Due - d.At; w.book().now() < d.Due+overdue+window; w.skip(window / 4) {
+		w.commit(w.book().excuses()...)
+		w.commit(w.book().deadlines()...)
+	}
+	if b := w.book(); b.unrevealed(epoch) != 4 || b.stalled(0) != epoch {
+		t.Errorf("%d openings are owed, and epoch %d has stopped service", b.unrevealed(epoch), b.stalled(0))
 	}
 }
 

@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
@@ -197,14 +195,14 @@ func TestAPartyThatUsesUpItsTurnsHoldsUpOnlyItself(t *testing.T) {
 		return err
 	}
 	c.eventually("the replica answers", func() bool { return links("gateway-0", time.Minute) == nil })
-	gateways, _ := c.replicas["replica-0"].turns.parties.Load(audit.Gateway)
-	must(t, gateways.(*semaphore.Weighted).Acquire(c.ctx, turnsAtOnce))
+	gateways := c.replicas["replica-0"].turns.of(audit.Node{Role: audit.Gateway})
+	must(t, gateways.Acquire(c.ctx, turnsAtOnce))
 	if links("gateway-1", time.Second) == nil {
 		t.Error("a second key gave the operator more turns")
 	}
 	for _, name := range []string{"vault-0", "checker-0", "office-0", "tap-0"} {
 		c.eventually(name+" is answered", func() bool { return links(name, time.Minute) == nil })
 	}
-	gateways.(*semaphore.Weighted).Release(1)
+	gateways.Release(1)
 	c.eventually("the gateway has its turn", func() bool { return links("gateway-1", time.Minute) == nil })
 }

@@ -46,14 +46,7 @@ type service struct {
 
 // answer runs a call on a book that is current, in the caller's turn.
 func answer[T any](ctx context.Context, s service, do func(book) (*T, error)) (*T, error) {
-	return answerNow(ctx, s, func(b book) (*T, error) {
-		done, err := s.turns.take(ctx)
-		if err != nil {
-			return nil, err
-		}
-		defer done()
-		return do(b)
-	})
+	return answerNow(ctx, s, func(b book) (*T, error) { return inTurn(ctx, &s.turns, b, do) })
 }
 
 // answerNow takes no turn, and is for calls that cost little or mostly wait. It says what kind their error is.
@@ -322,12 +315,8 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data,
 		blob, err := s.lanes.Blob(ctx, req.Epoch, audit.Hash(req.Hash))
 		return &pb.Data{Data: blob}, err
 	}
-	if done, err := s.turns.take(ctx); err == nil {
-		reply, err := fetch(s.local())
-		done()
-		if err == nil {
-			return reply, nil
-		}
+	if reply, err := inTurn(ctx, &s.turns, s.local(), fetch); err == nil {
+		return reply, nil
 	}
 	return answer(ctx, s, fetch)
 }
