@@ -3,6 +3,7 @@
 // A blob is named by its SHA-256 and belongs to an epoch, with which it is deleted. The blobs of
 // one Put share an immutable file, a pack, so thousands cost one sync. Every read is checked
 // against the name; a blob that fails is forgotten, so that it will be copied again.
+// An I/O error may pass, and may be striking every replica, so it never costs the file.
 package blob
 
 import (
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/disk"
@@ -29,7 +31,7 @@ var ErrDropped = errors.New("the epoch is finished, and its blobs are deleted")
 type Store struct {
 	disk disk.Disk
 
-	changing sync.Mutex // held while files are made or removed
+	changing sync.Mutex // held while files are made or removed, and so for any change to what they list
 
 	mu      sync.Mutex
 	epochs  map[uint64]*epochBlobs
@@ -68,7 +70,11 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 			if errors.Is(err, errVersion) || disk.Inconclusive(err) {
 				return nil, nil, err
 			}
-			problems = append(problems, err)
+			if problems = append(problems, err); errors.Is(err, syscall.EIO) {
+				fmt.Sscanf(file, "%d.", &epoch)
+				s.index(epoch, file, nil) // for a scrub to try again
+				continue
+			}
 		}
 		if err := d.Remove(file); err != nil {
 			return nil, nil, err
@@ -231,52 +237,59 @@ func (s *Store) Packs() (packs []Pack) {
 	return packs
 }
 
-// Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its
-// whole blobs move to a new one and the others are forgotten.
+// Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its whole blobs
+// move to a new one and the others are forgotten. They are taken back if it reads again.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
-	if read, err = check(s.disk, p.File); err == nil || disk.Inconclusive(err) {
+	items, read, err := check(s.disk, p.File)
+	forgotten := func(it item) bool { return !s.Has(p.Epoch, it.hash) }
+	if disk.Inconclusive(err) || err == nil && !slices.ContainsFunc(items, forgotten) {
 		return read, false, err
 	}
 	s.changing.Lock()
 	defer s.changing.Unlock()
-	s.mu.Lock()
 	e := s.epochs[p.Epoch]
-	var items []item
-	if e != nil {
-		items = e.packs[p.File]
+	if e == nil {
+		return 0, false, nil // dropped meanwhile
 	}
-	s.mu.Unlock()
-	if items == nil {
-		return 0, false, nil // deleted meanwhile
+	switch known, listed := e.packs[p.File]; {
+	case !listed:
+		return 0, false, nil
+	case err == nil:
+		s.index(p.Epoch, p.File, items)
+		return read, false, nil
+	case items == nil:
+		items = known
 	}
+	keep := items == nil && errors.Is(err, syscall.EIO)
 	var whole pack
 	var lost []audit.Hash
 	for _, it := range items {
+		if held, ok := e.byHash[it.hash]; ok && held.pack != p.File {
+			continue
+		}
 		switch data, err := it.read(s.disk); {
 		case err == nil:
 			whole.add(it.hash, data)
 		case disk.Inconclusive(err):
 			return read, true, err
 		default:
-			lost = append(lost, it.hash)
+			lost, keep = append(lost, it.hash), keep || errors.Is(err, syscall.EIO)
 		}
 	}
 	if err := s.store(p.Epoch, &whole); err != nil {
 		return read, true, fmt.Errorf("saving what is left of %s: %w", p.File, err)
 	}
+	keep = keep || len(whole.items) > 0 && whole.items[0].pack == p.File // only its index was damaged
 	s.mu.Lock()
 	for _, hash := range lost {
-		if e.byHash[hash].pack == p.File {
-			e.sum = audit.Hash{}
-			delete(e.byHash, hash)
-		}
+		e.sum = audit.Hash{}
+		delete(e.byHash, hash)
 	}
-	rewritten := len(lost) == 0 && whole.items[0].pack == p.File // only its index was damaged
-	if !rewritten {
+	if !keep {
 		delete(e.packs, p.File)
 	}
 	s.mu.Unlock()
-	if rewritten {
+	if keep {
 		return read, true, nil
 	}
 	return read, true, s.disk.Remove(p.File)

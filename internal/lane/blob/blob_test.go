@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/big"
@@ -127,24 +128,53 @@ func TestChosenBlobsCannotHideFromASummary(t *testing.T) {
 	}
 }
 
-// A starved disk cannot open files to read them, as when the process has too many open.
-type starved struct {
+// An unreadable disk fails every read for as long as it has an error to give.
+type unreadable struct {
 	disk.Disk
-	now bool
+	err error
 }
 
-func (d *starved) Read(file string, offset int64, buf []byte) error {
-	if d.now {
-		return syscall.EMFILE
+func (d *unreadable) Read(file string, offset int64, buf []byte) error {
+	return cmp.Or(d.err, d.Disk.Read(file, offset, buf))
+}
+
+func TestASpellOfReadErrorsCostsNoBlob(t *testing.T) {
+	for _, starting := range []bool{false, true} {
+		sound, _, file := filled(t)
+		d := &unreadable{Disk: sound}
+		s, _, err := Open(d)
+		if d.err = syscall.EIO; starting {
+			s, _, err = Open(d)
+		}
+		if _, damaged, _ := s.Scrub(Pack{1, file}); err != nil || !damaged || len(s.List(1)) > 0 {
+			t.Fatalf("what cannot be read would not be copied again: %v", err)
+		}
+		d.err = nil
+		for _, p := range s.Packs() {
+			s.Scrub(p)
+		}
+		if _, ok := s.Get(1, sha256.Sum256(three[0])); !ok || len(s.List(1)) != 3 {
+			t.Errorf("starting %v: %d blobs are left", starting, len(s.List(1)))
+		}
 	}
-	return d.Disk.Read(file, offset, buf)
+}
+
+func TestAnUnreadablePackGoesWithItsEpoch(t *testing.T) {
+	d, _, _ := filled(t)
+	s, _, err := Open(&unreadable{d, syscall.EIO})
+	if err == nil {
+		err = s.Drop(1)
+	}
+	if files, _ := d.List(); err != nil || len(files) > 0 {
+		t.Errorf("left are %v: %v", files, err)
+	}
 }
 
 func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
 	sound, _, file := filled(t)
-	d := &starved{Disk: sound}
+	d := &unreadable{Disk: sound}
 	s, _, _ := Open(d)
-	d.now = true
+	d.err = syscall.EMFILE
 	s.Get(1, sha256.Sum256(three[0]))
 	if _, damaged, err := s.Scrub(Pack{1, file}); damaged || err == nil || len(s.List(1)) != 3 {
 		t.Errorf("a scrub returned %v, and left %d blobs", err, len(s.List(1)))

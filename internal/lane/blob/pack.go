@@ -108,16 +108,16 @@ func (it item) read(d disk.Disk) ([]byte, error) {
 	return data, nil
 }
 
-// check rehashes a pack, and returns the bytes that it read.
-func check(d disk.Disk, file string) (read int64, err error) {
-	_, items, err := readIndex(d, file)
+// check rehashes a pack. It returns its items, if the index is sound, and the bytes that it read.
+func check(d disk.Disk, file string) (items []item, read int64, err error) {
+	_, items, err = readIndex(d, file)
 	for _, it := range items {
 		if _, err := it.read(d); err != nil {
-			return read, err
+			return items, read, err
 		}
 		read += int64(it.size)
 	}
-	return read, err
+	return items, read, err
 }
 
 // Check rehashes every blob on a disk that is not in use. It changes nothing.
@@ -125,7 +125,7 @@ func Check(d disk.Disk) (bytes int64, problems []error, err error) {
 	files, err := d.List()
 	for _, file := range files {
 		if strings.HasSuffix(file, suffix) {
-			read, err := check(d, file)
+			_, read, err := check(d, file)
 			bytes += read
 			if err != nil {
 				problems = append(problems, err)

@@ -14,7 +14,7 @@ func (s *Shelf) Scan() (damaged []tile.Damage) {
 	for _, id := range s.Lanes() {
 		_, tree := s.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {
-			if _, err := tree.Tile(n); err != nil {
+			if _, err := tree.Tile(n); errors.As(err, new(tile.Damage)) {
 				damaged = append(damaged, tile.Damage{Lane: id, Tile: n})
 			}
 		}

@@ -117,7 +117,9 @@ func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 		if l.Gone() || l.Head.Size < l.tree.Base {
 			continue
 		}
-		if root, err := l.tree.RootAt(l.Head.Size); root != l.Head.Root && !errors.As(err, new(tile.Damage)) {
+		if root, err := l.tree.RootAt(l.Head.Size); disk.Inconclusive(err) {
+			return nil, nil, err
+		} else if root != l.Head.Root && !errors.As(err, new(tile.Damage)) {
 			problems = append(problems, fmt.Errorf("the records of lane %s do not lead to its head", id))
 			l.Head, l.tree = audit.Head{Lane: id}, tile.New(d, id)
 		}

@@ -153,7 +153,9 @@ func (t *Tree) read(n uint64) ([]byte, error) {
 	}
 	file, offset := t.place(n)
 	buf := make([]byte, Bytes)
-	if t.disk.Read(file, offset, buf) != nil || binary.BigEndian.Uint32(buf[fullBytes:]) != checksum(file, n, buf[:fullBytes]) {
+	if err := t.disk.Read(file, offset, buf); disk.Inconclusive(err) {
+		return nil, err
+	} else if err != nil || binary.BigEndian.Uint32(buf[fullBytes:]) != checksum(file, n, buf[:fullBytes]) {
 		return nil, Damage{t.lane, n}
 	}
 	return buf[:fullBytes], nil
