@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/blob"
@@ -214,22 +217,24 @@ func (b *boot) drop(through uint64) error {
 	return b.blobs.Drop(through)
 }
 
-// scrub rehashes everything once. It reports the bytes of each step to throttle, and stops if that returns false.
-func (b *boot) scrub(throttle func(bytes int64) bool) {
+// scrub rehashes everything once, at a pace in bytes, unless ctx ends first.
+func (b *boot) scrub(ctx context.Context, pace *rate.Limiter) {
 	b.shelf.Snapshot() // replaces the snapshot and the journal, rot and all; a failure ends the boot
 	for _, id := range b.shelf.Lanes() {
 		_, tree := b.shelf.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {
 			_, tree := b.shelf.Lane(id) // afresh, or pruning would look like damage
 			b.noteDamage(tree.Verify(n))
-			if !throttle(int64(tile.Bytes)) {
+			if pace.WaitN(ctx, tile.Bytes) != nil {
 				return
 			}
 		}
 	}
 	for _, pack := range b.blobs.Packs() {
-		if !throttle(b.scrubPack(pack)) {
-			return
+		for owed := b.scrubPack(pack); owed >= 0; owed -= scrubStep {
+			if pace.WaitN(ctx, int(min(owed, scrubStep))) != nil {
+				return
+			}
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
@@ -20,6 +22,8 @@ import (
 )
 
 var smallLimits = limits{journal: 32 << 10, excerpt: 200, backlog: 100, blobBytes: 100}
+
+var unpaced = rate.NewLimiter(rate.Inf, 0)
 
 // A cluster is replicas and writers in a world. They run the real rules on forgetful disks.
 // The ledger is a list that always works. After every event the cluster checks its promises.

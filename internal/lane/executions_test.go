@@ -314,7 +314,7 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 			flip(s, r)
 			s.want(s.fsck(r) != nil, "fsck missed the flipped bit")
 			s.readAll(A)
-			r.boot.scrub(func(int64) bool { return true })
+			r.boot.scrub(context.Background(), unpaced)
 			s.tending = true
 			s.wait()
 			must(t, s.fsck(r))

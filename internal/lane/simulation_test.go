@@ -152,7 +152,7 @@ func (s *schedule) work(r *replica) {
 			b.drop(through)
 		}
 		if s.calm || s.chance(0.3) {
-			b.scrub(func(int64) bool { return true })
+			b.scrub(context.Background(), unpaced)
 		}
 	})
 	every(time.Second, func() { s.read(b, pick(s.world, s.lanes...)) })

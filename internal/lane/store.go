@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/blob"
@@ -25,6 +26,7 @@ import (
 const (
 	tendEvery  = time.Second
 	scrubRate  = 16 << 20         // bytes a second: the full load's receipt window in a quarter of an hour
+	scrubStep  = 256 << 10        // bytes at once, so that no batch waits for it
 	scrubEvery = 10 * time.Second // between passes
 )
 
@@ -122,7 +124,7 @@ func (s *Store) live(ctx context.Context) error {
 	})
 	repeat(tick, b.snapshot)
 	repeat(tick, func() error { s.follow(ctx, b); return nil })
-	repeat(scrubEvery, func() error { b.scrub(throttle(ctx, scrubRate)); return nil })
+	repeat(scrubEvery, func() error { b.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep)); return nil })
 	workers.Wait()
 	s.boot.Store(nil)
 	return b.end(context.Cause(ctx))
@@ -147,19 +149,6 @@ func (s *Store) follow(ctx context.Context, b *boot) {
 	}
 	if err := b.tend(ctx); err != nil {
 		s.log.Debug("could not copy from another replica", "err", err)
-	}
-}
-
-// throttle returns a function that holds its caller to some bytes a second, and reports whether to go on.
-func throttle(ctx context.Context, rate int64) func(bytes int64) bool {
-	var owed time.Duration
-	return func(bytes int64) bool {
-		owed += time.Duration(bytes) * time.Second / time.Duration(rate)
-		if owed > tick/5 {
-			node.Sleep(ctx, owed)
-			owed = 0
-		}
-		return ctx.Err() == nil
 	}
 }
 

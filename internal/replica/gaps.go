@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/lane/shelf"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
 )
@@ -29,7 +30,7 @@ type gap struct {
 func (g *gap) code(c *canon.Coder) {
 	g.start.code(c)
 	canon.I64(c, &g.unixMilli)
-	c.Nested(func() []byte { return audit.Marshal(&g.head) }, func(data []byte) error { return audit.Unmarshal(data, &g.head) })
+	shelf.CodeHead(&g.head, c)
 }
 
 func (g *gap) finding(cause audit.Cause) *audit.Finding {

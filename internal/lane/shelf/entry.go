@@ -41,15 +41,16 @@ func (e *entry) code(c *canon.Coder) {
 		c.U64(&e.at)
 		c.Bytes(&e.data)
 		c.Require(e.kind == tailEntry || len(e.data)%audit.RecordSize == 0, "a partial record")
-		canon.Optional(c, &e.head, codeHead)
+		canon.Optional(c, &e.head, CodeHead)
 	case marksEntry:
 		c.Bool(&e.marks.Fenced)
 		c.U64(&e.marks.Pruned)
-		canon.Optional(c, &e.marks.End, codeHead)
+		canon.Optional(c, &e.marks.End, CodeHead)
 	}
 }
 
-func codeHead(h *audit.Head, c *canon.Coder) {
+// CodeHead codes a head within a stored format.
+func CodeHead(h *audit.Head, c *canon.Coder) {
 	c.Nested(func() []byte { return audit.Marshal(h) }, func(data []byte) error { return audit.Unmarshal(data, h) })
 }
 

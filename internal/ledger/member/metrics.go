@@ -16,7 +16,7 @@ func newMetrics(m *Member) metrics {
 		return prometheus.GaugeOpts{Name: "tapseal_member_" + name, Help: help}
 	}
 	flag := func(name, help string, is func() bool) {
-		with.NewGaugeFunc(opts(name, help), func() float64 {
+		m.self.Gauge("member_"+name, help, func() float64 {
 			if is() {
 				return 1
 			}
@@ -24,7 +24,7 @@ func newMetrics(m *Member) metrics {
 		})
 	}
 	held := func(name, help string, of func(*image) int) {
-		with.NewGaugeFunc(opts(name, help), func() float64 {
+		m.self.Gauge("member_"+name, help, func() float64 {
 			if im := m.held.Load(); im != nil && im.view != nil {
 				return float64(of(im))
 			}
