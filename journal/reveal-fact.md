@@ -77,7 +77,7 @@ they all used to begin with the same ones. And when the ledger does not answer, 
 
 Ledger time slows when ticks do, but a tick is not an opening. It waits for no turn among the vaults' calls, and overwrites a journal where an opening makes
 a file under a lock. So replicas could tick briskly, and pass the client's checks, while an opening waited in every one of them. With the vaults' turns
-held on all three, an opening that was posted at once was missed (`TestAnOpeningThatWaitsAtTheReplicasIsNotMissed`). We do not know whether this was behind the 34 misses above.
+held on all three, an opening that was posted at once was missed (`TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting`). We do not know whether this was behind the 34 misses above.
 
 | Option, on paper | What goes wrong |
 |---|---|
@@ -87,7 +87,7 @@ held on all three, an opening that was posted at once was missed (`TestAnOpening
 | **While a vault's call has been at a replica for over a second, that replica keeps half of the deadline in hand** | Chosen. It writes nothing in a deadline's first half. A flood of calls puts off a miss, as trickling does. |
 
 The second is ledger time, so an outage is no excuse twice over, and a call whose vault has hung up does not count. A replica that is too starved to write the excuse should fail the client's
-checks too, which sends the opening to another. The excuse moves the same note that an opening does, so a flood that outlasts `overdue` stops service.
+checks too, which sends the opening to another. One that fails to read back a draw's proofs makes the same excuse, since a vault cannot know what to open. The excuse moves the same note that an opening does, so a flood that outlasts `overdue` stops service.
 
 ## Cost
 

@@ -15,8 +15,8 @@ import (
 //   - An epoch's reveals are missed after a whole deadline in which no opening came, for it or for an
 //     earlier epoch. Each opening can be posted only once, so that time always comes. Vaults answer
 //     the oldest epoch first, so none is missed before an earlier one, whose deadline may be longer.
-//   - While a replica keeps a vault's call waiting, the silence is ours, and half of the deadline is always left.
-//     A vault can bring that about with a flood of calls, and gains no more by it than by trickling.
+//   - While a replica keeps a vault's call waiting, or cannot say what was drawn, the silence is ours, and
+//     half of the deadline is always left. By a flood of calls a vault gains no more than by trickling.
 //   - A draw waits while openings are coming for an epoch well before it, but not beyond the time when they are due.
 //   - Openings that come after they are due, or that make the draws fall behind, are a finding.
 //   - If they are still coming once they are overdue, service stops until the epoch is settled.
@@ -161,7 +161,7 @@ func (b book) stalled(settled uint64) uint64 {
 // to go on serving, and of owning up when it is what keeps the vaults from being heard.
 func (r *replica) watchReveals(ctx context.Context, b book) error {
 	r.stalled.Store(b.stalled(r.progress(b).Settled))
-	if !r.turns.vaultWaits(b.now() - keptWaiting) {
+	if lately := b.now() - keptWaiting; !r.turns.vaultWaits(lately) && time.Duration(r.unproved.Load()) < lately {
 		return nil
 	}
 	return r.commit(ctx, b.excuses()...)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"crypto/sha256"
 	"sync"
 	"testing"
@@ -84,19 +85,19 @@ func TestMissesAreNotTakenForOpeningsThoughTheStewardWasOvertaken(t *testing.T) 
 	w.wantFindings()
 }
 
-// The replicas tick briskly, and answer the client's checks, but get to none of the vaults' calls.
-func TestAnOpeningThatWaitsAtTheReplicasIsNotMissed(t *testing.T) {
+// The replicas tick briskly, and answer the client's checks, but for a whole deadline
+// get to none of the vaults' calls, and for another cannot say what was drawn.
+func TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting(t *testing.T) {
 	t.Parallel()
-	const deadline = 8 * time.Second
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Deadline.Duration = deadline })
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 6*time.Second })
 	epoch, vault := c.sealed(c.tap("tap-0").serve(5)), c.client("vault-0")
 	for _, r := range c.replicas {
 		must(t, r.turns.of(audit.Node{Role: audit.Vault}).Acquire(c.ctx, turnsAtOnce))
 	}
-	var results []error
-	var posting sync.WaitGroup
 	c.drawThrough(epoch)
-	posting.Go(func() {
+	var calls sync.WaitGroup
+	var results []error
+	calls.Go(func() {
 		for results == nil && c.ctx.Err() == nil {
 			results, _ = vault.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
 		}
@@ -107,15 +108,26 @@ func TestAnOpeningThatWaitsAtTheReplicasIsNotMissed(t *testing.T) {
 	for _, r := range c.replicas {
 		r.turns.of(audit.Node{Role: audit.Vault}).Release(turnsAtOnce)
 	}
-	posting.Wait()
-	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the rest are withheld
-	reveals, err := c.office.Reveals(c.ctx, epoch, func(uint32) bool { return true })
-	must(t, err)
-	for _, r := range reveals {
-		if r.Missed() != (r.Index > 0) {
-			t.Fatalf("challenge %d: missed is %v", r.Index, r.Missed())
-		}
+	if calls.Wait(); len(results) != 1 || results[0] != nil {
+		t.Fatalf("the opening that waited got %v", results)
 	}
+
+	for _, r := range c.replicas {
+		must(t, r.lanes.DropBlobs(epoch))
+	}
+	ctx, hangUp := context.WithCancel(c.ctx)
+	calls.Go(func() {
+		for ctx.Err() == nil {
+			vault.Challenges(ctx, epoch)
+		}
+	})
+	c.pass(drawn.Draw.Due - drawn.Draw.At + time.Second)
+	if c.status().Settled >= epoch {
+		t.Error("reveals were missed that no vault could learn of")
+	}
+	hangUp()
+	calls.Wait()
+	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 }
 
 func TestAFloodThatKeepsTheDeadlineAwayStopsService(t *testing.T) {

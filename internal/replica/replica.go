@@ -46,6 +46,7 @@ type replica struct {
 	hearing  atomic.Pointer[hearing]
 	latest   atomic.Pointer[progress]
 	stalled  atomic.Uint64 // the epoch whose late reveals have stopped service, or 0
+	unproved atomic.Int64  // the ledger time when it last could not give out a draw's proofs
 	counts   counts
 	forks    sync.Map // audit.LaneID to the *audit.Fork not yet reported
 

@@ -270,7 +270,11 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 		if err := b.underReview(req.Epoch); err != nil {
 			return nil, err
 		}
-		return s.proofs(ctx, b, req.Epoch)
+		data, err := s.proofs(ctx, b, req.Epoch)
+		if err != nil && ctx.Err() == nil {
+			s.unproved.Store(int64(s.local().now()))
+		}
+		return data, err
 	})
 }
 
