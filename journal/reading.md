@@ -74,17 +74,18 @@ published epochs that lack verdicts, which would not show seals that come late.
 
 ## The replicas again
 
-A third reading took lanes, the ledger, the replicas, the checker and the office's draw once more, asking what a starved or paused node does between a check and an act. Each of these has a test that failed first.
+A further reading took lanes, the ledger, the replicas, the checker and the office's draw once more, asking what a starved or paused node does between a check and an act. Each of these has a test that failed first.
 
 | What could happen | Why no test had seen it | Now |
 |---|---|---|
-| **An honest operator missed a reveal that was waiting in the replicas' own queues**, or behind a slow write of a blob. Ticks wait for neither. | Faults slowed whole replicas, and so their ticks too. | A replica that keeps a vault waiting [holds the deadline off](reveal-fact.md#a-replicas-own-queue). |
+| **An honest operator missed a reveal that was waiting in the replicas' own queues**, or whose draw the replicas could not read back. Ticks depend on neither. | Faults slowed whole replicas, and so their ticks too. | A replica that keeps a vault waiting [holds the deadline off](reveal-fact.md#a-replicas-own-queue). |
 | **A spell of I/O errors deleted every pack that was scrubbed meanwhile**, evidence bundles included. Replicas that share storage would lose them all at once. | The first reading asked only about descriptors. | The blobs are copied again, but the file stays until they have been, and is taken back if it reads. |
-| A tile that could not be opened for want of descriptors was taken for damage. A replica that is catching up drops such a lane if no other lists the tile, as when the other holder was wiped. | The first reading mended packs and snapshots, and overlooked tiles. | It is an error, and the read is tried again. |
+| **A tile that gave an I/O error, or could not be opened for want of descriptors, could cost its lane.** A replica that is catching up drops a lane with a damaged tile if no other lists that tile, as when the other holder was wiped. | The first reading mended packs and snapshots, and overlooked tiles. | The replica waits until it can read the tile. |
 | A steward that had been overtaken by a late opening still wrote its misses. They were then counted as openings, which gave a `reveals-overdue` finding. | The test let the steward die between its note and its misses, but never lose the note. | Misses are written only by a round that sees the note. |
 
-It found nothing that gives two roots or two draws, or changes a verdict. One thing stays as it was: a snapshot or journal that gives an I/O error at a start is
-taken for damaged and replaced. Refusing to start would let one bad sector take a replica out until somebody came, but it does count as that replica's disk being lost.
+It found nothing that gives two roots or two draws, or changes a verdict. It also got one thing wrong. We saw that a ledger, snapshot or journal that gave an
+I/O error at a start was taken for damaged and replaced, and left it so, that one bad sector should not need a person. The soak's `io-errors` then failed every replica's
+reads for 0.4 s while they started, and the cluster was gone for good. A start now waits until those files can be read, and a bad sector in one does need a person.
 
 ## Names
 

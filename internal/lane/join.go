@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
 	"github.com/tapseal/tapseal/internal/lane/tile"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
@@ -118,6 +119,10 @@ func (b *boot) copyAll(ctx context.Context, sources []reply) error {
 	for _, damage := range b.damage() {
 		held := func(s shelf.State) bool { return s.Head.Lane == damage.Lane && s.Head.Size/tile.Records > damage.Tile }
 		if mended, _ := b.mend(ctx, damage); !mended && !slices.ContainsFunc(slices.Concat(lists...), held) {
+			_, tree := b.shelf.Lane(damage.Lane)
+			if err := tree.Verify(damage.Tile); err == nil || disk.MayPass(err) {
+				return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
+			}
 			// The sources have all that was ever confirmed, and the tile is not part of that.
 			b.shelf.Forget(damage.Lane)
 		}

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/disk"
@@ -40,6 +39,7 @@ type Store struct {
 
 type epochBlobs struct {
 	packs  map[string][]item
+	unread map[string]bool // the packs that gave an I/O error
 	byHash map[audit.Hash]item
 	sum    audit.Hash // of the names in order, or zero if they have changed since
 }
@@ -70,7 +70,7 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 			if errors.Is(err, errVersion) || disk.Inconclusive(err) {
 				return nil, nil, err
 			}
-			if problems = append(problems, err); errors.Is(err, syscall.EIO) {
+			if problems = append(problems, err); disk.MayPass(err) {
 				fmt.Sscanf(file, "%d.", &epoch)
 				s.index(epoch, file, nil) // for a scrub to try again
 				continue
@@ -88,10 +88,14 @@ func (s *Store) index(epoch uint64, pack string, items []item) {
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]
 	if e == nil {
-		e = &epochBlobs{packs: map[string][]item{}, byHash: map[audit.Hash]item{}}
+		e = &epochBlobs{packs: map[string][]item{}, unread: map[string]bool{}, byHash: map[audit.Hash]item{}}
 		s.epochs[epoch] = e
 	}
-	e.packs[pack] = items
+	if e.packs[pack] = items; items == nil {
+		e.unread[pack] = true
+	} else {
+		delete(e.unread, pack)
+	}
 	for _, it := range items {
 		e.byHash[it.hash], e.sum = it, audit.Hash{}
 	}
@@ -145,17 +149,28 @@ func (s *Store) store(epoch uint64, p *pack) error {
 
 // Get returns a blob, if the store has it whole.
 func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
-	for range 2 { // a scrub may move it to another pack
-		it, ok := s.find(epoch, hash)
-		if !ok {
-			break
-		}
-		if data, err := it.read(s.disk); err == nil {
+	for range 2 { // a scrub may move it to another pack, or take it back
+		if it, ok := s.find(epoch, hash); !ok {
+			for _, file := range s.unread(epoch) {
+				s.Scrub(Pack{epoch, file})
+			}
+		} else if data, err := it.read(s.disk); err == nil {
 			return data, true
+		} else {
+			s.Scrub(Pack{epoch, it.pack}) // if this fails, the next scrub tries again
 		}
-		s.Scrub(Pack{epoch, it.pack}) // if this fails, the next scrub tries again
 	}
 	return nil, false
+}
+
+// unread lists an epoch's packs that are kept only in case they read again.
+func (s *Store) unread(epoch uint64) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.epochs[epoch]; e != nil {
+		return slices.Sorted(maps.Keys(e.unread))
+	}
+	return nil
 }
 
 // Summaries returns one summary for each epoch that has blobs, in order.
@@ -241,8 +256,7 @@ func (s *Store) Packs() (packs []Pack) {
 // move to a new one and the others are forgotten. They are taken back if it reads again.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 	items, read, err := check(s.disk, p.File)
-	forgotten := func(it item) bool { return !s.Has(p.Epoch, it.hash) }
-	if disk.Inconclusive(err) || err == nil && !slices.ContainsFunc(items, forgotten) {
+	if disk.Inconclusive(err) || err == nil && !slices.Contains(s.unread(p.Epoch), p.File) {
 		return read, false, err
 	}
 	s.changing.Lock()
@@ -260,7 +274,7 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 	case items == nil:
 		items = known
 	}
-	keep := items == nil && errors.Is(err, syscall.EIO)
+	unread := items == nil && disk.MayPass(err)
 	var whole pack
 	var lost []audit.Hash
 	for _, it := range items {
@@ -273,23 +287,26 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 		case disk.Inconclusive(err):
 			return read, true, err
 		default:
-			lost, keep = append(lost, it.hash), keep || errors.Is(err, syscall.EIO)
+			lost, unread = append(lost, it.hash), unread || disk.MayPass(err)
 		}
 	}
 	if err := s.store(p.Epoch, &whole); err != nil {
 		return read, true, fmt.Errorf("saving what is left of %s: %w", p.File, err)
 	}
-	keep = keep || len(whole.items) > 0 && whole.items[0].pack == p.File // only its index was damaged
+	if len(whole.items) > 0 && whole.items[0].pack == p.File {
+		return read, true, nil // only its index was damaged, and it has been written again
+	}
 	s.mu.Lock()
 	for _, hash := range lost {
 		e.sum = audit.Hash{}
 		delete(e.byHash, hash)
 	}
-	if !keep {
+	if e.unread[p.File] = true; !unread {
+		delete(e.unread, p.File)
 		delete(e.packs, p.File)
 	}
 	s.mu.Unlock()
-	if keep {
+	if unread {
 		return read, true, nil
 	}
 	return read, true, s.disk.Remove(p.File)

@@ -2,7 +2,6 @@ package blob
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/big"
@@ -128,40 +127,32 @@ func TestChosenBlobsCannotHideFromASummary(t *testing.T) {
 	}
 }
 
-// An unreadable disk fails every read for as long as it has an error to give.
-type unreadable struct {
-	disk.Disk
-	err error
-}
-
-func (d *unreadable) Read(file string, offset int64, buf []byte) error {
-	return cmp.Or(d.err, d.Disk.Read(file, offset, buf))
-}
-
 func TestASpellOfReadErrorsCostsNoBlob(t *testing.T) {
-	for _, starting := range []bool{false, true} {
-		sound, _, file := filled(t)
-		d := &unreadable{Disk: sound}
-		s, _, err := Open(d)
-		if d.err = syscall.EIO; starting {
+	for run := range 4 {
+		starting, asked := run&1 > 0, run&2 > 0
+		d, s, file := filled(t)
+		var err error
+		if d.FailReads("", syscall.EIO); starting {
 			s, _, err = Open(d)
 		}
 		if _, damaged, _ := s.Scrub(Pack{1, file}); err != nil || !damaged || len(s.List(1)) > 0 {
 			t.Fatalf("what cannot be read would not be copied again: %v", err)
 		}
-		d.err = nil
-		for _, p := range s.Packs() {
-			s.Scrub(p)
+		if d.FailReads("", nil); !asked {
+			s.Scrub(Pack{1, file})
+		} else if _, ok := s.Get(1, sha256.Sum256(three[0])); !ok {
+			t.Errorf("starting %v: the blob must wait for a scrub", starting)
 		}
-		if _, ok := s.Get(1, sha256.Sum256(three[0])); !ok || len(s.List(1)) != 3 {
-			t.Errorf("starting %v: %d blobs are left", starting, len(s.List(1)))
+		if len(s.List(1)) != 3 {
+			t.Errorf("starting %v, asked %v: %d blobs are left", starting, asked, len(s.List(1)))
 		}
 	}
 }
 
 func TestAnUnreadablePackGoesWithItsEpoch(t *testing.T) {
 	d, _, _ := filled(t)
-	s, _, err := Open(&unreadable{d, syscall.EIO})
+	d.FailReads("", syscall.EIO)
+	s, _, err := Open(d)
 	if err == nil {
 		err = s.Drop(1)
 	}
@@ -171,16 +162,15 @@ func TestAnUnreadablePackGoesWithItsEpoch(t *testing.T) {
 }
 
 func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
-	sound, _, file := filled(t)
-	d := &unreadable{Disk: sound}
-	s, _, _ := Open(d)
-	d.err = syscall.EMFILE
+	d, s, file := filled(t)
+	d.FailReads("", syscall.EMFILE)
 	s.Get(1, sha256.Sum256(three[0]))
 	if _, damaged, err := s.Scrub(Pack{1, file}); damaged || err == nil || len(s.List(1)) != 3 {
 		t.Errorf("a scrub returned %v, and left %d blobs", err, len(s.List(1)))
 	}
 	_, _, err := Open(d)
-	if read, _, _ := Check(sound); err == nil || read != 11 {
+	d.FailReads("", nil)
+	if read, _, _ := Check(d); err == nil || read != 11 {
 		t.Errorf("a start returned %v, and left %d bytes of blobs", err, read)
 	}
 }

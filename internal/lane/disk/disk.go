@@ -39,6 +39,10 @@ func Inconclusive(err error) bool {
 	return errno == unix.EMFILE || errno == unix.ENFILE || errno == unix.ENOMEM || errors.Is(err, os.ErrPermission)
 }
 
+// MayPass reports whether a failed read may succeed later. That includes an I/O error, which may be a bad
+// sector or a moment's trouble with storage that all replicas share. Such a file must not be written over.
+func MayPass(err error) bool { return Inconclusive(err) || errors.Is(err, unix.EIO) }
+
 // ReadFile returns the whole of a file.
 func ReadFile(d Disk, name string) ([]byte, error) {
 	size, err := d.Size(name)

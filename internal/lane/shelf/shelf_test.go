@@ -243,24 +243,6 @@ func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
 	}
 }
 
-// A replica that is catching up drops a lane with a damaged tile, unless another lists that tile.
-func TestATileThatCannotBeOpenedIsNotDamaged(t *testing.T) {
-	d, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
-	var starved error
-	s, _, err := Open(meddler{d, func(string) error { return starved }}, accord, 4<<10, 1)
-	if err == nil {
-		err = w.commit(s, 2*tile.Records)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	starved = syscall.EMFILE
-	_, tree := s.Lane(w.lane)
-	if err := tree.Verify(0); !disk.Inconclusive(err) || len(s.Scan()) > 0 {
-		t.Errorf("a check returned %v, and a scan %v", err, s.Scan())
-	}
-}
-
 func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
 	for _, unopened := range []string{snapshotFile, "journal"} {
 		d, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}

@@ -49,7 +49,7 @@ func Create(d disk.Disk, accord audit.Hash) error {
 }
 
 // Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
-// reading gives an empty shelf with no genesis. Open does not read the tiles: see Scan.
+// repair gives an empty shelf with no genesis. Open does not read the tiles: see Scan.
 // It reserves journalSize bytes for each of the journal's two files.
 func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Shelf, problems []error, err error) {
 	if s, problems, err = load(d); err != nil {
@@ -74,8 +74,8 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 	s = &Shelf{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}, dirty: map[string]bool{}}
 	data, err := disk.ReadFile(d, snapshotFile)
-	if disk.Inconclusive(err) {
-		return nil, nil, err
+	if disk.MayPass(err) {
+		return nil, nil, unread(err)
 	}
 	if end := len(data) - 4; err == nil && (end < 0 || binary.BigEndian.Uint32(data[end:]) != disk.Checksum(0, data[:end])) {
 		err = errors.New("its checksum is wrong")
@@ -91,8 +91,8 @@ func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 	frames := [][]byte{snap.entries}
 	for _, generation := range []uint64{snap.generation, snap.generation + 1} {
 		data, err := disk.ReadFile(d, journalFile(generation))
-		if disk.Inconclusive(err) {
-			return nil, nil, err
+		if disk.MayPass(err) {
+			return nil, nil, unread(err)
 		}
 		more, damaged := parseJournal(data, generation)
 		frames = append(frames, more...)
@@ -125,6 +125,10 @@ func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 		}
 	}
 	return s, problems, nil
+}
+
+func unread(err error) error {
+	return fmt.Errorf("%w (if that lasts, and the other replicas are sound, empty the data folder)", err)
 }
 
 func (s *Shelf) replay(e *entry) error {

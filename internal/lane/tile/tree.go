@@ -155,6 +155,8 @@ func (t *Tree) read(n uint64) ([]byte, error) {
 	buf := make([]byte, Bytes)
 	if err := t.disk.Read(file, offset, buf); disk.Inconclusive(err) {
 		return nil, err
+	} else if disk.MayPass(err) {
+		return nil, fmt.Errorf("%w: %w", Damage{t.lane, n}, err)
 	} else if err != nil || binary.BigEndian.Uint32(buf[fullBytes:]) != checksum(file, n, buf[:fullBytes]) {
 		return nil, Damage{t.lane, n}
 	}

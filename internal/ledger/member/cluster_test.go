@@ -75,7 +75,7 @@ func (c *cluster) startUnguarded(h *host) {
 	c.run(h, func(m *Member, ctx context.Context) error {
 		defer close(m.stopped)
 		defer m.disk.close()
-		if err := m.load(); err != nil {
+		if err := m.load(ctx); err != nil {
 			return err
 		}
 		im := m.held.Load()

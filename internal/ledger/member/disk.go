@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -62,13 +64,21 @@ func readFile(path string) (image, error) {
 }
 
 // load reads whatever is sound in the file. To the guard, the rest is no different from an old copy.
-func (m *Member) load() error {
+// A read that fails says nothing about the data, and may be failing on every member, so it is tried until ctx ends.
+func (m *Member) load(ctx context.Context) error {
 	im, err := readFile(m.disk.path(fileName))
+	for errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
+		m.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
+		if !node.Sleep(ctx, diskRetry) {
+			return nil
+		}
+		im, err = readFile(m.disk.path(fileName))
+	}
 	switch {
 	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, errTorn):
-	case errors.Is(err, errDamaged), errors.Is(err, syscall.EIO):
+	case errors.Is(err, errDamaged):
 		m.foundDamage(err)
-	default: // says nothing about the data, which must not be written over
+	default:
 		return err
 	}
 	if im.view != nil && !bytes.Equal(im.cluster, m.cluster) {

@@ -114,8 +114,8 @@ func (m *Member) Register(s grpc.ServiceRegistrar) {
 }
 
 // Run passes the guard and then takes part in the ledger, until ctx ends. It repairs a damaged
-// file and outwaits a full disk. It fails only on a file that a person should look at: one that
-// cannot be opened, or belongs to another cluster or a later version.
+// file and outwaits a disk that is full or failing. It fails only on a file that a person should
+// look at: one that belongs to another cluster or a later version.
 func (m *Member) Run(ctx context.Context) error {
 	defer close(m.stopped)
 	defer m.setStatus(status{err: errStopped})
@@ -123,7 +123,7 @@ func (m *Member) Run(ctx context.Context) error {
 	if m.id == 0 {
 		return fmt.Errorf("%s is not a member of the ledger", m.self.Name)
 	}
-	if err := m.load(); err != nil {
+	if err := m.load(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	if !m.guard(ctx) {

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -43,6 +44,8 @@ type Disk struct {
 	capacity        uint64
 	fuse            int // changes left before every one fails; negative for no limit
 	lands           bool
+	unread          string // reads of the files whose names contain this
+	readErr         error  // fail with this, if it is set
 }
 
 // New returns an empty disk of one gibibyte.
@@ -56,6 +59,13 @@ func (d *Disk) FailAfter(n int, lands bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.fuse, d.lands = n, lands && n >= 0
+}
+
+// FailReads fails each read of a file whose name contains part, and harms none. A nil err ends that.
+func (d *Disk) FailReads(part string, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unread, d.readErr = part, err
 }
 
 // SetFree resizes the disk so that it has that many bytes free.
@@ -148,6 +158,9 @@ func (d *Disk) Read(name string, offset int64, buf []byte) error {
 	f := d.cached[name]
 	if f == nil {
 		return fs.ErrNotExist
+	}
+	if d.readErr != nil && strings.Contains(name, d.unread) {
+		return d.readErr
 	}
 	if int(offset)+len(buf) > len(f.cached) {
 		return io.ErrUnexpectedEOF
