@@ -26,6 +26,7 @@ again. With a calm after every 20 s of faults, progress is checked about a hundr
 ## Planted bugs
 
 Each is a patch in [`test/promises/bugs`](../test/promises/bugs), run with the one kind of fault that its header names. All fourteen were caught in their first run.
+These are those runs. [Some were lucky](#a-planted-bug-that-got-away).
 
 | Bug | Caught as | Faults | Seconds, with the build |
 |---|---|---|---|
@@ -58,6 +59,55 @@ Three of the last four are of that kind too, and the first version of the soak h
 **Getting at the openings.** No command gives one out, rightly. A client of the replicas' gRPC would have needed the product's envelopes and TLS.
 So the soak reads blob packs off the replicas' disks every 30 ms, and names each blob by its own hash, so that a damaged pack can only hide one.
 We expected to lose many to the archive, which deletes them. In the first run it saw all 3,018.
+
+## A planted bug that got away
+
+`verdict-from-one-vote` had been caught in every run, until one in CI lasted its ten minutes: 134 faults, 6,404 challenges, no violation.
+
+**The cause.** The check was not blind, and the patch still worked. The state that shows the bug was never brought about. Its fault was `pause`, one node
+at a time. Of the 134, 25 hit a checker or a replayer, and each left two checkers voting. So a challenge had one vote only for the instant between two writes,
+and a poll every 400 ms, of one epoch in three, had to land in it. A busy machine stretches that instant. At a load average of over 100, 3 reports of 298 showed a lone vote,
+and the bug was once caught before the first fault. So the catches had owed nothing to the fault, and the real system had seldom been seen with one checker.
+
+A longer run or another seed would have kept the luck. Instead a fault now makes the state, and holds it until it has been seen: `lone-checker` pauses two
+checkers until a challenge is reported with one vote. Under it 89 reports of 232 showed one.
+
+**The others.** We timed every bug over several seeds, and six more were slow or hung on chance.
+
+- *Ledger time from the wall clock* needed a jump forward on the one replica that keeps time. Both timed runs caught a receipt that expired under 1.1 s early. Now every clock leaps at once.
+- *Prune before the reveal* needed a random role to be the office or the vaults, for long enough. Now the office is away until five epochs wait.
+- *Close without fencing* showed that `zombie-tap` did not do what we thought. A lane is surveyed twice, to open its gap and again for the seal. The tap came back at the
+  first, so the second covered what it wrote, unless that raced. `last-word` holds the sealer after the second, until the tap has answered a request.
+- *No start-up guard* needs the replica to find its file, and two draws in three wiped or replaced it. Those are now a kind of their own.
+- *Plaintext in a log* needs a refusal, and half the pauses were too short for one. `refusal` waits for it.
+- *A dissent without evidence* was certain, but findings were first checked in the tenth round. They now are in the first.
+
+Seconds are from the cluster's start to the violation, on a 32-core Xeon VM at 2.3 GHz with a load average of 25 to 220. A run is `go run ./test/promises/soak --bug PATCH --seed N`,
+with the flags in the patch's header. Tries are the faults begun by then, which overstates them, since a report lags its cause.
+
+| Bug | Before: catches in tries | Seconds | Fault now | Catches in tries | Seconds |
+|---|---|---|---|---|---|
+| A verdict from one vote | | 2 to over 600 | `lone-checker` | 8 in 8 | 7 |
+| Ledger time follows the wall clock | 2 in 31 | 79 to 100 | `clock-leap` | 8 in 8 | 13 to 20 |
+| Prune before the reveal | 2 in 9 | 34 to 48 | `late-draw` | 8 in 8 | 35 to 45, with a deadline of 20 |
+| Close a lane without fencing | 8 in about 29 | 11 to 42 | `last-word` | 8 in 10 | 9 to 10 |
+| No start-up guard | 7 in 19 | 6 to 71 | `restart-while-short` | 8 in 8 | 5 to 6 |
+| Plaintext in a log | 7 in 13 | 17 to 23 | `refusal` | 8 in 8 | 14 to 23 |
+| Release after one acknowledgement | | | unchanged | 7 in 7 | 5 to 6 |
+| Acknowledge before syncing | | | unchanged | 7 in 7 | 8 to 14 |
+| Skip catch-up | | | unchanged | 7 in 7 | 12 to 14 |
+| A dissent with two votes for evidence | | 92 | needs none | 5 runs in 5 | 11 to 17 |
+| An amendment ignored | | | needs none | 4 runs in 4 | 23 to 30 |
+| Draw before the seal, batch sizes left out, a hasty complaint | | | need none | 4 runs in 4 each | 1 to 3 |
+
+Eight in eight puts a try's chance above 0.68, with 95% confidence. The slowest try, the late draw, fits 13 times into ten minutes, so if tries are independent that bug
+gets away less than once in a million runs. The others have weaker bounds, down to 0.49, but 30 tries or more. No run was on a quiet machine.
+
+The new faults are in every soak. Alone, and among the rest in the four long tests' 609 faults, they gave no violation without a planted bug.
+
+**Runs that show nothing.** A soak's test also fails if some check had nothing to check. Findings are certain, since founding the cluster leaves each tap a closed lane.
+But five counts came from watchers with time limits, which a short run on a busy machine could have outrun. The load now goes on until each has had an answer.
+With `--cheat` or `--withhold`, the long tests expect 70 or more of what they need one of.
 
 ## What it found
 
