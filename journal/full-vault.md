@@ -46,6 +46,10 @@ cold reads on each of nine vaults for a segment of frames. So a draw is now spre
 and a one-minute epoch, the last of 3,000 verdicts came 20 s after the seal. And we removed all caching, since a large epoch's samples share nothing. A small epoch's share everything, and decoding
 the same sections was then 37% of a vault's time. The last 8,192 holdings read are remembered.
 
+Reads and repair each once kept sections of their own as well. With only the one cache, the benchmark above (`-hour 10m`, side by side, twice) takes 0.37-0.38 cores for the reveal, against 0.37, and
+0.19-0.20 for a neighbour's repair, against 0.19. A wiped vault refilled at 28-40 MB/s, against 25-43, in ten runs each of `BenchmarkHealthy/6` in `experiments/retentioncodes`. Its median CPU was 70 ms/MB against 65,
+on a machine so busy that runs ranged from 56 to 76; in profiles, looking up sections took 0.27 s in four repairs, against 0.17.
+
 ## What else grew, or came in bursts
 
 All of these were found by reading, and measured only together, in the table's first two rows.

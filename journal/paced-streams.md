@@ -79,3 +79,13 @@ We looked for a timer of one second on the path, and there is none. The first ru
 So those gateways were waiting for their vaults, while other gateways were not. A stripe goes to nine neighbours out of 27, and waits for seven. Three neighbours must have paused together, as they would on one
 host or disk. We infer that, and did not see it. Nothing was changed: a stream cannot move to another gateway, and a frame cannot yet move to other vaults. Keep vaults that are
 neighbours in the accord on different hardware.
+
+We weighed three ways to let a frame move, on paper. None helps a ring of nine, where there is nowhere to go.
+
+| Option | What stands in its way |
+|---|---|
+| Write the frame again, in a new segment on other vaults | Its block's number would name two different stripes, and readers rely on there being one. Its requests would have to move too |
+| Stop counting on a vault after 50 ms, not 2 s | Only later segments move. Frames are confirmed in order, so they still wait for the one that is stuck |
+| **After 50 ms, send the late shards to the next vaults beyond the stripe as well** | Readers need no change, since they ask every vault. But a quorum must then count different shards on different vaults, end marks must follow the copies, and repair, which infers a stripe's place from any one shard, must be told to ignore them |
+
+The third is the one to build. It changes the rule for confirming a write and the shard's format, to save a pause that costs only time, and so it was left.

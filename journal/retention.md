@@ -97,6 +97,20 @@ Counted nonces would save 0.02 when paced, which is not worth the risk of ever r
 more and smaller frames the less busy it is: the two runs were at load averages of about 400 and 110. There is still a floor. A lone paced stream pays
 for a stripe with every token, some 4 KB a second. `TAPSEAL_LONG=1 go test -run AQuietCluster ./test/retention` holds the limits at 200/s.
 
+The paced figure has since risen to 0.94, of a limit of 1, so we asked whether luck could take it over. It follows the number of frames, and a busy
+machine makes fewer:
+
+| Paced, 200 requests/s | Size / text | Syncs, all vaults |
+|---|---|---|
+| The test five times running, while the load average went from 12 to 100 | 0.941 to 0.945 | |
+| At a raised priority: on disk; with the files in memory | 0.935; 0.928 | 122,000 in memory |
+| Four clusters at once, at a load average over 100: on disk; in memory; on two cores | 0.872; 0.833; 0.892 | 77,000; 78,000; 91,000 |
+| The fourth, whose vaults each paused for a second, and rebuilt nothing twice | 0.878 | 78,000 |
+
+Even with syncs that cost nothing it gets no higher, because timers then set the number of frames: a thin one waits 10 ms. In that run one vault held 553 KB for
+prompts, 517 KB for frames and 59 KB of indexes, and a frame's shard averaged 29 bytes and 8 of header. So the margin is small but steady, and nothing was changed.
+What would use it up is a shorter wait for thin frames, or weaker compression.
+
 ## Finding an exchange with no index of them
 
 A record names a connection and a frame, and frames are stored under their numbers. An exchange's first piece in each segment says where its
