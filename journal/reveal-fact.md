@@ -88,6 +88,7 @@ held on all three, an opening that was posted at once was missed (`TestNoRevealI
 
 The second is ledger time, so an outage is no excuse twice over, and a call whose vault has hung up does not count. A replica that is too starved to write the excuse should fail the client's
 checks too, which sends the opening to another. One that fails to read back a draw's proofs makes the same excuse, since a vault cannot know what to open. The excuse moves the same note that an opening does, so a flood that outlasts `overdue` stops service.
+Unlike a trickle it need never end, and at first it left no finding, since only an opening made one. The excuse that stops service now makes it too.
 
 ## Cost
 

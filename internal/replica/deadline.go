@@ -13,10 +13,10 @@ import (
 // can tell which. So slowness is never taken for refusal, and is never worth anything either:
 //
 //   - An epoch's reveals are missed after a whole deadline in which no opening came, for it or for an
-//     earlier epoch. Each opening can be posted only once, so that time always comes. Vaults answer
+//     earlier epoch. Each opening can be posted only once, so trickling must end. Vaults answer
 //     the oldest epoch first, so none is missed before an earlier one, whose deadline may be longer.
 //   - While a replica keeps a vault's call waiting, or cannot say what was drawn, the silence is ours, and
-//     half of the deadline is always left. By a flood of calls a vault gains no more than by trickling.
+//     half of the deadline is always left. A flood of calls can keep that up for ever, but counts as trickling.
 //   - A draw waits while openings are coming for an epoch well before it, but not beyond the time when they are due.
 //   - Openings that come after they are due, or that make the draws fall behind, are a finding.
 //   - If they are still coming once they are overdue, service stops until the epoch is settled.
@@ -121,6 +121,9 @@ func (b book) excuses() (txns []member.Txn) {
 		d, p := b.draw(epoch), b.pace(epoch)
 		if heard := b.now() - (d.Due-d.At)/2; p.owed > 0 && heard > b.heard(epoch) {
 			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{stamp{heard}, p.owed})))
+			if heard > b.overdueAt(epoch) { // service stops, and there may never be an opening or a miss to say why
+				txns = append(txns, b.revealsOverdue(epoch, p.owed)...)
+			}
 		}
 	}
 	return txns
@@ -135,7 +138,7 @@ func (b book) missed(epoch uint64) (txns []member.Txn) {
 	return txns
 }
 
-// revealsOverdue judges an epoch for which openings have just come, when that many were owed.
+// revealsOverdue judges an epoch for which openings have just come, or been excused, when that many were owed.
 func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
 	d, policy := b.draw(epoch), b.accord.At(epoch).Policy
 	taken := b.now() - d.At
@@ -147,10 +150,15 @@ func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
 	return nil
 }
 
+// overdueAt returns the ledger time after which openings that are still coming stop service.
+func (b book) overdueAt(epoch uint64) time.Duration {
+	return b.draw(epoch).Due + b.accord.At(epoch).Policy.Overdue.Duration
+}
+
 // stalled returns an epoch after a settled one whose openings are overdue and still coming, or 0.
 func (b book) stalled(settled uint64) uint64 {
 	for epoch, drawn := max(settled, b.frozen())+1, b.drawn(); epoch <= drawn; epoch++ {
-		if b.unrevealed(epoch) > 0 && b.pace(epoch).owed > 0 && b.heard(epoch) > b.draw(epoch).Due+b.accord.At(epoch).Policy.Overdue.Duration {
+		if b.unrevealed(epoch) > 0 && b.pace(epoch).owed > 0 && b.heard(epoch) > b.overdueAt(epoch) {
 			return epoch
 		}
 	}

@@ -144,6 +144,7 @@ func TestAFloodThatKeepsTheDeadlineAwayStopsService(t *testing.T) {
 	if b := w.book(); b.unrevealed(epoch) != 4 || b.stalled(0) != epoch {
 		t.Errorf("%d openings are owed, and epoch %d has stopped service", b.unrevealed(epoch), b.stalled(0))
 	}
+	w.wantFindings(audit.RevealsOverdue)
 }
 
 // A race is what came of running epochs of 2 s against a vault, with an office that draws as soon as it may.
