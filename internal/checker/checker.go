@@ -39,6 +39,9 @@ const (
 	keptEpochs   = 4         // whose challenges are remembered
 )
 
+// voteEvery is how long a trickle of votes gathers. Each write is a sync on every replica, which requests would wait behind.
+const voteEvery = 200 * time.Millisecond
+
 // Options change what a checker does.
 type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
@@ -205,7 +208,7 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 	return blob, func() { c.heldBytes.Add(-size); c.openings.Release(size) }, nil
 }
 
-// submit writes whatever votes have gathered during its last write. The ledger's taking a vote is
+// submit writes whatever votes have gathered since its last write. The ledger's taking a vote is
 // the commit point: after a crash before it, the challenge is judged again, with the same result.
 func (c *checker) submit(ctx context.Context) {
 	for {
@@ -227,6 +230,9 @@ func (c *checker) submit(ctx context.Context) {
 			} else if !errors.Is(err, ledger.ErrFrozen) {
 				c.fault(fmt.Errorf("%s: %w", batch[i].Key(), err))
 			}
+		}
+		if len(c.votes)+len(batch) < ledger.MaxBatch/2 {
+			node.Sleep(ctx, voteEvery)
 		}
 	}
 }

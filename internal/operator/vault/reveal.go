@@ -29,6 +29,10 @@ const (
 	maxSpread    = 20 * time.Second
 )
 
+// postEvery is how long openings gather for one call to the ledger. Whatever its size, a call
+// and the votes that follow it cost each replica six syncs, which requests would wait behind.
+const postEvery = 300 * time.Millisecond
+
 // revealer answers draws. It keeps nothing on disk: its work is the challenges
 // that have no reveal in the ledger.
 type revealer struct {
@@ -203,8 +207,8 @@ func (r *revealer) read(t *task, first place, patience time.Duration) (*link.Ope
 	return opener.Open(t.unsettled, r.self, t.Sample, &t.Record)
 }
 
-// post sends what became ready during one call to the ledger with the next. When calls are
-// slow it sends less in each, since any opening that gets through keeps the deadline away.
+// post sends the first opening at once, and then what has become ready since its last call. When calls
+// are slow it sends less in each, since any opening that gets through keeps the deadline away.
 func (r *revealer) post(ctx context.Context, epoch uint64, slow time.Duration, ready <-chan ledger.Opening) {
 	var waiting []ledger.Opening
 	for limit := 64; ; {
@@ -243,6 +247,8 @@ func (r *revealer) post(ctx context.Context, epoch uint64, slow time.Duration, r
 				return
 			}
 			r.self.Log.Warn("cannot post openings; trying on", "epoch", epoch, "err", err)
+		} else if len(waiting) == 0 {
+			node.Sleep(ctx, min(postEvery, slow/4)-time.Since(began))
 		}
 	}
 }
