@@ -16,12 +16,14 @@ import (
 )
 
 // Syncs wait while a file system frees space, and an epoch's files come due at the same instant on every
-// vault. So a file is freed a step at a time, with rests, and one Prune stops once it has freed pruneStep.
+// vault. So a file is freed a step at a time, with rests, and one Prune stops after about a second's worth.
 const (
-	freeStep  = 4 << 20
-	freeRest  = 8 * time.Millisecond
+	freeStep  = 4 << 20 // at most
 	pruneStep = 2 * maxFileSize
 )
+
+// freeRate is the bytes to free in a second. It follows the store's size, so that pruning which falls behind speeds up.
+func (s *Store) freeRate() int64 { return min(max(s.Stats().Bytes/2, 10<<20), 512<<20) }
 
 // Prune removes the oldest files in which every segment is dead, and reports whether that was all of them.
 // For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if it does not know.
@@ -36,7 +38,7 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 		if !s.dead(f) {
 			continue
 		}
-		if removed >= pruneStep {
+		if removed >= min(s.freeRate(), pruneStep) {
 			return false, err
 		}
 		moment.At("drop")
@@ -59,8 +61,12 @@ func (s *Store) remove(f *file) error {
 			return err
 		}
 	}
-	for size := f.size - freeStep; size > 0 && handle.Truncate(size) == nil; size -= freeStep {
-		time.Sleep(freeRest)
+	for size, rate := f.size, s.freeRate(); size > 0; {
+		step := min(size, rate/40, freeStep)
+		if size -= step; handle.Truncate(size) != nil {
+			break
+		}
+		time.Sleep(time.Duration(step) * time.Second / time.Duration(rate))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -411,10 +412,13 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 func TestPruningAnEpochTakesSeveralSteps(t *testing.T) {
 	s := open(t, t.TempDir())
 	defer s.Close()
-	put(t, s, 0, 20, pruneStep/16)
-	before := s.Stats().Bytes
-	if all, err := s.Prune(func(audit.LaneID) uint64 { return 20 }); all || err != nil || s.Stats().Bytes > before-pruneStep {
+	put(t, s, 0, 20, 768<<10)
+	before, began := s.Stats().Bytes, time.Now()
+	if all, err := s.Prune(func(audit.LaneID) uint64 { return 20 }); all || err != nil || s.Stats().Bytes > before-s.freeRate() {
 		t.Errorf("one step left %d of %d bytes: %v, %v", s.Stats().Bytes, before, all, err)
+	}
+	if took := time.Since(began); took < time.Second/2 {
+		t.Errorf("it hardly rested: %v", took)
 	}
 	if err := prune(s, 20); err != nil || s.Stats().Files > 0 {
 		t.Errorf("%d files are left: %v", s.Stats().Files, err)
