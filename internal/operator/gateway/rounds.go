@@ -14,22 +14,22 @@ const (
 // cut as a round begins, and so share their messages to the vaults. This is the one real wait
 // for a batch to fill on a request's path; later stages batch just what has piled up.
 //
-// A frame costs the cluster about as much as ten requests do, whatever its size. So a round
-// lasts about as long as the vaults have lately taken to confirm one. While they are quick it
-// is short, and a cluster that is pressed for time gets fewer, larger and cheaper frames.
+// A frame costs the cluster about as much as ten requests do, whatever its size. So rounds are
+// just long enough that the vaults have lately confirmed a frame within maxRetaining of them. While
+// they keep up, rounds are short, and a cluster that is pressed for time gets fewer, larger and cheaper frames.
 type rounds struct {
-	retention atomic.Int64 // a moving average; a race between connections loses only one sample
+	perFrame atomic.Int64 // a moving average; a race between connections loses only one sample
 }
 
 // observe notes how long a frame waited for the vaults. Its encoding does not count:
 // that grows with the round, and would hold a long round long.
 func (r *rounds) observe(took time.Duration) {
-	mean := time.Duration(r.retention.Load())
-	r.retention.Store(int64(mean + (min(took, longestRound)-mean)/16))
+	mean := time.Duration(r.perFrame.Load())
+	r.perFrame.Store(int64(mean + (min(took/maxRetaining, longestRound)-mean)/16))
 }
 
 func (r *rounds) length() time.Duration {
-	return min(time.Duration(r.retention.Load()).Truncate(shortestRound)+shortestRound, longestRound)
+	return min(time.Duration(r.perFrame.Load()).Truncate(shortestRound)+shortestRound, longestRound)
 }
 
 // after returns when the round after the one that holds t begins. Rounds follow the wall clock, so
