@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/canon"
 )
@@ -153,17 +154,22 @@ func (a *Accord) At(epoch uint64) *Accord {
 	return a
 }
 
+// CancelTime is how long a tap gives a gateway to end an over-age exchange, before it disconnects and records the end itself.
+const CancelTime = 30 * time.Second
+
 // Earliest returns the first epoch from which new terms may apply, given the last one sealed.
 // That is never the open epoch. If they withdraw a model, it is late enough for every
 // exchange that is running on that model to have ended.
 func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
-	for _, m := range a.Models {
-		if !slices.Contains(t.Models, m) {
-			longest := a.Policy.MaxAge.Duration + a.Policy.Silence.Duration // a silent tap's records may still turn up
-			return sealed + 3 + uint64(longest/min(a.Policy.Epoch.Duration, a.At(sealed+1).Policy.Epoch.Duration))
-		}
+	if !slices.ContainsFunc(a.Models, func(m Model) bool { return !slices.Contains(t.Models, m) }) {
+		return sealed + 2
 	}
-	return sealed + 2
+	epoch, silence := a.Policy.Epoch.Duration, a.Policy.Silence.Duration // a silent tap's records may still turn up
+	for open := a.At(sealed + 1); a != open; {
+		a = a.previous
+		epoch, silence = min(epoch, a.Policy.Epoch.Duration), max(silence, a.Policy.Silence.Duration)
+	}
+	return sealed + 3 + uint64((a.Policy.MaxAge.Duration+CancelTime+silence)/epoch)
 }
 
 // Serves reports whether the name stands for one declared model in the given epoch and in all

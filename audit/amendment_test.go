@@ -102,14 +102,24 @@ func TestAModelIsServedOnlyWhileNoEpochAheadLacksIt(t *testing.T) {
 }
 
 func TestRetiringAModelWaitsOutItsLongestAnswer(t *testing.T) {
-	a := newParties(t).Accord
+	p := newParties(t)
+	a := p.Accord
 	const sealed = 10
 	if got := a.Earliest(&a.Terms, sealed); got != sealed+2 {
 		t.Errorf("terms that withdraw nothing can start at %d", got)
 	}
-	// Epoch 11 may be at its very end, so only those from 12 count as notice.
-	notice := time.Duration(a.Earliest(new(audit.Terms), sealed)-(sealed+2)) * a.Policy.Epoch.Duration
-	if notice <= a.Policy.MaxAge.Duration {
-		t.Errorf("%v of notice, for answers that last %v", notice, a.Policy.MaxAge)
+	enough := func(about string) {
+		a := p.Accord
+		var notice time.Duration // epoch 11 may be at its very end, so only those from 12 count
+		for epoch, from := uint64(sealed+2), a.Earliest(new(audit.Terms), sealed); epoch < from; epoch++ {
+			notice += a.At(epoch).Policy.Epoch.Duration
+		}
+		if longest := a.Policy.MaxAge.Duration + audit.CancelTime + a.Policy.Silence.Duration; notice <= longest {
+			t.Errorf("%s: %v of notice, for answers whose record can take %v", about, notice, longest)
+		}
 	}
+	enough("under the first terms")
+	p.amend(sealed+2, func(t *audit.Terms) { t.Policy.Epoch.Duration /= 10 })
+	p.amend(sealed+100, func(t *audit.Terms) { t.Policy.Epoch.Duration *= 10 })
+	enough("with shorter epochs in between")
 }

@@ -87,6 +87,18 @@ It found nothing that gives two roots or two draws, or changes a verdict. It als
 I/O error at a start was taken for damaged and replaced, and left it so, that one bad sector should not need a person. The soak's `io-errors` then failed every replica's
 reads for 0.4 s while they started, and the cluster was gone for good. A start now waits until those files can be read, and a bad sector in one does need a person.
 
+## The tap, the gateway and the formats
+
+The last reading took `tap`, `link`, `gateway`, `audit`, `accord` and the office's draw. Each of these has a test that failed first.
+
+| What could happen | Why no test had seen it | Now |
+|---|---|---|
+| **A tap that started with the first terms could serve a retired model**, and each such answer would be a mismatch. Opening a lane brought no amendments, and nothing waited for the goroutine that does. | That goroutine starts first, and needs fewer calls. | The tap asks for them itself before it serves. |
+| **A model could be retired under a running answer**, with the same result. The notice left out the 30 s that a tap gives a stuck gateway to end an over-age exchange. It also overlooked shorter epochs under an amendment that lay between the open terms and the newest. | The test compared the notice with `max_age` alone. | It counts both. |
+| A gateway could put 1 KB of its own text in a tap's log, as the reason for hanging up, if the tap's sender noticed before its receiver. | Only the receiver hid it, and that nearly always comes first. | Both do. |
+
+It found no way to release a byte early, or to foresee, dodge or fake a sample. One thing remains: a running tap does not take up an amended list of gateways until its next lane.
+
 ## Names
 
 A word that had two meanings kept one. A **boot** is a replica's, and a tap's time on one lane is a **shift**. A **life** is the random number

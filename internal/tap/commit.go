@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/link"
 )
 
+// errGone stands for any error of a gateway's pipe: what the operator says of it is not for the tap's log.
 var errGone = errors.New("the gateway is gone")
 
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.

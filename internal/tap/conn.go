@@ -86,8 +86,8 @@ func (c *conn) wake() {
 func (c *conn) send(ctx context.Context) error {
 	id := link.ConnID{Lane: c.shift.id, Conn: c.number}
 	for data := canon.Encode(id.Code); ; {
-		if err := c.stream.SendMsg(&linkpb.Message{Data: data}); err != nil {
-			return err
+		if c.stream.SendMsg(&linkpb.Message{Data: data}) != nil {
+			return errGone
 		}
 		nap.For(orderGap)
 		select {
@@ -108,7 +108,7 @@ func (c *conn) receive() error {
 	for first := true; ; first = false {
 		msg := new(linkpb.Message)
 		if c.stream.RecvMsg(msg) != nil {
-			return errGone // what the operator says of it is not for the tap's log
+			return errGone
 		}
 		c.heard.Store(int64(time.Since(c.shift.started)))
 		c.refusing.Store(msg.Refusing)

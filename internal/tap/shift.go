@@ -21,9 +21,6 @@ const (
 	// A gateway that misses this many pulses gets new exchanges only as a last resort, and then none.
 	quietAfter = 4 * link.Pulse
 	deadAfter  = 40 * link.Pulse
-
-	// cancelTime is how long a gateway has to end an over-age exchange before it is disconnected.
-	cancelTime = 30 * time.Second
 )
 
 // A shift is one lane, with the connections and exchanges that it records. None outlives it.
@@ -189,7 +186,7 @@ func (s *shift) expire() {
 		if age < limit {
 			return
 		}
-		if x.cancelLocked(audit.OverAge); age > limit+cancelTime {
+		if x.cancelLocked(audit.OverAge); age > limit+audit.CancelTime {
 			x.conn.drop(errors.New("the gateway did not end an over-age exchange"))
 		}
 	}

@@ -76,6 +76,9 @@ func (t *tap) openLanes(ctx context.Context) {
 	client := ledger.New(t.self)
 	for ctx.Err() == nil {
 		id, err := client.OpenLane(ctx)
+		if err == nil { // any status brings the amendments, without which a retired model would be served
+			_, err = client.Await(ctx, func(ledger.Status) bool { return true })
+		}
 		if err != nil {
 			t.self.Log.Warn("no lane yet; refusing requests", "err", err)
 			time.Sleep(250 * time.Millisecond)

@@ -4,6 +4,7 @@ package link
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
@@ -34,6 +36,7 @@ type rig struct {
 	url          string
 	nodes        map[string]*node.Self
 	stopReplicas []func()
+	stopTap      func()
 	started      chan order
 	cancelled    chan uint64
 }
@@ -100,34 +103,37 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	t.Parallel()
 	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan order, 16), cancelled: make(chan uint64, 16)}
-	run := func(name string, role func(context.Context, *node.Self) error) (stop func()) {
-		ctx, cancel := context.WithCancel(context.Background())
-		self, done := r.Self(name), make(chan error, 1)
-		r.nodes[name] = self
-		go func() { done <- role(ctx, self) }()
-		stop = sync.OnceFunc(func() {
-			if cancel(); <-done != nil {
-				t.Errorf("%s failed", name)
-			}
-		})
-		t.Cleanup(stop)
-		return stop
-	}
 	for _, name := range r.Accord.Names(audit.Replica) {
 		if err := replica.Create(r.Self(name)); err != nil {
 			t.Fatal(err)
 		}
-		r.stopReplicas = append(r.stopReplicas, run(name, replica.Run))
+		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
 	}
-	run("gateway-0", func(ctx context.Context, self *node.Self) error {
+	r.run("gateway-0", func(ctx context.Context, self *node.Self) error {
 		srv := self.Server(node.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
 		linkpb.RegisterLinkServer(srv, r)
 		return self.Serve(ctx, srv)
 	})
-	run("tap-0", func(ctx context.Context, self *node.Self) error { return tap.Run(ctx, self, tap.Options{}) })
+	r.stopTap = r.run("tap-0", runTap)
 	n, _ := r.Accord.Node("tap-0")
 	r.url = n.Public + "/v1/chat/completions"
 	return r
+}
+
+func runTap(ctx context.Context, self *node.Self) error { return tap.Run(ctx, self, tap.Options{}) }
+
+func (r *rig) run(name string, role func(context.Context, *node.Self) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	self, done := r.Self(name), make(chan error, 1)
+	r.nodes[name] = self
+	go func() { done <- role(ctx, self) }()
+	stop = sync.OnceFunc(func() {
+		if cancel(); <-done != nil {
+			r.t.Errorf("%s failed", name)
+		}
+	})
+	r.t.Cleanup(stop)
+	return stop
 }
 
 // A client is one request under way.
@@ -299,5 +305,30 @@ func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
 	}
 	if number := <-r.cancelled; number != o.Number {
 		t.Errorf("cancelled exchange %d, want %d", number, o.Number)
+	}
+}
+
+// A tap starts from the first terms. Whatever it served of a retired model would be a mismatch.
+func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
+	r := newRig(t)
+	_, o := r.ask(false)
+	o.answer("yes", audit.Stop)
+	r.stopTap()
+
+	m := &audit.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}
+	m.Terms.Models = []audit.Model{{Name: "other", Digest: audit.Hash{2}}}
+	m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
+	r.Sign(m, "office-0")
+	office := ledger.New(r.Self("office-0"))
+	nodetest.Eventually(t, "the amendment", func() bool {
+		results, err := office.Submit(t.Context(), m)
+		return errors.Join(append(results, err)...) == nil
+	})
+
+	r.run("tap-0", runTap)
+	self := r.nodes["tap-0"]
+	nodetest.Eventually(t, "the tap to serve", func() bool { return self.Ready() == nil })
+	if self.Accord().Serves("nano", self.Epoch()) {
+		t.Error("the tap serves a model that is retired")
 	}
 }

@@ -1,0 +1,45 @@
+package tap
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/proto/linkpb"
+)
+
+type talkativeGateway struct{ linkpb.UnimplementedLinkServer }
+
+func (talkativeGateway) Connect(linkpb.Link_ConnectServer) error {
+	return status.Error(codes.Internal, "PLAINTEXT")
+}
+
+// The log says why a connection ended in the words of whichever of send and receive returns first.
+// The tap's other tests are in test/link; from outside, that race cannot be aimed at.
+func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
+	cluster := nodetest.New(t, nil)
+	gateway := cluster.Self("gateway-0")
+	srv := gateway.Server(node.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+	linkpb.RegisterLinkServer(srv, talkativeGateway{})
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- gateway.Serve(ctx, srv) }()
+	defer func() { stop(); <-done }()
+
+	stream, err := cluster.Self("tap-0").Pipe(ctx, "gateway-0", linkpb.Link_Connect_FullMethodName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &conn{shift: new(shift), stream: stream}
+	for _, err := range []error{c.receive(), c.send(ctx)} {
+		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
+			t.Errorf("the connection ended with %v", err)
+		}
+	}
+}
