@@ -141,6 +141,30 @@ The amendments' own tests edit terms through the product's types. `TestTheVersio
 so the fault never ended. Service resumed two seconds after the file was removed by hand. That did show a price of the start-up rule:
 once every replica has restarted, one full disk out of five stops service until room is made.
 
+## Faults that destroy nothing
+
+[Reading the code](reading.md) found six ways to lose data that four clean hours had not, and most began with a disk that declined for a while. The soak's disks
+only ever lost things, so it had to keep them to a minority. A passing error is the opposite: it harms nothing by itself, and so may strike every node of a role at once.
+
+| Fault | Chosen | Passed over, on paper |
+|---|---|---|
+| I/O errors, slow disks | The overlay again: two lines of `syscall.Syscall` go through a function that reads the node's switches | This kernel has no device mapper or fault injection. Wrapping `os.File` misses the lanes, which use `x/sys`, and a module cannot be overlaid |
+| A failed sync that loses its data | The loop device's file is in a tmpfs that is shrunk to what it holds | Imitating it in the overlay would test our idea of the page cache, and not the kernel's |
+| Starvation | SIGSTOP, and a millisecond of SIGCONT | Busy loops starve the neighbouring tests too. A cgroup needs root, and outlives a rig that is killed |
+
+**Half a second of read errors ended a cluster for good.** When they met a restart of all three replicas, each took its ledger and its lanes for damaged, and wrote
+over them, to copy from the others. Then no replica held a genesis. It was the first fault of a run aimed at it; 43 faults drawn at random had missed it.
+A start now waits such an error out, and writes over nothing.
+
+**The missed reveals came back.** An honest operator had [once missed 34](reveal-fact.md#slow-is-not-silent), and never again. We tried a deadline of 5 s and 100 or 200 samples
+every 2 s, with starvation that lasted over 15 s. Replicas that ran for a millisecond in 400 caused no miss, nor did vaults that ran for one in 200.
+Vaults at one in 300 missed 806, and the order was wrong: epochs 14 to 17 were missed, and 12 and 13, which were older, then matched in full.
+Those two were long, and so had longer deadlines. Vaults answer the oldest epoch first, so the short ones ran out while they waited behind one that was still in time.
+Now no epoch is missed before an earlier one. `TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline` fails without that.
+We cannot tell whether this caused the 34. A vault with so little time that it posts nothing for a whole deadline still misses it, and the README now says so.
+
+We expected the failed syncs to lose something, since a restarted node can read from memory what never reached the disk. 55 of them in a row, each followed by a power loss, lost nothing that was confirmed.
+
 ## Totals
 
 On a 32-core Xeon VM at 2.3 GHz, with a load average of 30 to 500 from other work. Each row is `go run ./test/promises/soak` with
@@ -189,5 +213,6 @@ Six more runs, before 8869897, were stopped early, to move to a later commit or 
 - ext4 forgives some missing syncs, since one file's sync commits every earlier rename and creation. The lanes' simulation has a harsher disk.
 - The second verifier replays nothing, so a match rests on the checkers. It does not check the evidence of concealment, for which no run gives grounds.
 - Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
-- Its deadline is two minutes, or else misses are expected. So it cannot see an honest operator miss a short deadline through overload.
+- The hours' deadline is two minutes. Short ones have been run only for minutes.
+- Failing calls are those of `syscall`, on the data folder. Memory never runs out, and no read returns wrong bytes only once.
 - A seed repeats the draws, but not the interleaving.

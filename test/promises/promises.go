@@ -4,7 +4,8 @@
 //
 // A run is a series of rounds. Each is a storm of faults and then a calm, in which service must
 // resume and every challenge end. Clients and watchers record all that they are told, and each
-// report is checked against all before it. No safety check depends on how long anything takes.
+// report is checked against all before it. No safety check depends on how long anything
+// takes, unless the reveal deadline is made short.
 // The package imports nothing of the product: it knows only its documents and its commands.
 package promises
 

@@ -16,7 +16,7 @@ import (
 
 type nodes = []*rig.Node
 
-// A kind of fault is drawn with a weight, or with none only if it is asked for. Its function injects it, holds it, and undoes it.
+// A kind of fault is drawn with a weight. Its function injects it, holds it, and undoes it.
 type kind struct {
 	name   string
 	weight int
@@ -53,11 +53,11 @@ var kinds = []kind{
 	{"lone-checker", 2, (*fault).loneChecker},
 	{"late-draw", 2, (*fault).lateDraw},
 	{"clock-leap", 2, (*fault).clockLeap},
-	{"io-errors", 0, (*fault).ioErrors},
-	{"lost-sync", 0, (*fault).lostSync},
-	{"no-descriptors", 0, (*fault).noDescriptors},
-	{"slow-disk", 0, (*fault).slowDisk},
-	{"starve", 0, (*fault).starve},
+	{"io-errors", 8, (*fault).ioErrors},
+	{"lost-sync", 2, (*fault).lostSync},
+	{"no-descriptors", 3, (*fault).noDescriptors},
+	{"slow-disk", 3, (*fault).slowDisk},
+	{"starve", 4, (*fault).starve},
 	{"aim", 16, func(f *fault) { f.aim(moments[f.rng.IntN(len(moments))]) }},
 }
 
@@ -77,10 +77,8 @@ func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
 	var deck []kind
 	for _, k := range kinds {
-		if r.Faults == nil {
+		if r.Faults == nil || slices.Contains(r.Faults, k.name) {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
-		} else if slices.Contains(r.Faults, k.name) {
-			deck = append(deck, slices.Repeat([]kind{k}, max(1, k.weight))...)
 		}
 	}
 	r.note("round %d", round)
