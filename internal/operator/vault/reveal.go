@@ -137,7 +137,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 		for i, t := range mine {
 			t.taken, t.rest = true, time.Now().Add((spread-elapsed)*time.Duration(i+1)/time.Duration(len(mine)))
 			place := r.backlog.join(epoch)
-			work.Go(func() { r.open(ctx, t, place, turns.step(), ready) })
+			work.Go(func() { r.open(ctx, t, place, turns.step(), turns.window, ready) })
 		}
 		if !node.Sleep(ctx, turns.step()) {
 			return
@@ -159,13 +159,14 @@ func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) (map[st
 }
 
 // open builds and encrypts one opening. It tries until the challenge is settled,
-// since missing shards may come back, and is more patient each time.
-func (r *revealer) open(ctx context.Context, t *task, first place, step time.Duration, ready chan<- ledger.Opening) {
+// since missing shards may come back. The first attempt soon gives way to other samples. Later
+// ones wait a whole window and more: if every read is slow, some must be allowed to finish.
+func (r *revealer) open(ctx context.Context, t *task, first place, step, window time.Duration, ready chan<- ledger.Opening) {
 	r.pending.Add(1)
 	defer r.pending.Add(-1)
-	for attempt := 0; ; attempt++ {
-		o, err := r.read(t, first, 2*step<<min(attempt, 10))
-		first = nil
+	for attempt, patience := 0, 2*step; ; attempt++ {
+		o, err := r.read(t, first, patience)
+		first, patience = nil, window<<min(attempt, 10)
 		if t.settled() {
 			return
 		}

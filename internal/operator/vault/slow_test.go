@@ -91,6 +91,23 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	}
 }
 
+// Retries take turns. When each was only twice as patient as the last, none of many samples got long enough before the deadline.
+func TestARetryWaitsForASlowVault(t *testing.T) {
+	t.Parallel()
+	ring := vaulttest.Start(t, 1)
+	l := ring.Link(ring.Client(), 1)
+	filler(t, l, 1)
+	draw, reader := l.Draws[0], ring.Self("vault-0")
+	slowDown(t, ring)
+	nodetest.Eventually(t, "a connection", func() bool {
+		_, err := new(retention.Opener).Open(t.Context(), reader, draw.Sample, &draw.Record)
+		return err == nil
+	})
+	if failed := vault.Attempts(t.Context(), reader, vault.Challenge{Sample: draw.Sample, Record: draw.Record}, time.Millisecond, time.Minute); failed > 1 {
+		t.Errorf("%d attempts were abandoned", failed)
+	}
+}
+
 // hung is a vault that keeps its connections, but whose disk never answers.
 type hung struct {
 	vaultpb.UnimplementedVaultServer
@@ -103,7 +120,7 @@ func (h hung) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 	return nil
 }
 
-// A revealer's patience doubles with each failure, and soon exceeds the deadline.
+// After one failure, a revealer's patience lasts until the deadline.
 func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 9)
