@@ -46,7 +46,7 @@ A third reading took only the vaults, their store and retention. Each of these h
 | **A file that was missing for a moment, or read once as zeros, was lost for good.** A scrub indexed it as empty, and it was pruned. A read saved an empty index and told nobody; the scrub found the file itself sound, and the next start pruned it. | The last reading had mended this for I/O errors alone. | One function indexes a file afresh, and tells repair. What a file was known to hold keeps it until that is dead. |
 | **Files that had given I/O errors were withheld until the scrub came round**, which takes 40 minutes at full size. After an outage of shared storage, reveals would be missed with every byte in place. | A test's store is scrubbed in an instant. | The byte that failed is tried every two seconds. |
 | A vault under repair went past a peer's file while that was away, and never heard of it again. | | A file that comes back sends peers to the beginning. |
-| **One vault with a hung disk could make a reveal late.** If three others were briefly down, the opener waited for the hung one, with a patience that doubles, and did not ask the three again. | A paused process loses its connections. One with a hung disk keeps them. | Vaults that failed are asked again meanwhile. |
+| **One vault with a hung disk could make a reveal late.** If three others were briefly down, the opener waited for the hung one, with a patience that doubles, and did not ask the three again. | A paused process loses its connections. One with a hung disk keeps them. | Vaults that failed, or offered nothing, are asked again meanwhile. |
 | **One amendment could retire any number of vaults**, even all, or leave repair nowhere to rebuild, or shuffle the ring by which it finds shards. | The documents said not to. | Each is refused. A ring of nine or fewer cannot shrink, since every stripe lies on all of it, but a vault can be replaced. |
 | A vault would not start if a file without an index gave an I/O error, and did not count damage that it found at a start. | | It starts, counts it, and keeps the file until it can tell what is in it. An index is trusted only for a file of its length. |
 | One file that could not be removed kept all later ones, until the disk was full. | | Pruning goes on past it. |

@@ -29,7 +29,7 @@ type Search struct {
 const (
 	// likelyPatience is how long the likely vaults have before the others are asked too.
 	likelyPatience = 500 * time.Millisecond
-	// askAgain is the wait before a vault that failed is asked again, if another has yet to answer.
+	// askAgain is the wait before a vault that failed or gave nothing is asked again, if another has yet to answer.
 	// One whose disk hangs never will, and must not hide that the others are back.
 	askAgain = 500 * time.Millisecond
 )
@@ -60,7 +60,7 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 				case answers <- answer{shards, first}:
 				case <-ctx.Done():
 				}
-				if err == io.EOF || !node.Sleep(ctx, askAgain) {
+				if err == io.EOF && len(shards) > 0 || !node.Sleep(ctx, askAgain) {
 					return
 				}
 			}

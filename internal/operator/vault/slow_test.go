@@ -5,6 +5,8 @@ import (
 	"encoding/hex"
 	"io"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -123,11 +125,40 @@ func (h hung) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 // After one failure, a revealer's patience lasts until the deadline.
 func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 	t.Parallel()
+	t.Run("from being down", func(t *testing.T) {
+		openPastAHungVault(t, func(ring *vaulttest.Ring) func() {
+			ring.Stop(5)
+			return func() { ring.Restart(5) }
+		})
+	})
+	t.Run("from offering nothing", func(t *testing.T) {
+		openPastAHungVault(t, func(ring *vaulttest.Ring) func() {
+			files, _ := filepath.Glob(filepath.Join(ring.Folder(5), "*.shards"))
+			move := func(from, to string) {
+				for _, file := range files {
+					if err := os.Rename(file+from, file+to); err != nil {
+						t.Error(err)
+					}
+				}
+			}
+			move("", ".aside")
+			return func() {
+				nodetest.Eventually(t, "the loss to be noticed", func() bool { return ring.Gauge(5, "damaged_files") > 0 })
+				move(".aside", "")
+			}
+		})
+	})
+}
+
+// openPastAHungVault needs vault 5, which is away until the hung one has been asked.
+func openPastAHungVault(t *testing.T, away func(*vaulttest.Ring) (back func())) {
+	t.Parallel()
 	ring := vaulttest.Start(t, 9)
 	l := ring.Link(ring.Client(), 1)
 	filler(t, l, 1)
 	ring.AwaitRepair(ring.All()...)
-	ring.Stop(5, 6, 7, 8)
+	ring.Stop(6, 7, 8)
+	back := away(ring)
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	var running sync.WaitGroup
@@ -148,7 +179,7 @@ func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 	})
 	select {
 	case <-asked:
-		ring.Restart(5)
+		back()
 	case <-ctx.Done():
 	}
 	<-ctx.Done()
