@@ -161,7 +161,13 @@ every 2 s, with starvation that lasted over 15 s. Replicas that ran for a millis
 Vaults at one in 300 missed 806, and the order was wrong: epochs 14 to 17 were missed, and 12 and 13, which were older, then matched in full.
 Those two were long, and so had longer deadlines. Vaults answer the oldest epoch first, so the short ones ran out while they waited behind one that was still in time.
 Now no epoch is missed before an earlier one. `TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline` fails without that.
-We cannot tell whether this caused the 34. A vault with so little time that it posts nothing for a whole deadline still misses it, and the README now says so.
+
+A mixed run with that deadline then missed more, while every vault's disk was slow. An attempt at an opening had an eighth of the deadline for each segment, and a retry
+twice as long as the last. But retries take turns, so all fifty samples failed twice before any had a third try, and every read was abandoned shortly before it would have ended.
+A retry now waits a whole deadline (`TestARetryWaitsForASlowVault`). With each of the vaults' calls delayed by up to 30, 60, 120 and 230 ms, for 15 to 22 s each,
+the old rule missed 340 challenges of about 2,700, at the last two. The new one missed none. It was one run each, at a load average over 100.
+
+This second cause has the look of the original 34, but we cannot prove that it was. Vaults so slow that they post nothing for a whole deadline still miss it, and the README now says so.
 
 We expected the failed syncs to lose something, since a restarted node can read from memory what never reached the disk. 55 of them in a row, each followed by a power loss, lost nothing that was confirmed.
 

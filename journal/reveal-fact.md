@@ -69,7 +69,7 @@ honest operator 34 missed reveals of 291. A deadline of silence assumes no speed
 then started over. A paced stream crosses dozens of small segments, so none finished, every vault looked quiet, and each took on the others'
 samples too. Now the limit is on each segment and not on the opening, small segments are remembered by the hundred, and a vault drops a sample
 that another has revealed. On one core shared with 20 busy loops, that test went from 141 s and 60 s of processor time to 62 s and 21 s, in one run
-each. Both passed, so the miss itself was seen only once. A vault that is slow still cannot be told from one that is dead,
+each. Both passed, so that miss was seen only once. The soak later [brought about others](promise-check.md#faults-that-destroy-nothing), from two more causes. A vault that is slow still cannot be told from one that is dead,
 so that mistake was made cheap. A vault that takes over many samples at once begins with those for which it is earliest in line, which are nobody else's first;
 they all used to begin with the same ones. And when the ledger does not answer, that no longer makes the others look quiet.
 
