@@ -61,7 +61,18 @@ We replaced two of those three. It bought little, because stolen time moves: a m
 the p99 of all. More and smaller shares would not help, while the same share of hosts is bad. Hosts of one's own should.
 
 The part that is ours is the round. A frame's wait for the vaults averaged 5.4 ms, and anything over 4 makes a round last 8. That rule was tuned where a slow confirmation means a busy disk. Here the vaults
-were a third busy, and much of the wait was probably the network. A round that follows only the wait *beyond the fastest seen* should stay at 4 ms, and might save 2 to 4 ms, for more frames. It is untried, and would be our next change.
+were a third busy, and much of the wait was probably the network. A round that follows only the wait *beyond the fastest seen* should stay at 4 ms, and might save 2 to 4 ms, for more frames.
+
+A rule to that effect is now in: rounds stay short until the vaults take 8 ms. On one machine, with 4 ms of delay added, it saved that much. But we could not confirm it on separate machines. We changed the gateways' build
+between trials of 12 s, with 64 links and 40,000 requests a second on 160 cores, at `e07efe1`:
+
+| In the order run | New | Old | New | Old | Old | New |
+|---|---|---|---|---|---|---|
+| Total, p50 and p99, ms | 10.8, 48.8 | 10.8, 31.2 | 10.6, 24.1 | 9.7, 16.7 | 9.9, 17.8 | 10.0, 19.8 |
+| Cores stolen from the taps' machines | 3.8 | 3.0 | 1.6 | 0.7 | 0.5 | 1.4 |
+
+The new rule lost all three pairs, but the p99 follows the stolen time almost in order. Among machines that lost under 0.05 cores, the middle p99 was 15.6 ms with the new rule and 15.0 with the old. The vaults and replicas used the same
+processor time under both. These vaults confirmed in about 3.5 ms, where both rules give the same round. So the trial shows neither the gain nor the cost in frames that we feared, and the hour's miss stands until an hour is run again.
 
 ## What we expected to break, and did not
 
