@@ -11,7 +11,7 @@ var round, _ = time.ParseDuration(os.Getenv("TAPSEAL_ROUND"))
 // rounds all have one length, however the vaults are doing.
 type rounds struct{}
 
-func (rounds) observe(time.Duration) {}
+func (rounds) observe(time.Duration, int64) {}
 
 func (rounds) length() time.Duration { return cmp.Or(round, 4*time.Millisecond) }
 

@@ -234,7 +234,7 @@ func (c *conn) send(ctx context.Context) error {
 			if c.retaining.Add(-1); err != nil {
 				return err
 			}
-			c.rounds.observe(time.Since(f.sent))
+			c.rounds.observe(time.Since(f.sent), c.running.Load())
 			if c.retained(f.cut); f.last {
 				<-c.slots
 			}

@@ -8,6 +8,10 @@ import (
 const (
 	shortestRound = 4 * time.Millisecond
 	longestRound  = 3 * shortestRound
+
+	// With this many exchanges running, the model is paced or behind. Processor time is then worth
+	// more than a millisecond is, so a round lasts as long as a whole confirmation.
+	crowd = 512
 )
 
 // rounds say when frames may be cut: on each connection, once a round. Busy connections all
@@ -23,9 +27,12 @@ type rounds struct {
 
 // observe notes how long a frame waited for the vaults. Its encoding does not count:
 // that grows with the round, and would hold a long round long.
-func (r *rounds) observe(took time.Duration) {
+func (r *rounds) observe(took time.Duration, running int64) {
+	if running < crowd {
+		took /= maxRetaining
+	}
 	mean := time.Duration(r.perFrame.Load())
-	r.perFrame.Store(int64(mean + (min(took/maxRetaining, longestRound)-mean)/16))
+	r.perFrame.Store(int64(mean + (min(took, longestRound)-mean)/16))
 }
 
 func (r *rounds) length() time.Duration {
