@@ -167,7 +167,13 @@ twice as long as the last. But retries take turns, so all fifty samples failed t
 A retry now waits a whole deadline (`TestARetryWaitsForASlowVault`). With each of the vaults' calls delayed by up to 30, 60, 120 and 230 ms, for 15 to 22 s each,
 the old rule missed 340 challenges of about 2,700, at the last two. The new one missed none. It was one run each, at a load average over 100.
 
-This second cause has the look of the original 34, but we cannot prove that it was. Vaults so slow that they post nothing for a whole deadline still miss it, and the README now says so.
+This second cause has the look of the original 34, but we cannot prove that it was.
+
+**That mixed run still fails.** Run again with the fix, the same storm missed 294 challenges of 12,705. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
+Seven openings came, and then none for 5 s. A vault reads a segment with one call for each block, in turn, so we think that one opening simply took longer than the deadline.
+Reading blocks together would move that threshold, and was not tried; nothing can remove it. The README had excepted only vaults that are out of reach, which promised too much.
+It now excepts vaults that deliver nothing for a whole deadline. The run is `--seed 15 --spare-vaults --deadline 5s --samples 50`, in round 12, with the weights of `starve`, `slow-disk`
+and `io-errors` raised to 14 and those of `lost-sync` and `no-descriptors` to 5. Its other rounds missed nothing, nor did 192 of the older faults with the same deadline.
 
 We expected the failed syncs to lose something, since a restarted node can read from memory what never reached the disk. 55 of them in a row, each followed by a power loss, lost nothing that was confirmed.
 
