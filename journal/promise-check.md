@@ -169,7 +169,7 @@ the old rule missed 340 challenges of about 2,700, at the last two. The new one 
 
 This second cause has the look of the original 34, but we cannot prove that it was.
 
-**That mixed run still fails.** Run again with the fix, the same storm missed 294 challenges of 12,705. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
+**That mixed run still fails.** Run again with the fix, the same storm missed 294 challenges of 13,205. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
 Seven openings came, and then none for 5 s. A vault reads a segment with one call for each block, in turn, so we think that one opening simply took longer than the deadline.
 Reading blocks together would move that threshold, and was not tried; nothing can remove it. The README had excepted only vaults that are out of reach, which promised too much.
 It now excepts vaults that deliver nothing for a whole deadline. The run is `--seed 15 --spare-vaults --deadline 5s --samples 50`, in round 12, with the weights of `starve`, `slow-disk`
