@@ -65,7 +65,7 @@ All of these were found by reading, and measured only together, in the table's f
 The collector was a suspect and is not guilty: at the hour's end the benchmark's whole heap is 35 MB, and is marked in 10 to 30 ms beside the appends.
 
 **Dropping an epoch** does stall syncs, as the table shows. Beside a loop of 40 KB syncs with a p99 of 5 ms, unlinking one 64 MiB file every quarter second gave 11 ms twice, and cutting each down by 4 MiB at a time
-gave 9 and 4. So a file is unlinked and then shrunk in steps, at about 200 MB/s: an hour's 18 GB take a minute and a half. That may be what caused the one second at 392 ms in the earlier reproduction. We did not see one again, and cannot say.
+gave 9 and 4. So a file is unlinked and then shrunk in steps, at about 200 MB/s: an hour's 18 GB take a minute and a half. That may be what caused the one second at 392 ms in the earlier reproduction. We did not see one again, and cannot say. A small store now [goes more slowly still](tail.md).
 
 ## Repair
 

@@ -85,5 +85,7 @@ which are a seventh of a replica's work but are what a seal rests on; and refusi
 
 ## What is left
 
+[tail.md](tail.md) goes on from here, and finds that the draw did count. What we believed then follows.
+
 The busiest link. Compressing its prompts takes 80 µs each, which is three quarters of a core at 9,000 a second and more than one in a burst, while the model takes most of the other cores. Then twelve processes
 take turns at one disk with one queue. Neither is so on separate machines.
