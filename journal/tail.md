@@ -17,7 +17,7 @@ turns, three times, under the same requests. Each figure is one trial's p99 of t
 
 So it was the disk, and not the processor. Each second's p99 then showed when: `27 21 19 40 36 23 21 21 37 31` is two epochs. A trace of the block layer
 (`perf record -e block:block_rq_issue -e block:block_rq_complete`) showed why. The disk took 13,500 requests a second and had one in flight three quarters of the time, so a little more made a long queue.
-Its longest silences, of up to 11 ms, all fell in 150 ms of each epoch, while nine vaults freed their files. The second before that was the reveal.
+Its longest silences, of up to 11 ms, nearly all fell in 150 ms of each epoch, while nine vaults freed their files. The second before that was the reveal.
 
 **There were two causes, and each hid the other.** That is why taking the draw away had once shown nothing.
 
@@ -69,7 +69,7 @@ So a gateway with 512 exchanges running keeps the longer rounds, and its frames 
 | Huffman codes only for answers (`experiments/literals`), with prompts compressed 16 KB at a time as they come | Encoding a frame took 1.5 ms, not 1.9, and the median fell by as much. The p99 did not: 38, 38, 40 against 27, 39, 29. It stores 0.625, not 0.597, and writes zstd's headers by hand. |
 | Staggering the vaults, which get equal shards and so all write zeros and change files in the same sync | We were sure of this one. 27, 39, 29 against 30, 26, 32. |
 | 128 KB or 2 MB of zeros ahead | 32, 36, 33 and 33, 35, 33. |
-| Vaults waiting 1.7 ms for the rest of a round, not 1 | 6 µs less, and 1 ms more at the median, or nearly. |
+| Vaults waiting 1.7 ms for the rest of a round, not 1 | 6 µs less, and slower confirmations. 43, 33, 33 against 65\*, 42, 30. |
 | `GOGC=400` | 32, 50, 33, and 20 µs more. |
 | Three frames in flight | Nothing until vaults take 9 ms, and then under 1 ms. |
 | A profile-guided build, from all roles, leaving out the model so as not to make it cheaper | 990, 992, 973 µs against 985, 988, 981 (Xeon, 6,000 a second). What is hot is the kernel, assembly and zstd's own loops. It would also compile everything a second time. |
@@ -83,4 +83,4 @@ The limit would have to fall only once a queue has stood for seconds while answe
 ## What is left
 
 Between reveals a second's p99 is about 20 ms, and during one about 30. An opening and its three replays still take some 25 ms of CPU, over all roles, and the benchmark draws 48 times as often as the Accord does.
-More than half of the disk's requests are three replicas syncing every frame of four taps, which separate disks would not notice.
+To judge by their sizes, about half of the disk's requests are three replicas syncing every frame of four taps, which separate disks would not notice.
