@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"iter"
 	"maps"
 	"slices"
@@ -139,20 +140,56 @@ func (s *Store) readShards(track shard.Track, h held, through uint64, yield func
 		return true // pruned just now, or lost, which Scrub will notice
 	}
 	defer handle.Close()
+	return h.read(handle, track, through, yield)
+}
+
+func (h held) read(file io.ReaderAt, track shard.Track, through uint64, yield func([]byte) bool) bool {
 	header := shard.Shard{
 		Segment: shard.Segment{Track: track, Start: h.Start}, Limit: h.Promised,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
 	}
+	var last int64 // where the last wanted shard ends
+	for i, block := range h.Blocks {
+		if h.Start+uint64(block) <= through {
+			last = h.end(i)
+		}
+	}
+	var run []byte // of the file, from runAt
+	var runAt int64
 	for i, block := range h.Blocks {
 		if header.Block = h.Start + uint64(block); header.Block > through {
 			continue
 		}
-		b := make([]byte, min(h.Sizes[i], shard.MaxSize))
-		if _, err := handle.ReadAt(b, int64(h.Offsets[i])); err == nil && !yield(shard.Unabridged(b, header)) {
+		at, end := int64(h.Offsets[i]), h.end(i)
+		if at < runAt || end > runAt+int64(len(run)) {
+			run, runAt = make([]byte, max(min(h.runEnd(i), last), end)-at), at
+			n, _ := file.ReadAt(run, at) // a bad sector cuts it short, and the next shard starts another
+			run = run[:n]
+		}
+		if end <= runAt+int64(len(run)) && !yield(shard.Unabridged(run[at-runAt:end-runAt:end-runAt], header)) {
 			return false
 		}
 	}
 	return true
+}
+
+// A quiet link's segment is hundreds of tiny shards. With a call for each, a slow disk took longer over one
+// opening than a short deadline allows. So shards that lie close are read together, with whatever is between them.
+const (
+	maxRunGap = 8 << 10
+	maxRun    = 1 << 20
+)
+
+// end returns the offset that follows a shard.
+func (h held) end(i int) int64 { return int64(h.Offsets[i]) + int64(min(h.Sizes[i], shard.MaxSize)) }
+
+// runEnd returns the offset that follows the shards which are worth reading with one.
+func (h held) runEnd(i int) int64 {
+	limit := int64(h.Offsets[i]) + maxRun
+	for i+1 < len(h.Offsets) && int64(h.Offsets[i+1]) <= h.end(i)+maxRunGap && h.end(i+1) <= limit {
+		i++
+	}
+	return h.end(i)
 }
 
 // Held returns which of a segment's blocks the store has a shard of, less the
