@@ -41,6 +41,7 @@ type revealer struct {
 	options Options
 	backlog backlog       // first attempts
 	retries chan struct{} // slots for later ones, so that lost data holds up nothing else
+	lately  atomic.Int64  // how long attempts take: it rises at once, and falls by halves
 
 	pending, posted, failed atomic.Int64
 }
@@ -159,14 +160,15 @@ func (r *revealer) look(ctx context.Context, epoch uint64, tasks []task) (map[st
 }
 
 // open builds and encrypts one opening. It tries until the challenge is settled,
-// since missing shards may come back. The first attempt soon gives way to other samples. Later
-// ones wait a whole window and more: if every read is slow, some must be allowed to finish.
+// since missing shards may come back. The first attempt soon gives way to other samples, unless
+// they are as slow: work that is thrown away only slows the rest. Later ones wait a whole window and more.
 func (r *revealer) open(ctx context.Context, t *task, first place, step, window time.Duration, ready chan<- ledger.Opening) {
 	r.pending.Add(1)
 	defer r.pending.Add(-1)
-	for attempt, patience := 0, 2*step; ; attempt++ {
+	patience := func() time.Duration { return min(max(2*step, 2*time.Duration(r.lately.Load())), window/2) }
+	for attempt := 0; ; attempt++ {
 		o, err := r.read(t, first, patience)
-		first, patience = nil, window<<min(attempt, 10)
+		first, patience = nil, func() time.Duration { return window << min(attempt, 10) }
 		if t.settled() {
 			return
 		}
@@ -192,7 +194,7 @@ func (r *revealer) open(ctx context.Context, t *task, first place, step, window 
 
 // read waits for its place in the backlog, or without one for a slot.
 // It gives up as soon as the task is settled, as by another vault.
-func (r *revealer) read(t *task, first place, patience time.Duration) (*link.Opening, error) {
+func (r *revealer) read(t *task, first place, patience func() time.Duration) (*link.Opening, error) {
 	opener := new(retention.Opener)
 	if first != nil {
 		opener = <-first
@@ -204,7 +206,8 @@ func (r *revealer) read(t *task, first place, patience time.Duration) (*link.Ope
 	if t.settled() {
 		return nil, nil
 	}
-	opener.Patience = patience
+	opener.Patience = patience()
+	defer func(began time.Time) { r.lately.Store(max(int64(time.Since(began)), r.lately.Load()/2)) }(time.Now())
 	return opener.Open(t.unsettled, r.self, t.Sample, &t.Record)
 }
 

@@ -105,8 +105,13 @@ func TestARetryWaitsForASlowVault(t *testing.T) {
 		_, err := new(retention.Opener).Open(t.Context(), reader, draw.Sample, &draw.Record)
 		return err == nil
 	})
-	if failed := vault.Attempts(t.Context(), reader, vault.Challenge{Sample: draw.Sample, Record: draw.Record}, time.Millisecond, time.Minute); failed > 1 {
+	c := vault.Challenge{Sample: draw.Sample, Record: draw.Record}
+	if failed := vault.Attempts(t.Context(), reader, c, 1, time.Millisecond, time.Minute); failed > 1 {
 		t.Errorf("%d attempts were abandoned", failed)
+	}
+	// Every first attempt was once abandoned, and on starved vaults that took the time that the retries needed.
+	if failed := vault.Attempts(t.Context(), reader, c, 20, time.Millisecond, time.Minute); failed > 10 {
+		t.Errorf("first attempts do not learn that the vaults are slow: %d of 20 were abandoned", failed)
 	}
 }
 
