@@ -169,11 +169,26 @@ the old rule missed 340 challenges of about 2,700, at the last two. The new one 
 
 This second cause has the look of the original 34, but we cannot prove that it was.
 
-**That mixed run still fails.** Run again with the fix, the same storm missed 294 challenges of 13,205. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
-Seven openings came, and then none for 5 s. A vault reads a segment with one call for each block, in turn, so we think that one opening simply took longer than the deadline.
-Reading blocks together would move that threshold, and was not tried; nothing can remove it. The README had excepted only vaults that are out of reach, which promised too much.
-It now excepts vaults that deliver nothing for a whole deadline. The run is `--seed 15 --spare-vaults --deadline 5s --samples 50`, in round 12, with the weights of `starve`, `slow-disk`
+**That mixed run failed again.** With the fix, the same storm missed 294 challenges of 12,705. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
+Seven openings came, and then none for 5 s. The run is `--seed 15 --spare-vaults --deadline 5s --samples 50`, in round 12, with the weights of `starve`, `slow-disk`
 and `io-errors` raised to 14 and those of `lost-sync` and `no-descriptors` to 5. Its other rounds missed nothing, nor did 192 of the older faults with the same deadline.
+
+At first we took that for the limit of what can be promised, and reworded the README. That was too soon. We made `slow-disk` do just that to every vault, over and over, and found two more causes.
+
+- A vault read a segment with one call for each block, and a quiet link's segment has hundreds. Shards that lie within 8 KB are now read together (`TestShardsThatLieCloseAreReadTogether`).
+- Every first attempt was abandoned after an eighth of the deadline. When all reads take longer than that, first attempts are pure waste, and take the time that the retries need. They now get twice as
+  long as attempts have lately taken, up to half the deadline (`TestARetryWaitsForASlowVault`).
+
+| Calls delayed by up to 229 ms, with a deadline of 5 s | The vaults' share of time | Faults | Challenges missed |
+|---|---|---|---|
+| Before | 1 to 5% | 8 | 2,550 of 4,504 |
+| Reading shards together | 1 to 5% | 8 | 650 of 4,501 |
+| The same | 1% | 6 | 250 of 3,350 |
+| And every first attempt waits a whole deadline | 1% | 6 | 0 of 3,550 |
+| **Or first attempts learn how long to wait** | 1% | 12 | 1 of 6,854 |
+
+The fourth row was a probe. It would let two samples that wait for a hung disk hold up all the others until they were missed. We did not trace the one miss in the last row. Some limit must remain, where a single
+opening takes longer than the deadline: no replica can tell that from a refusal. The README now says so. The Accord's deadline is 120 times as long as this one.
 
 We expected the failed syncs to lose something, since a restarted node can read from memory what never reached the disk. 55 of them in a row, each followed by a power loss, lost nothing that was confirmed.
 
