@@ -169,7 +169,7 @@ the old rule missed 340 challenges of about 2,700, at the last two. The new one 
 
 This second cause has the look of the original 34, but we cannot prove that it was.
 
-**That mixed run failed again.** With the fix, the same storm missed 294 challenges of 12,705. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
+**That mixed run failed again.** With the fix, the same storm missed 294 challenges of 13,205. In it every call on the vaults' disks waited up to 229 ms, and they were starved as well.
 Seven openings came, and then none for 5 s. The run is `--seed 15 --spare-vaults --deadline 5s --samples 50`, in round 12, with the weights of `starve`, `slow-disk`
 and `io-errors` raised to 14 and those of `lost-sync` and `no-descriptors` to 5. Its other rounds missed nothing, nor did 192 of the older faults with the same deadline.
 
@@ -189,6 +189,8 @@ At first we took that for the limit of what can be promised, and reworded the RE
 
 The fourth row was a probe. It would let two samples that wait for a hung disk hold up all the others until they were missed. We did not trace the one miss in the last row. Some limit must remain, where a single
 opening takes longer than the deadline: no replica can tell that from a refusal. The README now says so. The Accord's deadline is 120 times as long as this one.
+
+The mixed run was then repeated once, on 9647810, with the same seed and weights. It met the same storm, and all 15,693 challenges matched, through 242 faults.
 
 We expected the failed syncs to lose something, since a restarted node can read from memory what never reached the disk. 55 of them in a row, each followed by a power loss, lost nothing that was confirmed.
 
