@@ -115,7 +115,11 @@ func (n *Node) Starve(apart time.Duration) (feed func()) {
 
 // LimitFiles lets the node's process open only so many more files and sockets than it has, until lift is called.
 // If that is negative, what it closes is at first no use to it.
+// A node that has yet to answer is left alone: its process may still be nsenter, or Go's runtime starting up.
 func (n *Node) LimitFiles(more int) (lift func()) {
+	if _, err := n.Get("/metrics"); err != nil {
+		return func() {}
+	}
 	pid := n.process.Load().Pid
 	open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
 	var was unix.Rlimit
