@@ -115,10 +115,12 @@ func (n *Node) Starve(apart time.Duration) (feed func()) {
 
 // LimitFiles lets the node's process open only so many more files and sockets than it has, until lift is called.
 // If that is negative, what it closes is at first no use to it.
-// A node that has yet to answer is left alone: its process may still be nsenter, or Go's runtime starting up.
+// A node that is starting is struck as soon as its monitor answers: until then the process may still be nsenter.
 func (n *Node) LimitFiles(more int) (lift func()) {
-	if _, err := n.Get("/metrics"); err != nil {
-		return func() {}
+	for began := time.Now(); n.Running() && time.Since(began) < 3*time.Second; time.Sleep(time.Millisecond) {
+		if _, err := n.Get("/healthz"); err == nil {
+			break
+		}
 	}
 	pid := n.process.Load().Pid
 	open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", pid))
