@@ -216,10 +216,19 @@ those flags. Exchanges include refusals, which are 10 to 30%. The kinds of fault
 | 0e4d4a5 | `--seed 52 --replicas 5 --cheat --amend` | 10 | 261 | 61,451 | 5,251 | 0 |
 | cb126f4 | `--seed 53 --rate 1000 --amend` | 11 | 274 | 647,171 | 4,761 | 0 |
 | 9ef9749 | `--seed 103 --rate 3000` | 9 | 159 | 1,375,634 | 4,962 | 0 |
-| **9ef9749** | `--seed 101 --replicas 3 --amend` | 60 | 1,607 | 353,169 | 29,761 | **0** |
-| **9ef9749** | `--seed 102 --replicas 5 --cheat --amend` | 60 | 1,735 | 359,252 | 29,739 | **0** |
+| 9ef9749 | `--seed 101 --replicas 3 --amend` | 60 | 1,607 | 353,169 | 29,761 | 0 |
+| 9ef9749 | `--seed 102 --replicas 5 --cheat --amend` | 60 | 1,735 | 359,252 | 29,739 | 0 |
+| **9647810** | `--seed 201 --replicas 3 --amend` | 60 | 1,509 | 350,790 | 29,363 | **1: the rig's false alarm** |
+| **9647810** | `--seed 202 --replicas 5 --cheat --amend` | 60 | 1,620 | 366,009 | 29,536 | **0** |
+| **792e416**, the same product | `--seed 201 --replicas 3 --amend` | 46 | 1,132 | 265,838 | 21,818 | **0** |
 
-The last two hours came after the last change to the product, with new seeds. They checked 10.4 million receipts, opened every opening, and passed 52 amendments.
+The last three came after the last change to the product, with the staged faults and those that destroy nothing in the mix. They checked 13.3 million receipts. The honest ones' challenges all matched, and the cheating one had 4,408 mismatches.
+
+In minute 28 of the first, a replica "ended with no fault and no reason". The rig had restarted it, and a millisecond later took its file descriptors, while the process was still `nsenter`. The product never ran.
+Our first mending spared any node that did not answer at once. An independent review refused that, since it dropped the fault and still counted it. Now the fault waits for the node's monitor, and then strikes.
+The repeat is shorter than an hour for lack of time, and a start of it on the first mending was stopped after a minute or so.
+
+The two hours on 9ef9749 checked 10.4 million receipts, opened every opening, and passed 52 amendments.
 The honest one's challenges all matched. The cheating one had 3,976 mismatches.
 
 The complaints broke the test of planted bugs. A lost record now showed first as an upheld complaint, under P7, and that stopped the run before the check of P1 had its turn.
@@ -244,4 +253,5 @@ Six more runs, before 8869897, were stopped early, to move to a later commit or 
 - Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
 - The hours' deadline is two minutes. Short ones have been run only for minutes.
 - Failing calls are those of `syscall`, on the data folder. Memory never runs out, and no read returns wrong bytes only once.
+- No node is started while it is short of descriptors, or starved: one that exits stays down until the fault ends.
 - A seed repeats the draws, but not the interleaving.
