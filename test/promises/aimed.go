@@ -129,9 +129,9 @@ func (f *fault) hit(caught nodes) {
 	}
 }
 
-// zombie cuts a tap off until its lane is being fenced, and lets it back in at just that moment.
-func (f *fault) zombie() {
-	tap := f.take(f.rig.Role("tap"), 1)
+// untilFenced pauses one of some taps until a replica comes to fence its lane. It gives then that replica, paused there.
+func (f *fault) untilFenced(taps nodes, then func(sealer nodes, resume func())) {
+	tap := f.take(taps, 1)
 	if tap == nil {
 		return
 	}
@@ -140,8 +140,15 @@ func (f *fault) zombie() {
 	f.hold = silence + 6*time.Second
 	defer f.strike(tap, tap...)()
 	if sealer := f.catch("fence", f.hold); sealer != nil {
+		then(sealer, resume)
+	}
+}
+
+// zombie cuts a tap off until its lane is being fenced, and lets it back in at just that moment.
+func (f *fault) zombie() {
+	f.untilFenced(f.rig.Role("tap"), func(sealer nodes, resume func()) {
 		resume()
 		f.name, f.hold = "at fence", f.between(300*time.Millisecond, 1500*time.Millisecond)
 		f.hit(sealer)
-	}
+	})
 }

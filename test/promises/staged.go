@@ -89,26 +89,16 @@ func (f *fault) refusal() {
 // lastWord pauses the busiest tap until its lane is being closed. The lane is surveyed twice: to open
 // its gap, and for the seal. The sealer is held after the second, until the tap has answered a request.
 func (f *fault) lastWord() {
-	tap := f.take(f.rig.Role("tap")[:1], 1)
-	if tap == nil {
-		return
-	}
-	resume := f.suspend(tap)
-	defer resume()
-	f.hold = silence + 6*time.Second
-	defer f.strike(tap, tap...)()
-	first := f.catch("fence", f.hold)
-	if first == nil {
-		return
-	}
-	first[0].Signal(syscall.SIGCONT)
-	f.claimed = slices.DeleteFunc(f.claimed, func(n *rig.Node) bool { return n == first[0] })
-	f.claims.release(first...)
-	if sealer := f.catch("fence", f.hold); sealer != nil {
-		f.note("%v held at the seal's fence", sealer)
-		defer f.suspend(sealer)()
-		before := f.served[0].get()
-		resume()
-		f.until(func() bool { return f.served[0].get().After(before) })
-	}
+	f.untilFenced(f.rig.Role("tap")[:1], func(first nodes, resume func()) {
+		first[0].Signal(syscall.SIGCONT)
+		f.claimed = slices.DeleteFunc(f.claimed, func(n *rig.Node) bool { return n == first[0] })
+		f.claims.release(first...)
+		if sealer := f.catch("fence", f.hold); sealer != nil {
+			f.note("%v held at the seal's fence", sealer)
+			defer f.suspend(sealer)()
+			before := f.served[0].get()
+			resume()
+			f.until(func() bool { return f.served[0].get().After(before) })
+		}
+	})
 }
