@@ -28,6 +28,26 @@ type Assurance struct {
 	Amount uint64  `json:"amount"` // in exchanges or bytes
 }
 
+// Bounds are the assurances of both halves of the draw, at one confidence.
+type Bounds struct {
+	Confidence float64   `json:"confidence"`
+	Requests   Assurance `json:"requests"`
+	Bytes      Assurance `json:"bytes"`
+}
+
+// Worse returns the larger of the two shares. It is the only share that may be shown alone:
+// an operator can hide a few huge answers among requests, or many small ones among bytes.
+func (b Bounds) Worse() float64 { return max(b.Requests.Share, b.Bytes.Share) }
+
+// Bound bounds the bad requests and bytes of some epochs. Every challenge that is not a match counts as bad.
+func Bound(confidence float64, epochs ...*Summary) Bounds {
+	requests, bytes := make([]Sampled, len(epochs)), make([]Sampled, len(epochs))
+	for i, e := range epochs {
+		requests[i], bytes[i] = e.Sampled(ByRequest), e.Sampled(ByByte)
+	}
+	return Bounds{confidence, Assure(confidence, requests...), Assure(confidence, bytes...)}
+}
+
 // Assure bounds the bad part of some epochs' output: had there been more,
 // the draws would have found more failures with the given confidence.
 //
@@ -47,6 +67,7 @@ func Assure(confidence float64, epochs ...Sampled) Assurance {
 		return Assurance{}
 	}
 	allowance := float64(total.Samples) * UpperBound(total.Failures, total.Samples, confidence)
+	allowance = max(allowance, float64(total.Failures+1)) // Hoeffding's theorem holds only from here
 
 	density := func(e Sampled) float64 { return float64(e.Samples) / float64(max(e.Population, 1)) }
 	thinnestFirst := slices.SortedFunc(slices.Values(epochs), func(a, b Sampled) int {

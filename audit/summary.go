@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/canon"
@@ -31,7 +32,8 @@ type Turnout struct {
 }
 
 // A Summary is a published epoch's root, with a replica's count of its verdicts. The root
-// rests on the cosignatures. The counts rest on the replica's word, and the bundle proves them.
+// rests on the cosignatures. All the rest is one replica's word, so a reader who acts on it
+// makes its own summary from the signed votes, with [Bundle.Count].
 //
 // The ledger holds one for each archived epoch, for ever. For the others, replicas sign one on request.
 type Summary struct {
@@ -82,6 +84,54 @@ func codeTime(c *canon.Coder, t *time.Time) {
 	if canon.I64(c, &ms); c.Reading() {
 		*t = time.UnixMilli(ms).UTC()
 	}
+}
+
+// Summary returns the unsigned summary of a published epoch that has not been drawn.
+func (p *Published) Summary() *Summary {
+	return &Summary{
+		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Cosignatures: p.Cosignatures,
+		Time: time.Unix(int64(p.Seal.UnixTime), 0).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
+	}
+}
+
+// Count returns an unsigned summary of the bundle's epoch, with the verdicts
+// counted from the checkers' votes. The bundle must have been verified.
+func (b *Bundle) Count(a *Accord) *Summary {
+	s := b.Published.Summary()
+	s.Drawn = true
+	for _, name := range a.At(s.Epoch).Names(Checker) {
+		s.Turnout = append(s.Turnout, Turnout{Checker: name})
+	}
+	for i := range b.Challenges {
+		ch, half := &b.Challenges[i], &s.ByRequest
+		if ch.By() == ByByte {
+			half = &s.ByByte
+		}
+		half.Challenges++
+		verdict := ch.Verdict()
+		switch verdict.Outcome() {
+		case Match:
+			half.Match++
+		case Mismatch:
+			half.Mismatch++
+		case RevealMissed:
+			half.Missed++
+		}
+		if ch.Reveal != nil {
+			s.Reveals++
+		}
+		for _, vote := range ch.Votes {
+			at := slices.IndexFunc(s.Turnout, func(t Turnout) bool { return t.Checker == vote.Signer })
+			if at < 0 {
+				continue
+			}
+			s.Turnout[at].Votes++
+			if verdict != Undecided && vote.Reason != verdict {
+				s.Turnout[at].Dissents++
+			}
+		}
+	}
+	return s
 }
 
 // Verdicts adds up both halves of the draw.
