@@ -28,8 +28,8 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 	if b.Admit != nil {
 		err = b.Admit(head.Lane)
 	}
-	if err == nil && b.full.Load() {
-		err = errFull
+	if err == nil && b.full() {
+		err = ErrFull
 	}
 	var out shelf.Outcome
 	if err == nil {

@@ -20,9 +20,12 @@ func (b *boot) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error
 			size, patience = size+len(blobs[n]), patiently
 		}
 		q := &pb.Question{Kind: &pb.Question_PutBlobs{PutBlobs: &pb.PutBlobs{Epoch: epoch, Blobs: blobs[:n]}}}
-		replies, err := b.majority(ctx, q, patience, nil)
+		replies, err := b.majority(ctx, q, patience, b.decided)
 		if slices.ContainsFunc(replies, func(r reply) bool { return r.Pruned }) {
 			return ErrDropped
+		}
+		if full := countFull(replies); full > 0 && b.isMajority(len(replies)) && !b.isMajority(len(replies)-full) {
+			return ErrFull
 		}
 		blobs = blobs[n:]
 		if err != nil || len(blobs) == 0 {
@@ -31,24 +34,49 @@ func (b *boot) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error
 	}
 }
 
-func (b *boot) keepBlobs(q *pb.PutBlobs, a *pb.Answer) error {
-	if b.full.Load() {
-		return errFull
+func countFull(replies []reply) (n int) {
+	for _, r := range replies {
+		if r.Full {
+			n++
+		}
 	}
+	return n
+}
+
+// decided reports whether a majority has stored some blobs, or has no room for them.
+func (b *boot) decided(replies []reply) bool {
+	full := countFull(replies)
+	return b.isMajority(len(replies)-full) || b.isMajority(full)
+}
+
+func (b *boot) keepBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	if len(q.Blobs) == 0 {
-		b.shelf.Touch()
+		a.Full = !b.hasRoomForBlobs(q.Epoch, 0)
+		if !a.Full {
+			b.shelf.Touch()
+		}
 		return nil
 	}
-	err := b.storeBlobs(q.Epoch, q.Blobs)
-	if errors.Is(err, ErrDropped) {
-		a.Pruned = true
+	err := b.storeBlobs(q.Epoch, q.Blobs, func(size int) bool { return b.hasRoomForBlobs(q.Epoch, size) })
+	a.Pruned, a.Full = errors.Is(err, ErrDropped), errors.Is(err, ErrFull)
+	if a.Pruned || a.Full {
 		return nil
 	}
 	return err
 }
 
-// storeBlobs ends the boot if the disk fails, so that it does not go on to claim that it could store some.
-func (b *boot) storeBlobs(epoch uint64, blobs [][]byte) error {
+// storeBlobs stores blobs if fits accepts their size. If the disk fails, the replica falls silent
+// until it is repaired, so that it does not go on to claim that it could store some.
+func (b *boot) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
+	size := 0
+	for _, data := range blobs {
+		size += len(data)
+	}
+	b.storing.Lock()
+	defer b.storing.Unlock()
+	if !fits(size) {
+		return ErrFull
+	}
 	err := b.blobs.Put(epoch, blobs)
 	if err != nil && !errors.Is(err, ErrDropped) {
 		b.end(err)
@@ -168,6 +196,7 @@ func (b *boot) lacking(epoch uint64, hashes []audit.Hash) []audit.Hash {
 }
 
 func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
+	fits := func(size int) bool { return b.hasRoom(b.copyPriority(), size) }
 	for before := len(hashes) + 1; ; before = len(hashes) {
 		hashes = b.lacking(epoch, hashes)
 		switch len(hashes) {
@@ -176,13 +205,13 @@ func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes [
 		case before:
 			return fmt.Errorf("replica %d did not give %d blobs of epoch %d", source, before, epoch)
 		}
-		if b.full.Load() {
-			return errFull
+		if !fits(0) {
+			return ErrFull
 		}
 		q := &pb.GetBlobs{Epoch: epoch, Hashes: joinHashes(hashes[:min(len(hashes), 4096)])}
 		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: q}}, patiently)
 		if err == nil {
-			err = b.storeBlobs(epoch, r.Blobs)
+			err = b.storeBlobs(epoch, r.Blobs, fits)
 		}
 		if err != nil {
 			return err

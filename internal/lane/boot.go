@@ -22,15 +22,11 @@ import (
 )
 
 const (
-	// reserve is the space that lanes and blobs leave to the ledger, or an eighth of a smaller disk.
-	reserve = 1 << 30
 	// startCheck bounds the permanent blobs that a start rehashes. The scrubber takes the years before.
 	startCheck = 256 << 20
 	// journalPerLane spaces out snapshots, each of which costs a sync for every busy lane.
 	journalPerLane = 256 << 10
 )
-
-var errFull = errors.New("the disk is full but for the ledger's reserve: make room")
 
 // A setting is what a replica is given from outside, and keeps from one boot to the next.
 type setting struct {
@@ -55,8 +51,10 @@ type boot struct {
 	blobs *blob.Store
 	life  uint64 // random, so that others can tell that it restarted before it has a boot id
 
-	id   atomic.Uint64 // its boot id; zero until it has caught up
-	full atomic.Bool
+	id    atomic.Uint64         // its boot id; zero until it has caught up
+	space atomic.Pointer[space] // as last measured
+
+	storing sync.Mutex // held from finding room for blobs until they have taken it
 
 	mu      sync.Mutex
 	awake   time.Duration                  // time for which it has been running and caught up
@@ -160,19 +158,6 @@ func (b *boot) silence(id audit.LaneID) time.Duration {
 	return b.awake - b.heard[id]
 }
 
-// measure finds out whether the disk is full.
-func (b *boot) measure() error {
-	free, total, err := b.disk.Space()
-	if err != nil {
-		return err
-	}
-	full := free < min(reserve, total/8)
-	if was := b.full.Swap(full); full && !was {
-		b.log.Error("taking no more records or blobs", "problem", errFull, "free", free)
-	}
-	return nil
-}
-
 // snapshot makes one if the journal has nearly used its space.
 func (b *boot) snapshot() error {
 	if bytes, lanes := b.shelf.Journalled(); bytes < max(b.journal*3/4, min(int64(lanes)*journalPerLane, 8*b.journal)) {
@@ -208,13 +193,14 @@ func (b *boot) sweep() error {
 	return err
 }
 
-// drop deletes the blobs of every epoch up to the given one.
+// drop deletes the blobs of every epoch up to the given one. It deletes before it syncs, since the sync
+// may need the room. After a crash in between, the ledger or another replica says again that they are finished.
 func (b *boot) drop(through uint64) error {
 	b.shelf.Raise(shelf.Notes{Dropped: through})
-	if err := b.shelf.Sync(); err != nil {
+	if err := b.blobs.Drop(through); err != nil {
 		return err
 	}
-	return b.blobs.Drop(through)
+	return b.shelf.Sync()
 }
 
 // scrub rehashes everything once, at a pace in bytes, unless ctx ends first.

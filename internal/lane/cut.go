@@ -169,7 +169,7 @@ func (b *boot) hold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 			}
 			heads, previous, items = append(heads, head), append(previous, before), append(items, i)
 		}
-		for j, holding := range b.pull(ctx, source, heads) {
+		for j, holding := range b.pull(ctx, source, heads, catchingUp) {
 			if holding == pb.Holding_HELD {
 				if extends, _ := b.offer(previous[j], shelf.Excerpt{}); extends == pb.Holding_DIVERGED {
 					holding = extends

@@ -353,7 +353,7 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	s.wait()
 	s.append(600, A, B, C)
 	s.want(s.committed == 900 && s.err(s.cluster.now) == ErrNoMajority, "with two full disks the tap should refuse")
-	s.want(s.on(C, func(b *boot) error { return b.putBlobs(context.Background(), 1, nil) }) != nil, "a majority claims that it could store a blob")
+	s.want(s.on(C, func(b *boot) error { return b.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
 	free, _, _ := s.replica(B).disk.Space()
 	s.want(free == left, "lanes ate into the ledger's reserve")
 

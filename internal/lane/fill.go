@@ -70,7 +70,7 @@ func (b *boot) fill(ctx context.Context, r reply, states []shelf.State, urgent p
 			heads[i] = own.End
 		}
 	}
-	for i, holding := range b.pull(ctx, r.from, heads) {
+	for i, holding := range b.pull(ctx, r.from, heads, b.copyPriority()) {
 		own, _ := b.shelf.Lane(heads[i].Lane)
 		forked := holding == pb.Holding_DIVERGED && own.Fenced && own.End == nil // its seal will choose
 		if heads[i].Size > own.Head.Size && heads[i].Size >= own.Pruned && !forked {
@@ -81,7 +81,7 @@ func (b *boot) fill(ctx context.Context, r reply, states []shelf.State, urgent p
 }
 
 // pull copies from one replica what this one lacks of the given heads, and says how far it got with each.
-func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.Holding {
+func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head, urgency priority) []pb.Holding {
 	holdings := make([]pb.Holding, len(heads))
 	have := make([]uint64, len(heads))
 	var wanted []int
@@ -94,7 +94,7 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head) []pb.H
 			wanted = append(wanted, i)
 		}
 	}
-	for len(wanted) > 0 && source != b.me && !b.full.Load() {
+	for len(wanted) > 0 && source != b.me && b.hasRoom(urgency, 0) {
 		q := new(pb.Copy)
 		for _, i := range wanted {
 			own, _ := b.shelf.Lane(heads[i].Lane)

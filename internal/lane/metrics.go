@@ -19,8 +19,8 @@ func (s *Store) registerMetrics() {
 	gauge("kept", "Lanes that are open or within the receipt window.", func(b *boot) int { _, n := b.shelf.Journalled(); return n })
 	gauge("journal_bytes", "Bytes journalled since the last snapshot.", func(b *boot) int { n, _ := b.shelf.Journalled(); return int(n) })
 	gauge("damaged_tiles", "Tiles waiting for a copy from another replica.", func(b *boot) int { return len(b.damage()) })
-	gauge("disk_full", "1 while records and blobs are refused to spare the ledger's reserve.", func(b *boot) int {
-		if b.full.Load() {
+	gauge("disk_full", "1 while new records and draws are refused, to leave room for finishing the audit of older ones.", func(b *boot) int {
+		if b.full() {
 			return 1
 		}
 		return 0

@@ -166,10 +166,10 @@ func (s *Store) Err() error {
 	return err
 }
 
-// Full returns an error while records and blobs are refused for lack of space. What is held can still be read.
+// Full returns an error while new work is refused for lack of space. The audit of what is held goes on.
 func (s *Store) Full() error {
-	if b := s.boot.Load(); b != nil && b.full.Load() {
-		return errFull
+	if b := s.boot.Load(); b != nil && b.full() {
+		return ErrFull
 	}
 	return nil
 }
@@ -257,9 +257,10 @@ func (s *Store) PutBlobs(ctx context.Context, epoch uint64, blobs ...[]byte) ([]
 	return hashes, nil
 }
 
-// Writable returns nil if a majority has room for blobs, and has just synced a write.
-func (s *Store) Writable(ctx context.Context) error {
-	_, err := s.PutBlobs(ctx, Permanent)
+// Writable returns nil if a majority has room for an epoch's blobs, and has just synced a write.
+// It returns ErrFull if a majority answered, but too few of them have room.
+func (s *Store) Writable(ctx context.Context, epoch uint64) error {
+	_, err := s.PutBlobs(ctx, epoch)
 	return err
 }
 

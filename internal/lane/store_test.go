@@ -234,7 +234,7 @@ func TestThousandsOfBlobs(t *testing.T) {
 			t.Fatalf("blob %d: %v", i, err)
 		}
 	}
-	if err := r.stores[2].Writable(t.Context()); !errors.Is(err, ErrNoMajority) {
+	if err := r.stores[2].Writable(t.Context(), Permanent); !errors.Is(err, ErrNoMajority) {
 		t.Fatalf("with one replica of three, Writable gives %v", err)
 	}
 	must(t, r.stores[2].DropBlobs(7))

@@ -72,7 +72,7 @@ func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []member.Txn
 	summary := b.summary(epoch, c)
 	summary.Bundle = hash
 	t := create(b.signed(summary), noteEntry(epochKey("bundle", epoch), &archiving{stamp{b.answered(epoch)}, stored}))
-	t.DeletePrefix = []string{audit.EpochPrefix(epoch), epochKey("frozen", epoch)}
+	t.DeletePrefix = []string{audit.EpochPrefix(epoch), epochKey("frozen", epoch), epochKey("full", epoch)}
 	return append(txns, t)
 }
 

@@ -26,7 +26,8 @@ import (
 //	complaint/TAP/LANE  a release that an open lane lacks, until it is a finding
 //	sealed/EPOCH      the ledger time of a seal, for as long as the seal is kept
 //	epoch/EPOCH/samples  what was drawn, and the blobs that prove it
-//	epoch/EPOCH/pace  when openings last came; the only other key that is overwritten
+//	epoch/EPOCH/pace  when openings last came; overwritten
+//	full/EPOCH        when the replicas last had no room for its blobs, if ever; overwritten
 //	frozen/EPOCH      from the freeze until archive/EPOCH takes over as the marker
 //	bundle/EPOCH      the blobs of an archived epoch's bundle
 type book struct {

@@ -11,7 +11,7 @@ import (
 )
 
 // Ledger time moves in ticks. Any replica may write one, on three conditions: it is caught up, a
-// majority can store a blob, and nobody has ticked since the tick that it timed itself from. So
+// majority can store a bundle, and nobody has ticked since the tick that it timed itself from. So
 // ledger time never runs faster than real time, and stands still in any outage of ours. It also
 // slows down when we do, since replicas that barely manage a tick cannot take a vault's openings.
 //
@@ -81,11 +81,17 @@ func (r *replica) keepTime() duty {
 			return nil
 		}
 		asked := time.Now()
-		if err := r.lanes.Writable(ctx); err != nil {
+		refused, err := r.firstRefused(ctx, b)
+		if err != nil {
 			return err
 		}
 		synced := time.Now()
-		err := r.commit(ctx, b.nextTick(r.self.Name, counted(synced.Sub(seen), synced.Sub(asked)+committing)))
+		elapsed := counted(synced.Sub(seen), synced.Sub(asked)+committing)
+		var txns []member.Txn
+		if refused > 0 {
+			txns = b.noteRefusals(refused, b.now()+elapsed) // before the tick, so that it cannot pass without them
+		}
+		err = r.commit(ctx, append(txns, b.nextTick(r.self.Name, elapsed))...)
 		committing = time.Since(synced)
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 //     the oldest epoch first, so none is missed before an earlier one, whose deadline may be longer.
 //   - While a replica keeps a vault's call waiting, or cannot say what was drawn, the silence is ours, and
 //     half of the deadline is always left. A flood of calls can keep that up for ever, but counts as trickling.
+//   - While the replicas have no room for an epoch's openings, its time does not run (full.go).
 //   - A draw waits while openings are coming for an epoch well before it, but not beyond the time when they are due.
 //   - Openings that come after they are due, or that make the draws fall behind, are a finding.
 //   - If they are still coming once they are overdue, service stops until the epoch is settled.
@@ -52,9 +53,10 @@ func (b book) setPace(epoch uint64, p pace) member.Txn {
 }
 
 // heard is the pace's time, or the present if there are openings that the steward has yet to note.
+// It is never before the replicas last refused the openings for lack of room.
 func (b book) heard(epoch uint64) time.Duration {
 	if p := b.pace(epoch); b.unrevealed(epoch) >= int(p.owed) {
-		return p.heard.at
+		return max(p.heard.at, b.refusedAt(epoch))
 	}
 	return b.now()
 }
@@ -66,7 +68,10 @@ func (b book) deadline(epoch uint64) time.Duration {
 }
 
 // answered returns until when an epoch's openings kept later draws waiting.
-func (b book) answered(epoch uint64) time.Duration { return min(b.heard(epoch), b.draw(epoch).Due) }
+func (b book) answered(epoch uint64) time.Duration {
+	_, due := b.revealPeriod(epoch)
+	return min(b.heard(epoch), due)
+}
 
 // inFlight is how many epochs the vaults may be answering at once. With one, they would idle
 // while the next is proved and read, and short epochs could fall behind for that alone.
@@ -80,7 +85,8 @@ func (b book) heldUntil(epoch uint64) (until time.Duration) {
 		until = b.draw(epoch-1).At + half
 	}
 	if old := epoch - inFlight; epoch > inFlight && b.unrevealed(old) > 0 {
-		until = max(until, min(b.heard(old)+half, b.draw(old).Due))
+		_, due := b.revealPeriod(old)
+		until = max(until, min(b.heard(old)+half, due))
 	}
 	return until
 }
@@ -105,7 +111,7 @@ func (b book) deadlines() (txns []member.Txn) {
 			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{stamp{b.now()}, owed})))
 		case b.now() > due:
 			// This note is the commit point, and dates the deadline for the checkers. The misses follow in a later round.
-			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{heard: stamp{p.heard.at + due - b.deadline(epoch)}})))
+			txns = append(txns, unfrozen(epoch, b.setPace(epoch, pace{heard: stamp{b.heard(epoch) + due - b.deadline(epoch)}})))
 		}
 	}
 	return txns
@@ -140,11 +146,11 @@ func (b book) missed(epoch uint64) (txns []member.Txn) {
 
 // revealsOverdue judges an epoch for which openings have just come, or been excused, when that many were owed.
 func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
-	d, policy := b.draw(epoch), b.accord.At(epoch).Policy
-	taken := b.now() - d.At
+	began, due := b.revealPeriod(epoch)
+	taken, policy := b.now()-began, b.accord.At(epoch).Policy
 	next := epoch + inFlight
-	behind := b.drawn() < next && next <= b.sealed() && b.now()-b.sealedAt(next) > policy.Overdue.Duration
-	if b.now() > d.Due+longestTick || behind && taken > inFlight*policy.Epoch.Duration { // the steward sees openings a tick late
+	behind := b.drawn() < next && next <= b.sealed() && b.now()-max(b.sealedAt(next), b.refusedAt(b.drawn()+1)) > policy.Overdue.Duration
+	if b.now() > due+longestTick || behind && taken > inFlight*policy.Epoch.Duration { // the steward sees openings a tick late
 		return b.find(&audit.Finding{Cause: audit.RevealsOverdue, Subject: "vaults", Epoch: epoch, Length: taken, Count: uint64(owed)})
 	}
 	return nil
@@ -152,7 +158,8 @@ func (b book) revealsOverdue(epoch uint64, owed uint32) []member.Txn {
 
 // overdueAt returns the ledger time after which openings that are still coming stop service.
 func (b book) overdueAt(epoch uint64) time.Duration {
-	return b.draw(epoch).Due + b.accord.At(epoch).Policy.Overdue.Duration
+	_, due := b.revealPeriod(epoch)
+	return due + b.accord.At(epoch).Policy.Overdue.Duration
 }
 
 // stalled returns an epoch after a settled one whose openings are overdue and still coming, or 0.

@@ -53,6 +53,8 @@ func (b book) admitDraw(d *audit.Draw) ([]audit.Sample, error) {
 		return nil, ledger.ErrFrozen
 	case d.Epoch > b.drawn()+1:
 		return nil, fmt.Errorf("%w: epoch %d is not drawn", ledger.ErrNotYet, d.Epoch-1)
+	case d.Epoch > b.drawn() && b.refusing(d.Epoch):
+		return nil, fmt.Errorf("%w: the replicas have no room for epoch %d", ledger.ErrNotYet, d.Epoch)
 	case d.Epoch > b.drawn() && b.now() < b.heldUntil(d.Epoch):
 		return nil, fmt.Errorf("%w: the reveals of epoch %d are not settled", ledger.ErrNotYet, d.Epoch-1)
 	}
@@ -82,7 +84,7 @@ func (b book) drawOverdue() []member.Txn {
 	if epoch > b.published() {
 		return nil
 	}
-	since := max(b.sealedAt(epoch), b.heldUntil(epoch))
+	since := max(b.sealedAt(epoch), b.heldUntil(epoch), b.refusedAt(epoch))
 	if old := epoch - inFlight; epoch > inFlight && b.draw(old) != nil {
 		since = max(since, b.answered(old))
 	}

@@ -192,7 +192,7 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 		admitted, txns = append(admitted, i), append(txns, *t)
 	}
 	for epoch, some := range blobs {
-		if _, err := r.lanes.PutBlobs(ctx, epoch, some...); err != nil {
+		if err := r.putOpenings(ctx, epoch, some); err != nil {
 			return nil, err
 		}
 	}

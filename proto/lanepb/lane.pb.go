@@ -1014,6 +1014,7 @@ type Answer struct {
 	Pruned        bool                   `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	Data          []byte                 `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
+	Full          bool                   `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"` // it has no room for the blobs, and has stored none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1144,6 +1145,13 @@ func (x *Answer) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Answer) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
 }
 
 type LaneID struct {
@@ -1640,7 +1648,7 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"!\n" +
 	"\tListBlobs\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xc1\x03\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd5\x03\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05boots\x18\x01 \x03(\x04R\x05boots\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1a\n" +
@@ -1656,7 +1664,8 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bexcerpts\x18\v \x03(\v2\x15.tapseal.lane.ExcerptR\bexcerpts\x12\x16\n" +
 	"\x06pruned\x18\f \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05blobs\x18\r \x03(\fR\x05blobs\x12\x12\n" +
-	"\x04data\x18\x0e \x01(\fR\x04data\"2\n" +
+	"\x04data\x18\x0e \x01(\fR\x04data\x12\x12\n" +
+	"\x04full\x18\x14 \x01(\bR\x04full\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"y\n" +

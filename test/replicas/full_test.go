@@ -1,0 +1,114 @@
+package replicas
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+// reserve is the free space below which a replica with a small disk calls itself full.
+const reserve = 32 << 20
+
+// leaveFree fills the replicas' disks with a foreign file, until each has about that many bytes free.
+func (c *trial) leaveFree(bytes int) {
+	for _, n := range c.Nodes("replica") {
+		var disk syscall.Statfs_t
+		c.must(syscall.Statfs(n.Data, &disk))
+		c.must(os.WriteFile(filepath.Join(n.Data, "filler"), make([]byte, int(disk.Bavail)*int(disk.Bsize)-bytes), 0o600))
+	}
+}
+
+// waitFull waits until every replica says that its disk is full.
+func (c *trial) waitFull() {
+	clustertest.Eventually(c.t, "every replica to be full", func() bool {
+		return !slices.ContainsFunc(c.replicas, func(name string) bool { return c.Metric(name, "lanes_disk_full") != 1 })
+	})
+}
+
+// wantNoBlameForAFullDisk checks that neither the vaults nor the office were called late.
+func (c *trial) wantNoBlameForAFullDisk() {
+	for _, f := range c.Findings() {
+		if f.Subject == "vaults" || f.Subject == "office-0" {
+			c.t.Errorf("the replicas were full, yet there is the finding %+v", f)
+		}
+	}
+}
+
+// Openings pile up while there are too few checkers for a verdict. Nobody makes room in this test.
+func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
+	clustertest.NeedIsolation(t)
+	t.Parallel()
+	for name, test := range map[string]struct {
+		restart   bool
+		returning []string
+	}{
+		"both checkers return":     {false, []string{"checker-1", "checker-2"}},
+		"restarted while full":     {true, []string{"checker-1", "checker-2"}},
+		"one checker stays absent": {false, []string{"checker-1"}}, // so the grace period must pass on full disks
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--policy=grace=2s")
+			c.Kill("checker-1", "checker-2")
+			c.leaveFree(reserve + 6<<20)
+			tr := c.startTraffic()
+			prompt := strings.Repeat("a long prompt ", 4000)
+			clustertest.Eventually(t, "a refusal for lack of space", func() bool {
+				answer := clustertest.Post(c.Links[0], clustertest.Request(prompt, 1000, false))
+				return !answer.Whole() && c.Metric("replica-0", "lanes_disk_full") == 1
+			})
+			c.waitFull()
+			if test.restart {
+				c.Kill(c.replicas...)
+				c.Restart(c.replicas...)
+				c.waitFull()
+			}
+			c.wantRefusals()
+
+			c.Restart(test.returning...)
+			c.wantServing()
+			tr.stop()
+			c.wantAllKept(tr)
+			c.wantNoGap()
+			c.wantNoBlameForAFullDisk()
+		})
+	}
+}
+
+// With this little room the replicas keep ledger time, but take no opening at all.
+func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
+	clustertest.NeedIsolation(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--policy=deadline=10s", "--policy=overdue=10s")
+	tr := c.startTraffic()
+	var vaults []string
+	for _, n := range c.Nodes("vault") {
+		vaults = append(vaults, n.Name)
+	}
+	c.Pause(vaults...)
+	clustertest.Eventually(t, "a draw that waits for openings", func() bool {
+		return c.Metric("replica-0", "replica_drawn_epoch") > c.Metric("replica-0", "replica_settled_epoch")
+	})
+	c.leaveFree(reserve / 4)
+	c.waitFull()
+	c.Resume(vaults...)
+	ledgerTime := func() float64 { return c.Metric("replica-0", "replica_ledger_time_seconds") }
+	until := ledgerTime() + 22
+	clustertest.Eventually(t, "the deadline to pass, and then the time until reveals are overdue", func() bool { return ledgerTime() > until })
+	if c.Metric("replica-0", "replica_drawn_epoch") == c.Metric("replica-0", "replica_settled_epoch") {
+		t.Error("the epoch was settled, though there was no room for its openings")
+	}
+
+	for _, n := range c.Nodes("replica") {
+		c.must(os.Remove(filepath.Join(n.Data, "filler")))
+	}
+	c.wantServing()
+	tr.stop()
+	c.wantAllKept(tr)
+	c.wantNoBlameForAFullDisk()
+}
