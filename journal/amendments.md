@@ -70,3 +70,28 @@ because any such way would also let one party amend alone.
 
 `go test ./test/deploy` runs each kind of amendment on a running cluster whose nodes have only the first file. In one test, checkers are kept
 away until a wrongly declared model has been declared correctly, and every earlier sample is still a mismatch.
+
+## A node that missed an amendment
+
+**The problem.** Amendments reached a node only through a linearizable read, over TLS pinned to the keys that it already knew. A review
+kept replica-0 down while replica-1's key was replaced. When it returned, it refused the new replica-1, so neither could pass its guard,
+and with no quorum nobody could tell it why. All three ran and nothing was served until a person copied a file.
+
+| Option | What goes wrong |
+|---|---|
+| Answer the existing `Amendments` call with no quorum | It needs a peer whose key and address are unchanged. After a few years, a wiped replica with the first file has none |
+| Take signed amendments from anybody | Signed is not adopted. The office could sign a proposal, keep it out of the ledger, and give it to one checker |
+| Attach a quorum's signatures to each amendment | A new signed format, and the cosignatures cannot be collected if the amendment itself ends the quorum, as it does here |
+| **Take them from a peer that is a replica once they are applied** | Chosen |
+
+Two nodes compare amendments on a TLS connection of its own, which accepts any key and carries nothing else (`internal/node/gossip.go`).
+A node asks once the ledger has been silent for 2 s. Replicas also call on each other every second, since one whose peers have all moved has
+nobody to ask. What a gateway, a vault or a checker sends is used only to find the replicas, which must then confirm it.
+
+Replicas hold only adopted amendments: theirs come from the committed ledger, from another replica, or from a file that `accord enact` and
+`accord fetch` write after the commit. What remains is a dishonest replica, or the dishonest holder of a key that both parties signed for as a
+replica's, passing off a refused amendment to a node that is out of touch. One replica's word was always enough for that. A node that later
+meets a different amendment under a number that it holds now reports an error, where it used to skip the numbers that it knew.
+
+`go test ./test/deploy -run MissedAnAmendment` is the review's case. With `TAPSEAL_VARIANTS=1`, `-run WipedNodes` moves and rekeys every
+replica, and then wipes a node of each role and starts it from the first file.

@@ -27,8 +27,16 @@ func (f askFlags) current(ctx context.Context) (*node.Self, ledger.Status, error
 type accordFetchCmd struct{ askFlags }
 
 func (c accordFetchCmd) Run(ctx context.Context) error {
-	self, _, err := c.current(ctx)
+	self, err := c.self()
 	if err != nil {
+		return err
+	}
+	// The file may be too old to find the ledger by, and the ledger may have no quorum.
+	replicaAnswered := self.LearnAmendments(ctx)
+	_, err = ledger.New(self).Status(ctx)
+	if errors.Is(err, ledger.ErrUnavailable) && replicaAnswered {
+		fmt.Fprintln(os.Stderr, "The ledger has no quorum. These are the amendments that the running replicas know, and it may hold later ones.")
+	} else if err != nil {
 		return err
 	}
 	describe(self.Accord())

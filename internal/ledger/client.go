@@ -13,7 +13,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -246,26 +245,15 @@ func (c *Client) accord(ctx context.Context, r replicapb.ReplicaClient, amendmen
 	return Adopt(c.self, reply.Facts)
 }
 
-// adopting keeps a slow reader from replacing an accord with an older one.
-var adopting sync.Mutex
-
-// Adopt verifies the ledger's amendments, given from the first, and applies those that self lacks.
-func Adopt(self *node.Self, amendments [][]byte) (*audit.Accord, error) {
-	adopting.Lock()
-	defer adopting.Unlock()
-	a := self.Accord()
-	for _, data := range amendments[min(len(a.Amendments()), len(amendments)):] {
-		m := new(audit.Amendment)
-		err := audit.Unmarshal(data, m)
-		if err != nil {
+// Adopt is [node.Self.Adopt] for amendments as the ledger stores them.
+func Adopt(self *node.Self, facts [][]byte) (*audit.Accord, error) {
+	amendments := make([]audit.Amendment, len(facts))
+	for i, data := range facts {
+		if err := audit.Unmarshal(data, &amendments[i]); err != nil {
 			return nil, err
 		}
-		if a, err = a.Amend(m); err != nil {
-			return nil, err
-		}
-		self.SetAccord(a)
 	}
-	return a, nil
+	return self.Adopt(amendments)
 }
 
 // Amendments brings self's accord up to date, and returns all its amendments.

@@ -5,6 +5,9 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -27,14 +30,21 @@ func Remembered(a *audit.Accord, data string) *audit.Accord {
 	return a
 }
 
+// A node that the ledger has not answered for this long asks its peers for amendments.
+const outOfTouch = 2 * PollHold
+
 // Follow keeps self up with the ledger's amendments and its open epoch, until ctx
 // ends or the node loses its [node.Self.Standing], and then says which.
 func Follow(ctx context.Context, self *node.Self) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	defer context.AfterFunc(self.Standing(), stop)()
+
+	var saving sync.Mutex
 	saved := self.Accord()
 	save := func() {
+		saving.Lock()
+		defer saving.Unlock()
 		if a := self.Accord(); a != saved {
 			saved = a
 			self.Log.Info("the accord was amended", "amendments", len(a.Amendments()))
@@ -44,11 +54,28 @@ func Follow(ctx context.Context, self *node.Self) error {
 		}
 	}
 	defer save()
+
+	var answered atomic.Pointer[time.Time]
+	answered.Store(new(time.Now()))
+	var gossip sync.WaitGroup
+	gossip.Go(func() {
+		for node.Sleep(ctx, PollHold) {
+			if time.Since(*answered.Load()) >= outOfTouch {
+				self.LearnAmendments(ctx) // which offers this node's as well
+			} else if self.Node().Role == audit.Replica {
+				self.OfferAmendments(ctx)
+			}
+			save()
+		}
+	})
 	_, err := New(self).Await(ctx, func(status Status) bool {
+		answered.Store(new(time.Now()))
 		self.SetSealed(status.Sealed)
 		save()
 		return false
 	})
+	stop()
+	gossip.Wait()
 	return cmp.Or(context.Cause(self.Standing()), err)
 }
 

@@ -8,6 +8,19 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// Adopt verifies the ledger's amendments, given from the first, applies those that the node lacks, and
+// returns its accord. It applies them in one step, so that a key which a later one replaces is never admitted.
+func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
+	s.adopting.Lock()
+	defer s.adopting.Unlock()
+	known := s.Accord()
+	a, err := known.Merge(amendments)
+	if err == nil && a != known {
+		s.SetAccord(a)
+	}
+	return a, err
+}
+
 // SetAccord replaces the accord with an amended one. New calls from keys that it
 // retires are refused at once, and their open connections are soon cut.
 func (s *Self) SetAccord(a *audit.Accord) {

@@ -30,7 +30,7 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 	return conn, auth, err
 }
 
-// ServerHandshake keeps a connection that asks for a pipe from gRPC, and returns when its call has ended.
+// ServerHandshake keeps a connection that asks for a pipe or for gossip from gRPC, and returns when its call has ended.
 func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	under := &socket{Conn: raw}
 	unwatch := context.AfterFunc(h.server.running, func() { raw.Close() }) // Stop waits for every handshake, a stranger's too
@@ -39,6 +39,10 @@ func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		return nil, nil, err
 	}
 	info := callerInfo{TLSInfo: auth.(credentials.TLSInfo)}
+	if info.State.NegotiatedProtocol == gossipProtocol {
+		h.server.serveGossip(secure, info.State)
+		return nil, nil, credentials.ErrConnDispatched
+	}
 	conn, caller, err := h.self.remember(secure, info.State)
 	if err != nil {
 		return nil, nil, err

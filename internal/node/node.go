@@ -39,6 +39,7 @@ type Self struct {
 	ready  atomic.Pointer[func() error]
 	cert   tls.Certificate
 
+	adopting sync.Mutex // keeps a slow reader from replacing the accord with an older one
 	standing context.Context
 	replace  context.CancelCauseFunc // ends standing
 	peers    sync.Map                // a set of *peerConn

@@ -56,6 +56,7 @@ func (s *Self) Server(tables ...Access) *Server {
 			config.NextProtos = append(config.NextProtos, pipeProtocol+method)
 		}
 	}
+	admitGossip(config)
 	srv.grpc = grpc.NewServer(
 		grpc.Creds(handshake{credentials.NewTLS(config), s, srv}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),

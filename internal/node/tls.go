@@ -20,9 +20,14 @@ func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
 
 // Peer returns the accord's node at the other end of a connection.
 func (s *Self) Peer(state tls.ConnectionState) (audit.Node, error) {
+	return peerIn(s.Accord(), state)
+}
+
+// peerIn returns the node of an accord that is at the other end of a connection.
+func peerIn(a *audit.Accord, state tls.ConnectionState) (audit.Node, error) {
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			if n, ok := s.Accord().NodeWithKey(audit.Key(key)); ok {
+			if n, ok := a.NodeWithKey(audit.Key(key)); ok {
 				return n, nil
 			}
 		}

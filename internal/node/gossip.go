@@ -1,0 +1,201 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// Nodes normally learn of amendments from the ledger. But a node that missed one may no longer know the
+// keys or the addresses of the replicas, and if it is a replica itself, the ledger may have no quorum
+// without it. So any two nodes can also compare amendments directly, on a connection of its own for which
+// neither needs to know the other's key. Each sends how many it has, and the one with more sends the rest.
+//
+// Signatures prove that the parties agreed to an amendment, but not that the ledger adopted it. One that
+// came too late is refused there, and another may take its number. Hence three rules:
+//
+//   - A node adopts amendments only from a peer that is a replica once they are applied. Replicas hold
+//     only adopted amendments, and every node already relies on a single replica's word for them.
+//   - What any other peer sends is only a hint of where the replicas now are.
+//   - A node that is being served by the ledger takes nothing this way.
+//
+// A node sends amendments only to a key that is in its accord.
+
+const (
+	gossipProtocol = "tapseal-amendments/1" // named in the TLS handshake
+	gossipTimeout  = 3 * time.Second
+	maxAmendment   = 1 << 20 // bytes: the most that the ledger takes in one transaction
+)
+
+// LearnAmendments asks each replica for the amendments that this node lacks, which needs no quorum. If none
+// answers, they may all have moved, so it asks a few other nodes where they are. It reports whether a replica answered.
+func (s *Self) LearnAmendments(ctx context.Context) bool {
+	const hints = 3
+	known := s.Accord()
+	if s.gossipWithReplicas(ctx, known, true) {
+		return true
+	}
+	others := slices.DeleteFunc(slices.Clone(known.Nodes), func(n audit.Node) bool {
+		return n.Addr == "" || n.Role == audit.Replica || n.Name == s.Name
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return anyOf(others[:min(hints, len(others))], func(n audit.Node) bool {
+		hint, _, err := s.gossipWith(ctx, n.Addr, true)
+		return err == nil && len(hint.Amendments()) > len(known.Amendments()) && s.gossipWithReplicas(ctx, hint, true)
+	})
+}
+
+// OfferAmendments sends each other replica the amendments that it lacks. Replicas call it
+// regularly, because one whose peers have all moved has nobody to ask.
+func (s *Self) OfferAmendments(ctx context.Context) {
+	if a := s.Accord(); len(a.Amendments()) > 0 {
+		s.gossipWithReplicas(ctx, a, false)
+	}
+}
+
+// gossipWithReplicas dials the other replicas at the addresses that a gives, and reports whether any answered.
+func (s *Self) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
+	replicas := slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
+		return n.Role != audit.Replica || n.Name == s.Name
+	})
+	return anyOf(replicas, func(n audit.Node) bool {
+		_, fromReplica, err := s.gossipWith(ctx, n.Addr, learn)
+		return err == nil && fromReplica
+	})
+}
+
+// anyOf calls try for all the nodes at once, waits for every call, and reports whether any succeeded.
+func anyOf(nodes []audit.Node, try func(audit.Node) bool) bool {
+	var succeeded atomic.Bool
+	var calls sync.WaitGroup
+	for _, n := range nodes {
+		calls.Go(func() {
+			if try(n) {
+				succeeded.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return succeeded.Load()
+}
+
+// gossipWith runs gossip with whoever listens at an address.
+func (s *Self) gossipWith(ctx context.Context, addr string, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
+	defer cancel()
+	config := s.TLS("")
+	config.NextProtos = []string{gossipProtocol}
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol != gossipProtocol {
+			return errors.New("the peer does not exchange amendments")
+		}
+		return nil
+	}
+	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, false, err
+	}
+	return s.gossip(ctx, conn, conn.(*tls.Conn).ConnectionState(), learn)
+}
+
+// admitGossip makes a server's configuration accept any key on a connection that is only for gossip.
+func admitGossip(config *tls.Config) {
+	pinned := config.VerifyConnection
+	config.NextProtos = append(config.NextProtos, gossipProtocol)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if state.NegotiatedProtocol == gossipProtocol {
+			return nil
+		}
+		return pinned(state)
+	}
+}
+
+// serveGossip answers gossipWith. A known caller's connection counts against its ration.
+func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
+	ctx, cancel := context.WithTimeout(srv.running, gossipTimeout)
+	defer cancel()
+	if caller, err := srv.self.Peer(state); err == nil {
+		if rationed := srv.self.connect(conn, caller); rationed != nil {
+			conn = rationed
+		}
+	}
+	srv.self.gossip(ctx, conn, state, srv.self.Ready() != nil) // after an error, the caller tries again
+}
+
+// gossip is either end of the exchange, and closes conn. It returns this node's accord with what the peer
+// added, and whether the peer is a replica of that accord. Only in that case has the node adopted it.
+func (s *Self) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
+	a := s.Accord()
+	mine := a.Amendments()
+	if err := binary.Write(conn, binary.BigEndian, uint32(len(mine))); err != nil {
+		return nil, false, err
+	}
+	var theirs uint32
+	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
+		return nil, false, err
+	}
+	_, err := peerIn(a, state)
+	switch known := err == nil; {
+	case theirs < uint32(len(mine)) && known:
+		err = writeAmendments(conn, mine[theirs:])
+	case theirs > uint32(len(mine)) && learn:
+		a, err = readAmendments(conn, a, theirs-uint32(len(mine)))
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	if peer, err := peerIn(a, state); err != nil || peer.Role != audit.Replica {
+		return a, false, nil
+	}
+	_, err = s.Adopt(a.Amendments())
+	return a, true, err
+}
+
+// writeAmendments sends each amendment as a 4-byte length and its canonical encoding.
+func writeAmendments(w io.Writer, amendments []audit.Amendment) error {
+	for i := range amendments {
+		data := audit.Marshal(&amendments[i])
+		if _, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readAmendments returns a with n more amendments. It verifies each before it reads
+// the next, so a stranger can make it hold no more than one.
+func readAmendments(r io.Reader, a *audit.Accord, n uint32) (*audit.Accord, error) {
+	for range n {
+		var size uint32
+		if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+			return nil, err
+		}
+		if size > maxAmendment {
+			return nil, errors.New("the amendment is too large")
+		}
+		data, err := io.ReadAll(io.LimitReader(r, int64(size)))
+		if err != nil {
+			return nil, err
+		}
+		m := new(audit.Amendment)
+		if err := audit.Unmarshal(data, m); err != nil {
+			return nil, err
+		}
+		if a, err = a.Amend(m); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
