@@ -122,6 +122,7 @@ func (b *boot) learn(boots []uint64) (prior []uint64) {
 }
 
 func (b *boot) inventory(a *pb.Answer) {
+	a.Genesis = b.shelf.Notes().Genesis // first, so that it vouches only for a list made after catching up
 	for _, id := range b.shelf.Lanes() {
 		state, _ := b.shelf.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))
@@ -132,8 +133,7 @@ func (b *boot) inventory(a *pb.Answer) {
 	for _, s := range b.blobs.Summaries() {
 		a.Sums = append(a.Sums, &pb.Sum{Epoch: s.Epoch, Sum: slices.Clone(s.Sum[:])})
 	}
-	notes := b.shelf.Notes()
-	a.Dropped, a.Genesis = notes.Dropped, notes.Genesis
+	a.Dropped = b.shelf.Notes().Dropped
 }
 
 // checkID keeps lanes that cannot exist off the shelf.

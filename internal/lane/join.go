@@ -12,10 +12,11 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-var (
-	errTooFew    = errors.New("waiting for all other replicas, or for a majority that has caught up")
-	errNoGenesis = errors.New("no replica holds a genesis, and starting afresh would rewrite history")
-)
+var errTooFew = errors.New("waiting for all other replicas, or for a majority that has caught up")
+
+// ErrDisksLost means that a majority of replicas have empty or damaged lanes. Any committed record
+// may have been on those alone, so none of them catches up, whatever the other replicas hold.
+var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or damaged lanes")
 
 // join makes one attempt to catch up, after which the boot is ready. It trusts nothing on this disk
 // to be recent. What it copies is kept even if it fails, so attempts add up.
@@ -51,8 +52,8 @@ func (b *boot) join(ctx context.Context) error {
 	if sources, err = b.askAgain(ctx, sources, inventory); err != nil {
 		return err
 	}
-	if !b.shelf.Notes().Genesis && !slices.ContainsFunc(sources, func(r reply) bool { return r.Genesis }) {
-		return errNoGenesis
+	if b.isMajority(b.lostDisks(sources)) {
+		return ErrDisksLost
 	}
 	if err := b.copyAll(ctx, sources); err != nil {
 		return err
@@ -87,6 +88,21 @@ func (b *boot) findSources(ctx context.Context) ([]reply, error) {
 		return nil, errTooFew
 	}
 	return all, nil
+}
+
+// lostDisks counts the replicas, among this one and those that sent the inventories, that are no witness
+// of what was committed. A replica becomes a witness again only at the very end of a successful join, so
+// what it has copied so far does not make it one, even if it restarts.
+func (b *boot) lostDisks(inventories []reply) (lost int) {
+	if !b.shelf.Notes().Genesis {
+		lost++
+	}
+	for _, r := range inventories {
+		if !r.Genesis {
+			lost++
+		}
+	}
+	return lost
 }
 
 // askAgain returns every source's answer to q, from the same life as its last.

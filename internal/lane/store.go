@@ -157,7 +157,7 @@ func (s *Store) ready() (*boot, error) {
 	if b := s.boot.Load(); b != nil && b.ready() && b.shelf.Err() == nil {
 		return b, nil
 	}
-	return nil, fmt.Errorf("%w: %v", ErrCatchingUp, *s.trouble.Load())
+	return nil, fmt.Errorf("%w: %w", ErrCatchingUp, *s.trouble.Load())
 }
 
 // Err returns nil if the store has caught up, and otherwise says what it waits for.

@@ -64,6 +64,8 @@ type PositionReply struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"` // 0: this member holds nothing, not even the genesis
+	Lost          bool                   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`                            // its file was missing or damaged, and it has not yet caught up
+	Voting        bool                   `protobuf:"varint,7,opt,name=voting,proto3" json:"voting,omitempty"`                        // it has passed the guard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,8 +135,23 @@ func (x *PositionReply) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *PositionReply) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+func (x *PositionReply) GetVoting() bool {
+	if x != nil {
+		return x.Voting
+	}
+	return false
+}
+
 type ImageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Barrier       bool                   `protobuf:"varint,1,opt,name=barrier,proto3" json:"barrier,omitempty"` // first commit an empty entry, so that the image includes it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +184,13 @@ func (x *ImageRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
 func (*ImageRequest) Descriptor() ([]byte, []int) {
 	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImageRequest) GetBarrier() bool {
+	if x != nil {
+		return x.Barrier
+	}
+	return false
 }
 
 type Chunk struct {
@@ -733,15 +757,18 @@ var File_proto_memberpb_member_proto protoreflect.FileDescriptor
 const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\n" +
 	"\x1bproto/memberpb/member.proto\x12\x06member\"\x11\n" +
-	"\x0fPositionRequest\"\x8d\x01\n" +
+	"\x0fPositionRequest\"\xb9\x01\n" +
 	"\rPositionReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\x0e\n" +
-	"\fImageRequest\"/\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x16\n" +
+	"\x06voting\x18\a \x01(\bR\x06voting\"(\n" +
+	"\fImageRequest\x12\x18\n" +
+	"\abarrier\x18\x01 \x01(\bR\abarrier\"/\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\v\n" +

@@ -18,9 +18,9 @@ import (
 	"github.com/tapseal/tapseal/internal/lane/tile"
 )
 
-// Notes are what a shelf remembers apart from lanes. Each only ever rises.
+// Notes are what a shelf remembers apart from lanes. Each only ever rises while the shelf is open.
 type Notes struct {
-	Genesis bool     // the shelf descends from the cluster's creation
+	Genesis bool     // the shelf descends from the cluster's creation, and has not been found damaged since it last caught up
 	Boots   []uint64 // the highest boot id known of each replica; never changed in place
 	Dropped uint64   // the epoch up to which blobs are deleted
 }

@@ -49,7 +49,8 @@ func Create(d disk.Disk, accord audit.Hash) error {
 }
 
 // Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
-// repair gives an empty shelf with no genesis. Open does not read the tiles: see Scan.
+// repair gives an empty shelf. A shelf that is empty or has any problem has no genesis, which is recorded on
+// the disk, since it may lack what it acknowledged. Open does not read the tiles: see Scan.
 // It reserves journalSize bytes for each of the journal's two files.
 func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Shelf, problems []error, err error) {
 	if s, problems, err = load(d); err != nil {
@@ -57,6 +58,9 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 	}
 	if s.accord != accord && s.accord != (audit.Hash{}) {
 		return nil, nil, fmt.Errorf("these lanes belong to accord %s: move them away", s.accord)
+	}
+	if len(problems) > 0 {
+		s.notes.Genesis = false
 	}
 	// A random generation keeps apart the frames of every start, even on a disk pieced together from backups.
 	generation := random >> 1

@@ -24,8 +24,8 @@ const (
 )
 
 // Create writes the genesis of a cluster, holding the given entries, into a replica's data folder.
-// It needs no network. Run it once, when the cluster is founded, for one replica or for all. Never
-// run it to revive a cluster that has lost every disk: that one would publish a second epoch 1.
+// It needs no network. Run it once for each replica, when the cluster is founded. Never run it to revive a
+// cluster that has lost its disks: to the guard, a second genesis looks like an old copy.
 func Create(dir string, accord audit.Hash, entries ...Entry) error {
 	d := newDisk(dir)
 	defer d.close()
@@ -84,6 +84,7 @@ func (m *Member) load(ctx context.Context) error {
 	if im.view != nil && !bytes.Equal(im.cluster, m.cluster) {
 		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", m.disk.path(fileName))
 	}
+	m.lost.Store(im.view == nil || errors.Is(err, errDamaged) && !errors.Is(err, errUnwritten))
 	m.held.Store(&im)
 	return nil
 }

@@ -26,14 +26,7 @@ func (c *cluster) waitsAtGuard(h *host, because string) {
 	}
 }
 
-func passedGuard(h *host) bool {
-	select {
-	case <-h.member.Load().voting:
-		return true
-	default:
-		return false
-	}
-}
+func passedGuard(h *host) bool { return h.member.Load().isVoting() }
 
 // confirmedByBareMajority leaves "k" on the leader and the forgetful, who are all dead. The others
 // are running, and lack it. It returns copies of the forgetful's files from before the write.
@@ -105,21 +98,29 @@ func TestWipedClusterRefusesToStartAfresh(t *testing.T) {
 	}
 	c.start(c.hosts...)
 	for _, h := range c.hosts {
-		c.waitsAtGuard(h, errNoGenesis.Error())
+		c.waitsAtGuard(h, ErrDisksLost.Error())
 		if _, err := h.member.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("%s: %v", h.name, err)
 		}
 	}
 }
 
-func TestOneGenesisIsEnough(t *testing.T) {
+// One genesis beside two empty disks would look just like a stale survivor beside two lost disks.
+func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	for _, h := range c.hosts {
 		c.wipe(h)
 	}
-	c.must(Create(c.hosts[1].dir, c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")}))
+	found := func(h *host) { c.must(Create(h.dir, c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")})) }
+	found(c.hosts[1])
 	c.start(c.hosts...)
+	for _, h := range c.hosts {
+		c.waitsAtGuard(h, ErrDisksLost.Error())
+	}
+	c.kill(c.hosts[0])
+	found(c.hosts[0])
+	c.start(c.hosts[0])
 	c.expect("k", "v", c.hosts...)
 }
 

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -90,6 +91,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 var (
 	errDamaged = errors.New("damaged")
 	errTorn    = errors.New("ends in the middle of a record") // as a crash may leave it
+	// errUnwritten marks damage that a power loss can cause, in a record that was never synced. A power
+	// loss can strike all members at once, so such a file counts as an old copy and not as a lost disk.
+	errUnwritten = errors.New("part of a record is blank")
 )
 
 // A mark is a place between two records.
@@ -187,10 +191,27 @@ func (r *recordReader) next() ([]byte, error) {
 	}
 	sum := crc32.Update(r.sum, castagnoli, r.buf[:end])
 	if sum != binary.BigEndian.Uint32(r.buf[end:]) {
-		return nil, r.damaged("wrong checksum")
+		err := r.damaged("wrong checksum")
+		if hasBlankSector(r.size, r.buf) {
+			err = fmt.Errorf("%w: %w", err, errUnwritten)
+		}
+		return nil, err
 	}
 	r.mark = mark{r.size + int64(len(r.buf)), sum}
 	return r.buf[4:end], nil
+}
+
+// hasBlankSector reports whether a record at the given offset has only zeros in one of the sectors that it touches.
+func hasBlankSector(offset int64, record []byte) bool {
+	const sector = 512
+	for n := sector - int(offset%sector); len(record) > 0; n = sector {
+		part := record[:min(n, len(record))]
+		if bytes.Count(part, []byte{0}) == len(part) {
+			return true
+		}
+		record = record[len(part):]
+	}
+	return false
 }
 
 func (r *recordReader) damaged(why any) error {

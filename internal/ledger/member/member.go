@@ -7,7 +7,8 @@
 // disks, of any number of members, cost time and nothing else.
 //
 // An old copy of a disk looks like a good one, so every start goes through the guard (guard.go),
-// which needs an answer from all other members. From then on memory is the truth and the file a
+// which needs either a running majority or an answer from all other members. It lets nobody pass
+// once a majority of disks are empty or damaged. After the guard, memory is the truth and the file a
 // checksummed copy of it (disk.go), written again whenever it is damaged or has grown.
 package member
 
@@ -69,6 +70,8 @@ type Member struct {
 	held   atomic.Pointer[image]
 	view   atomic.Pointer[View]
 	status atomic.Pointer[status]
+	// lost is set from when the file is found missing or damaged at the start until the guard is passed.
+	lost atomic.Bool
 
 	proposals chan *proposal
 	reads     chan *read
@@ -192,19 +195,34 @@ func (m *Member) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 	}
 	var results []Result
 	for _, batch := range batches {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		p := &proposal{ctx: ctx, txns: batch, done: make(chan struct{})}
-		err := request(ctx, m, m.proposals, p, p.done)
-		cancel()
+		some, err := m.propose(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
-		if p.err != nil {
-			return nil, p.err
-		}
-		results = append(results, p.results...)
+		results = append(results, some...)
 	}
 	return results, nil
+}
+
+// propose commits one log entry, which may hold no transactions, and waits until this member has applied it.
+func (m *Member) propose(ctx context.Context, txns []*memberpb.Txn) ([]Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p := &proposal{ctx: ctx, txns: txns, done: make(chan struct{})}
+	if err := request(ctx, m, m.proposals, p, p.done); err != nil {
+		return nil, err
+	}
+	return p.results, p.err
+}
+
+// isVoting reports whether the member has passed the guard.
+func (m *Member) isVoting() bool {
+	select {
+	case <-m.voting:
+		return true
+	default:
+		return false
+	}
 }
 
 // request hands req to the Raft loop and waits for done. It waits out an election, which is

@@ -32,17 +32,24 @@ type service struct {
 }
 
 func (s service) Position(context.Context, *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
-	im := s.m.held.Load()
-	if im == nil {
+	if s.m.held.Load() == nil {
 		return nil, errNotReady
 	}
+	lost := s.m.lost.Load() // before the image, so that an empty image is never reported as sound
+	im := s.m.held.Load()
 	last := im.last()
 	return &memberpb.PositionReply{
 		Cluster: s.m.cluster, Life: s.m.life, Term: im.term, LastTerm: last.term, LastIndex: last.index,
+		Lost: lost, Voting: s.m.isVoting(),
 	}, nil
 }
 
-func (s service) Image(_ *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
+func (s service) Image(req *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
+	if req.Barrier {
+		if _, err := s.m.propose(stream.Context(), nil); err != nil {
+			return grpcstatus.Error(codes.Unavailable, err.Error())
+		}
+	}
 	im := s.m.held.Load()
 	if im == nil || im.view == nil {
 		return errNotReady
@@ -57,9 +64,7 @@ func (s service) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb
 	if from == 0 || from == m.id {
 		return grpcstatus.Error(codes.PermissionDenied, "only the other members may take part in the ledger")
 	}
-	select {
-	case <-m.voting:
-	default:
+	if !m.isVoting() {
 		return errNotReady
 	}
 	var whole []byte

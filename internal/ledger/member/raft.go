@@ -37,6 +37,8 @@ type loop struct {
 	queues  map[uint64]chan *raftpb.Message
 	waiting waiting
 
+	candidates map[uint64]uint64 // for each member, the life in which it last asked for a vote
+
 	leader       uint64
 	caughtUp     bool
 	trimmedAt    uint64    // the applied index when the log in memory was last trimmed
@@ -86,6 +88,7 @@ func newLoop(m *Member) (*loop, error) {
 		MaxSizePerMsg: chunkBytes, MaxInflightMsgs: 128, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(m.self.Log.Handler(), slog.LevelDebug)},
 	})
+	l.candidates = map[uint64]uint64{}
 	l.waiting = waiting{node: l.node, life: m.life}
 	return l, err
 }
@@ -130,7 +133,7 @@ func (m *Member) runRaft(ctx context.Context) error {
 			l.node.Tick()
 			l.waiting.tick()
 		case msg := <-m.inbox:
-			l.node.Step(msg) // its errors are about one message, which Raft can lose
+			l.step(msg)
 		case p := <-m.proposals:
 			l.waiting.addProposal(p)
 		case r := <-m.reads:
@@ -161,7 +164,7 @@ func (m *Member) runRaft(ctx context.Context) error {
 // advance does all that Raft has ready. What queued up during one fsync shares the next.
 func (l *loop) advance(ctx context.Context) error {
 	for range len(l.inbox) {
-		l.node.Step(<-l.inbox)
+		l.step(<-l.inbox)
 	}
 	for range len(l.proposals) {
 		l.waiting.addProposal(<-l.proposals)
@@ -276,8 +279,30 @@ func (l *loop) trim(added []*raftpb.Entry) error {
 	return nil
 }
 
+// step hands Raft a message from another member, unless it is a vote that an earlier life of this member
+// asked for. A member on an old disk may stand twice in one term, and the guard of a voter that has since
+// restarted disarms only the first candidacy. A request for a vote therefore carries the candidate's life,
+// and the response repeats it. Both use the Vote field, which Raft leaves unused between members.
+func (l *loop) step(msg *raftpb.Message) {
+	switch msg.GetType() {
+	case raftpb.MsgVote:
+		l.candidates[msg.GetFrom()] = msg.GetVote()
+	case raftpb.MsgVoteResp:
+		if msg.GetVote() != l.life {
+			return
+		}
+	}
+	l.node.Step(msg) // its errors are about one message, which Raft can lose
+}
+
 func (l *loop) send(msgs []*raftpb.Message) {
 	for _, msg := range msgs {
+		switch msg.GetType() {
+		case raftpb.MsgVote:
+			msg.Vote = new(l.life)
+		case raftpb.MsgVoteResp:
+			msg.Vote = new(l.candidates[msg.GetTo()])
+		}
 		select {
 		case l.queues[msg.GetTo()] <- msg:
 		default:
