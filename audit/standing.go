@@ -110,9 +110,9 @@ type Evidence struct {
 	// must come from [Bundle.Count], and never from a summary that a replica signed.
 	Epochs []*Summary
 
-	// Probes returns the most answers that checkers' probes can have got between two times.
+	// Probes returns the most exchanges of a range of epochs that can have been the checkers' probes.
 	// If it is nil, no traffic is taken for probes.
-	Probes func(from, to time.Time) uint64
+	Probes func(first, last uint64) uint64
 
 	// Coverage is the coverage claim for the period.
 	Coverage CoverageClaim
@@ -200,7 +200,7 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.Claim = Claim{Unconfirmed, stalled}
 	case match == 0:
 		c.Claim = Claim{Unconfirmed, "No answer from this period has been checked yet."}
-	case e.Probes != nil && c.Requests <= e.Probes(due[0].Time.Add(-due[0].Length), due[len(due)-1].Time):
+	case e.Probes != nil && c.Requests <= e.Probes(due[0].Epoch, c.Through):
 		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
 	default:
 		c.Claim = Claim{Holds, "Independent checkers replayed " + challenges(match) + ", picked at random from the recorded traffic, and found no mismatch."}

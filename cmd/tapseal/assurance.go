@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -15,7 +15,7 @@ var confidences = []float64{0.95, 0.99}
 type assuranceCmd struct {
 	askFlags
 	From  uint64 `placeholder:"N" default:"1" help:"The first epoch."`
-	To    uint64 `placeholder:"N" xor:"range" help:"The last epoch (default: the last that is closed)."`
+	To    uint64 `placeholder:"N" xor:"range" help:"The last epoch (default: the last that is closed or overdue)."`
 	Epoch uint64 `placeholder:"N" xor:"range" help:"Only this epoch."`
 	outputFlags
 }
@@ -38,23 +38,22 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	if c.From == 0 || c.To != 0 && c.To < c.From {
 		return errors.New("--from must be at least 1, and at most --to")
 	}
-	client, err := c.ledger()
+	self, err := c.self()
 	if err != nil {
 		return err
 	}
-	limit := 0
+	epochs, err := c.reader(self).Epochs(ctx, c.From)
+	if err != nil {
+		return err
+	}
 	if c.To != 0 {
-		limit = int(min(c.To-c.From+1, math.MaxInt32))
+		if uint64(len(epochs)) <= c.To-c.From {
+			return fmt.Errorf("epoch %d is not published yet", c.To)
+		}
+		epochs = epochs[:c.To-c.From+1]
 	}
-	epochs, err := client.Epochs(ctx, c.From, limit)
-	if err != nil {
-		return err
-	}
-	if len(epochs) < limit {
-		return fmt.Errorf("epoch %d is not published yet", c.To)
-	}
-	for c.To == 0 && len(epochs) > 0 && !epochs[len(epochs)-1].Closed() {
-		epochs = epochs[:len(epochs)-1]
+	if c.To == 0 {
+		epochs = audit.Due(self.Accord(), epochs, time.Now())
 	}
 	if len(epochs) == 0 {
 		return fmt.Errorf("no epoch from %d on is closed yet", c.From)
@@ -67,7 +66,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 }
 
 // assure returns a row for each half of the draw at each confidence.
-func assure(epochs []audit.Summary) (rows []assuranceRow) {
+func assure(epochs []*audit.Summary) (rows []assuranceRow) {
 	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
 		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
 		var halves []audit.Sampled

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 type demoCmd struct {
@@ -51,8 +52,8 @@ func (c demoCmd) Run(ctx context.Context) error {
 		if verdicts.Match == 0 || verdicts.Match != verdicts.Challenges {
 			return verificationError{errors.New("the honest operator did not pass")}
 		}
-		fmt.Printf("   PASSED: all %d samples were replayed bit for bit.\n\n", verdicts.Match)
-		return nil
+		fmt.Printf("   PASSED: all %d samples were replayed bit for bit.\n", verdicts.Match)
+		return d.showStanding(ctx)
 	})
 	if err != nil {
 		return err
@@ -68,13 +69,16 @@ func (c demoCmd) Run(ctx context.Context) error {
 		if verdicts.Mismatch == 0 {
 			return verificationError{errors.New("the cheating operator was not caught")}
 		}
-		fmt.Printf("   CAUGHT: %d of %d samples did not replay. The office saw only hashes and verdicts.\n\n", verdicts.Mismatch, verdicts.Challenges)
+		fmt.Printf("   CAUGHT: %d of %d samples did not replay. The office saw only hashes and verdicts.\n", verdicts.Mismatch, verdicts.Challenges)
+		if err := d.showStanding(ctx); err != nil {
+			return err
+		}
 		if !c.Stay {
 			fmt.Println("Stopping and cleaning up. With --stay, the cluster and its console stay up.")
 			return nil
 		}
 		fmt.Printf("The console is at %s. Ctrl-C stops the cluster and cleans up. Meanwhile, try:\n", d.manifest.Console)
-		fmt.Printf("  %s epochs --dir %s\n", filepath.Base(os.Args[0]), dir)
+		fmt.Printf("  %s standing --dir %s\n", filepath.Base(os.Args[0]), dir)
 		fmt.Printf(`  curl -i %s/v1/chat/completions -d '{"model":"nano","messages":[{"role":"user","content":"Hello"}]}'`+"\n", d.manifest.Links[0])
 		<-ctx.Done()
 		return nil
@@ -105,6 +109,18 @@ func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) erro
 	return errors.Join(err, outcome)
 }
 
+// showStanding prints what the office may say so far, including what it has not checked.
+func (d *demo) showStanding(ctx context.Context) error {
+	reading, err := askFlags{Dir: d.up.Dir}.reader(d.self).Next(ctx, new(evidence.Reading))
+	if err != nil {
+		return err
+	}
+	s := reading.Standing(d.self.Accord(), time.Time{}, reading.Doubt(time.Now()))
+	fmt.Printf("   Standing: %s. %s\n", s.Overall, s.Because)
+	fmt.Printf("   Answers: %s.\n\n", answersFigure(s.Claims.Answers))
+	return nil
+}
+
 // audit sends traffic, and shows each epoch as it closes, up to the one that
 // holds the last answer. It returns their verdicts.
 func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
@@ -119,11 +135,12 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 	if n := result.Counts(); n.Wrong > 0 {
 		return sum, verificationError{fmt.Errorf("%d answers were wrong", n.Wrong)}
 	}
-	client := ledger.New(d.self)
-	status, err := client.Status(ctx)
+	reader := askFlags{Dir: d.up.Dir}.reader(d.self)
+	status, err := ledger.New(d.self).Status(ctx)
 	for err == nil && d.reported <= status.Sealed {
-		var next []audit.Summary
-		if next, err = client.Epochs(ctx, d.reported+1, 1); len(next) == 0 || !next[0].Closed() {
+		var next []*audit.Summary
+		next, err = reader.Epochs(ctx, d.reported+1)
+		if len(next) == 0 || !next[0].Closed() {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
 )
 
 type epochsCmd struct {
@@ -33,14 +32,14 @@ func (c epochsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := ledger.New(self)
+	reader := c.reader(self)
 	if c.Replica != "" {
 		if replicas := self.Accord().Names(audit.Replica); !slices.Contains(replicas, c.Replica) {
 			return fmt.Errorf("%q is not one of the replicas %v", c.Replica, replicas)
 		}
-		client = client.Pinned(c.Replica)
+		reader = reader.Pinned(c.Replica)
 	}
-	summaries, err := client.Epochs(ctx, c.From, 0)
+	summaries, err := reader.Epochs(ctx, c.From)
 	if err != nil {
 		return err
 	}

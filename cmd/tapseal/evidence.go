@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -60,7 +61,8 @@ type verifyCmd struct {
 	File   string `arg:"" type:"path" help:"A bundle, or a finding from the console."`
 }
 
-// Run succeeds for sound evidence, whatever its verdicts are.
+// Run succeeds only for sound evidence that holds nothing against the operator.
+// The first line that it prints says which kind of evidence this is.
 func (c verifyCmd) Run() error {
 	a, err := accord.Load(c.Accord)
 	if err != nil {
@@ -72,26 +74,53 @@ func (c verifyCmd) Run() error {
 	}
 	var finding audit.Finding
 	if audit.Unmarshal(data, &finding) == nil {
-		if err := finding.Verify(a); err != nil {
-			return verificationError{fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err)}
-		}
-		fmt.Printf("The evidence for this finding of %s about %s is sound:\n%s\n", finding.Kind(), finding.Subject, finding.Detail())
-		return nil
+		return c.verifyFinding(a, &finding)
 	}
 	var bundle audit.Bundle
-	if err = audit.Unmarshal(data, &bundle); err == nil {
-		err = bundle.Verify(a)
+	if err := audit.Unmarshal(data, &bundle); err != nil {
+		return c.unsound(err)
 	}
-	if err != nil {
-		return verificationError{fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err)}
+	return c.verifyBundle(a, &bundle)
+}
+
+func (c verifyCmd) unsound(err error) error {
+	fmt.Println("UNSOUND: this file proves nothing, for or against the operator.")
+	return verificationError{fmt.Errorf("%s is not sound evidence under %s: %w", c.File, c.Accord, err)}
+}
+
+func (c verifyCmd) verifyFinding(a *audit.Accord, f *audit.Finding) error {
+	if err := f.Verify(a); err != nil {
+		return c.unsound(err)
 	}
-	seal, counts := &bundle.Published.Seal, outcomes(&bundle)
-	fmt.Printf("The evidence for epoch %d of %q is sound.\n", seal.Epoch, a.Name)
+	if f.Kind() == "concealment" {
+		fmt.Printf("VIOLATION: sound evidence of concealment on %s.\n%s\n", f.Subject, f.Detail())
+		return verificationError{errors.New("the evidence is sound, and it shows concealment")}
+	}
+	fmt.Printf("FINDING: sound evidence of a finding of %s about %s.\n%s\n", f.Kind(), f.Subject, f.Detail())
+	return nil
+}
+
+func (c verifyCmd) verifyBundle(a *audit.Accord, bundle *audit.Bundle) (failure error) {
+	if err := bundle.Verify(a); err != nil {
+		return c.unsound(err)
+	}
+	seal, counts := &bundle.Published.Seal, outcomes(bundle)
+	switch mismatch, missed := counts[audit.Mismatch], counts[audit.RevealMissed]; {
+	case mismatch+missed > 0:
+		fmt.Printf("VIOLATION: %d mismatched and %d missed their reveal, of %d challenges in epoch %d of %q. The evidence is sound.\n",
+			mismatch, missed, len(bundle.Challenges), seal.Epoch, a.Name)
+		failure = verificationError{errors.New("the evidence is sound, and it holds a mismatch or a missed reveal")}
+	case len(bundle.Challenges) == 0:
+		fmt.Printf("NOTHING CHECKED: epoch %d of %q had no traffic. The evidence is sound.\n", seal.Epoch, a.Name)
+	default:
+		fmt.Printf("ALL MATCH: %d challenges in epoch %d of %q. The evidence is sound. It covers only that epoch's recorded answers.\n",
+			len(bundle.Challenges), seal.Epoch, a.Name)
+	}
 	fmt.Printf("root      %s, cosigned by %d replicas\n", seal.Root(), len(bundle.Published.Cosignatures))
 	fmt.Printf("follows   %s\n", seal.Previous)
 	fmt.Printf("holds     %d exchanges and %d bytes of output\n", seal.Totals().Exchanges, seal.Totals().Bytes)
 	fmt.Printf("draw      %d samples, each proved to be under the root\n", len(bundle.Challenges))
 	fmt.Printf("verdicts  %d match, %d mismatch, %d reveal-missed, each signed by two checkers\n",
 		counts[audit.Match], counts[audit.Mismatch], counts[audit.RevealMissed])
-	return nil
+	return failure
 }

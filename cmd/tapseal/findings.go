@@ -13,50 +13,73 @@ import (
 
 type findingsCmd struct {
 	askFlags
-	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\"."`
+	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
 	outputFlags
 }
 
 type findingRow struct {
-	Kind    string    `json:"kind"`
-	Subject string    `json:"subject"`
-	Detail  string    `json:"detail"`
-	Cause   string    `json:"cause"`
-	Epoch   uint64    `json:"epoch"`
-	Time    time.Time `json:"time"`
+	Kind       string    `json:"kind"`
+	Subject    string    `json:"subject"`
+	Detail     string    `json:"detail"`
+	Cause      string    `json:"cause"`
+	Epoch      uint64    `json:"epoch"`
+	Time       time.Time `json:"time"`
+	Challenges uint32    `json:"challenges,omitempty"` // how many have the verdict so far, for mismatch and reveal-missed
 }
 
 func (c findingsCmd) Run(ctx context.Context) error {
-	client, err := c.ledger()
-	if err != nil {
-		return err
-	}
-	findings, _, err := client.Findings(ctx, 0)
+	_, reading, err := c.read(ctx)
 	if err != nil {
 		return err
 	}
 	if c.Evidence != "" {
-		if err := writeFindings(c.Evidence, findings); err != nil {
+		if err := writeFindings(c.Evidence, reading.Findings); err != nil {
 			return err
 		}
 	}
-	var rows []findingRow
-	for _, f := range findings {
-		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time})
+	rows := failedVerdicts(reading.Epochs)
+	for _, f := range reading.Findings {
+		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time, 0})
 	}
-	return printRows(c.outputFlags, rows, "TIME\tKIND\tSUBJECT\tDETAIL", func(r findingRow) string {
+	err = printRows(c.outputFlags, rows, "TIME\tKIND\tSUBJECT\tDETAIL", func(r findingRow) string {
+		if r.Challenges > 0 {
+			r.Detail += fmt.Sprintf(" (%d of them)", r.Challenges)
+		}
 		return fmt.Sprintf("%s\t%s\t%s\t%s", r.Time.Format(time.RFC3339), r.Kind, r.Subject, r.Detail)
 	})
+	if err == nil && reading.Trouble != nil {
+		return fmt.Errorf("this list may be incomplete: %w", reading.Trouble)
+	}
+	if len(rows) == 0 && !c.JSON {
+		fmt.Println(`There are no findings. That alone is not a pass: "tapseal standing" says what has been checked.`)
+	}
+	return err
+}
+
+// failedVerdicts returns a row for each epoch with mismatches, and one for each with missed reveals.
+// The count is kept out of the detail, which must not change as further verdicts arrive.
+func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
+	for _, e := range epochs {
+		add := func(outcome audit.Outcome, n uint32, what string) {
+			if n > 0 {
+				detail := fmt.Sprintf("challenges of epoch %d %s", e.Epoch, what)
+				rows = append(rows, findingRow{outcome.String(), "operator", detail, outcome.String(), e.Epoch, e.Time, n})
+			}
+		}
+		add(audit.Mismatch, e.Verdicts().Mismatch, "did not match the declared model")
+		add(audit.RevealMissed, e.Verdicts().Missed, "were not revealed")
+	}
+	return rows
 }
 
 // writeFindings names each file CAUSE-SUBJECT-NUMBER, after the finding's key.
-func writeFindings(dir string, findings []audit.Finding) error {
+func writeFindings(dir string, findings []*audit.Finding) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
 	for _, f := range findings {
 		name := strings.ReplaceAll(strings.TrimPrefix(f.Key(), "finding/"), "/", "-")
-		if err := os.WriteFile(filepath.Join(dir, name), audit.Marshal(&f), 0o644); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, name), audit.Marshal(f), 0o644); err != nil {
 			return err
 		}
 	}

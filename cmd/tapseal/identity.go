@@ -1,14 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // askFlags say which cluster a command asks, and as whom.
@@ -24,6 +27,21 @@ func (f askFlags) ledger() (*ledger.Client, error) {
 		return nil, err
 	}
 	return ledger.New(self), nil
+}
+
+// reader returns a reader that counts verdicts from the votes, and caches its counts in the folder.
+func (f askFlags) reader(self *node.Self) *evidence.Reader {
+	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v1"))
+}
+
+// read reads the whole ledger once.
+func (f askFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, error) {
+	self, err := f.self()
+	if err != nil {
+		return nil, nil, err
+	}
+	reading, err := f.reader(self).Next(ctx, new(evidence.Reading))
+	return self.Accord(), reading, err
 }
 
 // self returns an identity that the replicas will answer.

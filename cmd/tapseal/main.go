@@ -26,15 +26,16 @@ type commands struct {
 	Drill drillCmd `cmd:"" group:"Trying it" help:"Run each cheat against a cluster, and compare how often it is caught with the odds."`
 	Bench benchCmd `cmd:"" group:"Trying it" help:"Measure the audit's cost against a bare server."`
 
+	Standing   standingCmd   `cmd:"" group:"Asking" help:"Say whether the operator is in compliance, and what was not checked."`
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
 	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"State the most bad output that the verdicts on some epochs allow."`
 	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples an assurance needs, or what some would catch."`
-	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List gaps, concealment, dissent, and what is overdue or over budget."`
+	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, and what is overdue or over budget."`
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 
 	Export exportCmd `cmd:"" group:"Evidence" help:"Write the evidence bundle of a closed epoch."`
-	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check an evidence bundle, with no network."`
+	Verify verifyCmd `cmd:"" group:"Evidence" help:"Check an evidence bundle, with no network. Exits 1 if it is unsound, or proves a violation."`
 
 	Keys     keysCmd     `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord   accordCmd   `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`

@@ -44,11 +44,13 @@ func get(t *testing.T, url, bearer string) (body []byte) {
 	return body
 }
 
-// verify runs "tapseal verify" on a download, and returns its exit status.
-func verify(t *testing.T, c *clustertest.Cluster, evidence []byte) int {
+// verify runs "tapseal verify" on a download, and returns its exit status and its first word.
+func verify(t *testing.T, c *clustertest.Cluster, evidence []byte) string {
 	path := filepath.Join(t.TempDir(), "evidence")
 	must(0, os.WriteFile(path, evidence, 0o600))
-	return clustertest.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), path).Exit
+	result := clustertest.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), path)
+	word, _, _ := strings.Cut(result.Stdout, ":")
+	return fmt.Sprint(result.Exit, " ", word)
 }
 
 func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
@@ -78,7 +80,7 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 			t.Errorf("the console shows %+v for %+v", got, want)
 		}
 	}
-	if verify(t, c, api("/epochs/%d/bundle", bad.Epoch)) != 0 {
+	if verify(t, c, api("/epochs/%d/bundle", bad.Epoch)) != "1 VIOLATION" {
 		t.Error("the downloaded bundle does not verify")
 	}
 
@@ -181,10 +183,10 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	})
 	get(t, c.Console+"/reports/"+id, token)
 	evidence := get(t, c.Console+"/api/v1/evidence/"+id, token)
-	if verify(t, c, evidence) != 0 {
+	if verify(t, c, evidence) != "1 VIOLATION" {
 		t.Error("the downloaded finding does not verify")
 	}
-	if evidence[len(evidence)/2]++; verify(t, c, evidence) != 1 {
+	if evidence[len(evidence)/2]++; verify(t, c, evidence) != "1 UNSOUND" {
 		t.Error("a changed finding verifies")
 	}
 }

@@ -42,7 +42,11 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 
 	accordFile := cluster.Dir(c.Dir).Accord()
 	for _, e := range epochs {
-		report := clustertest.Must(t, "verify", "--accord", accordFile, file(e.Epoch))
+		result := clustertest.Run(t, "verify", "--accord", accordFile, file(e.Epoch))
+		report := result.Stdout
+		if result.Exit != min(e.Mismatch, 1) || !strings.Contains(report, "The evidence is sound.") {
+			t.Errorf("for %+v, verify gives %+v", e, result)
+		}
 		if !strings.Contains(report, e.Root) || !strings.Contains(report, fmt.Sprintf("%d match, %d mismatch", e.Match, e.Mismatch)) {
 			t.Errorf("for %+v, verify says:\n%s", e, report)
 		}

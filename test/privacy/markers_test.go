@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -185,7 +186,8 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	c.Restart("tap-0")
 	answer(t, c, question(""))
 	sum := c.Settle()
-	if sum.Match == 0 || sum.Mismatch == 0 || sum.RevealMissed == 0 || len(c.Findings()) == 0 {
+	recorded := func(f clustertest.Finding) bool { return f.Subject != "operator" } // and not made from verdicts
+	if sum.Match == 0 || sum.Mismatch == 0 || sum.RevealMissed == 0 || !slices.ContainsFunc(c.Findings(), recorded) {
 		t.Errorf("not every path was taken: %+v, %v", sum, c.Findings())
 	}
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,12 +71,14 @@ func (c *trial) wantConcealment(cause audit.Cause, tap string) {
 	c.Must("findings", "--evidence", dir)
 	path := filepath.Join(dir, fmt.Sprintf("%s-%s-%010d", cause, tap, f.Lane))
 	verify := []string{"verify", "--accord", cluster.Dir(c.Dir).Accord(), path}
-	clustertest.Must(c.t, verify...)
+	if result := clustertest.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "VIOLATION: sound evidence") {
+		c.t.Errorf("true evidence: %+v", result)
+	}
 
 	f.Subject = "tap-0" // and not even a replica can pin it on another tap
 	c.As(f.Signer).Sign(&f)
 	c.must(os.WriteFile(path, audit.Marshal(&f), 0o644))
-	if result := clustertest.Run(c.t, verify...); result.Exit != 1 {
+	if result := clustertest.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "UNSOUND") {
 		c.t.Errorf("forged evidence: %+v", result)
 	}
 }

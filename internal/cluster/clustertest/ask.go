@@ -114,6 +114,39 @@ type Challenge struct {
 // A Finding is a line of "tapseal findings".
 type Finding struct{ Kind, Subject, Detail string }
 
+// A Standing is what "tapseal standing" prints.
+type Standing struct {
+	Standing, Because string
+	Claims            struct {
+		Answers struct {
+			State, Because  string
+			Requests, Bytes int
+			BadRequests     int     `json:"bad_requests"`
+			BadBytes        int     `json:"bad_bytes"`
+			BadShare        float64 `json:"bad_share"`
+			Through         int     `json:"through_epoch"`
+		}
+		Coverage struct {
+			State, Because    string
+			UnrecordedSeconds float64 `json:"unrecorded_seconds"`
+		}
+		Compute struct {
+			State       string
+			Unexplained float64
+		}
+		Channels struct {
+			State string
+			Bits  float64
+		}
+	}
+}
+
+// Standing returns the operator's standing.
+func (c *Cluster) Standing(flags ...string) Standing {
+	c.t.Helper()
+	return ask[Standing](c, append([]string{"standing"}, flags...)...)[0]
+}
+
 // Epochs returns the published epochs.
 func (c *Cluster) Epochs(flags ...string) []Epoch {
 	c.t.Helper()

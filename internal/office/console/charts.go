@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // The assurance curve's plot area, within the viewBox of its page.
@@ -21,7 +23,7 @@ type tick struct {
 }
 
 // plotCurve puts the share of bad output across, on a logarithmic scale, and the confidence up.
-func plotCurve(points []Bound) (c curve) {
+func plotCurve(points []audit.Bounds) (c curve) {
 	low, high := 0.0, math.Inf(-1) // decades
 	for _, p := range points {
 		for _, share := range []float64{p.Requests.Share, p.Bytes.Share} {

@@ -27,12 +27,13 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // Options are the console's settings.
 type Options struct {
 	Token   string      // without one, the console is only for its own machine
-	Webhook string      // a URL that is told of each finding
+	Webhook string      // a URL that is told of each finding, and of each change of standing
 	TLS     *tls.Config // without it, plain HTTP
 }
 
@@ -62,7 +63,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	for _, name := range self.Accord().Names(audit.Replica) {
 		replicas = append(replicas, Replica{Name: name})
 	}
-	c.snapshot.Store(new(snapshot))
+	c.snapshot.Store(newSnapshot(new(evidence.Reading)))
 	c.replicas.Store(&replicas)
 	return c
 }
@@ -83,7 +84,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	}
 	c := newConsole(self, o, alarm)
 	self.Gauge("console_read_timestamp_seconds", "When the console last read the ledger.", func() float64 {
-		return float64(max(c.snapshot.Load().read.Unix(), 0))
+		return float64(max(c.snapshot.Load().Read.Unix(), 0))
 	})
 	self.Gauge("console_failed_challenges", "Challenges that ended as mismatch or reveal-missed, ever.", func() float64 {
 		return c.snapshot.Load().failed()
@@ -129,6 +130,7 @@ func (c *console) handler() http.Handler {
 		{"/epochs/{epoch}/challenges/{index}", "/epochs/{epoch}/challenges/{index}", "challenge", (*query).challenge},
 		{"", "/epochs/{epoch}/bundle", "", (*query).bundle},
 		{"", "/evidence/{id...}", "", (*query).findingFile},
+		{"", "/standing", "", (*query).standing},
 		{"", "/assurance", "", (*query).assurance},
 		{"/guide", "", "guide", func(q *query) (any, error) { return q.accord, nil }},
 		{"/", "/", "error", func(*query) (any, error) { return nil, notFound("There is nothing at this address.") }},
@@ -188,7 +190,7 @@ func (q *query) answer(v view) (any, *refusal) {
 	return nil, &refusal{http.StatusServiceUnavailable, "The office cannot get valid evidence from the replicas just now. Try again shortly."}
 }
 
-func (q *query) stale() bool { return q.now.Sub(q.snapshot.read) > staleAfter }
+func (q *query) stale() bool { return q.now.Sub(q.snapshot.Read) > evidence.StaleAfter }
 
 func (q *query) number(name string, otherwise uint64) uint64 {
 	if q.FormValue(name) == "" {
@@ -285,7 +287,7 @@ type frame struct {
 
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := frame{name, q.accord, q.snapshot.read, q.now, q.stale(), c.Token != "" && name != "login", value}
+	f := frame{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.Token != "" && name != "login", value}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

@@ -18,6 +18,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // A world is a ledger of hourly epochs on 64 links, as the console would have read it. All is well in a new one.
@@ -61,9 +62,17 @@ func (w *world) console(t testing.TB, o Options) *console {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
 	})
 	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
-	s := new(snapshot).with(w.epochs, w.findings)
-	s.read, s.links = w.read, w.links
-	c.snapshot.Store(s)
+	r := &evidence.Reading{Read: w.read, Complete: w.read, Links: w.links}
+	for i := range w.epochs {
+		r.Epochs = append(r.Epochs, &w.epochs[i])
+		if w.epochs[i].Archived() && r.Archived == i {
+			r.Archived++
+		}
+	}
+	for i := range w.findings {
+		r.Findings = append(r.Findings, &w.findings[i])
+	}
+	c.snapshot.Store(newSnapshot(r))
 	for i := range *c.replicas.Load() {
 		(*c.replicas.Load())[i].Serving = true
 	}
@@ -94,7 +103,7 @@ func get[T any](t *testing.T, c *console, path string) (value T) {
 func TestFailedChallengesAreCountedOnceTheLedgerIsRead(t *testing.T) {
 	w := newWorld(3)
 	w.epochs[0].ByByte, w.epochs[2].ByRequest = audit.Verdicts{Challenges: 9, Mismatch: 2}, audit.Verdicts{Challenges: 9, Missed: 3}
-	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), new(snapshot).failed(); read != 5 || !math.IsNaN(unread) {
+	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), newSnapshot(new(evidence.Reading)).failed(); read != 5 || !math.IsNaN(unread) {
 		t.Errorf("%v, and %v before", read, unread)
 	}
 }
@@ -125,15 +134,15 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		"history rewritten":        {"unconfirmed", "stopped drawing", func(w *world) { w.alarm = errors.New("rewritten") }},
 		"a silent link":            {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Gap = true }},
 		"a tap that never started": {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Lane = 0 }},
-		"sealing has stalled":      {"unconfirmed", "No epoch has been sealed for 5 hours", func(w *world) { w.epochs = w.epochs[:995] }},
+		"sealing has stalled":      {"unconfirmed", "No epoch has been sealed since", func(w *world) { w.epochs = w.epochs[:995] }},
 		"two checkers long away":   {"unconfirmed", "Epoch 991 still lacks verdicts", func(w *world) { unfinish(&w.epochs[990]) }},
 	} {
 		w := newWorld(1000)
 		c.edit(w)
 		console := w.console(t, Options{})
 		o := get[Overview](t, console, "/overview")
-		if o.Standing != c.standing || o.Attention == nil || (len(o.Attention) == 0) != (c.attention == "") || c.attention != "" && !strings.Contains(o.Attention[0].Text, c.attention) {
-			t.Errorf("%s: %s, with %+v", name, o.Standing, o.Attention)
+		if string(o.Overall) != c.standing || o.Attention == nil || (len(o.Attention) == 0) != (c.attention == "") || c.attention != "" && !strings.Contains(o.Attention[0].Text, c.attention) {
+			t.Errorf("%s: %s, with %+v", name, o.Overall, o.Attention)
 		}
 		if page := console.do("GET", "/", "").Body.String(); !strings.Contains(page, labels[c.standing].Text) {
 			t.Errorf("%s: the page does not say what the API does", name)

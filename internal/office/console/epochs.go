@@ -35,23 +35,10 @@ func total(epochs ...*audit.Summary) (t Totals) {
 	return t
 }
 
-// A Bound is the most bad output that the verdicts allow, at one confidence.
-type Bound struct {
-	Confidence float64         `json:"confidence"`
-	Requests   audit.Assurance `json:"requests"`
-	Bytes      audit.Assurance `json:"bytes"`
-}
-
-// bounds counts every challenge that is not a match as a failure.
-func bounds(epochs []*audit.Summary, confidences ...float64) []Bound {
-	var requests, bytes []audit.Sampled
-	for _, e := range epochs {
-		requests = append(requests, e.Sampled(audit.ByRequest))
-		bytes = append(bytes, e.Sampled(audit.ByByte))
-	}
-	all := make([]Bound, len(confidences))
+func bounds(epochs []*audit.Summary, confidences ...float64) []audit.Bounds {
+	all := make([]audit.Bounds, len(confidences))
 	for i, c := range confidences {
-		all[i] = Bound{c, audit.Assure(c, requests...), audit.Assure(c, bytes...)}
+		all[i] = audit.Bound(c, epochs...)
 	}
 	return all
 }
@@ -61,7 +48,7 @@ type Assurance struct {
 	From uint64 `json:"from"` // 0 if the range is empty
 	To   uint64 `json:"to"`
 	Totals
-	Curve []Bound `json:"curve"`
+	Curve []audit.Bounds `json:"curve"`
 }
 
 func assurance(epochs []*audit.Summary) Assurance {
@@ -73,21 +60,13 @@ func assurance(epochs []*audit.Summary) Assurance {
 }
 
 // At returns the point of the curve that has the given confidence.
-func (a Assurance) At(confidence float64) Bound {
-	return a.Curve[slices.IndexFunc(a.Curve, func(b Bound) bool { return b.Confidence == confidence })]
-}
-
-// untilClosed leaves out the latest epochs while they are being checked. They would count as failures.
-func untilClosed(epochs []*audit.Summary) []*audit.Summary {
-	for len(epochs) > 0 && !epochs[len(epochs)-1].Closed() {
-		epochs = epochs[:len(epochs)-1]
-	}
-	return epochs
+func (a Assurance) At(confidence float64) audit.Bounds {
+	return a.Curve[slices.IndexFunc(a.Curve, func(b audit.Bounds) bool { return b.Confidence == confidence })]
 }
 
 func (q *query) assurance() (any, error) {
-	epochs := q.snapshot.epochs
-	from, to := q.number("from", 1), q.number("to", uint64(len(untilClosed(epochs))))
+	epochs := q.snapshot.Epochs
+	from, to := q.number("from", 1), q.number("to", uint64(len(audit.Due(q.accord, epochs, q.snapshot.Read))))
 	if from < 1 || to < from-1 || to > uint64(len(epochs)) {
 		return nil, badRequest("from and to must be a range of published epochs.")
 	}
@@ -102,7 +81,7 @@ type Epoch struct {
 	Ended   time.Time  `json:"ended"`
 	Seconds float64    `json:"seconds"`
 	Totals
-	Assurance []Bound `json:"assurance"` // at 95% and 99%
+	Assurance []audit.Bounds `json:"assurance"` // at 95% and 99%
 }
 
 func newEpoch(e *audit.Summary) Epoch {
@@ -131,7 +110,7 @@ type EpochList struct {
 }
 
 func (q *query) epochs() (any, error) {
-	all := q.snapshot.epochs
+	all := q.snapshot.Epochs
 	page, next := paginate(q, newestFirst(all[:min(q.number("to", uint64(len(all))), uint64(len(all)))]))
 	return EpochList{newEpochs(page), len(all), next}, nil
 }
@@ -233,13 +212,13 @@ func dissents(ch *audit.Challenge, v audit.Vote) bool {
 	return ch.Verdict() != audit.Undecided && v.Reason != ch.Verdict()
 }
 
-// evidence is a verified bundle, with the samples that its draw expands to.
-type evidence struct {
+// A drawnEpoch is a verified bundle, with the samples that its draw expands to.
+type drawnEpoch struct {
 	*audit.Bundle
 	samples []audit.Sample
 }
 
-func (q *query) evidence(epoch uint64) (*evidence, error) {
+func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	summary, err := q.snapshot.epoch(epoch)
 	if err != nil {
 		return nil, err
@@ -249,10 +228,10 @@ func (q *query) evidence(epoch uint64) (*evidence, error) {
 		return nil, err
 	}
 	samples, err := bundle.Draw.Samples(q.console.self.Accord(), &bundle.Published.Seal)
-	return &evidence{bundle, samples}, err
+	return &drawnEpoch{bundle, samples}, err
 }
 
-func (e *evidence) challenge(i int) Challenge {
+func (e *drawnEpoch) challenge(i int) Challenge {
 	ch, sample := &e.Challenges[i], e.samples[i]
 	head, record := &e.Published.Seal.Entry(sample.Lane).Head, &ch.Proof.Record
 	c := Challenge{
@@ -292,7 +271,7 @@ func (q *query) bundle() (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !q.snapshot.epochs[epoch-1].Closed() {
+	if !q.snapshot.Epochs[epoch-1].Closed() {
 		return nil, notFound("The evidence is complete once every challenge has a verdict.")
 	}
 	return file{"application/octet-stream", fmt.Sprintf("epoch-%d.bundle", epoch), audit.Marshal(e.Bundle)}, nil

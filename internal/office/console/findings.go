@@ -169,10 +169,11 @@ func (q *query) findings() (any, error) {
 type Report struct {
 	*Finding
 	Wording
-	Accord     audit.Hash  `json:"accord"`
-	Statements []Statement `json:"statements"`
-	Challenges []Challenge `json:"challenges"` // the first few that it concerns
-	More       int         `json:"more_challenges"`
+	Accord     audit.Hash     `json:"accord"`
+	Standing   audit.Standing `json:"overall"` // over the inspection's whole life
+	Statements []Statement    `json:"statements"`
+	Challenges []Challenge    `json:"challenges"` // the first few that it concerns
+	More       int            `json:"more_challenges"`
 }
 
 // reportChallenges keeps a printed report to a few pages. The bundle has the rest.
@@ -212,6 +213,7 @@ func (q *query) report() (any, error) {
 		return nil, err
 	}
 	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
+	r.Standing = q.console.assess(q.snapshot, time.Time{}, q.now)
 	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
 	if f.recorded != nil {
 		r.Statements = statements(f.recorded)

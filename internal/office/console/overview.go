@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -26,23 +25,22 @@ var periods = []Period{
 	{Name: "day", Label: "Last day", length: day},
 	{Name: "week", Label: "Last week", length: 7 * day},
 	{Name: "month", Label: "Last 30 days", length: 30 * day},
-	{Name: "all", Label: "All time", length: 200 * 365 * day},
+	{Name: "all", Label: "All time"},
 }
 
 // An Overview is the state of the inspection over one period.
 type Overview struct {
-	Accord    audit.Hash `json:"accord"`
-	Read      time.Time  `json:"read,omitzero"`
-	Period    Period     `json:"period"`
-	Standing  string     `json:"standing"` // "compliant", "not-compliant" or "unconfirmed"
-	Because   string     `json:"because"`
-	Attention []Item     `json:"attention"`
-	Totals    Totals     `json:"totals"`
-	Assurance Assurance  `json:"assurance"`
-	Epochs    []Epoch    `json:"latest_epochs"`
-	Links     []Link     `json:"links"`
-	Checkers  []Checker  `json:"checkers"`
-	Replicas  []Replica  `json:"replicas"`
+	Accord audit.Hash `json:"accord"`
+	Read   time.Time  `json:"read,omitzero"`
+	Period Period     `json:"period"`
+	audit.Standing
+	Attention []Item    `json:"attention"`
+	Totals    Totals    `json:"totals"`
+	Assurance Assurance `json:"assurance"`
+	Epochs    []Epoch   `json:"latest_epochs"`
+	Links     []Link    `json:"links"`
+	Checkers  []Checker `json:"checkers"`
+	Replicas  []Replica `json:"replicas"`
 }
 
 // An Item is something that needs attention.
@@ -51,8 +49,6 @@ type Item struct {
 	Text     string   `json:"text"`
 	Detail   string   `json:"detail,omitempty"`
 	Page     string   `json:"page,omitempty"`
-
-	doubt bool // while it lasts, the console does not call the operator compliant
 }
 
 // A Link is one tap's timeline.
@@ -80,109 +76,101 @@ type Checker struct {
 	Behind   bool   `json:"behind"`   // some of them are overdue
 }
 
-func (q *query) overview() (any, error) {
-	i := slices.IndexFunc(periods, func(p Period) bool { return p.Name == cmp.Or(q.FormValue("period"), "month") })
+// period returns the period that q asks for. Its start is zero if it is the inspection's whole life.
+func (q *query) period(otherwise string) (p Period, start time.Time, err error) {
+	i := slices.IndexFunc(periods, func(p Period) bool { return p.Name == cmp.Or(q.FormValue("period"), otherwise) })
 	if i < 0 {
-		return nil, badRequest("period must be hour, day, week, month or all.")
+		return p, start, badRequest("period must be hour, day, week, month or all.")
 	}
-	s, p := q.snapshot, periods[i]
-	start := q.now.Add(-p.length)
-	epochs := s.since(start)
+	if periods[i].length > 0 {
+		start = q.now.Add(-periods[i].length)
+	}
+	return periods[i], start, nil
+}
+
+// assess returns the standing, as of a snapshot, for the period from start until now.
+func (c *console) assess(s *snapshot, start, now time.Time) audit.Standing {
+	return s.Standing(c.self.Accord(), start, cmp.Or(c.refusalToDraw(), s.Doubt(now)))
+}
+
+// refusalToDraw returns a sentence that says why the office has stopped drawing, or "" if it has not.
+func (c *console) refusalToDraw() string {
+	if err := c.alarm(); err != nil {
+		return fmt.Sprintf("The office has stopped drawing challenges: %v.", err)
+	}
+	return ""
+}
+
+func (q *query) standing() (any, error) {
+	_, start, err := q.period("all")
+	if err != nil {
+		return nil, err
+	}
+	return q.console.assess(q.snapshot, start, q.now), nil
+}
+
+func (q *query) overview() (any, error) {
+	p, start, err := q.period("month")
+	if err != nil {
+		return nil, err
+	}
+	s := q.snapshot
+	epochs := audit.EpochsSince(s.Epochs, start)
 	findings := s.findings
 	if i := slices.IndexFunc(findings, func(f *Finding) bool { return !f.Time.After(start) }); i >= 0 {
 		findings = findings[:i]
 	}
 	p.From, p.To = start, q.now
-	if len(s.epochs) == 0 {
+	if len(s.Epochs) == 0 {
 		p.From = q.now.Add(-q.accord.Policy.Epoch.Duration)
-	} else if first := s.epochs[0].Time.Add(-s.epochs[0].Length); first.After(start) {
+	} else if first := s.Epochs[0].Time.Add(-s.Epochs[0].Length); first.After(start) {
 		p.From = first
 	}
 	o := &Overview{
-		Accord: q.accord.ID(), Read: s.read.UTC(), Period: p,
-		Totals: total(epochs...), Assurance: assurance(untilClosed(epochs)),
-		Epochs: newEpochs(newestFirst(s.epochs[max(len(s.epochs)-8, 0):])),
+		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: q.console.assess(s, start, q.now),
+		Totals: total(epochs...), Assurance: assurance(audit.Due(q.accord, epochs, s.Read)),
+		Epochs: newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
 		Links:  q.links(p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
 	o.Attention = append([]Item{}, slices.Concat(q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))...) // never null
 	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
-	o.Standing, o.Because = standing(o, findings)
 	return o, nil
 }
 
 func rank(s Severity) int { return slices.Index([]Severity{Violation, Warning, Notice}, s) }
 
-// standing never takes the absence of bad news for good news: a console that is
-// blind, a silent link or a stalled audit leaves the operator unconfirmed.
-func standing(o *Overview, findings []*Finding) (standing, because string) {
-	var faults []string
-	if n := o.Totals.Mismatch; n > 0 {
-		faults = append(faults, count(n, "challenge")+" did not match the declared model")
-	}
-	if n := o.Totals.RevealMissed; n > 0 {
-		faults = append(faults, count(n, "challenge")+" went unanswered")
-	}
-	concealed := map[string]bool{}
-	for _, f := range findings {
-		if f.Kind == "concealment" {
-			concealed[f.Subject] = true
-		}
-	}
-	if len(concealed) > 0 {
-		faults = append(faults, "traffic was concealed on "+count(len(concealed), "link"))
-	}
-	if len(faults) > 0 {
-		return "not-compliant", "In this period, " + strings.Join(faults, ", and ") + "."
-	}
-	if i := slices.IndexFunc(o.Attention, func(item Item) bool { return item.doubt }); i >= 0 {
-		return "unconfirmed", o.Attention[i].Text
-	}
-	if o.Assurance.Match == 0 {
-		return "unconfirmed", "No answer from this period has been checked yet."
-	}
-	return "compliant", "Independent checkers replayed " + count(o.Totals.Match, "challenge") +
-		", picked at random from all traffic. Every one matched the declared model, and no traffic was found going around a tap."
-}
-
 // faults lists what is wrong at this moment, whatever the period.
 func (q *query) faults(o *Overview) (items []Item) {
-	add := func(doubt bool, page, format string, args ...any) {
-		items = append(items, Item{Severity: Warning, Text: fmt.Sprintf(format, args...), Page: page, doubt: doubt})
+	add := func(page, format string, args ...any) {
+		items = append(items, Item{Severity: Warning, Text: fmt.Sprintf(format, args...), Page: page})
 	}
-	s, policy := q.snapshot, q.accord.Policy
-	if err := q.console.alarm(); err != nil {
-		add(true, "", "The office has stopped drawing challenges: %v.", err)
+	s := q.snapshot
+	if refusal := q.console.refusalToDraw(); refusal != "" {
+		add("", "%s", refusal)
 	}
-	if s.read.IsZero() {
-		add(true, "", "The office has not yet been able to read the ledger.")
+	if doubt := s.Doubt(q.now); doubt != "" {
+		add("/#replicas", "%s", doubt)
+	}
+	if s.Read.IsZero() {
 		return items
 	}
-	if q.stale() {
-		add(true, "/#replicas", "The office has not been able to read the ledger for %s. What is shown here may be out of date.", span(q.now.Sub(s.read)))
-	}
-	if n := len(s.epochs); n > 0 {
-		if age := s.read.Sub(s.epochs[n-1].Time); age > policy.Epoch.Duration+policy.Overdue.Duration {
-			add(true, "/epochs", "No epoch has been sealed for %s.", span(age))
-		}
-	}
-	if i := slices.IndexFunc(s.epochs[s.archived:], func(e *audit.Summary) bool { return !e.Closed() && q.overdue(e) }); i >= 0 {
-		e := s.epochs[s.archived+i]
-		add(true, fmt.Sprint("/epochs/", e.Epoch), "Epoch %d still lacks verdicts, %s after it ended.", e.Epoch, span(s.read.Sub(e.Time)))
+	if stalled := audit.Stalled(q.accord, s.Epochs, s.Read); stalled != "" {
+		add("/epochs", "%s", stalled)
 	}
 	if silent := names(o.Links, func(l Link) (string, bool) { return l.Tap, l.Silent }); len(silent) > 0 {
-		add(true, "/#links", "Nothing is being heard from %s. Any traffic there is not being recorded.", some(silent))
+		add("/#links", "Nothing is being heard from %s. Any traffic there is not being recorded.", some(silent))
 	}
 	if behind := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.Behind }); len(behind) > 0 {
-		add(false, "/#checkers", "Votes from %s are overdue.", some(behind))
+		add("/#checkers", "Votes from %s are overdue.", some(behind))
 	}
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
-		add(false, "/#replicas", "No answer from %s. Service needs %d of the %d replicas.", some(down), q.accord.Majority(), len(o.Replicas))
+		add("/#replicas", "No answer from %s. Service needs %d of the %d replicas.", some(down), q.accord.Majority(), len(o.Replicas))
 	}
 	return items
 }
 
 func (q *query) overdue(e *audit.Summary) bool {
-	return q.snapshot.read.Sub(e.Time) > q.accord.Policy.Deadline.Duration+q.accord.Policy.Overdue.Duration
+	return q.snapshot.Read.Sub(e.Time) > q.accord.Policy.Deadline.Duration+q.accord.Policy.Overdue.Duration
 }
 
 func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
@@ -228,7 +216,7 @@ func earlier(findings []*Finding) []Item {
 
 func (q *query) links(from time.Time) []Link {
 	links, index := []Link{}, map[string]int{}
-	for _, l := range q.snapshot.links {
+	for _, l := range q.snapshot.Links {
 		index[l.Tap] = len(links)
 		links = append(links, Link{Tap: l.Tap, Silent: l.Gap || l.Lane == 0, Gaps: []Gap{}})
 	}
@@ -238,19 +226,19 @@ func (q *query) links(from time.Time) []Link {
 			continue
 		}
 		gap := Gap{f.Kind, f.Time, f.Time.Add(f.recorded.Length), f.ID}
-		if l := q.snapshot.links[i]; l.Gap && l.Lane == f.recorded.Lane {
+		if l := q.snapshot.Links[i]; l.Gap && l.Lane == f.recorded.Lane {
 			gap.To = q.now
 		}
 		if !gap.To.Before(from) {
 			links[i].Gaps = append(links[i].Gaps, gap)
 		}
 	}
-	for i, l := range q.snapshot.links {
+	for i, l := range q.snapshot.Links {
 		// A silence has no finding until its lane is fenced, and a tap that never started has no lane.
 		if gaps := links[i].Gaps; links[i].Silent && !slices.ContainsFunc(gaps, func(g Gap) bool { return g.To.Equal(q.now) }) {
 			gap := Gap{Kind: "unexplained-gap", From: from, To: q.now}
 			if l.Lane > 0 {
-				gap.From = q.snapshot.read.Add(-l.Silence).UTC()
+				gap.From = q.snapshot.Read.Add(-l.Silence).UTC()
 			}
 			links[i].Gaps = append(gaps, gap)
 		}
@@ -275,7 +263,7 @@ func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
 				c.Absences += lacking
 			}
 		}
-		for _, e := range q.snapshot.epochs[q.snapshot.archived:] {
+		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {
 			if _, lacking := turnout(e); lacking > 0 && !e.Archived() {
 				c.Backlog += lacking
 				c.Behind = c.Behind || q.overdue(e)

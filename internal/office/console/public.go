@@ -13,7 +13,7 @@ import (
 
 // checkpoint returns an epoch's root, or the latest, as a signed note.
 func (q *query) checkpoint() (any, error) {
-	epoch := uint64(len(q.snapshot.epochs))
+	epoch := uint64(len(q.snapshot.Epochs))
 	if q.PathValue("epoch") != "" {
 		epoch = q.pathNumber("epoch")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -11,80 +12,55 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 const (
 	refresh     = time.Second
-	staleAfter  = 15 * time.Second // without a reading, the console stops vouching for anything
+	slowRefresh = 5 * time.Second
 	keptBundles = 4
 )
 
-// A snapshot is one reading of the ledger, with every signature checked. It never changes.
+// A snapshot is one reading of the ledger, with its findings put into words. It never changes.
 type snapshot struct {
-	read     time.Time        // zero before the first reading
-	epochs   []*audit.Summary // epoch n is at n-1
-	archived int              // how many of the first epochs can no longer change
-	recorded []*audit.Finding // in the ledger's order
-	cursor   uint64           // after the last of them
-	links    []ledger.Link
-
+	*evidence.Reading
 	findings []*Finding // those recorded and those that verdicts amount to, newest first
+}
+
+func newSnapshot(r *evidence.Reading) *snapshot {
+	return &snapshot{r, listFindings(r.Epochs, r.Findings)}
 }
 
 // watch keeps the snapshot current. Pages are made from it alone, so no reader can load the replicas
 // except by opening an epoch, and a year of epochs is fetched once.
 func (c *console) watch(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; node.Sleep(ctx, refresh) {
-		next, err := c.snapshot.Load().next(ctx, c.ledger)
+	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v1"))
+	for failing := false; ctx.Err() == nil; {
+		started := time.Now()
+		next, err := reader.Next(ctx, c.snapshot.Load().Reading)
 		if err == nil {
-			c.snapshot.Store(next)
-		} else if !failing && ctx.Err() == nil {
+			c.snapshot.Store(newSnapshot(next))
+			err = next.Trouble
+		}
+		if err != nil && !failing && ctx.Err() == nil {
 			c.self.Log.Warn("the console cannot read the ledger", "error", err)
 		}
 		failing = err != nil
-	}
-}
-
-func (s *snapshot) next(ctx context.Context, l *ledger.Client) (*snapshot, error) {
-	recorded, cursor, err := l.Findings(ctx, s.cursor)
-	if err != nil {
-		return nil, err
-	}
-	summaries, err := l.Epochs(ctx, uint64(s.archived)+1, 0)
-	if err != nil {
-		return nil, err
-	}
-	links, err := l.Links(ctx)
-	if err != nil {
-		return nil, err
-	}
-	next := s.with(summaries, recorded)
-	next.read, next.cursor, next.links = time.Now(), cursor, links
-	return next, nil
-}
-
-// with returns s with the summaries that follow its archived ones, and with further findings.
-func (s *snapshot) with(summaries []audit.Summary, recorded []audit.Finding) *snapshot {
-	next := &snapshot{epochs: slices.Clip(s.epochs[:s.archived]), archived: s.archived, recorded: slices.Clip(s.recorded)}
-	for _, summary := range summaries {
-		if summary.Archived() && next.archived == len(next.epochs) {
-			next.archived++
+		// While votes arrive, each reading verifies their epoch's bundle again. A large one is read less often.
+		pause := refresh
+		if !failing {
+			pause = min(max(refresh, 3*time.Since(started)), slowRefresh)
 		}
-		next.epochs = append(next.epochs, &summary)
+		node.Sleep(ctx, pause)
 	}
-	for _, f := range recorded {
-		next.recorded = append(next.recorded, &f)
-	}
-	next.findings = listFindings(next.epochs, next.recorded)
-	return next
 }
 
 // failed counts the verdicts that are not matches. Before the first reading it is not a number, or each restart would look like a rise.
 func (s *snapshot) failed() (n float64) {
-	if s.read.IsZero() {
+	if s.Read.IsZero() {
 		return math.NaN()
 	}
-	for _, e := range s.epochs {
+	for _, e := range s.Epochs {
 		v := e.Verdicts()
 		n += float64(v.Mismatch + v.Missed)
 	}
@@ -92,18 +68,10 @@ func (s *snapshot) failed() (n float64) {
 }
 
 func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {
-	if n < 1 || n > uint64(len(s.epochs)) {
+	if n < 1 || n > uint64(len(s.Epochs)) {
 		return nil, notFound("That epoch has not been published.")
 	}
-	return s.epochs[n-1], nil
-}
-
-// since returns the epochs from the first that ended after t. Their times need not rise, as replicas' clocks differ.
-func (s *snapshot) since(t time.Time) []*audit.Summary {
-	if i := slices.IndexFunc(s.epochs, func(e *audit.Summary) bool { return e.Time.After(t) }); i >= 0 {
-		return s.epochs[i:]
-	}
-	return nil
+	return s.Epochs[n-1], nil
 }
 
 // A Replica is what one replica says when it is asked directly.

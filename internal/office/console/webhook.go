@@ -14,29 +14,36 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
-// A webhook posts each finding at least once, oldest first. It lists those that were taken in
-// a file, one to a line. Losing any of that file only repeats posts, so it is never synced.
+// A webhook posts each finding at least once, oldest first, and each change of standing. It lists
+// the posts that were taken in a file, one to a line. Losing any of that file only repeats posts, so it is never synced.
 type webhook struct {
 	*console
 	path      string
 	delivered map[string]bool
 	waiting   atomic.Int64
+	announced string // the line of the last standing that was taken
+	started   time.Time
 }
 
 func newWebhook(c *console) (*webhook, error) {
 	if u, err := url.Parse(c.Webhook); err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("the webhook must be an http or https URL")
 	}
-	h := &webhook{console: c, path: filepath.Join(c.self.Dir, "delivered.v1"), delivered: map[string]bool{}}
+	h := &webhook{console: c, path: filepath.Join(c.self.Dir, "delivered.v1"), delivered: map[string]bool{}, started: time.Now()}
 	data, err := os.ReadFile(h.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	for line := range strings.Lines(string(data)) {
 		h.delivered[line] = true // with its newline, so that a torn line matches nothing
+		if strings.HasPrefix(line, standingPrefix) {
+			h.announced = line
+		}
 	}
 	c.self.Gauge("console_webhook_waiting", "Findings that the webhook has not taken yet.", func() float64 { return float64(h.waiting.Load()) })
 	return h, os.MkdirAll(c.self.Dir, 0o700)
@@ -44,7 +51,7 @@ func newWebhook(c *console) (*webhook, error) {
 
 func (h *webhook) run(ctx context.Context) {
 	for pause := refresh; ctx.Err() == nil; node.Sleep(ctx, pause) {
-		if err := h.deliver(ctx); err == nil {
+		if err := errors.Join(h.deliver(ctx), h.announce(ctx)); err == nil {
 			pause = refresh
 		} else if ctx.Err() == nil {
 			h.self.Log.Warn("the webhook failed; it will be called again", "error", err)
@@ -58,7 +65,7 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 	waiting := slices.DeleteFunc(slices.Clone(h.snapshot.Load().findings), func(f *Finding) bool { return h.delivered[f.ID+"\n"] })
 	h.waiting.Store(int64(len(waiting)))
 	for _, f := range slices.Backward(waiting) {
-		status, err := h.post(ctx, f)
+		status, err := h.postFinding(ctx, f)
 		if err != nil {
 			return err
 		}
@@ -74,13 +81,56 @@ func (h *webhook) deliver(ctx context.Context) (failure error) {
 	return failure
 }
 
-func (h *webhook) post(ctx context.Context, f *Finding) (status int, err error) {
-	page := strings.TrimSuffix(h.self.Node().Public, "/") + "/findings/" + f.ID
-	body, err := json.Marshal(struct {
+const standingPrefix = "standing/"
+
+// announce posts the standing over the inspection's whole life, if any claim's state differs from the last one posted.
+func (h *webhook) announce(ctx context.Context) error {
+	s, now := h.snapshot.Load(), time.Now()
+	if s.Complete.IsZero() && now.Sub(h.started) < evidence.StaleAfter {
+		return nil // an office that has only just started is not news
+	}
+	standing := h.assess(s, time.Time{}, now)
+	line := standingPrefix + string(standing.Overall)
+	for _, claim := range standing.Claims.All() {
+		line += "/" + string(claim.State)
+	}
+	line += "\n"
+	if line == h.announced {
+		return nil
+	}
+	page := h.url("/?period=all")
+	status, err := h.post(ctx, struct {
+		ID   string `json:"id"`
+		Kind string `json:"kind"`
+		audit.Standing
+		URL  string `json:"url"`
+		Text string `json:"text"`
+	}{fmt.Sprint(standingPrefix, now.UnixMilli()), "standing", standing, page, fmt.Sprintf("%s. %s %s", labels[string(standing.Overall)].Text, standing.Because, page)})
+	if err != nil {
+		return err
+	}
+	if status/100 != 2 {
+		return fmt.Errorf("status %d for the standing", status)
+	}
+	h.announced = line
+	return h.remember(line)
+}
+
+func (h *webhook) url(path string) string {
+	return strings.TrimSuffix(h.self.Node().Public, "/") + path
+}
+
+func (h *webhook) postFinding(ctx context.Context, f *Finding) (status int, err error) {
+	page := h.url("/findings/" + f.ID)
+	return h.post(ctx, struct {
 		*Finding
 		URL  string `json:"url"`
 		Text string `json:"text"`
 	}{f, page, fmt.Sprintf("%s: %s. %s %s", labels[string(f.Severity)].Text, f.Title, f.Detail, page)})
+}
+
+func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
+	body, err := json.Marshal(value)
 	if err != nil {
 		return 0, err
 	}

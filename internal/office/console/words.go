@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // helpers are what pages may call.
@@ -19,6 +21,7 @@ var helpers = template.FuncMap{
 	"date":     date,
 	"seconds":  func(s float64) string { return span(time.Duration(s * float64(time.Second))) },
 	"label":    func(code any) label { return labels[fmt.Sprint(code)] },
+	"state":    stateLabel,
 	"reason":   func(code string) string { return reasons[code] },
 	"list":     func(items ...string) []string { return items },
 	"periods":  func() []Period { return periods },
@@ -31,9 +34,12 @@ var helpers = template.FuncMap{
 type label struct{ Text, Tone string }
 
 var labels = map[string]label{
-	"compliant":       {"The operator is in compliance", "good"},
+	"compliant":       {"The operator is in compliance, as far as was checked", "good"},
 	"not-compliant":   {"The operator is not in compliance", "bad"},
 	"unconfirmed":     {"Compliance cannot be confirmed", "warn"},
+	"holds":           {"Holds", "good"},
+	"violated":        {"Violated", "bad"},
+	"not-checked":     {"Not checked", "unknown"},
 	"violation":       {"Violation", "bad"},
 	"warning":         {"Warning", "warn"},
 	"notice":          {"Notice", "info"},
@@ -47,6 +53,14 @@ var labels = map[string]label{
 	"dissent":         {"Dissent", "warn"},
 	"overdue":         {"Overdue", "warn"},
 	"budget":          {"Over budget", "warn"},
+}
+
+// stateLabel is the label of a claim's state. An unconfirmed standing has the same code, and a longer label.
+func stateLabel(state audit.ClaimState) label {
+	if state == audit.Unconfirmed {
+		return label{"Unconfirmed", "warn"}
+	}
+	return labels[string(state)]
 }
 
 var reasons = map[string]string{

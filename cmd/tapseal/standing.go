@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+type standingCmd struct {
+	askFlags
+	Last time.Duration `placeholder:"DURATION" help:"Only this long before now, such as 24h (default: the inspection's whole life)."`
+	outputFlags
+}
+
+// Run succeeds whenever it can state the standing, whatever that is.
+func (c standingCmd) Run(ctx context.Context) error {
+	if c.Last < 0 {
+		return errors.New("--last must not be negative")
+	}
+	a, reading, err := c.read(ctx)
+	if err != nil {
+		return err
+	}
+	var from time.Time
+	if c.Last > 0 {
+		from = reading.Read.Add(-c.Last)
+	}
+	s := reading.Standing(a, from, reading.Doubt(time.Now()))
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(s)
+	}
+	fmt.Printf("%s. %s\n", capitals(s.Overall), s.Because)
+	figures := claimFigures(s.Claims)
+	for _, claim := range s.Claims.All() {
+		fmt.Printf("\n%-9s %s: %s\n%-9s %s\n", claim.Name, capitals(claim.State), figures[claim.Name], "", claim.Because)
+	}
+	return nil
+}
+
+// capitals turns a code such as "not-checked" into "NOT CHECKED".
+func capitals[Code ~string](code Code) string {
+	return strings.ToUpper(strings.ReplaceAll(string(code), "-", " "))
+}
+
+// claimFigures puts each claim's figure into words, under the claim's name.
+func claimFigures(c audit.Claims) map[string]string {
+	figures := map[string]string{
+		"answers":  answersFigure(c.Answers),
+		"coverage": fmt.Sprintf("%.1f s unrecorded on the worst link", c.Coverage.UnrecordedSeconds),
+		"compute":  "not accounted for",
+		"channels": "not limited",
+	}
+	if c.Compute.State != audit.NotChecked {
+		figures["compute"] = "at most " + percentAtMost(c.Compute.Unexplained) + " of capacity is unexplained"
+	}
+	if c.Channels.Bits != nil {
+		figures["channels"] = fmt.Sprintf("at most %d bits could have been signalled", *c.Channels.Bits)
+	}
+	return figures
+}
+
+func answersFigure(c audit.AnswersClaim) string {
+	if c.Requests == 0 && c.Bytes == 0 {
+		return "no bound yet"
+	}
+	return fmt.Sprintf("at most %d of %d requests and %d of %d bytes could be bad, which is at most %s, with %s confidence, up to epoch %d",
+		c.BadRequests, c.Requests, c.BadBytes, c.Bytes, percentAtMost(c.BadShare), percent(audit.StandingConfidence), c.Through)
+}
+
+// percentAtMost rounds an upper bound up, to three significant digits.
+func percentAtMost(share float64) string {
+	if share <= 0 {
+		return percent(0)
+	}
+	scale := math.Pow10(2 - int(math.Floor(math.Log10(share))))
+	return percent(math.Ceil(share*scale-1e-9) / scale)
+}

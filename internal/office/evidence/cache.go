@@ -1,0 +1,83 @@
+package evidence
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// A cache keeps the counts of archived epochs, so that a bundle is verified once and not at every start.
+//
+// Its file has one line for each epoch: a MAC and a summary, in base64. The MAC is under the reader's
+// own key, so nobody else can plant a count. A line that is torn or forged is skipped, and only costs
+// verifying that epoch again. The file is therefore never synced, and several processes may append to it.
+type cache struct {
+	self *node.Self
+	path string
+
+	mu     sync.Mutex
+	epochs map[uint64]*audit.Summary
+}
+
+func newCache(self *node.Self, path string) *cache {
+	c := &cache{self: self, path: path, epochs: map[uint64]*audit.Summary{}}
+	data, _ := os.ReadFile(path)
+	for _, line := range bytes.Fields(data) {
+		record, err := base64.StdEncoding.AppendDecode(nil, line)
+		if err != nil || len(record) < sha256.Size {
+			continue
+		}
+		mac, encoded, s := record[:sha256.Size], record[sha256.Size:], new(audit.Summary)
+		if hmac.Equal(mac, c.mac(encoded)) && audit.Unmarshal(encoded, s) == nil {
+			c.epochs[s.Epoch] = s
+		}
+	}
+	return c
+}
+
+func (c *cache) mac(encoded []byte) []byte {
+	h := hmac.New(sha256.New, c.self.Key.Seed())
+	h.Write(c.self.Accord().Domain("verified-epoch"))
+	h.Write(encoded)
+	return h.Sum(nil)
+}
+
+// get returns the count of the epoch that has the given root, or nil.
+func (c *cache) get(epoch uint64, root audit.Hash) *audit.Summary {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s := c.epochs[epoch]; s != nil && s.Root == root {
+		return s
+	}
+	return nil
+}
+
+func (c *cache) put(s *audit.Summary) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.epochs[s.Epoch] = s
+	if err := c.write(audit.Marshal(s)); err != nil {
+		c.self.Log.Warn("cannot cache a verified epoch; it will be verified again at the next start", "error", err)
+	}
+}
+
+func (c *cache) write(encoded []byte) error {
+	if err := os.MkdirAll(filepath.Dir(c.path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.OpenFile(c.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// The newline comes first, so that a torn line before this one cannot spoil it.
+	_, err = f.Write(base64.StdEncoding.AppendEncode([]byte{'\n'}, append(c.mac(encoded), encoded...)))
+	return err
+}

@@ -1,0 +1,164 @@
+// Package evidence reads the ledger for the console and the command line, without taking any
+// single replica's word for a verdict.
+//
+// A replica's summary of an epoch is only a hint that there is something new to fetch. The counts
+// come from the epoch's bundle, in which the reader verifies every proof and vote. Listings are
+// asked of a majority of replicas and merged, so one replica cannot hide an epoch, a vote or a
+// finding by leaving it out. Archived epochs never change, so each is verified once and cached.
+package evidence
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// StaleAfter is how long a complete reading supports a claim.
+const StaleAfter = 15 * time.Second
+
+// A Reading is the ledger as a reader has verified it. It never changes. The zero value is a ledger not yet read.
+type Reading struct {
+	Read     time.Time // when it was made
+	Complete time.Time // when a reading last had no Trouble
+	Trouble  error     // why this one may lack something that the ledger holds
+
+	Epochs   []*audit.Summary // epoch n is at n-1, counted from its votes
+	Archived int              // how many of the first epochs can no longer change
+	Findings []*audit.Finding // in the ledger's order
+	Links    []ledger.Link
+
+	cursors map[string]uint64 // after the last finding that each replica gave
+}
+
+// A Reader makes readings. It is not safe for concurrent use.
+type Reader struct {
+	self     *node.Self
+	ledger   *ledger.Client
+	replicas []string // those that it asks
+	cache    *cache
+}
+
+// NewReader returns a reader that asks as self, and caches what it has verified in the given file.
+// It works without the cache, only more slowly, if the file cannot be read or written.
+func NewReader(self *node.Self, cacheFile string) *Reader {
+	return &Reader{self, ledger.New(self), self.Accord().Names(audit.Replica), newCache(self, cacheFile)}
+}
+
+// Pinned returns a reader that lists epochs and fetches their evidence from the named replica alone.
+func (r *Reader) Pinned(replica string) *Reader {
+	return &Reader{r.self, r.ledger.Pinned(replica), []string{replica}, r.cache}
+}
+
+// Epochs returns the published epochs from the given one on, with verdicts counted from verified votes.
+func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, error) {
+	from = max(from, 1)
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		l.epochs, err = r.ledger.Pinned(l.replica).Epochs(ctx, from, 0)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	epochs, trouble, err := r.recount(ctx, listings, nil)
+	if err != nil {
+		return nil, err
+	}
+	return epochs, trouble
+}
+
+// Next reads what has changed since the last reading.
+func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
+	started := time.Now()
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
+		replica := r.ledger.Pinned(l.replica)
+		l.findings, l.cursor, err = replica.Findings(ctx, last.cursors[l.replica])
+		if err != nil {
+			return err
+		}
+		l.epochs, err = replica.Epochs(ctx, uint64(last.Archived)+1, 0)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived}
+	next.mergeFindings(last, listings)
+	next.Links, err = r.ledger.Links(ctx)
+	if err != nil {
+		return nil, err
+	}
+
+	recent, trouble, err := r.recount(ctx, listings, last.Epochs[last.Archived:])
+	if err != nil {
+		return nil, err
+	}
+	next.Epochs = append(slices.Clip(last.Epochs[:last.Archived]), recent...)
+	for i := max(last.Archived, 1); i < len(next.Epochs); i++ {
+		if e := next.Epochs[i]; verified(e) && e.Previous != next.Epochs[i-1].Root {
+			return nil, fmt.Errorf("epoch %d does not name the root of epoch %d", i+1, i)
+		}
+	}
+	for next.Archived < len(next.Epochs) && next.Epochs[next.Archived].Archived() {
+		next.Archived++
+	}
+
+	switch {
+	case trouble != nil:
+		next.Trouble = trouble
+	case len(listings) < r.quorum():
+		next.Trouble = fmt.Errorf("only %d of the %d replicas answered", len(listings), len(r.replicas))
+	default:
+		next.Complete = time.Now()
+	}
+	return next, nil
+}
+
+// mergeFindings gives r the findings of the last reading, and each further one that any replica listed.
+func (r *Reading) mergeFindings(last *Reading, listings []*listing) {
+	r.Findings, r.cursors = slices.Clip(last.Findings), map[string]uint64{}
+	maps.Copy(r.cursors, last.cursors)
+	var known map[string]bool // made only when there is news, since most readings have none
+	for _, l := range listings {
+		r.cursors[l.replica] = l.cursor
+		if known == nil && len(l.findings) > 0 {
+			known = map[string]bool{}
+			for _, f := range r.Findings {
+				known[f.Key()] = true
+			}
+		}
+		for _, f := range l.findings {
+			if !known[f.Key()] {
+				known[f.Key()] = true
+				r.Findings = append(r.Findings, &f)
+			}
+		}
+	}
+}
+
+// Doubt returns a sentence that says why the reading cannot support a claim at the given time, or "" if it can.
+func (r *Reading) Doubt(now time.Time) string {
+	switch {
+	case r.Read.IsZero():
+		return "The office has not yet been able to read the ledger."
+	case now.Sub(r.Complete) <= StaleAfter:
+		return ""
+	case r.Trouble != nil && now.Sub(r.Read) <= time.Minute:
+		return fmt.Sprintf("The office cannot verify all of the ledger: %v.", r.Trouble)
+	}
+	return fmt.Sprintf("The office has not been able to read the ledger since %s UTC. What is shown here may be out of date.", r.Read.UTC().Format("2 Jan 2006, 15:04:05"))
+}
+
+// Standing assesses the period that starts at from, which is zero for the inspection's whole life.
+// A doubt that is not empty keeps every claim from holding.
+func (r *Reading) Standing(a *audit.Accord, from time.Time, doubt string) audit.Standing {
+	return audit.Assess(a, audit.Evidence{
+		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,
+		Coverage: r.coverage(a, from), Probes: r.probes(a),
+	})
+}

@@ -1,0 +1,77 @@
+package evidence
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+const (
+	retryPause  = 100 * time.Millisecond
+	retryFor    = 10 * time.Second // how long a replica that fails is asked again
+	quorumGrace = 3 * time.Second  // how long after the first answer the rest of a majority is awaited, at least
+)
+
+// A listing is one replica's account of the ledger. Its signatures have been checked, but it may be incomplete or miscounted.
+type listing struct {
+	replica  string
+	epochs   []audit.Summary
+	findings []audit.Finding
+	cursor   uint64
+}
+
+func (r *Reader) quorum() int { return len(r.replicas)/2 + 1 }
+
+// survey calls list for every replica at once, and returns as soon as a majority has answered. Reads
+// are linearizable, so one honest replica among them is enough for the listings to hold everything.
+// If a majority does not answer in time, it returns those that did. It fails only if none did.
+func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing) error) ([]*listing, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		*listing
+		err error
+	}
+	started, answers := time.Now(), make(chan answer, len(r.replicas))
+	for _, replica := range r.replicas {
+		go func() {
+			for {
+				l := &listing{replica: replica}
+				err := list(ctx, l)
+				again := errors.Is(err, ledger.ErrUnavailable) && len(r.replicas) > 1 && time.Since(started) < retryFor
+				if !again || !node.Sleep(ctx, retryPause) {
+					answers <- answer{l, err}
+					return
+				}
+			}
+		}()
+	}
+	var (
+		listings []*listing
+		errs     []error
+		giveUp   <-chan time.Time
+	)
+	for len(listings) < r.quorum() && len(listings)+len(errs) < len(r.replicas) {
+		select {
+		case a := <-answers:
+			if a.err != nil {
+				errs = append(errs, a.err)
+				continue
+			}
+			listings = append(listings, a.listing)
+			if giveUp == nil {
+				giveUp = time.After(max(quorumGrace, time.Since(started)))
+			}
+		case <-giveUp:
+			return listings, nil
+		}
+	}
+	if len(listings) == 0 {
+		return nil, errors.Join(errs...)
+	}
+	return listings, nil
+}
