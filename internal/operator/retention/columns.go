@@ -28,6 +28,10 @@ const (
 	fromRequest
 	fromBulk
 	fromEarlier
+
+	// fromCopied is a combination that has no other meaning: fromEarlier, with a shortcut.
+	fromCopied = fromEarlier | fromBulk
+	fromMask   = fromRequest | fromBulk | fromEarlier
 )
 
 // origin goes with an exchange's first piece in each segment, and says where the
@@ -39,6 +43,8 @@ type origin struct {
 	// Transcript goes with Kind Frames: the exchange's hashes before this piece.
 	// With it, a frame's leaves need no earlier frames than its segment's.
 	Transcript []byte
+	// Copy goes with Kind Frames too, if the answer is long enough to have a copy.
+	Copy shortcut
 }
 
 var originFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
@@ -67,14 +73,21 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 		hashes = append(hashes, p.State[:]...)
 	}
 	if from != nil {
-		if flags |= originFlags[from.Kind]; from.Kind == shard.Frames {
+		flags |= originFlags[from.Kind]
+		if from.Kind == shard.Frames {
 			hashes = shard.AppendField(hashes, from.Transcript)
+		}
+		if from.Copy != (shortcut{}) {
+			flags |= fromCopied
 		}
 	}
 	heads := binary.AppendUvarint(e.columns[headsColumn], zigzag(p.Exchange-e.exchange))
 	heads = binary.AppendUvarint(append(heads, flags), uint64(p.Steps.Len()))
 	if from != nil {
 		heads = binary.AppendUvarint(heads, from.Block)
+	}
+	if flags&fromMask == fromCopied {
+		heads = binary.AppendUvarint(binary.AppendUvarint(heads, from.Copy.Block), from.Copy.Through)
 	}
 	lengths := e.columns[lengthsColumn]
 	for i := range p.Steps.Len() {
@@ -156,13 +169,19 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 			copy(p.State[:], hashes.Take(32))
 		}
 		var at *origin
-		for kind, flag := range originFlags {
-			if flags&flag != 0 {
-				from, at = origin{Kind: shard.Kind(kind), Block: heads.Number()}, &from
+		switch flags & fromMask {
+		case 0:
+		case fromRequest:
+			from, at = origin{Kind: shard.Requests, Block: heads.Number()}, &from
+		case fromBulk:
+			from, at = origin{Kind: shard.Bulk, Block: heads.Number()}, &from
+		case fromEarlier, fromCopied:
+			from, at = origin{Kind: shard.Frames, Block: heads.Number(), Transcript: hashes.Field()}, &from
+			if flags&fromMask == fromCopied {
+				from.Copy = shortcut{Block: heads.Number(), Through: heads.Number()}
 			}
-		}
-		if flags&fromEarlier != 0 {
-			from.Transcript = hashes.Field()
+		default:
+			return errMalformed
 		}
 		if want {
 			visit(&p, at)

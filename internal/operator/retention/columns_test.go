@@ -38,6 +38,9 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 	}
 	if kind := random.IntN(int(shard.Bulk)+2) - 1; kind >= 0 {
 		if from = (&origin{Kind: shard.Kind(kind), Block: number()}); from.Kind == shard.Frames {
+			if random.IntN(2) == 0 {
+				from.Copy = shortcut{Block: number(), Through: number()}
+			}
 			from.Transcript = text(300)
 		}
 	}

@@ -25,11 +25,27 @@ type Opener struct {
 	// Patience, if set, is how long the vaults have to give one segment. There is no limit on a whole
 	// opening: starting over would lose the work done, and on a starved machine none would ever finish.
 	Patience time.Duration
+	// Cost is what the last opening fetched from the vaults. It leaves out what was remembered.
+	Cost Cost
 
 	recent []*decoded // the most recently used last
 }
 
-// An Opener keeps so many segments, or more if they are small: a slow stream crosses dozens of small ones.
+// A Cost is what an opening fetched.
+type Cost struct {
+	Segments, Bytes [shard.Copies + 1]int // for each kind of track; the bytes are compressed
+	Failed          int                   // segments that were asked for in vain
+}
+
+// TotalBytes returns the bytes of all kinds together.
+func (c Cost) TotalBytes() (total int) {
+	for _, n := range c.Bytes {
+		total += n
+	}
+	return total
+}
+
+// An Opener keeps so many segments, or more if they are small: on a quiet link the samples of one epoch fall in dozens of small ones.
 const (
 	remembered      = 16
 	rememberedSmall = 256
@@ -46,10 +62,12 @@ type decoded struct {
 }
 
 // Open returns the opening of a sample, given the record that holds it. It reads
-// the segments that the exchange touched, so its cost does not depend on how much
-// else is retained. What it returns has been checked against the record.
+// a few segments of frames and, if the answer was long, the answer's own copy. So its cost depends
+// neither on how much else is retained nor on how long the stream lasted.
+// What it returns has been checked against the record.
 // After a failure it reads everything afresh, unless it was only cancelled.
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
+	op.Cost = Cost{}
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	o, err := r.open(sample, record)
 	if err != nil && ctx.Err() == nil {
@@ -59,7 +77,7 @@ func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample
 }
 
 func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening, error) {
-	frames, err := r.frames(record.Frame)
+	frames, err := r.frames(shard.Frames, record.Frame)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +93,7 @@ func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening,
 		}
 		number = numbers[i]
 	}
-	if err := r.follow(o, number, frames, record.Frame); err != nil {
+	if err := r.follow(o, number, record.Frame); err != nil {
 		return nil, err
 	}
 	if !o.Opens(r.self.Accord(), sample, record) {
@@ -112,16 +130,22 @@ func (r *reader) read(track shard.Track, block uint64) (plain []byte, start uint
 	}
 	stripes := Search{Track: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
 	if !stripes.readable(block) {
+		r.Cost.Failed++
 		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
 	}
 	name := stripes[block][0].Segment
 	coder := shard.NewCoder(r.self.Secrets.Retention[:], name)
 	var compressed []byte
 	for b := name.Start; b <= block; b++ {
+		if track.Kind == shard.Copies && b > name.Start {
+			compressed = append(compressed, lastBlock...) // each block of a copy is a stream of its own
+		}
 		if compressed, err = coder.Join(compressed, stripes[b]); err != nil {
 			return nil, 0, err
 		}
 	}
+	r.Cost.Segments[track.Kind]++
+	r.Cost.Bytes[track.Kind] += len(compressed)
 	plain, err = decompress(compressed)
 	return plain, name.Start, err
 }
@@ -154,7 +178,7 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
 		return nil, err
 	}
 	s := &decoded{track: track, first: start, last: block, size: len(plain)}
-	if kind == shard.Frames {
+	if kind == shard.Frames || kind == shard.Copies {
 		if s.frames, err = splitFrames(plain); err != nil || uint64(len(s.frames)) != block-start+1 {
 			return nil, errMalformed
 		}
@@ -177,9 +201,9 @@ func (op *Opener) remember(s *decoded) {
 	}
 }
 
-// frames returns a frame, after the earlier ones of its segment.
-func (r *reader) frames(last uint64) ([]columns, error) {
-	s, err := r.segment(shard.Frames, last)
+// frames returns a frame, after the earlier ones of its segment. The blocks of a copy are read as frames too.
+func (r *reader) frames(kind shard.Kind, last uint64) ([]columns, error) {
+	s, err := r.segment(kind, last)
 	if err != nil {
 		return nil, err
 	}
@@ -228,31 +252,62 @@ func (p *part) add(piece *link.Piece, from *origin) {
 	p.pieces.Extend(piece)
 }
 
-// follow fills in an exchange's answer and request, going back from the frames that end with last.
-func (r *reader) follow(o *link.Opening, number uint64, frames []columns, last uint64) error {
+// part returns an exchange's pieces in the segment that holds a block of frames or of a copy, through that block.
+func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error) {
+	frames, err := r.frames(kind, last)
+	if err != nil {
+		return nil, err
+	}
+	p := new(part)
+	for i := range frames {
+		if err := frames[i].each(func(n uint64) bool { return n == number }, p.add); err != nil {
+			return nil, err
+		}
+	}
+	if !p.found {
+		return nil, errNotRecorded
+	}
+	p.from.Transcript = nil // it would keep the segment in memory
+	return p, nil
+}
+
+// parts returns an exchange's answer up to a frame, with the latest part first. It goes back one
+// segment of frames at a time, and takes the answer's copy instead wherever that reaches.
+func (r *reader) parts(number, frame uint64) ([]*part, error) {
 	var parts []*part
+	var next shortcut // the latest that has been seen and not yet taken
 	for {
-		p := new(part)
-		for i := range frames {
-			if err := frames[i].each(func(n uint64) bool { return n == number }, p.add); err != nil {
-				return err
-			}
-		}
-		if !p.found {
-			return errNotRecorded
-		}
-		p.from.Transcript = nil // it would keep the segment in memory
-		if parts = append(parts, p); p.from.Kind != shard.Frames {
-			break
-		}
-		if p.from.Block >= last {
-			return errMalformed
-		}
+		var p *part
 		var err error
-		last = p.from.Block
-		if frames, err = r.frames(last); err != nil {
-			return err
+		if next.Through == frame && next != (shortcut{}) {
+			p, err = r.part(number, shard.Copies, next.Block)
+			next = shortcut{}
 		}
+		if p == nil { // if the copy could not be read, the frames have the same pieces
+			p, err = r.part(number, shard.Frames, frame)
+		}
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, p)
+		if p.from.Kind != shard.Frames {
+			return parts, nil
+		}
+		if p.from.Block >= frame {
+			return nil, errMalformed
+		}
+		frame = p.from.Block
+		if next == (shortcut{}) {
+			next = p.from.Copy
+		}
+	}
+}
+
+// follow fills in an exchange's request, and its answer up to a frame.
+func (r *reader) follow(o *link.Opening, number, frame uint64) error {
+	parts, err := r.parts(number, frame)
+	if err != nil {
+		return err
 	}
 	o.Answer.Exchange = number
 	for _, p := range slices.Backward(parts) {

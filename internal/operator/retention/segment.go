@@ -93,8 +93,13 @@ func (l *limits) next(bound uint64) uint64 {
 
 // begin starts a segment that will hold only exchanges numbered below limit.
 func (c *Client) begin(name shard.Segment, limit uint64) *segment {
+	return c.beginAt(c.place(), name, limit)
+}
+
+// beginAt is begin for a segment whose place has been chosen already.
+func (c *Client) beginAt(p place, name shard.Segment, limit uint64) *segment {
 	s := &segment{
-		extent: extent{place: c.place(), began: time.Now(), limit: limit},
+		extent: extent{place: p, began: time.Now(), limit: limit},
 		client: c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
 	if c.busy.Load() || name.Track.Kind == shard.Bulk {
@@ -115,6 +120,16 @@ func (s *segment) write(b []byte) {
 func (s *segment) field(b []byte) {
 	s.write(binary.AppendUvarint(s.length[:0], uint64(len(b))))
 	s.write(b)
+}
+
+// frame writes a frame's columns.
+func (s *segment) frame(f *columns) {
+	for i, column := range f {
+		if len(column) >= ownTables && i > 0 {
+			s.divide()
+		}
+		s.field(column)
+	}
 }
 
 // divide gives what follows its own entropy tables.

@@ -54,7 +54,12 @@ type Writer struct {
 	open        map[uint64]*exchange
 	encoder     frameEncoder
 	saved       []byte
-	unhashed    []*exchange // that the frame being written leaves open, in its order
+	unhashed    []*exchange  // that the frame being written leaves open, in its order
+	dueCopies   []*copyBlock // that the frame being written has started
+	copyStart   uint64       // of the next segment of copies
+	copyLimit   uint64       // above every exchange number that has a copy
+
+	copyingMu sync.Mutex // held by the goroutine that is writing copies
 }
 
 // exchange is what a writer remembers of an open exchange.
@@ -62,6 +67,9 @@ type exchange struct {
 	number uint64
 	at     origin        // its request, then its latest frame; zero if it was not retained
 	ahead  *Confirmation // of a large request
+
+	segments int         // of frames that it has a piece in, not counting the latest
+	copy     *answerCopy // nil until it has lasted long enough to need one
 
 	once       sync.Once
 	request    *link.Exchange // until it is hashed
@@ -183,6 +191,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return decided(nil)
 	}
 
+	defer w.writeCopies()
 	defer w.hash(f) // after the shards have left: only a later segment needs it
 	defer w.client.together()()
 	bound := w.bound.Load()
@@ -203,12 +212,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	if w.frames == nil {
 		w.frames = w.client.begin(w.segment(shard.Frames, start), w.frameLimits.next(bound))
 	}
-	for i, column := range w.encoder.columns {
-		if len(column) >= ownTables && i > 0 {
-			w.frames.divide()
-		}
-		w.frames.field(column)
-	}
+	w.frames.frame(&w.encoder.columns)
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
 	w.frames.cut(conf)
 	for _, queued := range requests {
@@ -262,7 +266,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			w.order.after(x.ahead)
 		case x.at.Block < start:
 			w.saved = canon.Append(w.saved[:0], x.hashes(accord).Code)
-			from.Transcript = w.saved
+			from.Transcript, from.Copy = w.saved, w.advanceCopy(x, p)
 		default:
 			from = nil
 		}
@@ -294,12 +298,16 @@ func (w *Writer) follow(requestBlocks uint64) (conf *Confirmation, requests []<-
 	return w.order.add(), requests
 }
 
-// hash adds the pieces that were just encoded to their transcripts.
+// hash adds the pieces that were just encoded to their transcripts, and to the copies of long answers.
 func (w *Writer) hash(f *link.Frame) {
 	accord, rest := w.client.self.Accord(), w.unhashed
 	for i := 0; len(rest) > 0; i++ {
 		if p := &f.Pieces[i]; p.Ending == audit.Open {
-			rest[0].hashes(accord).Add(p)
+			x := rest[0]
+			x.hashes(accord).Add(p)
+			if x.copy != nil {
+				x.copy.pending.Extend(p)
+			}
 			rest = rest[1:]
 		}
 	}

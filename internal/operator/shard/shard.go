@@ -28,9 +28,10 @@ const (
 	Frames   Kind = iota // a block for each frame, under the frame's number
 	Requests             // ordinary requests, many to a block
 	Bulk                 // large requests, a segment for each
+	Copies               // second copies of long answers; each segment belongs to one exchange
 )
 
-// Track names one of a connection's three series of blocks.
+// Track names one of a connection's four series of blocks.
 type Track struct {
 	Conn link.ConnID
 	Kind Kind
@@ -69,6 +70,9 @@ const (
 	MaxSize = 64 << 20
 	// MaxBlocks bounds the blocks of a segment.
 	MaxBlocks = 1 << 14
+	// CopyBlocks is how many block numbers each segment of a Copies track reserves. Many of
+	// them grow at the same time, and each starts at a multiple of this.
+	CopyBlocks = 32
 	// AfterAll is the start of a segment that follows all others and has only an end mark.
 	// Its limit covers a whole track whose writer can no longer end its last segment itself.
 	AfterAll = 1 << 62
@@ -141,7 +145,7 @@ func (c *Cursor) track() (t Track) {
 	t.Conn.Lane.Number = c.Number()
 	t.Conn.Conn = uint32(c.Number())
 	t.Kind = Kind(c.Byte())
-	if t.Kind > Bulk || len(tap) > 255 {
+	if t.Kind > Copies || len(tap) > 255 {
 		c.Failed = true
 		return Track{}
 	}

@@ -43,7 +43,7 @@ type revealer struct {
 	retries chan struct{} // slots for later ones, so that lost data holds up nothing else
 	lately  atomic.Int64  // how long attempts take: it rises at once, and falls by halves
 
-	pending, posted, failed atomic.Int64
+	pending, posted, failed, fetched atomic.Int64
 }
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
@@ -53,6 +53,7 @@ func newRevealer(self *node.Self, client *ledger.Client, options Options) *revea
 	}
 	gauge("openings_pending", "Challenges that this vault is opening or waiting to.", &r.pending)
 	gauge("openings_failed", "Attempts at an opening that failed, since the start.", &r.failed)
+	gauge("openings_fetched_bytes", "Compressed bytes that openings fetched from the vaults, since the start.", &r.fetched)
 	gauge("reveals", "Reveals by this vault that the ledger took, since the start.", &r.posted)
 	return r
 }
@@ -208,6 +209,7 @@ func (r *revealer) read(t *task, first place, patience func() time.Duration) (*l
 	}
 	opener.Patience = patience()
 	defer func(began time.Time) { r.lately.Store(max(int64(time.Since(began)), r.lately.Load()/2)) }(time.Now())
+	defer func() { r.fetched.Add(int64(opener.Cost.TotalBytes())) }()
 	return opener.Open(t.unsettled, r.self, t.Sample, &t.Record)
 }
 

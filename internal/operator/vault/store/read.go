@@ -124,6 +124,9 @@ func (s *Store) Read(track shard.Track, blocks ...uint64) iter.Seq[[]byte] {
 // that is known to end before the block.
 func (s *Store) locate(track shard.Track, block uint64) (found []held) {
 	name := sectionOf(shard.Segment{Track: track, Start: block})
+	if track.Kind == shard.Copies { // an earlier segment would be another exchange's, and has no end mark to say so
+		return slices.DeleteFunc(s.latest(name, block), func(h held) bool { return block-h.Start >= shard.CopyBlocks })
+	}
 	for back := 0; back <= shard.MaxBlocks/sectionBlocks && len(found) == 0; back, name.number = back+1, name.number-1 {
 		found = s.latest(name, block)
 	}

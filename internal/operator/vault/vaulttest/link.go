@@ -117,6 +117,15 @@ func (l *Link) Cut() (audit.Entry, []Draw) {
 	return audit.Entry{Head: audit.Head{Lane: l.Lane, Tally: audit.Tally{Totals: l.totals, Oldest: oldest}}}, draws
 }
 
+// Cost opens a draw with a reader that remembers nothing, and returns what that fetched.
+func (r *Ring) Cost(d Draw) retention.Cost {
+	r.t.Helper()
+	var opener retention.Opener
+	_, err := opener.Open(r.t.Context(), r.reader, d.Sample, &d.Record)
+	r.check(err)
+	return opener.Cost
+}
+
 // Open opens every draw from the running vaults, and returns the first failure.
 func (r *Ring) Open(draws ...Draw) error {
 	if len(draws) == 0 {

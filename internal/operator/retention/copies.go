@@ -1,0 +1,159 @@
+package retention
+
+import (
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// An answer is spread over every segment of frames that was written while it lasted, mixed with
+// all the other answers on its connection. Reading a long one from there would cost the link's whole
+// traffic for that time. So the writer retains a second copy of a long answer, on its own, in the
+// track shard.Copies. An opening then reads the copy and at most MaxFrameSegments segments of frames.
+//
+// No frame waits for a copy. A frame refers to a block of the copy only after that block has been
+// confirmed, so a gateway that dies at any moment leaves nothing but unused blocks. The frames are
+// kept as well, and a reader that cannot get the copy falls back on them.
+const (
+	// uncopied is how many of an answer's first segments of frames are never copied.
+	// Ordinary answers end within a few segments, and so cost no memory and no disk.
+	uncopied = 3
+	// copyEvery is how many segments of frames go into one block of the copy. The writer
+	// holds that much of each long answer in memory.
+	copyEvery = 3
+
+	// MaxFrameSegments is the most segments of frames that an opening reads, provided that each block
+	// of the copy was confirmed before the next segment of frames began. The last term is the segment
+	// during which a block is being written.
+	MaxFrameSegments = uncopied + copyEvery + 1
+)
+
+// A shortcut says that an answer's pieces up to and including one frame can be read from its copy.
+// The zero value means that there is no copy yet.
+type shortcut struct {
+	Block   uint64 // the block of the copy that ends with that frame's piece
+	Through uint64 // the frame
+}
+
+// answerCopy is the writer's state for the copy of one open answer. Writer.framesMu guards it.
+type answerCopy struct {
+	pending  link.Piece // the pieces that no block holds yet, as one
+	after    uint64     // the frame of the last piece before them
+	segments int        // how many segments of frames they came from
+
+	segment   *copySegment // that the next block can continue, if any
+	confirmed shortcut
+	writing   *copyBlock // nil unless a block is waiting for the vaults
+}
+
+// copySegment is a segment of one answer's copy. Its blocks are written many seconds apart, so unlike other
+// segments it keeps no compressor between them. It needs no end mark, because its limit is exact.
+type copySegment struct {
+	name  shard.Segment
+	limit uint64
+	ring  *ring
+	place place
+}
+
+// copyBlock is one block of a copy, which is stored like a frame with a single piece.
+// Only the goroutine that writes it may touch piece.
+type copyBlock struct {
+	shortcut
+	segment *copySegment
+	piece   link.Piece
+	from    *origin // for the first block of a segment
+	conf    *Confirmation
+}
+
+// advanceCopy is called at an exchange's first piece in each segment of frames but its first one.
+// It starts the next block of the copy if one is due, and returns the latest that is safe to refer to.
+func (w *Writer) advanceCopy(x *exchange, p *link.Piece) shortcut {
+	x.segments++
+	if x.segments < uncopied {
+		return shortcut{}
+	}
+	if x.copy == nil {
+		x.copy = &answerCopy{after: x.at.Block}
+		return shortcut{}
+	}
+	c := x.copy
+	c.segments++
+	c.noteOutcome()
+	if c.segments >= copyEvery && c.writing == nil && p.Ending == audit.Open {
+		c.writing = w.nextCopyBlock(x)
+		w.dueCopies = append(w.dueCopies, c.writing)
+	}
+	return c.confirmed
+}
+
+// noteOutcome takes in the result of the block being written, if the vaults have given one.
+// A block that failed is not written again: readers get its pieces from the frames.
+func (c *answerCopy) noteOutcome() {
+	if c.writing == nil {
+		return
+	}
+	select {
+	case <-c.writing.conf.Done():
+	default:
+		return
+	}
+	if c.writing.conf.err == nil {
+		c.confirmed = c.writing.shortcut
+	} else {
+		c.segment = nil // a segment cannot be read beyond a missing block
+	}
+	c.writing = nil
+}
+
+// nextCopyBlock moves an exchange's pending pieces into a new block.
+func (w *Writer) nextCopyBlock(x *exchange) *copyBlock {
+	c, ring := x.copy, w.client.ring.Load()
+	b := &copyBlock{shortcut: shortcut{Block: c.confirmed.Block + 1, Through: x.at.Block}, piece: c.pending, conf: new(order).add()}
+	b.piece.Exchange = x.number
+	if s := c.segment; s == nil || b.Block%shard.CopyBlocks == 0 || s.ring != ring || !s.place.usable() {
+		w.copyLimit = max(w.copyLimit, x.number+1) // a limit covers the track's earlier segments too
+		c.segment = &copySegment{name: w.segment(shard.Copies, w.copyStart), limit: w.copyLimit, ring: ring, place: w.client.place()}
+		b.Block, b.from = w.copyStart, &origin{Kind: shard.Frames, Block: c.after, Copy: c.confirmed}
+		w.copyStart += shard.CopyBlocks
+	}
+	b.segment = c.segment
+	c.pending, c.after, c.segments = link.Piece{}, x.at.Block, 0
+	return b
+}
+
+// writeCopies writes the blocks that the last frame started. It does so in the background,
+// because thousands can come due when a segment of frames begins.
+func (w *Writer) writeCopies() {
+	blocks := w.dueCopies
+	if len(blocks) == 0 {
+		return
+	}
+	w.dueCopies = nil
+	w.client.copying.Add(int64(len(blocks)))
+	go func() {
+		w.queueCopies(blocks)
+		for _, b := range blocks {
+			<-b.conf.Done()
+			w.client.copying.Add(-1)
+		}
+	}()
+}
+
+// queueCopies sends blocks to the vaults. Its callers take turns, so that copies use one core at most.
+func (w *Writer) queueCopies(blocks []*copyBlock) {
+	w.copyingMu.Lock()
+	defer w.copyingMu.Unlock()
+	var e frameEncoder
+	for _, b := range blocks {
+		e.reset()
+		e.add(&b.piece, b.from)
+		e.endRun()
+		b.piece = link.Piece{} // the exchange keeps b until its next segment of frames
+		s := w.client.beginAt(b.segment.place, b.segment.name, b.segment.limit)
+		s.header.Block = b.Block
+		s.frame(&e.columns)
+		s.cut(b.conf)
+		s.release()
+	}
+	w.client.flush()
+}

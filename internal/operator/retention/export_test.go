@@ -1,0 +1,55 @@
+package retention
+
+import (
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// A Valve stands between writers and a ring of one vault, so that a test decides the fate of each block.
+type Valve struct {
+	Client *Client // for the writers
+	real   *Client
+	queue  *vault
+}
+
+// A Held is a block that a Valve has stopped.
+type Held struct {
+	Kind  shard.Kind
+	valve *Valve
+	parcel
+}
+
+// NewValve returns a valve in front of a client.
+func NewValve(real *Client) *Valve {
+	c := &Client{ctx: real.ctx, self: real.self}
+	v := &Valve{Client: c, real: real, queue: &vault{client: c, ctx: real.ctx}}
+	v.queue.health.Store(int32(roomy))
+	c.refusal.Store(new(error))
+	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vault{v.queue}})
+	return v
+}
+
+// Take returns the blocks that have been queued since the last call.
+func (v *Valve) Take() (blocks []Held) {
+	v.queue.mu.Lock()
+	defer v.queue.mu.Unlock()
+	for _, p := range v.queue.queued {
+		s, _, _ := shard.Parse(p.shard)
+		blocks = append(blocks, Held{s.Segment.Track.Kind, v, p})
+	}
+	v.queue.queued, v.queue.backlog = nil, 0
+	return blocks
+}
+
+// CopiesPending returns how many blocks of copies have been started and have no outcome yet.
+func (v *Valve) CopiesPending() int { return int(v.Client.copying.Load()) }
+
+// Store passes the block to the vault, and waits until it is there. The writer is not told.
+func (h Held) Store() error {
+	c, conf := h.valve.real, new(order).add()
+	c.queue(c.place(), [][]byte{h.shard}, conf)
+	c.flush()
+	return conf.Wait(c.ctx)
+}
+
+// Settle tells the writer the block's outcome.
+func (h Held) Settle(err error) { h.stripe.settle(err) }
