@@ -33,7 +33,7 @@ func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
 	t.Parallel()
 	for _, cheats := range [][]string{nil, {"--cheat=other-model"}} {
 		var report strings.Builder
-		flags := append([]string{"--taps=1", "--epoch=2s", "--samples=10", "--deadline=1m"}, cheats...)
+		flags := append([]string{"--taps=1", "--epoch=2s", "--samples=10"}, cheats...)
 		b, err := New(t.Context(), Setup{Binary: clustertest.Binary(t), Flags: flags}, 0, time.Second, &report)
 		if err != nil {
 			t.Fatal(err)

@@ -90,19 +90,19 @@ func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 }
 
 func TestAPausedVaultIsNotWaitedForWhileAnotherIsDown(t *testing.T) {
-	for _, vaults := range []int{4, 9} {
-		t.Run(fmt.Sprint(vaults), func(t *testing.T) {
+	for _, c := range []struct{ vaults, down, paused, lost int }{{4, 0, 1, 2}, {9, 0, 1, 2}, {9, 2, 5, 7}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
-			ring := vaulttest.Start(t, vaults)
+			ring := vaulttest.Start(t, c.vaults)
 			l := ring.Link(ring.Client(), 1)
-			ring.Stop(0)
-			pause(t, ring, 1)
-			for range 2 { // over four vaults, more than the paused one's window and backlog hold
+			ring.Stop(c.down)
+			pause(t, ring, c.paused)
+			for range 10 { // even over nine vaults, more than the paused one's window and backlog hold
 				_, ahead := l.Ask(noise(8 << 20))
 				confirm(t, ahead)
 			}
 			chat(t, l, 1, 20, 4000)
-			ring.Stop(2) // a confirmed write can lose one more
+			ring.Stop(c.lost) // a confirmed write can lose one more
 			mustOpen(t, ring, l.Draws)
 		})
 	}
