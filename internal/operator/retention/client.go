@@ -55,7 +55,7 @@ type Client struct {
 	encoding atomic.Int32 // frames being worked on
 	busy     atomic.Bool  // the last tick's text came faster than quietRate
 
-	unconfirmed, copying, textBytes, shardBytes atomic.Int64
+	unconfirmed, copying, copyBlocks, textBytes, shardBytes atomic.Int64
 }
 
 // NewClient starts connecting to the accord's vaults. The client lasts until ctx ends.
@@ -80,6 +80,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 	}
 	gauge("unconfirmed_blocks", "Blocks sent to vaults that lack a quorum so far.", &c.unconfirmed)
 	gauge("copies_pending", "Blocks of long answers' copies that are waiting to be compressed or confirmed.", &c.copying)
+	gauge("copy_blocks", "Blocks of long answers' copies begun since the start.", &c.copyBlocks)
 	gauge("text_bytes", "Prompt and answer text retained since the start.", &c.textBytes)
 	gauge("shard_bytes", "Shards made of that text and its metadata.", &c.shardBytes)
 	self.Gauge("retention_vaults_storing", "Vaults that are connected and keeping up.", func() float64 {

@@ -129,6 +129,7 @@ func (w *Writer) writeCopies() {
 		return
 	}
 	w.dueCopies = nil
+	w.client.copyBlocks.Add(int64(len(blocks)))
 	w.client.copying.Add(int64(len(blocks)))
 	go func() {
 		w.queueCopies(blocks)
