@@ -25,13 +25,13 @@ type Opener struct {
 	// Patience, if set, is how long the vaults have to give one segment. There is no limit on a whole
 	// opening: starting over would lose the work done, and on a starved machine none would ever finish.
 	Patience time.Duration
-	// Cost is what the last opening fetched from the vaults. It leaves out what was remembered.
+	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
 
 	recent []*decoded // the most recently used last
 }
 
-// A Cost is what an opening fetched.
+// A Cost is what openings fetched.
 type Cost struct {
 	Segments, Bytes [shard.Copies + 1]int // for each kind of track; the bytes are compressed
 	Failed          int                   // segments that were asked for in vain
@@ -67,7 +67,6 @@ type decoded struct {
 // What it returns has been checked against the record.
 // After a failure it reads everything afresh, unless it was only cancelled.
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
-	op.Cost = Cost{}
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	o, err := r.open(sample, record)
 	if err != nil && ctx.Err() == nil {
@@ -77,7 +76,7 @@ func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample
 }
 
 func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening, error) {
-	frames, err := r.frames(shard.Frames, record.Frame)
+	frames, err := r.frames(record.Frame)
 	if err != nil {
 		return nil, err
 	}
@@ -201,8 +200,11 @@ func (op *Opener) remember(s *decoded) {
 	}
 }
 
-// frames returns a frame, after the earlier ones of its segment. The blocks of a copy are read as frames too.
-func (r *reader) frames(kind shard.Kind, last uint64) ([]columns, error) {
+// frames returns a frame, after the earlier ones of its segment.
+func (r *reader) frames(last uint64) ([]columns, error) { return r.blocks(shard.Frames, last) }
+
+// blocks is like frames, and also reads a copy, whose blocks have the same columns.
+func (r *reader) blocks(kind shard.Kind, last uint64) ([]columns, error) {
 	s, err := r.segment(kind, last)
 	if err != nil {
 		return nil, err
@@ -254,7 +256,7 @@ func (p *part) add(piece *link.Piece, from *origin) {
 
 // part returns an exchange's pieces in the segment that holds a block of frames or of a copy, through that block.
 func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error) {
-	frames, err := r.frames(kind, last)
+	frames, err := r.blocks(kind, last)
 	if err != nil {
 		return nil, err
 	}

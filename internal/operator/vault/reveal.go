@@ -209,6 +209,7 @@ func (r *revealer) read(t *task, first place, patience func() time.Duration) (*l
 	}
 	opener.Patience = patience()
 	defer func(began time.Time) { r.lately.Store(max(int64(time.Since(began)), r.lately.Load()/2)) }(time.Now())
+	opener.Cost = retention.Cost{}
 	defer func() { r.fetched.Add(int64(opener.Cost.TotalBytes())) }()
 	return opener.Open(t.unsettled, r.self, t.Sample, &t.Record)
 }

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
@@ -70,11 +71,16 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	const segments, patience = 40, 3 * time.Second
 	ring := vaulttest.Start(t, 1, shortSegments)
 	l := ring.Link(ring.Client(), 1)
-	number, _ := l.Ask([]byte("go on"))
+	// The leaves of the drawn frame need all of its exchanges' requests, and each is in a segment of its own.
+	var pieces []link.Piece
 	for range segments {
-		confirm(t, l.Send(l.Piece(number, hex.EncodeToString(noise(10_000)), audit.Open)))
+		number, _ := l.Ask([]byte(hex.EncodeToString(noise(10_000))))
+		pieces = append(pieces, l.Piece(number, "go on", audit.Open))
+		other, _ := l.Ask([]byte("hello"))
+		confirm(t, l.Send(l.Piece(other, "hi", audit.Stop)))
 	}
-	draw, stop := l.Draws[segments-1], slowDown(t, ring)
+	confirm(t, l.Send(pieces...))
+	draw, stop := l.Draws[len(l.Draws)-1], slowDown(t, ring)
 
 	opener, reader := &retention.Opener{Patience: patience}, ring.Self("vault-0")
 	var took time.Duration
