@@ -79,7 +79,7 @@ func (b *boot) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool
 	}
 	err := b.blobs.Put(epoch, blobs)
 	if err != nil && !errors.Is(err, ErrDropped) {
-		b.end(err)
+		b.shelf.Fail(err)
 	}
 	return err
 }

@@ -41,10 +41,11 @@ type setting struct {
 	counts       counts
 }
 
-type counts struct{ batches, records, copied, mended atomic.Uint64 }
+type counts struct{ batches, records, copied, mended, rewrites atomic.Uint64 }
 
 // A boot is one run of a replica's lanes: from opening the disk until a crash, or until
-// something happens after which the disk cannot be vouched for. It is safe for concurrent use.
+// something happens after which the disk cannot be vouched for. A failed write alone is not
+// that: the replica is silent until it is repaired, which to the others is just a pause. It is safe for concurrent use.
 type boot struct {
 	*setting
 	shelf *shelf.Shelf
@@ -166,6 +167,27 @@ func (b *boot) snapshot() error {
 	return b.shelf.Snapshot()
 }
 
+// repair makes one attempt to go on after a failed write. The process has kept running, so it still knows
+// all that it has promised, and needs no other replica. After shelf.ErrBeyondRepair the boot is over.
+func (b *boot) repair() error {
+	if b.space.Load().free == 0 {
+		return b.shelf.Err() // the snapshot would fail, after every tile had been read
+	}
+	err := b.shelf.Repair(func() error {
+		err := b.blobs.CheckPresent()
+		if err != nil && !disk.Inconclusive(err) {
+			return fmt.Errorf("%w: %w", shelf.ErrBeyondRepair, err)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	b.counts.rewrites.Add(1)
+	signal(b.behind)
+	return b.sweep() // of whatever expired meanwhile
+}
+
 // mark durably sets marks on the lanes of some heads.
 func (b *boot) mark(heads []audit.Head, marks func(*audit.Head) shelf.Marks) error {
 	expired := false
@@ -205,7 +227,7 @@ func (b *boot) drop(through uint64) error {
 
 // scrub rehashes everything once, at a pace in bytes, unless ctx ends first.
 func (b *boot) scrub(ctx context.Context, pace *rate.Limiter) {
-	b.shelf.Snapshot() // replaces the snapshot and the journal, rot and all; a failure ends the boot
+	b.shelf.Snapshot() // replaces the snapshot and the journal, rot and all; a failure leads to a repair
 	for _, id := range b.shelf.Lanes() {
 		_, tree := b.shelf.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {

@@ -51,6 +51,7 @@ type replica struct {
 	boot  *boot // nil while it is down
 	// bad is set from when its disk is tampered with until it has started and caught up; fresh, from that start.
 	bad, fresh bool
+	rotten     bool // a bit of its disk has been flipped at some time
 }
 
 type simBlob struct {
@@ -135,7 +136,7 @@ func (c *cluster) start(r *replica) {
 	var upkeep func()
 	upkeep = func() {
 		b.age(tick)
-		if err := errors.Join(b.measure(), b.snapshot()); err != nil {
+		if err := errors.Join(b.measure(), c.maintain(r)); err != nil {
 			again(err)
 			return
 		}

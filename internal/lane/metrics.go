@@ -34,6 +34,7 @@ func (s *Store) registerMetrics() {
 	counter("records", "Records taken from taps.", &s.counts.records)
 	counter("copied_records", "Records copied from other replicas.", &s.counts.copied)
 	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counts.mended)
+	counter("rewrites", "Times that a write failed, and the disk was written again from memory.", &s.counts.rewrites)
 
 	s.syncing = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Namespace: "tapseal", Name: "lanes_sync_seconds", Help: "How long a batch waited to be synced.",

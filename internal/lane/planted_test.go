@@ -26,7 +26,11 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"take batches through a fence", "shelf/put.go", "if l.Fenced {", "if l.End != nil {"},
 		{"cut at the lowest head", "cut.go", "cmp.Compare(y.head.Size, x.head.Size)", "cmp.Compare(x.head.Size, y.head.Size)"},
 		{"cut at a head that one replica holds", "cut.go", "case b.isMajority(count(replies, j, pb.Holding_HELD)):", "case count(replies, j, pb.Holding_HELD) > 0:"},
-		{"snapshot without syncing tiles", "shelf/shelf.go", "s.dirty[file] = true", "_ = file"},
+		{"snapshot without syncing tiles", "shelf/snapshot.go", "dirty[t.File] = true", "_ = t"},
+		{"trust a second sync after a failed one", "shelf/repair.go", "if l.expired(t) {", "if true {"},
+		{"repair without a snapshot", "shelf/repair.go", "return s.writeSnapshot(generation, func() error { return errors.Join(s.checkTiles(), checkRest()) })", "return errors.Join(s.checkTiles(), checkRest())"},
+		{"repair an old disk that lacks tiles", "shelf/repair.go", "errors.Join(s.checkTiles(), checkRest())", "checkRest()"},
+		{"repair an old disk that lacks blobs", "shelf/repair.go", "errors.Join(s.checkTiles(), checkRest())", "s.checkTiles()"},
 		{"name a file before syncing it", "disk/disk.go", "err = d.Sync(draft)", "_ = draft"},
 	} {
 		t.Run(p.name, func(t *testing.T) {

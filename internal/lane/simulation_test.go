@@ -187,7 +187,7 @@ func (s *schedule) storm(d time.Duration) {
 	s.tending, s.hasty = s.chance(0.6), pick(s.world, 0, 0.1, 0.6)
 	var faults []func(*replica)
 	for len(faults) == 0 {
-		for _, fault := range []func(*replica){s.restart, s.tamper, s.tamper, s.blackout, s.pause, s.failDisk, s.fillDisk, s.rot, s.sever, s.sever, s.isolateTap, s.killTap} {
+		for _, fault := range []func(*replica){s.restart, s.tamper, s.tamper, s.blackout, s.pause, s.failDisk, s.failSync, s.swapDisk, s.fillDisk, s.rot, s.sever, s.sever, s.isolateTap, s.killTap} {
 			if s.chance(0.5) {
 				faults = append(faults, fault)
 			}
@@ -274,6 +274,7 @@ func (s *schedule) rot(r *replica) {
 		for range 1 + s.rand.IntN(3) {
 			file := pick(s.world, files...)
 			s.log("replica %d has a bit flipped in %s", r.index, file)
+			r.rotten = true
 			r.disk.Flip(file, s.rand.IntN(pick(s.world, 1<<8, 1<<14, 1<<20)))
 		}
 		if s.chance(0.5) {

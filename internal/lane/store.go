@@ -24,10 +24,11 @@ import (
 )
 
 const (
-	tendEvery  = time.Second
-	scrubRate  = 16 << 20         // bytes a second: the full load's receipt window in a quarter of an hour
-	scrubStep  = 256 << 10        // bytes at once, so that no batch waits for it
-	scrubEvery = 10 * time.Second // between passes
+	tendEvery   = time.Second
+	repairEvery = time.Second      // between attempts, so that a disk which keeps failing is mostly left out
+	scrubRate   = 16 << 20         // bytes a second: the full load's receipt window in a quarter of an hour
+	scrubStep   = 256 << 10        // bytes at once, so that no batch waits for it
+	scrubEvery  = 10 * time.Second // between passes
 )
 
 // folder returns where a replica with the given data folder keeps its lanes and blobs.
@@ -65,8 +66,8 @@ func NewStore(self *node.Self, hooks Hooks) *Store {
 	return s
 }
 
-// Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk it
-// starts over, just as a new process would.
+// Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk that
+// it cannot repair from memory, it starts over just as a new process would.
 func (s *Store) Run(ctx context.Context) error {
 	net := make(peers, s.replicas)
 	for i, name := range s.accord().Names(audit.Replica) {
@@ -122,12 +123,30 @@ func (s *Store) live(ctx context.Context) error {
 		last = now
 		return b.measure()
 	})
-	repeat(tick, b.snapshot)
+	repeat(tick, func() error { return s.maintain(ctx, b) })
 	repeat(tick, func() error { s.follow(ctx, b); return nil })
 	repeat(scrubEvery, func() error { b.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep)); return nil })
 	workers.Wait()
 	s.boot.Store(nil)
 	return b.end(context.Cause(ctx))
+}
+
+// maintain makes a snapshot if one is due, and repairs the disk if a write has failed. An error ends the boot.
+func (s *Store) maintain(ctx context.Context, b *boot) error {
+	err := b.snapshot()
+	if err == nil {
+		return nil
+	}
+	for err != nil {
+		s.report(err)
+		if errors.Is(err, shelf.ErrBeyondRepair) || !node.Sleep(ctx, repairEvery) {
+			return err
+		}
+		err = b.repair()
+	}
+	s.log.Info("lanes were written again from memory, and are served as before")
+	s.trouble.Store(new(errors.New("checking its disk")))
+	return nil
 }
 
 // follow takes one step in keeping up with the other replicas.

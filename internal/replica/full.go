@@ -64,7 +64,7 @@ func (r *replica) firstRefused(ctx context.Context, b book) (uint64, error) {
 // putOpenings stores an epoch's openings on a majority.
 func (r *replica) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	if r.local().refusing(epoch) {
-		return lane.ErrFull // a minority that has room would otherwise keep a copy of every attempt
+		return lane.ErrFull // a minority that has room would otherwise fill up with blobs that no reveal names
 	}
 	_, err := r.lanes.PutBlobs(ctx, epoch, blobs...)
 	if errors.Is(err, lane.ErrFull) {

@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -8,7 +10,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/lane"
 )
 
 // reserve is the free space below which a replica with a small disk calls itself full.
@@ -111,4 +115,40 @@ func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 	tr.stop()
 	c.wantAllKept(tr)
 	c.wantNoBlameForAFullDisk()
+}
+
+// The replica whose writes failed cannot catch up from the others, since one of the two is dead.
+func TestWithOneReplicaDeadAnotherOutlivesAFullDisk(t *testing.T) {
+	clustertest.NeedIsolation(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 2, smallDisks: true})
+	tr := c.startTraffic()
+	c.waitEpochs(2)
+	victim := c.Node("replica-1")
+	c.Kill("replica-0")
+	for range 2 {
+		var fillers []string
+		clustertest.Eventually(t, "a write of the lanes to fail", func() bool {
+			// The replica may free something meanwhile, so keep taking every byte.
+			fillers = append(fillers, filepath.Join(victim.Data, fmt.Sprint("filler-", len(fillers))))
+			if err := os.WriteFile(fillers[len(fillers)-1], make([]byte, 256<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("filling the disk: %v", err)
+			}
+			why := fmt.Sprint(cluster.Ready(t.Context(), victim.Monitor))
+			return strings.Contains(why, lane.ErrCatchingUp.Error()) && strings.Contains(why, syscall.ENOSPC.Error())
+		})
+		c.wantRefusals()
+		for _, filler := range fillers {
+			c.must(os.Remove(filler))
+		}
+		c.wantServing()
+		c.waitEpochs(2)
+	}
+	tr.stop()
+	c.wantAllKept(tr)
+	c.wantNoGap()
+	c.Kill(victim.Name)
+	if result := c.fsck(victim.Name); result.Exit != 0 {
+		t.Errorf("fsck after the repair: %+v", result)
+	}
 }

@@ -252,6 +252,22 @@ func (s *Store) Packs() (packs []Pack) {
 	return packs
 }
 
+// CheckPresent fails unless the file of every pack that holds blobs has its index and its full size.
+// A pack is synced before it is listed and never changes, so a later write that fails cannot harm its content.
+func (s *Store) CheckPresent() error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, p := range s.Packs() {
+		if slices.Contains(s.unread(p.Epoch), p.File) {
+			continue
+		}
+		if _, _, err := readIndex(s.disk, p.File); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its whole blobs
 // move to a new one and the others are forgotten. They are taken back if it reads again.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 // earlier one left behind is never taken for an entry.
 type journal struct {
 	disk disk.Disk
+	size int64 // reserved for each file
 
 	mu             sync.Mutex
 	idle           sync.Cond // signalled when writing ends
@@ -27,7 +29,8 @@ type journal struct {
 	added, synced  uint64    // counts of entries
 	writing        bool
 	at             position
-	err            error // once set, what is on disk is unknown, and every sync fails
+	err            error // while it is set, what is on disk is unknown, and every sync fails
+	stopped        error // once it is set, err is never cleared
 }
 
 // A position is where the next frame goes.
@@ -40,22 +43,22 @@ const frameHeader = 16 // the generation, the checksum of the rest, and the leng
 
 func journalFile(generation uint64) string { return fmt.Sprintf("journal.%d", generation%2) }
 
-func newJournal(d disk.Disk, generation uint64) *journal {
-	j := &journal{disk: d, at: position{generation: generation}, pending: make([]byte, frameHeader), spare: make([]byte, frameHeader)}
+func newJournal(d disk.Disk, size int64, generation uint64) *journal {
+	j := &journal{disk: d, size: size, at: position{generation: generation}, pending: make([]byte, frameHeader), spare: make([]byte, frameHeader)}
 	j.idle.L = &j.mu
 	return j
 }
 
-// reserve fills both files with zeros up to the given size.
-func (j *journal) reserve(size int64) error {
+// reserve fills both files with zeros up to their size.
+func (j *journal) reserve() error {
 	for generation := range uint64(2) {
 		file := journalFile(generation)
 		have, err := j.disk.Size(file)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if have < size {
-			if err := errors.Join(j.disk.Write(file, have, make([]byte, size-have)), j.disk.Sync(file)); err != nil {
+		if have < j.size {
+			if err := errors.Join(j.disk.Write(file, have, make([]byte, j.size-have)), j.disk.Sync(file)); err != nil {
 				return err
 			}
 		}
@@ -123,7 +126,7 @@ func (j *journal) length() int64 {
 	return j.at.offset
 }
 
-// fail ends the journal unless err is nil, and returns the error that ended it.
+// fail makes every sync fail unless err is nil, and returns the error with which they do.
 func (j *journal) fail(err error) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -131,6 +134,41 @@ func (j *journal) fail(err error) error {
 		j.err = err
 	}
 	return j.err
+}
+
+// stop is fail for good.
+func (j *journal) stop(why error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.err, j.stopped = cmp.Or(j.err, why), cmp.Or(j.stopped, why)
+}
+
+// abandon gives up all that a failed journal holds, and starts a new generation. The caller must
+// put a snapshot for that generation in place before it calls resume.
+func (j *journal) abandon() (generation uint64, err error) {
+	generation = j.rotate()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.pending, j.synced = j.pending[:frameHeader], j.added
+	return generation, j.beyondRepair()
+}
+
+// resume lets syncs succeed again.
+func (j *journal) resume() error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.stopped == nil {
+		j.err = nil
+	}
+	return j.beyondRepair()
+}
+
+// beyondRepair returns an error if the journal is stopped. The caller holds mu.
+func (j *journal) beyondRepair() error {
+	if j.stopped == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrBeyondRepair, j.stopped)
 }
 
 // parseJournal returns the entries of a generation's frames, up to the first that is torn, stale or damaged.

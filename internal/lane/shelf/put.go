@@ -63,6 +63,10 @@ func (s *Shelf) put(l *lane, head *audit.Head, p Excerpt) (Outcome, error) {
 		return Outcome{Have: l.tree.Size()}, nil // too old to check
 	}
 
+	if err := s.Err(); err != nil && count > 0 {
+		return Outcome{Have: l.tree.Size()}, err // so that records do not pile up in memory until the repair
+	}
+
 	tree, skip := l.tree, len(p.Start) > 0 && p.From > l.tree.Size()
 	if skip {
 		var err error
@@ -203,7 +207,7 @@ func (s *Shelf) Forget(id audit.LaneID) {
 func (s *Shelf) forget(l *lane) {
 	empty := tile.New(s.disk, l.id)
 	s.change(l, &entry{kind: tailEntry, data: empty.Tail(), head: &audit.Head{Lane: l.id}})
-	s.Sync() // before other records can overwrite its tiles; a failure spends the shelf
+	s.Sync() // before other records can overwrite its tiles; after a failure, none are taken until the repair
 }
 
 // Extract returns at most limit records towards head, for a replica that has those below from.
@@ -233,6 +237,12 @@ func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Excerpt, err er
 func (s *Shelf) Mend(d tile.Damage, data []byte) (bool, error) {
 	l := s.lock(d.Lane)
 	defer l.mu.Unlock()
+	if err := s.Err(); err != nil {
+		return false, err
+	}
 	fitted, err := l.tree.Mend(d.Tile, data)
-	return fitted, s.journal.fail(err)
+	if err != nil {
+		s.journal.stop(err) // Repair could not write the tile again, since it is not kept in memory
+	}
+	return fitted, err
 }

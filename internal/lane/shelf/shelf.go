@@ -3,9 +3,9 @@
 // A change takes effect in memory at once, and is durable when Sync returns: that is the commit
 // point, and nothing read from a shelf may be told to another node before it. A change goes to
 // one journal that all lanes share, and later into each lane's tiles and a
-// snapshot of the rest. Memory holds at most one tile for each lane.
+// snapshot of the rest. Memory holds each lane's last tile, and the tiles filled since the last snapshot.
 //
-// After any failed write a shelf is spent: Sync fails from then on, and the disk must be opened again.
+// After any failed write, Sync fails until Repair has made the disk match memory again.
 package shelf
 
 import (
@@ -53,7 +53,6 @@ type Shelf struct {
 	lanes   map[audit.LaneID]*lane
 	retired map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
 	notes   Notes
-	dirty   map[string]bool // files of tiles written since the last snapshot
 }
 
 type lane struct {
@@ -62,17 +61,19 @@ type lane struct {
 	mu sync.Mutex
 	State
 	tree tile.Tree // may run past Head: in the middle of a copy, or beyond End, where it is never served
+
+	unsynced []tile.Saved // written since the last snapshot, in order, and kept in case their sync fails
 }
 
 // Sync returns once every change made so far is durable.
 func (s *Shelf) Sync() error { return s.journal.sync() }
 
-// Err returns the error that spent the shelf, if any has.
+// Err returns the error with which Sync now fails, if any.
 func (s *Shelf) Err() error { return s.journal.fail(nil) }
 
-// Stop spends the shelf, and returns when no sync or snapshot is under way.
+// Stop fails the shelf for good, and returns when no sync or snapshot is under way.
 func (s *Shelf) Stop(why error) {
-	s.journal.fail(why)
+	s.journal.stop(why)
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
 	s.journal.rotate()
@@ -227,7 +228,7 @@ func (s *Shelf) apply(l *lane, e *entry) error {
 // keep makes tree the lane's tree, and head, if there is one, its head.
 func (s *Shelf) keep(l *lane, tree tile.Tree, head *audit.Head) error {
 	tree.Base = min(l.Pruned, tree.Size()) / tile.Records * tile.Records
-	files, err := tree.Save()
+	saved, err := tree.Save()
 	if err != nil {
 		return err
 	}
@@ -235,12 +236,6 @@ func (s *Shelf) keep(l *lane, tree tile.Tree, head *audit.Head) error {
 	if head != nil {
 		l.Head = *head
 	}
-	if len(files) > 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, file := range files {
-			s.dirty[file] = true
-		}
-	}
+	l.unsynced = append(l.unsynced, saved...)
 	return nil
 }

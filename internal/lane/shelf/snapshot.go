@@ -41,11 +41,11 @@ func Create(d disk.Disk, accord audit.Hash) error {
 	if names, err := d.List(); err != nil || len(names) > 0 {
 		return errors.Join(err, errors.New("the folder for lanes must be empty: a cluster is created only once"))
 	}
-	s := &Shelf{disk: d, accord: accord, notes: Notes{Genesis: true}, journal: newJournal(d, 0)}
-	if err := s.journal.reserve(1); err != nil {
+	s := &Shelf{disk: d, accord: accord, notes: Notes{Genesis: true}, journal: newJournal(d, 1, 0)}
+	if err := s.journal.reserve(); err != nil {
 		return err
 	}
-	return s.writeSnapshot(math.MaxUint64 / 3) // a generation that no frame has
+	return s.writeSnapshot(math.MaxUint64/3, s.Sync) // a generation that no frame has
 }
 
 // Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
@@ -64,9 +64,9 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 	}
 	// A random generation keeps apart the frames of every start, even on a disk pieced together from backups.
 	generation := random >> 1
-	s.accord, s.journal = accord, newJournal(d, generation)
-	if err = s.journal.reserve(journalSize); err == nil {
-		err = s.writeSnapshot(generation)
+	s.accord, s.journal = accord, newJournal(d, journalSize, generation)
+	if err = s.journal.reserve(); err == nil {
+		err = s.writeSnapshot(generation, s.Sync)
 	}
 	if err == nil {
 		err = s.Sweep()
@@ -76,7 +76,7 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 
 // load reads the snapshot and replays the journal, which writes again the tiles that were not synced.
 func load(d disk.Disk) (s *Shelf, problems []error, err error) {
-	s = &Shelf{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}, dirty: map[string]bool{}}
+	s = &Shelf{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}}
 	data, err := disk.ReadFile(d, snapshotFile)
 	if disk.MayPass(err) {
 		return nil, nil, unread(err)
@@ -164,37 +164,49 @@ func (s *Shelf) Snapshot() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.journal.fail(s.writeSnapshot(s.journal.rotate()))
+	return s.journal.fail(s.writeSnapshot(s.journal.rotate(), s.Sync))
 }
 
 // writeSnapshot stores everything that came before a generation, and perhaps some of what came in it.
-func (s *Shelf) writeSnapshot(generation uint64) error {
+// It calls beforeCommit once the tiles are synced, and stores nothing if that fails.
+func (s *Shelf) writeSnapshot(generation uint64, beforeCommit func() error) error {
 	snap := snapshot{format: format, accord: s.accord, generation: generation}
 	add := func(e entry) { snap.entries = canon.Append(snap.entries, e.code) }
+	dirty, covered := map[string]bool{}, map[*lane]int{}
 	for _, id := range s.Lanes() {
-		state, tree := s.Lane(id)
+		l := s.lock(id)
+		state, tree, unsynced := l.State, l.tree, l.unsynced
+		l.mu.Unlock()
+		covered[l] = len(unsynced)
+		for _, t := range unsynced {
+			dirty[t.File] = true
+		}
 		add(entry{kind: marksEntry, lane: id, marks: state.Marks})
 		add(entry{kind: tailEntry, lane: id, at: tree.Size() / tile.Records, data: tree.Tail(), head: &state.Head})
 	}
 	for _, last := range s.Retired() {
 		add(entry{kind: retireEntry, lane: last})
 	}
-	s.mu.Lock()
-	add(entry{kind: notesEntry, notes: s.notes})
-	dirty := s.dirty
-	s.dirty = map[string]bool{}
-	s.mu.Unlock()
+	add(entry{kind: notesEntry, notes: s.Notes()})
 
 	for _, file := range slices.Sorted(maps.Keys(dirty)) {
 		if err := s.disk.Sync(file); err != nil && !errors.Is(err, fs.ErrNotExist) { // swept since
 			return err
 		}
 	}
-	if err := errors.Join(s.disk.SyncNames(), s.Sync()); err != nil {
+	if err := errors.Join(s.disk.SyncNames(), beforeCommit()); err != nil {
 		return err
 	}
 	data := canon.Encode(snap.code)
-	return disk.Replace(s.disk, snapshotFile, binary.BigEndian.AppendUint32(data, disk.Checksum(0, data)))
+	if err := disk.Replace(s.disk, snapshotFile, binary.BigEndian.AppendUint32(data, disk.Checksum(0, data))); err != nil {
+		return err
+	}
+	for l, n := range covered {
+		l.mu.Lock()
+		l.unsynced = append([]tile.Saved(nil), l.unsynced[n:]...) // a copy, so that the others are freed
+		l.mu.Unlock()
+	}
+	return nil
 }
 
 // Sweep retires the lanes that it can, and deletes the files that hold only expired records.

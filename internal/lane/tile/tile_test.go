@@ -70,7 +70,7 @@ func TestEveryByteOfATileIsChecked(t *testing.T) {
 	d := disktest.New()
 	tree := New(d, audit.LaneID{Tap: "tap-0", Number: 1})
 	tree.Extend(make([]byte, Records*audit.RecordSize))
-	file, good := must(tree.Save())[0], must(tree.Tile(0))
+	file, good := must(tree.Save())[0].File, must(tree.Tile(0))
 	for i := range Bytes {
 		d.Flip(file, 8*i+i%8)
 		if _, err := tree.Range(0, 1); !errors.As(err, new(Damage)) {

@@ -97,18 +97,26 @@ func (t *Tree) Extend(records []byte) {
 	}
 }
 
-// Save writes the tiles that Extend filled, and returns the files that now need a sync.
-func (t *Tree) Save() (files []string, err error) {
+// A Saved is a tile as it was written to its file.
+type Saved struct {
+	Number uint64
+	File   string
+	Offset int64
+	Data   []byte
+}
+
+// Save writes the tiles that Extend filled, and returns them. Their files now need a sync.
+func (t *Tree) Save() (saved []Saved, err error) {
 	first, end := t.Full()
 	for n := max(first, end-uint64(len(t.unsaved))); n < end; n++ {
-		file, err := t.write(n, t.unsaved[len(t.unsaved)-int(end-n)])
+		s, err := t.write(n, t.unsaved[len(t.unsaved)-int(end-n)])
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, file)
+		saved = append(saved, s)
 	}
 	t.unsaved = nil
-	return files, nil
+	return saved, nil
 }
 
 // Span returns the lane to which a file of tiles belongs, and the index after the last record that it can hold.
@@ -133,9 +141,10 @@ func checksum(file string, n uint64, tile []byte) uint32 {
 	return disk.Checksum(disk.Checksum(uint32(n), []byte(file)), tile)
 }
 
-func (t *Tree) write(n uint64, tile []byte) (file string, err error) {
+func (t *Tree) write(n uint64, tile []byte) (Saved, error) {
 	file, offset := t.place(n)
-	return file, t.disk.Write(file, offset, binary.BigEndian.AppendUint32(tile, checksum(file, n, tile)))
+	data := binary.BigEndian.AppendUint32(tile, checksum(file, n, tile))
+	return Saved{n, file, offset, data}, t.disk.Write(file, offset, data)
 }
 
 // read returns tile n, less its checksum. The caller must not change it.
@@ -217,9 +226,9 @@ func (t *Tree) Mend(n uint64, tile []byte) (bool, error) {
 	if first, end := t.Full(); n < first || n >= end || len(tile) != fullBytes || !t.leadsOn(n, tile) {
 		return false, nil
 	}
-	file, err := t.write(n, slices.Clip(tile))
+	saved, err := t.write(n, slices.Clip(tile))
 	if err == nil {
-		err = errors.Join(t.disk.Sync(file), t.disk.SyncNames())
+		err = errors.Join(t.disk.Sync(saved.File), t.disk.SyncNames())
 	}
 	return err == nil, err
 }

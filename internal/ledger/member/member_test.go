@@ -155,6 +155,37 @@ func TestFullDiskIsOutwaited(t *testing.T) {
 	c.expect("b", "2", c.hosts...)
 }
 
+// The guard would wait for the dead member. A process that has kept running does not need it.
+func TestAFailedWriteIsRepairedFromMemoryWithOneMemberDead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	full, others := c.roles()
+	c.kill(others[1])
+	c.commit(full, create("before", "1"))
+	c.expect("before", "1", full, others[0])
+	old, err := os.ReadFile(full.path())
+	c.must(err)
+	c.commit(full, create("promised", "2"))
+
+	full.full.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	if _, err := full.member.Load().Commit(ctx, create("unknown", "3")); !errors.Is(err, ErrUnavailable) {
+		t.Fatalf("with one member dead and one full: %v", err)
+	}
+	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.member.Load().Err(), syscall.ENOSPC) })
+	c.must(os.WriteFile(full.path(), old, 0o600)) // nothing in the file may be relied on
+	full.full.Store(false)
+
+	c.commit(full, create("after", "4"))
+	c.expect("promised", "2", full, others[0])
+	c.kill(full)
+	v, err := Check(full.dir)
+	if err != nil || v.Count("before")+v.Count("promised") != 2 {
+		t.Fatalf("its file lacks what it had promised: %v", err)
+	}
+}
+
 func TestScrubRepairsARunningMembersFile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)

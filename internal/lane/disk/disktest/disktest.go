@@ -126,6 +126,27 @@ func (d *Disk) Copy() *Disk {
 	return backup
 }
 
+// Durable returns a copy of the files as they would read if everything unsynced were lost.
+func (d *Disk) Durable() *Disk {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	rest := New()
+	for name, f := range d.durable {
+		rest.cached[name] = &file{cached: slices.Clone(f.durable), durable: slices.Clone(f.durable)}
+	}
+	rest.durable = maps.Clone(rest.cached)
+	return rest
+}
+
+// Restore replaces the files with those of a backup, beneath whoever is using the disk.
+func (d *Disk) Restore(backup *Disk) {
+	files := backup.Copy()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.cached, d.durable = files.cached, files.durable
+	d.capacity = max(d.capacity, d.used())
+}
+
 // Flip inverts one bit of a file, counting round if the file is shorter.
 func (d *Disk) Flip(name string, bit int) {
 	d.mu.Lock()
@@ -185,7 +206,19 @@ func (d *Disk) Write(name string, offset int64, data []byte) error {
 	})
 }
 
+// Sync, if it fails, gives up on the file's unsynced writes as Linux does. They can still be read
+// until the power is lost, but no later sync stores them.
 func (d *Disk) Sync(name string) error {
+	err := d.sync(name)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := d.cached[name]; err != nil && f != nil {
+		f.unsynced = nil
+	}
+	return err
+}
+
+func (d *Disk) sync(name string) error {
 	return d.change(func() error {
 		f := d.cached[name]
 		if f == nil {
