@@ -204,6 +204,7 @@ type Accord struct {
 	byKey     map[Key]Node
 	amendment *Amendment // nil for the first terms
 	previous  *Accord
+	loss      *Loss // set only on the first terms of a successor
 }
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.

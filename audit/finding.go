@@ -28,6 +28,7 @@ const (
 	InputOverBudget                 // Unanswered, in Epoch
 	RevealsOverdue                  // openings of Epoch were still coming Length after its draw, with Count owed
 	BypassUnproven                  // Probes, which a third party on the path could have caused
+	HistoryLost                     // the accord succeeds one whose replicas lost their disks, after the office had accepted epoch Count
 )
 
 var causes = [...]struct{ name, kind string }{
@@ -46,6 +47,7 @@ var causes = [...]struct{ name, kind string }{
 	{"input-over-budget", "budget"},
 	{"reveals-overdue", "overdue"},
 	{"bypass-unproven", "unexplained-gap"},
+	{"history-lost", "outage"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -91,7 +93,7 @@ func (f *Finding) Number() uint64 {
 }
 
 func (f *Finding) body(c *canon.Coder) {
-	canon.Enum(c, &f.Cause, BypassUnproven)
+	canon.Enum(c, &f.Cause, Cause(len(causes)-1))
 	c.Name(&f.Subject)
 	c.U64(&f.Lane)
 	c.U64(&f.Epoch)
@@ -130,6 +132,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:
 		return fmt.Sprintf("voted against the other two checkers in epoch %d, first on challenge %d", f.Epoch, f.Votes[0].Index)
+	case HistoryLost:
+		return fmt.Sprintf("this accord succeeds one whose replicas lost a majority of their disks after its epoch %d, as the office and the operator both signed; what was not exported from it can no longer be checked, and that is not held against the operator", f.Count)
 	case SealOverdue:
 		return fmt.Sprintf("epoch %d was sealed only after %v", f.Epoch, length)
 	case DrawOverdue:

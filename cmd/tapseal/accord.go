@@ -85,6 +85,9 @@ func describe(a *audit.Accord) {
 	for _, m := range a.Models {
 		fmt.Printf("model     %s %s\n", m.Name, m.Digest)
 	}
+	if loss := a.Loss(); loss != nil {
+		describeLoss(loss)
+	}
 	for _, m := range a.Amendments() {
 		fmt.Printf("amended   number %d, from epoch %d\n", m.Number, m.From)
 	}

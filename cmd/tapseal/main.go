@@ -40,6 +40,7 @@ type commands struct {
 	Keys     keysCmd     `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord   accordCmd   `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
 	Genesis  genesisCmd  `cmd:"" group:"Deploying" help:"Write a replica's first state, once in the life of an accord."`
+	Loss     lossCmd     `cmd:"" group:"Deploying" help:"Accept that a majority of the replicas' disks is lost, and resume under a successor accord."`
 	Fsck     fsckCmd     `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
 	Node     nodeCmd     `cmd:"" group:"Deploying" help:"Run one node."`
 	Status   statusCmd   `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`

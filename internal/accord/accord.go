@@ -39,9 +39,11 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 	}
 }
 
-// A file is accord.toml: the first terms, which fix the accord's identity, and then any amendments.
+// A file is accord.toml: the first terms, which fix the accord's identity, then the loss that
+// ended its predecessor if it has one, and then any amendments.
 type file struct {
 	audit.Terms
+	Loss       *audit.Loss       `toml:"loss,omitempty"`
 	Amendments []signedAmendment `toml:"amendment,omitempty"`
 }
 
@@ -56,6 +58,9 @@ func Load(path string) (*audit.Accord, error) {
 		return nil, err
 	}
 	a, err := audit.NewAccord(f.Terms)
+	if err == nil && f.Loss != nil {
+		a, err = a.WithLoss(f.Loss)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -73,7 +78,7 @@ func Load(path string) (*audit.Accord, error) {
 
 // Update writes an accord with its amendments, in place of any file at path.
 func Update(path string, a *audit.Accord) error {
-	f := file{Terms: a.At(0).Terms}
+	f := file{Terms: a.At(0).Terms, Loss: a.Loss()}
 	for _, m := range a.Amendments() {
 		f.Amendments = append(f.Amendments, signedAmendment{EncodeAmendment(&m)})
 	}

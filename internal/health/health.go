@@ -6,6 +6,7 @@ package health
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/url"
@@ -45,7 +46,7 @@ type Line struct {
 // docs/runbook.md has an entry for each.
 var advice = map[audit.Role]map[State]string{
 	audit.Replica: {
-		Down:     "start it, with an empty data folder if its disk is lost, before any other replica restarts",
+		Down:     "start it, with an empty data folder if its disk is lost; another that restarts meanwhile needs a running majority",
 		NotReady: "its /readyz says why: it may need the other replicas to run, or room on its disk; never run genesis again",
 	},
 	audit.Vault: {
@@ -71,6 +72,8 @@ var advice = map[audit.Role]map[State]string{
 		NotReady: "check its network to the replicas; it refuses requests meanwhile",
 	},
 }
+
+const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
 // Survey returns a line for the ledger, and then one for each node of the accord.
 func Survey(ctx context.Context, self *node.Self) []Line {
@@ -98,6 +101,9 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen, s.Findings)}
 	if err != nil {
 		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}
+	}
+	if errors.Is(err, ledger.ErrHistoryLost) {
+		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
 	return slices.Insert(lines, 0, first)
 }

@@ -96,6 +96,9 @@ func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(strin
 	s.run(200 * time.Millisecond)
 	s.storm(12 * time.Second)
 	s.recover()
+	if seed%8 < 2 {
+		s.loseDisks()
+	}
 	return s.trace
 }
 

@@ -123,7 +123,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 				return a.value, refusal
 			}
 			busy[a.replica] = false
-			errs[a.replica] = fmt.Errorf("%s: %s", c.replicas[a.replica], status.Convert(a.err).Message())
+			errs[a.replica] = replicaError(c.replicas[a.replica], a.err)
 			if n == 1 {
 				return none, unavailable(caller, errs)
 			}

@@ -19,9 +19,9 @@ const acceptedFile = "accepted"
 
 func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accepted") }
 
-// loadAccepted returns the last accepted seal, or nil if there is none. A damaged file
+// LastAccepted returns the last accepted seal, or nil if there is none. A damaged file
 // is set aside, and costs what an empty disk does: the chain of roots is checked from its start.
-func loadAccepted(self *node.Self) (*audit.Seal, error) {
+func LastAccepted(self *node.Self) (*audit.Seal, error) {
 	path := filepath.Join(self.Dir, acceptedFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {

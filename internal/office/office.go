@@ -27,7 +27,7 @@ var errRewritten = errors.New("the replicas' history contradicts the last root t
 type office struct {
 	self   *node.Self
 	ledger *ledger.Client
-	last   *audit.Seal // the last accepted, or nil; only the drawing goroutine uses it
+	last   atomic.Pointer[audit.Seal] // the last accepted, or nil
 
 	accepted, published, drawn atomic.Uint64
 	trouble                    atomic.Pointer[error] // why the last step failed
@@ -35,7 +35,7 @@ type office struct {
 
 // Run is the office, until ctx ends. It serves the console, if the accord gives it an address.
 func Run(ctx context.Context, self *node.Self, options console.Options) error {
-	last, err := loadAccepted(self)
+	last, err := LastAccepted(self)
 	if err != nil {
 		return err
 	}
@@ -50,6 +50,9 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { o.follow(ctx); return nil })
+	for _, replica := range self.Accord().Names(audit.Replica) {
+		g.Go(func() error { o.remind(ctx, replica); return nil })
+	}
 	if self.Node().Public != "" {
 		g.Go(func() error { return console.Serve(ctx, self, options, o.alarm) })
 	}
@@ -113,7 +116,7 @@ func (o *office) step(ctx context.Context) error {
 		}
 	}
 	seal := &published.Seal
-	if err := extends(o.self.Accord(), o.last, between, seal); err != nil {
+	if err := extends(o.self.Accord(), o.last.Load(), between, seal); err != nil {
 		return fmt.Errorf("%w: %v", errRewritten, err)
 	}
 	// The seal is stored first, so that no root is drawn for and then forgotten.
@@ -126,7 +129,7 @@ func (o *office) step(ctx context.Context) error {
 }
 
 func (o *office) accept(seal *audit.Seal) {
-	o.last = seal
+	o.last.Store(seal)
 	o.accepted.Store(seal.Epoch)
 	o.trouble.Store(new(error))
 }

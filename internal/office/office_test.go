@@ -74,7 +74,7 @@ func TestADamagedFileCountsAsAnEmptyDisk(t *testing.T) {
 	if err := saveAccepted(self, seal); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := loadAccepted(self); err != nil || got.Root() != seal.Root() {
+	if got, err := LastAccepted(self); err != nil || got.Root() != seal.Root() {
 		t.Fatalf("loaded %v, %v", got, err)
 	}
 	path := filepath.Join(self.Dir, acceptedFile)
@@ -86,7 +86,7 @@ func TestADamagedFileCountsAsAnEmptyDisk(t *testing.T) {
 			if err := os.WriteFile(path, bad, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			if got, err := loadAccepted(self); got != nil || err != nil {
+			if got, err := LastAccepted(self); got != nil || err != nil {
 				t.Fatalf("with damage at byte %d, loaded %v, %v", i, got, err)
 			}
 		}

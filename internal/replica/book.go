@@ -19,6 +19,7 @@ import (
 // Besides the facts, which say their own keys, the ledger holds the replicas' unsigned notes:
 //
 //	format            the version of all this
+//	lost              why the ledger is known to be an old copy, if it is; nothing is served after that
 //	time              ledger time, and who wrote it; overwritten at each tick
 //	open/TAP/LANE     from a lane's claim until the seal that closes it
 //	closed/TAP/LANE   from then on

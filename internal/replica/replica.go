@@ -7,10 +7,12 @@
 //
 // The rules are methods on [book], which do no I/O. The methods on [replica] feed them and commit
 // what they return. An epoch's life runs through seal.go, draw.go, admit.go, deadline.go,
-// verdict.go and archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time.
+// verdict.go and archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time;
+// loss.go stops the replicas once a majority of their disks is lost.
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +52,9 @@ type replica struct {
 	counts   counts
 	forks    sync.Map // audit.LaneID to the *audit.Fork not yet reported
 
+	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
+	allowCosigning func()
+
 	turns     turns
 	revealing sync.Map // a reveal's key to the hash of the blob that is being stored for it
 }
@@ -63,6 +68,8 @@ func Run(ctx context.Context, self *node.Self) error {
 
 func newReplica(self *node.Self) *replica {
 	r := &replica{self: self, ledger: member.New(self), counts: counts{byEpoch: map[uint64]*count{}}}
+	r.mayCosign = make(chan struct{})
+	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.hearing.Store(new(hearing))
 	r.latest.Store(new(progress))
 	r.lanes = lane.NewStore(self, lane.Hooks{
@@ -70,7 +77,12 @@ func newReplica(self *node.Self) *replica {
 		Fork:  func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 	})
 	r.measure()
-	self.SetReady(func() error { return errors.Join(r.ledger.Err(), r.lanes.Err(), r.lanes.Full(), r.overdue(r.local())) })
+	self.SetReady(func() error {
+		if err := r.lost(); err != nil {
+			return err
+		}
+		return errors.Join(r.ledger.Err(), r.lanes.Err(), r.lanes.Full(), r.overdue(r.local()))
+	})
 	return r
 }
 
@@ -83,6 +95,8 @@ func (r *replica) run(ctx context.Context, srv *node.Server) error {
 	g.Go(func() error { return r.ledger.Run(ctx) })
 	g.Go(func() error { return r.lanes.Run(ctx) })
 	g.Go(func() error { return r.work(ctx) })
+	g.Go(func() error { r.awaitReminder(ctx); return nil })
+	g.Go(func() error { r.logLoss(ctx); return nil })
 	return g.Wait()
 }
 
@@ -106,6 +120,7 @@ func (r *replica) work(ctx context.Context) error {
 	repeat("watching lanes", tickEvery, r.watch)
 	repeat("watching reveals", tickEvery, r.watchReveals)
 	repeat("reporting forks", tickEvery, r.reportForks)
+	repeat("reporting the predecessor", tickEvery, r.reportPredecessor)
 	repeat("tidying", tickEvery, r.tidy())
 	repeat("judging", tickEvery, r.asSteward(r.judge()))
 	repeat("archiving", tickEvery, r.asSteward(r.archive))
@@ -163,7 +178,7 @@ func (r *replica) local() book { return r.book(r.ledger.Local()) }
 
 // read returns a book that holds everything committed so far.
 func (r *replica) read(ctx context.Context) (book, error) {
-	if err := r.lanes.Err(); err != nil {
+	if err := cmp.Or(r.lost(), r.lanes.Err()); err != nil {
 		return book{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
@@ -172,7 +187,8 @@ func (r *replica) read(ctx context.Context) (book, error) {
 	if err != nil {
 		return book{}, err
 	}
-	return r.book(v), nil
+	b := r.book(v)
+	return b, b.rolledBack()
 }
 
 // readLimit is long enough to wait out an election.
@@ -203,6 +219,9 @@ func (r *replica) apply(ctx context.Context, txns ...member.Txn) ([]member.Resul
 	if err := context.Cause(r.self.Standing()); err != nil {
 		return nil, err
 	}
+	if err := r.local().rolledBack(); err != nil {
+		return nil, err
+	}
 	return r.ledger.Commit(ctx, txns...)
 }
 
@@ -221,6 +240,9 @@ func (r *replica) admitAppend(id audit.LaneID) error {
 }
 
 func (r *replica) overdue(b book) error {
+	if err := b.rolledBack(); err != nil {
+		return err
+	}
 	if r.age(b) > serviceLimit(b.openPolicy()) {
 		return fmt.Errorf("the seal of epoch %d is overdue", b.sealed()+1)
 	}

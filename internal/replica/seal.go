@@ -171,6 +171,13 @@ func (r *replica) seal(ctx context.Context, b book) error {
 // cosign cosigns what there is to, and then waits for another seal.
 func (r *replica) cosign(ctx context.Context, b book) error {
 	r.age(b) // so that a seal is sighted as it arrives
+	select {
+	case <-r.mayCosign:
+	case <-b.Changed():
+		return nil
+	case <-ctx.Done():
+		return nil
+	}
 	txns, refusal := b.cosignatures(r.self.Name)
 	if len(txns) > 0 {
 		moment.At("cosign")

@@ -35,6 +35,7 @@ var access = node.Access{
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Vault, audit.Checker, audit.Office},
 	pb.Replica_Draw_FullMethodName:       {audit.Office},
+	pb.Replica_Remind_FullMethodName:     {audit.Office},
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
 	pb.Replica_Opening_FullMethodName:    {audit.Checker},
 }
@@ -66,6 +67,7 @@ func coded(err error) error {
 	}
 	for kind, code := range map[error]codes.Code{
 		ledger.ErrNotYet: codes.FailedPrecondition, ledger.ErrFrozen: codes.OutOfRange, ledger.ErrRejected: codes.InvalidArgument,
+		ledger.ErrHistoryLost: codes.DataLoss,
 	} {
 		if errors.Is(err, kind) {
 			return status.Error(code, strings.TrimPrefix(err.Error(), kind.Error()+": "))

@@ -1053,14 +1053,15 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"D\n" +
 	"\tStandings\x127\n" +
-	"\tstandings\x18\x01 \x03(\v2\x19.tapseal.replica.StandingR\tstandings2\xea\x06\n" +
+	"\tstandings\x18\x01 \x03(\v2\x19.tapseal.replica.StandingR\tstandings2\xa3\a\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
 	"\n" +
 	"Amendments\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\x06Submit\x12\x1b.tapseal.replica.Submission\x1a\x18.tapseal.replica.Results\x125\n" +
-	"\x04Draw\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x126\n" +
+	"\x04Draw\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
+	"\x06Remind\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x126\n" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x129\n" +
 	"\aReveals\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x12:\n" +
@@ -1117,31 +1118,33 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 8: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
 	11, // 9: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
 	3,  // 10: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
-	4,  // 11: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
-	4,  // 12: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	4,  // 13: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Epoch
-	5,  // 14: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	14, // 15: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	5,  // 16: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 17: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	5,  // 18: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
-	15, // 19: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	7,  // 20: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	10, // 21: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	6,  // 22: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	13, // 23: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	6,  // 24: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	6,  // 25: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 26: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	6,  // 27: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.Facts
-	6,  // 28: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	3,  // 29: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.Data
-	6,  // 30: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 31: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	6,  // 32: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	17, // 33: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.Standings
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
+	3,  // 11: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
+	4,  // 12: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
+	4,  // 13: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
+	4,  // 14: tapseal.replica.Replica.Reveals:input_type -> tapseal.replica.Epoch
+	5,  // 15: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	14, // 16: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	5,  // 17: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 18: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	5,  // 19: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
+	15, // 20: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	7,  // 21: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	10, // 22: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	6,  // 23: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	13, // 24: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	6,  // 25: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 26: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	6,  // 27: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 28: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	6,  // 29: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.Facts
+	6,  // 30: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	3,  // 31: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.Data
+	6,  // 32: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 33: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	6,  // 34: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	17, // 35: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.Standings
+	21, // [21:36] is the sub-list for method output_type
+	6,  // [6:21] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name

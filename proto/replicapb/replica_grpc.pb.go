@@ -24,6 +24,7 @@ const (
 	Replica_Amendments_FullMethodName = "/tapseal.replica.Replica/Amendments"
 	Replica_Submit_FullMethodName     = "/tapseal.replica.Replica/Submit"
 	Replica_Draw_FullMethodName       = "/tapseal.replica.Replica/Draw"
+	Replica_Remind_FullMethodName     = "/tapseal.replica.Replica/Remind"
 	Replica_Seal_FullMethodName       = "/tapseal.replica.Replica/Seal"
 	Replica_Proofs_FullMethodName     = "/tapseal.replica.Replica/Proofs"
 	Replica_Reveals_FullMethodName    = "/tapseal.replica.Replica/Reveals"
@@ -50,6 +51,8 @@ type ReplicaClient interface {
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
+	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
+	Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
@@ -117,6 +120,16 @@ func (c *replicaClient) Draw(ctx context.Context, in *Data, opts ...grpc.CallOpt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Facts)
 	err := c.cc.Invoke(ctx, Replica_Draw_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) Remind(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Replica_Remind_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -246,6 +259,8 @@ type ReplicaServer interface {
 	Submit(context.Context, *Submission) (*Results, error)
 	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
 	Draw(context.Context, *Data) (*Facts, error)
+	// Remind takes the last audit.Seal that the office accepted, if any. A ledger that lacks it stops for good.
+	Remind(context.Context, *Data) (*Empty, error)
 	// Seal returns a published seal, its cosignatures, and its draw if it has one.
 	Seal(context.Context, *Epoch) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
@@ -283,6 +298,9 @@ func (UnimplementedReplicaServer) Submit(context.Context, *Submission) (*Results
 }
 func (UnimplementedReplicaServer) Draw(context.Context, *Data) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Draw not implemented")
+}
+func (UnimplementedReplicaServer) Remind(context.Context, *Data) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Remind not implemented")
 }
 func (UnimplementedReplicaServer) Seal(context.Context, *Epoch) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Seal not implemented")
@@ -418,6 +436,24 @@ func _Replica_Draw_Handler(srv interface{}, ctx context.Context, dec func(interf
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ReplicaServer).Draw(ctx, req.(*Data))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_Remind_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Remind(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Remind_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Remind(ctx, req.(*Data))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -596,6 +632,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Draw",
 			Handler:    _Replica_Draw_Handler,
+		},
+		{
+			MethodName: "Remind",
+			Handler:    _Replica_Remind_Handler,
 		},
 		{
 			MethodName: "Seal",

@@ -2,6 +2,7 @@ package checkers
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -62,35 +63,52 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 
 func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 	t.Parallel()
-	c := start(t)
-	c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
-	replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, cluster.Dir(c.Dir)
-	c.Kill("tap-0")
-	c.Wipe(replicas...)
-	for _, name := range replicas {
-		clustertest.Must(t, "genesis", "--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name))
-	}
-	c.Restart(replicas...)
-	wantAlarm := func() {
-		clustertest.Eventually(t, "the console's alarm", func() bool {
-			response, err := http.Get(c.Console)
-			if err != nil {
-				return false
+	for name, away := range map[string]bool{"the office is there": false, "the office is away": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := start(t)
+			c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
+			replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, cluster.Dir(c.Dir)
+			c.Kill("tap-0")
+			if away {
+				c.Kill("office-0")
 			}
-			defer response.Body.Close()
-			page, _ := io.ReadAll(response.Body)
-			return strings.Contains(string(page), "Compliance cannot be confirmed") && strings.Contains(string(page), "history contradicts")
+			published := c.status().Published
+			c.Wipe(replicas...)
+			for _, name := range replicas {
+				clustertest.Must(t, "genesis", "--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name))
+			}
+			c.Restart(replicas...)
+			wantAlarm := func() {
+				clustertest.Eventually(t, "the console's alarm", func() bool {
+					response, err := http.Get(c.Console)
+					if err != nil {
+						return false
+					}
+					defer response.Body.Close()
+					page, _ := io.ReadAll(response.Body)
+					return strings.Contains(string(page), "Compliance cannot be confirmed") && strings.Contains(string(page), "history contradicts")
+				})
+			}
+			if away { // the new history grows past the old one, so that only its roots give it away
+				c.await("a longer second history", func(s ledger.Status) bool { return s.Published > published })
+			} else {
+				wantAlarm()
+			}
+			c.Restart("office-0")
+			clustertest.Eventually(t, "the office to see another root", func() bool {
+				return !away || strings.Contains(string(must(os.ReadFile(dir.Log("office-0")))), "had the root")
+			})
+			wantAlarm()
+			for _, name := range replicas {
+				clustertest.Eventually(t, name+" to stop", func() bool {
+					return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), c.Node(name).Monitor)), "went back in time")
+				})
+				if drawn := c.Metric(name, "replica_drawn_epoch"); drawn != 0 {
+					t.Errorf("the office drew %v epochs of the second history", drawn)
+				}
+			}
 		})
-	}
-	wantAlarm()
-	c.Restart("office-0")
-	// The new history grows past the old one, so that only its roots give it away.
-	clustertest.Eventually(t, "the office to see another root", func() bool {
-		return strings.Contains(string(must(os.ReadFile(dir.Log("office-0")))), "had the root")
-	})
-	wantAlarm()
-	if drawn := c.status().Drawn; drawn != 0 {
-		t.Errorf("the office drew %d epochs of the second history", drawn)
 	}
 }
 

@@ -2,10 +2,12 @@ package replicas
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
@@ -52,6 +54,7 @@ func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing
 		c := start(t, shape{replicas: n, taps: 1})
 		tr := c.startTraffic()
 		lost := c.leaveBehind()
+		answer := c.Chat(1)[0]
 		c.Wipe(lost...)
 		tr.stop()
 
@@ -67,5 +70,90 @@ func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing
 			c.waitReason(name, "a majority of the replicas' disks")
 		}
 		c.keepRefusing(2 * time.Second)
+		c.acceptLoss(answer)
 	})
+}
+
+// The replicas cannot tell that their disks are old, so it is the office that stops them.
+func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
+	longtest.Variant(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1})
+	tr := c.startTraffic()
+	c.Kill("replica-2")
+	restores := []func(){c.backUp("replica-0"), c.backUp("replica-1")}
+	c.waitEpochs(3)
+	answer, lost := c.Chat(1)[0], float64(c.published())
+	clustertest.Eventually(t, "the office to accept an epoch that will be lost", func() bool { return c.Metric("office-0", "office_accepted_epoch") >= lost })
+	tr.stop()
+	c.stopWatching() // until the office is heard, the replicas list fewer epochs than were published
+	c.Kill(c.replicas...)
+	for _, restore := range restores {
+		restore()
+	}
+	c.Restart(c.replicas...)
+	for range 2 {
+		for _, name := range c.replicas {
+			c.waitReason(name, "went back in time")
+			if published := c.Metric(name, "replica_published_epoch"); published >= lost {
+				t.Errorf("%s has published epoch %v again", name, published)
+			}
+		}
+		c.keepRefusing(time.Second)
+		c.Kill("office-0") // they stay stopped without it
+		c.Restart(c.replicas...)
+	}
+	c.waitReason("replica-0", "went back in time")
+	c.acceptLoss(answer)
+}
+
+// acceptLoss follows the runbook on a cluster that has stopped, and checks that it resumes under a successor.
+// The answer is one whose record was lost.
+func (c *trial) acceptLoss(lost clustertest.Answer) {
+	t, file := c.t, filepath.Join(c.t.TempDir(), "successor.toml")
+	t.Helper()
+	if t.Failed() {
+		t.FailNow()
+	}
+	wantRefused := func(because string, args ...string) {
+		t.Helper()
+		if result := c.Run(args...); result.Exit != 2 || !strings.Contains(result.Stderr, because) {
+			t.Fatalf("%v should fail and say %q: %+v", args, because, result)
+		}
+	}
+	if result := c.Run("status"); result.Exit != 1 || !strings.Contains(result.Stdout, "tapseal loss") {
+		t.Errorf("status does not say what to do: %+v", result)
+	}
+	c.Must("loss", "declare", "--out", file)
+	c.Must("loss", "accept", file)
+	wantRefused("the operator has not signed", "loss", "resume", file)
+	c.Must("loss", "accept", "--sign", file)
+	wantRefused("stop this host's nodes first", "loss", "resume", file)
+	c.stopWatching()
+	c.Down()
+	c.Must("loss", "resume", file)
+	c.Up()
+
+	successor, err := accord.Load(cluster.Dir(c.Dir).Accord())
+	c.must(err)
+	if loss := successor.Loss(); successor.ID() == c.accord.ID() || loss == nil || loss.Predecessor != c.accord.ID() ||
+		loss.Epoch == 0 || int(loss.Epoch) <= c.published() && loss.Root != c.roots[loss.Epoch-1] {
+		t.Errorf("accord %s follows %s after the loss %+v", successor.ID(), c.accord.ID(), loss)
+	}
+	if result := clustertest.Run(t, "receipt", "complain", "--console", c.Console, lost.Receipt); strings.Contains(result.Stdout, "missing") {
+		t.Errorf("a lost receipt accuses the operator: %+v", result)
+	}
+	answers := c.Chat(5)
+	c.WantClean()
+	c.WantSealed(answers...)
+	if findings := c.Findings(); len(findings) != 1 || findings[0].Subject != "replicas" || !strings.Contains(findings[0].Detail, "lost a majority") {
+		t.Errorf("the loss should be the one finding: %+v", findings)
+	}
+	wantRefused("no replica says that the history is lost", "loss", "declare", "--out", file+".2")
+
+	// The acceptance does not serve for a second loss, even on a host whose old accord has been put back.
+	c.Down()
+	wantRefused("good for one accord, once", "loss", "resume", file)
+	c.must(accord.Update(cluster.Dir(c.Dir).Accord(), c.accord))
+	wantRefused("", "loss", "resume", file)
 }

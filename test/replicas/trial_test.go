@@ -46,6 +46,8 @@ type trial struct {
 	replicas []string
 	group    int // replica-N runs in the Unix group group+N, by which the firewall knows it
 
+	stopWatching func() // ends the asking for roots
+
 	mu    sync.Mutex
 	roots []audit.Hash
 }
@@ -78,10 +80,12 @@ func start(t *testing.T, s shape, flags ...string) *trial {
 	c.ledger = ledger.New(c.As("office-0"))
 
 	var watchers sync.WaitGroup
-	t.Cleanup(watchers.Wait)
+	watching, stop := context.WithCancel(t.Context())
+	c.stopWatching = func() { stop(); watchers.Wait() }
+	t.Cleanup(c.stopWatching)
 	for _, name := range c.replicas {
 		watchers.Go(func() {
-			for ; t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			for ; watching.Err() == nil; time.Sleep(100 * time.Millisecond) {
 				c.askRoots(name)
 			}
 		})

@@ -18,7 +18,7 @@ import (
 
 // A history checks every answer against all that were given before its question was asked.
 type history struct {
-	t         *testing.T
+	t         testing.TB
 	mu        sync.Mutex
 	values    map[string]string // what any client has been told that a key holds
 	winners   map[string]bool   // keys, and counter values, that a client was told it wrote
@@ -103,21 +103,10 @@ func randomFaults(t *testing.T, n, rounds int) {
 		backups[h] = [][]byte{c.backup(h)}
 	}
 	c.start(c.hosts...)
-	record := &history{t: t, values: map[string]string{}, winners: map[string]bool{}}
-	ctx, stop := context.WithCancel(t.Context())
-	var clients sync.WaitGroup
-	defer clients.Wait()
+	record, stop := c.startClients()
 	defer stop()
-	for i := range 2 * n {
-		clients.Go(func() {
-			rng := rand.New(rand.NewPCG(uint64(i), 1))
-			for node.Sleep(ctx, 2*time.Millisecond) {
-				record.step(ctx, c.hosts[i%n].member.Load(), rng)
-			}
-		})
-	}
 	rng := rand.New(rand.NewPCG(uint64(n), 2))
-	pause := func() { node.Sleep(ctx, time.Duration(rng.IntN(300))*time.Millisecond) }
+	pause := func() { node.Sleep(t.Context(), time.Duration(rng.IntN(300))*time.Millisecond) }
 	done := map[string]int{}
 	for range rounds {
 		c.serving(c.hosts...) // so every disk is good again
@@ -168,17 +157,38 @@ func randomFaults(t *testing.T, n, rounds int) {
 	}
 	c.serving(c.hosts...)
 	stop()
-	clients.Wait()
-	for _, h := range c.hosts {
-		v := c.read(h)
-		for _, key := range slices.Sorted(maps.Keys(record.values)) {
-			if e, _ := v.Get(key); string(e.Value) != record.values[key] {
-				t.Fatalf("%s holds %q for %s, but a client was told %q", h.name, e.Value, key, record.values[key])
+	record.verify(c, rounds, done)
+}
+
+// startClients runs two clients against each member, until stop is called.
+func (c *cluster) startClients() (record *history, stop func()) {
+	record = &history{t: c.t, values: map[string]string{}, winners: map[string]bool{}}
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var clients sync.WaitGroup
+	for i := range 2 * len(c.hosts) {
+		clients.Go(func() {
+			rng := rand.New(rand.NewPCG(uint64(i), 1))
+			for node.Sleep(ctx, 2*time.Millisecond) {
+				record.step(ctx, c.hosts[i%len(c.hosts)].member.Load(), rng)
+			}
+		})
+	}
+	return record, func() { cancel(); clients.Wait() }
+}
+
+// verify checks that every member holds all that any client was told.
+func (h *history) verify(c *cluster, rounds int, done map[string]int) {
+	t := c.t
+	for _, host := range c.hosts {
+		v := c.read(host)
+		for _, key := range slices.Sorted(maps.Keys(h.values)) {
+			if e, _ := v.Get(key); string(e.Value) != h.values[key] {
+				t.Fatalf("%s holds %q for %s, but a client was told %q", host.name, e.Value, key, h.values[key])
 			}
 		}
 	}
-	if record.confirmed < rounds {
-		t.Errorf("only %d writes were confirmed", record.confirmed)
+	if h.confirmed < rounds {
+		t.Errorf("only %d writes were confirmed", h.confirmed)
 	}
-	t.Logf("%d confirmed writes survived %v", record.confirmed, done)
+	t.Logf("%d confirmed writes survived %v", h.confirmed, done)
 }

@@ -206,7 +206,8 @@ func hasBlankSector(offset int64, record []byte) bool {
 	const sector = 512
 	for n := sector - int(offset%sector); len(record) > 0; n = sector {
 		part := record[:min(n, len(record))]
-		if bytes.Count(part, []byte{0}) == len(part) {
+		inLength := n < 4 // a record's length usually starts with zeros
+		if !inLength && bytes.Count(part, []byte{0}) == len(part) {
 			return true
 		}
 		record = record[len(part):]

@@ -168,7 +168,7 @@ func TestAssuranceCountsPendingChallengesAsFailures(t *testing.T) {
 
 func TestEveryCauseHasAPageAndAReport(t *testing.T) {
 	w := newWorld(1)
-	for cause := range audit.BypassUnproven + 1 {
+	for cause := range audit.HistoryLost + 1 {
 		if wordings[cause.String()].Advice == "" {
 			t.Errorf("%s has no words", cause)
 		}

@@ -1,10 +1,11 @@
 package verify
 
-// The causes of findings that have evidence to check.
+// The causes of findings that have evidence to check, and the last cause.
 const (
 	tapReturned, tapSilent = 0, 1
 	bypassed, laneForked   = 2, 4
 	dissented, unproven    = 5, 14
+	historyLost            = 15
 )
 
 // Finding checks an exported finding and its evidence. It accepts none of concealment or a bypass,
@@ -14,7 +15,7 @@ func (a *Accord) Finding(data []byte) error {
 	r.require(r.name() == "finding", "not a finding")
 	body := r.at
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= unproven, "the cause is unknown")
+	r.require(cause <= historyLost, "the cause is unknown")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
 	r.take(6 * 8) // the time, length, count and unanswered bytes, which are the replica's word
 

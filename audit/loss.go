@@ -1,0 +1,94 @@
+package audit
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A Loss is the parties' acceptance that an accord's history is lost, with a majority of its replicas' disks.
+//
+// Nobody can know which epochs and lanes the lost disks held, so that accord never publishes again. The
+// inspection goes on under a successor, which has the same terms and a new identity. An accord's identity is in
+// everything that is signed, so no root, lane or receipt of the successor can contradict one of its predecessor.
+//
+// Both signatures cover both identities, so a Loss ends one accord and starts one successor.
+type Loss struct {
+	Predecessor Hash      `toml:"predecessor"` // the identity of the accord that ended
+	Epoch       uint64    `toml:"epoch"`       // the last that the office had accepted, or 0
+	Root        Hash      `toml:"root"`        // of that epoch
+	Office      Signature `toml:"office"`
+	Operator    Signature `toml:"operator"`
+}
+
+// A Signature is an Ed25519 signature whose text form is hexadecimal.
+type Signature [ed25519.SignatureSize]byte
+
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+func (s *Signature) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(s)) {
+		return fmt.Errorf("a signature has %d hexadecimal digits", hex.EncodedLen(len(s)))
+	}
+	_, err := hex.Decode(s[:], text)
+	return err
+}
+
+func (l *Loss) message(successor *Accord) []byte {
+	return canon.Append(successor.Domain("loss"), func(c *canon.Coder) {
+		l.Predecessor.code(c)
+		c.U64(&l.Epoch)
+		l.Root.code(c)
+	})
+}
+
+// Sign returns a party's signature on the loss, and on the accord that is to follow it.
+func (l *Loss) Sign(successor *Accord, key ed25519.PrivateKey) Signature {
+	return Signature(ed25519.Sign(key, l.message(successor)))
+}
+
+// VerifyOffice checks the first of the two signatures, before the operator adds the second.
+func (l *Loss) VerifyOffice(successor *Accord) error {
+	office := successor.byName[successor.Names(Office)[0]]
+	if !ed25519.Verify(office.Key[:], l.message(successor), l.Office[:]) {
+		return errors.New("the office has not signed this loss")
+	}
+	return nil
+}
+
+// WithLoss returns a, which must have no amendments, as the successor that both parties signed l for.
+func (a *Accord) WithLoss(l *Loss) (*Accord, error) {
+	if err := l.VerifyOffice(a); err != nil {
+		return nil, err
+	}
+	if !ed25519.Verify(a.Operator[:], l.message(a), l.Operator[:]) {
+		return nil, errors.New("the operator has not signed this loss")
+	}
+	successor := *a
+	successor.loss = l
+	return &successor, nil
+}
+
+// Loss returns the loss that ended a's predecessor, or nil if it has none. The caller must not change it.
+func (a *Accord) Loss() *Loss { return a.At(0).loss }
+
+// CheckSuccessor checks that l ends a, and that the successor has a's latest terms under a new identity.
+// So the keys that signed l are those of a's own office and operator.
+func (a *Accord) CheckSuccessor(successor *Accord, l *Loss) error {
+	if l.Predecessor != a.id {
+		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.id)
+	}
+	terms := successor.Terms
+	terms.Nonce = a.Nonce
+	if !bytes.Equal(canon.Encode(terms.code), canon.Encode(a.Terms.code)) {
+		return errors.New("the successor's terms are not those of this accord: one of the two copies may lack an amendment")
+	}
+	if successor.Nonce == a.Nonce || successor.id == a.id {
+		return errors.New("the successor needs a new nonce")
+	}
+	return nil
+}

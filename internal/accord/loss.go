@@ -1,0 +1,28 @@
+package accord
+
+import (
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// SaveLoss writes a successor accord with its loss, which may not have both signatures yet, in place of
+// any file at path. Once it has both, the file is an accord that [Load] accepts.
+func SaveLoss(path string, successor *audit.Accord, l *audit.Loss) error {
+	return replace(path, file{Terms: successor.Terms, Loss: l}, 0o644)
+}
+
+// LoadLoss reads what SaveLoss wrote. It does not check the signatures.
+func LoadLoss(path string) (successor *audit.Accord, l *audit.Loss, err error) {
+	var f file
+	if err := read(path, &f); err != nil {
+		return nil, nil, err
+	}
+	if f.Loss == nil {
+		return nil, nil, fmt.Errorf(`%s was not written by "tapseal loss declare"`, path)
+	}
+	if successor, err = audit.NewAccord(f.Terms); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return successor, f.Loss, nil
+}

@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+)
+
+// Succeed moves the nodes whose keys are in d, which must be stopped, from an accord that ended to its
+// successor. Each node's data folder is data/NAME. Nothing is deleted: the old accord's file and the
+// folders stay beside the new ones, with the start of the old accord's identity added to their names.
+//
+// It commits when it saves the old accord's file. Before that it may be run again. After that it refuses
+// to, because each replica gets its genesis here, and a second genesis could start a second history.
+func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
+	suffix := "." + ended.ID().String()[:12]
+	kept := d.Accord() + suffix
+	if _, err := os.Stat(kept); !errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(err, fmt.Errorf("%s shows that this host has already left that accord: put the successor's file in place of %s", kept, d.Accord()))
+	}
+	names := d.KeyNames()
+	for _, name := range names {
+		if _, isNode := successor.Node(name); isNode {
+			if err := setAside(filepath.Join(data, name), suffix); err != nil {
+				return err
+			}
+		}
+	}
+	if err := accord.Update(kept, ended); err != nil {
+		return err
+	}
+	if err := accord.Update(d.Accord(), successor); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if n, _ := successor.Node(name); n.Role != audit.Replica {
+			continue
+		}
+		secrets, err := accord.LoadSecrets(d.Key(name))
+		if err == nil {
+			err = Genesis(successor, secrets, filepath.Join(data, name))
+		}
+		if err != nil {
+			return fmt.Errorf(`%w; the successor is in place, so run "tapseal genesis" for %s and any other replica here that lacks one`, err, name)
+		}
+	}
+	return nil
+}
+
+// setAside renames a stopped node's data folder, unless it holds nothing.
+func setAside(folder, suffix string) error {
+	lock, err := Lock(folder)
+	if err != nil {
+		return fmt.Errorf("%w; stop this host's nodes first", err)
+	}
+	defer lock.Close()
+	entries, err := os.ReadDir(folder)
+	if err != nil || len(entries) == 0 || len(entries) == 1 && entries[0].Name() == "lost+found" {
+		return err
+	}
+	if err := os.Rename(folder, folder+suffix); err != nil {
+		return fmt.Errorf("%w; move the folder's contents elsewhere, and run this again", err)
+	}
+	return nil
+}

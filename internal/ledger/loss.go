@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// ErrHistoryLost comes with [ErrUnavailable] when a replica says that a majority of the replicas' disks
+// are empty, damaged or old. The replicas then refuse everything, so that no epoch gets a second root.
+var ErrHistoryLost = errors.New("the replicas' history is lost")
+
+// replicaError describes why one replica gave no answer.
+func replicaError(replica string, err error) error {
+	s := status.Convert(err)
+	if s.Code() == codes.DataLoss {
+		return fmt.Errorf("%s: %w: %s", replica, ErrHistoryLost, strings.TrimPrefix(s.Message(), ErrHistoryLost.Error()+": "))
+	}
+	return fmt.Errorf("%s: %s", replica, s.Message())
+}
+
+// Remind shows a replica the last seal that the office accepted, or nil if it has accepted none.
+// If the ledger lacks that seal, the replicas stop for good, and the error wraps [ErrHistoryLost].
+func (c *Client) Remind(ctx context.Context, accepted *audit.Seal) error {
+	req := new(replicapb.Data)
+	if accepted != nil {
+		req.Data = audit.Marshal(accepted)
+	}
+	_, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Empty, error) {
+		return r.Remind(ctx, req)
+	})
+	return err
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nodetest.Counts{}, nil)
+	c.await(func(s ledger.Status) bool { return s.Published >= 1 })
+	published, err := c.office.Seal(c.ctx, 1)
+	must(t, err)
+	must(t, c.office.Remind(c.ctx, &published.Seal))
+
+	rival := published.Seal
+	rival.UnixTime++
+	if err := c.office.Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
+		t.Fatalf("a seal that no replica signed: %v", err)
+	}
+	audit.Sign(c.Accord, &rival, "replica-0", c.Secrets["replica-0"].SigningKey())
+	if err := c.client("vault-0").Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
+		t.Fatalf("a reminder from a vault: %v", err)
+	}
+	c.status() // the replicas still answer
+
+	c.eventually("the rival seal stops the ledger", func() bool {
+		return errors.Is(c.office.Pinned("replica-1").Remind(c.ctx, &rival), ledger.ErrHistoryLost)
+	})
+	for name, r := range c.replicas {
+		c.eventually(name+" refuses to answer", func() bool {
+			_, err := c.office.Pinned(name).Status(c.ctx)
+			return errors.Is(err, ledger.ErrHistoryLost)
+		})
+		if err := r.commit(c.ctx, r.local().nextTick(name, tickEvery)); !errors.Is(err, ledger.ErrHistoryLost) {
+			t.Errorf("%s still writes: %v", name, err)
+		}
+	}
+}
