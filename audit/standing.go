@@ -225,19 +225,22 @@ func EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	return epochs[i:]
 }
 
-// Due returns the epochs that a bound must cover: all but the latest ones, for as long as those
-// are being checked, have no failed challenge, and are not overdue. Counting their pending
-// challenges as bad would make an honest operator's bound jump at every seal.
+// Due returns the epochs that a bound must cover. It stops before the first epoch that is still
+// being checked, unless that epoch or a later one is overdue or has a failed challenge. Counting
+// challenges as bad while they are normally pending would make an honest operator's bound jump at every seal.
 func Due(a *Accord, epochs []*Summary, now time.Time) []*Summary {
-	var later time.Duration
-	for ; len(epochs) > 0; epochs = epochs[:len(epochs)-1] {
-		last := epochs[len(epochs)-1]
-		if v := last.Verdicts(); last.Closed() || v.Mismatch+v.Missed > 0 || last.overdue(a, now, later) {
+	end, later := len(epochs), time.Duration(0)
+	for i, e := range slices.Backward(epochs) {
+		v := e.Verdicts()
+		if v.Mismatch+v.Missed > 0 || !e.Closed() && e.overdue(a, now, later) {
 			break
 		}
-		later = saturatingAdd(later, last.Length)
+		if !e.Closed() {
+			end = i
+		}
+		later = saturatingAdd(later, e.Length)
 	}
-	return epochs
+	return epochs[:end]
 }
 
 // Stalled returns a sentence that says which step of the audit is overdue, or "" if none is.

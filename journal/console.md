@@ -21,8 +21,8 @@ It now says "at most", and the page says that it is a limit and not an estimate.
 | An application in the browser, over the API | A build step, a second language, and printing, links and focus to get right by hand. Not built. |
 | **Templates over the API's own values** | Pages and JSON cannot drift apart. Links, the keyboard and printing are the browser's. Fifty lines of script fetch the page again and patch what differs. |
 
-The office keeps one checked summary for each epoch in memory, and rereads only those that can still change. Evidence bundles are fetched
-when somebody opens an epoch. With 8,760 epochs, 64 links and 3,328 outages, the default overview takes 7 ms to make, the whole year 93 ms, and a page of
+The office keeps one summary for each epoch in memory, and rereads only those that can still change. At first these were the replicas' own;
+it now [counts them from the votes](standing.md). With 8,760 epochs, 64 links and 3,328 outages, the default overview takes 7 ms to make, the whole year 93 ms, and a page of
 epochs 2 ms (`go test -bench . ./internal/office/console`, on a busy 32-core Xeon VM at 2.3 GHz). That is the making of pages from summaries
 already read. Reading a year from the replicas, which happens once at each start, has not been timed.
 

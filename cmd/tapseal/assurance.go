@@ -61,7 +61,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	const header = "EPOCHS\tBY\tOF\tSAMPLES\tFAILED OR PENDING\tCONFIDENCE\tBAD SHARE AT MOST\tBAD AMOUNT AT MOST"
 	return printRows(c.outputFlags, assure(epochs), header, func(r assuranceRow) string {
 		return fmt.Sprintf("%d to %d\t%s\t%d\t%d\t%d\t%s\t%s\t%d",
-			r.From, r.To, r.By, r.Population, r.Samples, r.Failures, percent(r.Confidence), percent(r.Share), r.Amount)
+			r.From, r.To, r.By, r.Population, r.Samples, r.Failures, percent(r.Confidence), percentAtMost(r.Share), r.Amount)
 	})
 }
 

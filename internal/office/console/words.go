@@ -13,21 +13,22 @@ import (
 
 // helpers are what pages may call.
 var helpers = template.FuncMap{
-	"number":   number[uint64],
-	"count":    count[uint64],
-	"unsigned": func(n int) uint64 { return uint64(n) },
-	"size":     size,
-	"percent":  percent,
-	"date":     date,
-	"seconds":  func(s float64) string { return span(time.Duration(s * float64(time.Second))) },
-	"label":    func(code any) label { return labels[fmt.Sprint(code)] },
-	"state":    stateLabel,
-	"reason":   func(code string) string { return reasons[code] },
-	"list":     func(items ...string) []string { return items },
-	"periods":  func() []Period { return periods },
-	"filename": filename,
-	"curve":    plotCurve,
-	"marks":    plotMarks,
+	"number":     number[uint64],
+	"count":      count[uint64],
+	"unsigned":   func(n int) uint64 { return uint64(n) },
+	"size":       size,
+	"sizeAtMost": sizeAtMost,
+	"percent":    percent,
+	"date":       date,
+	"seconds":    func(s float64) string { return span(time.Duration(s * float64(time.Second))) },
+	"label":      func(code any) label { return labels[fmt.Sprint(code)] },
+	"state":      stateLabel,
+	"reason":     func(code string) string { return reasons[code] },
+	"list":       func(items ...string) []string { return items },
+	"periods":    func() []Period { return periods },
+	"filename":   filename,
+	"curve":      plotCurve,
+	"marks":      plotMarks,
 }
 
 // A label is how a code of the API is shown.
@@ -94,6 +95,18 @@ func size(bytes uint64) string {
 		return fmt.Sprintf("%.1f %s", value, units[0])
 	}
 	return fmt.Sprintf("%.0f %s", value, units[0])
+}
+
+// sizeAtMost is size for an upper bound. It rounds up, to two figures.
+func sizeAtMost(bytes uint64) string {
+	if bytes < 1000 {
+		return size(bytes)
+	}
+	step := uint64(1)
+	for bytes/step >= 100 {
+		step *= 10
+	}
+	return size(max(bytes, (bytes+step-1)/step*step)) // the sum overflows only beyond 17 EB
 }
 
 func count[N whole](n N, noun string) string { return number(n) + " " + noun + choose(n == 1, "", "s") }

@@ -20,3 +20,11 @@ func TestNumbersAndSizesAreWrittenForPeople(t *testing.T) {
 		}
 	}
 }
+
+func TestBoundsOnSizesAreRoundedUp(t *testing.T) {
+	for n, want := range map[uint64]string{999: "999 B", 1000: "1.0 kB", 1001: "1.1 kB", 16_400: "17 kB", 991_000: "1.0 MB"} {
+		if got := sizeAtMost(n); got != want {
+			t.Errorf("%d is shown as %q, want %q", n, got, want)
+		}
+	}
+}

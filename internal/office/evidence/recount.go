@@ -76,6 +76,11 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return verified(known) && progress(h.Summary) <= progress(known) })
 	best, bundle := *known, audit.Hash{}
 	if len(ahead) > 0 {
+		if len(ahead) < len(hints) { // the known count is recent enough, so a replica that stalls may not hold up the reading
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
+			defer cancel()
+		}
 		fetched, err := r.fetchAny(ctx, known, ahead)
 		if err == nil {
 			best, bundle = *fetched.Summary, fetched.bundle

@@ -1,0 +1,254 @@
+package evidence
+
+import (
+	"context"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// mismatchedEpoch returns the bundle of an epoch 1 that has one answer, and in which every challenge is a mismatch.
+func mismatchedEpoch(t testing.TB, c *nodetest.Cluster) *audit.Bundle {
+	records := []audit.Record{{Kind: audit.FrameRecord, Size: 100}, {Kind: audit.ExchangeRecord, Size: 100}}
+	var totals audit.Totals
+	var leaves []audit.Hash
+	for i := range records {
+		totals = totals.After(&records[i])
+		records[i].Totals = totals
+		leaves = append(leaves, audit.LeafHash(records[i].Append(nil)))
+	}
+	tree := audit.NewTree(leaves)
+	head := audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Tally: audit.Tally{Totals: totals}}
+	c.Sign(&head, "tap-0")
+	b := new(audit.Bundle)
+	seal := &b.Published.Seal
+	*seal = audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []audit.Entry{{Head: head}}}
+	c.Sign(seal, "replica-1")
+	for _, replica := range []string{"replica-1", "replica-2"} {
+		cosignature := audit.Cosignature{Epoch: 1, Root: seal.Root()}
+		c.Sign(&cosignature, replica)
+		b.Published.Cosignatures = append(b.Published.Cosignatures, cosignature)
+	}
+	draw, err := audit.NewDraw(c.Accord, seal, c.Secrets["office-0"].Draw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Sign(draw, "replica-1")
+	b.Draw = *draw
+	samples, err := draw.Samples(c.Accord, seal)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, sample := range samples {
+		at := slices.IndexFunc(records, func(r audit.Record) bool { return sample.Holds(&r) })
+		challenge := audit.Challenge{
+			Proof:  audit.Proof{Index: uint64(at), Record: records[at], Path: tree.AppendPath(nil, at)},
+			Reveal: &audit.Reveal{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}},
+		}
+		c.Sign(challenge.Reveal, "vault-0")
+		for _, checker := range c.Accord.Names(audit.Checker) {
+			vote := audit.Vote{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}, Reason: audit.TextDiffers}
+			c.Sign(&vote, checker)
+			challenge.Votes = append(challenge.Votes, vote)
+		}
+		b.Challenges = append(b.Challenges, challenge)
+	}
+	c.Sign(b, "replica-1")
+	return b
+}
+
+// A fake is a replica with one archived epoch, which it may lie about.
+type fake struct {
+	pb.UnimplementedReplicaServer
+	summary *audit.Summary // nil to leave the epoch out
+	bundle  *audit.Bundle
+	delay   time.Duration // of its listing
+	fetches atomic.Int32
+}
+
+func (f *fake) Status(context.Context, *pb.StatusRequest) (*pb.Progress, error) {
+	return &pb.Progress{}, nil
+}
+
+func (f *fake) Epochs(context.Context, *pb.Cursor) (*pb.Facts, error) {
+	time.Sleep(f.delay)
+	if f.summary == nil {
+		return &pb.Facts{}, nil
+	}
+	return &pb.Facts{Facts: [][]byte{audit.Marshal(f.summary)}}, nil
+}
+
+func (f *fake) Bundle(_ *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
+	f.fetches.Add(1)
+	for part := range slices.Chunk(audit.Marshal(f.bundle), 1<<18) {
+		if err := out.Send(&pb.Data{Data: part}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serve runs replica-0, which answers first and which the edit may turn into a liar, and an honest replica-1.
+// The third replica is down, so a reader always hears those two.
+func serve(t testing.TB, c *nodetest.Cluster, edit func(*fake)) (fakes []*fake) {
+	truth := audit.Marshal(mismatchedEpoch(t, c))
+	for i, name := range []string{"replica-0", "replica-1"} {
+		f := &fake{bundle: new(audit.Bundle), delay: time.Duration(i) * 20 * time.Millisecond}
+		if err := audit.Unmarshal(truth, f.bundle); err != nil {
+			t.Fatal(err)
+		}
+		f.summary = f.bundle.Count(c.Accord)
+		f.summary.Bundle = sha256.Sum256(truth)
+		if i == 0 && edit != nil {
+			edit(f)
+			c.Sign(f.bundle, name)
+		}
+		if f.summary != nil {
+			c.Sign(f.summary, name)
+		}
+		self := c.Self(name)
+		server := self.Server(node.Access{
+			pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Epochs_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles,
+		})
+		pb.RegisterReplicaServer(server, f)
+		listener, err := node.Listen(self.Node().Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var running sync.WaitGroup
+		running.Go(func() { server.Serve(listener) })
+		t.Cleanup(func() { server.Stop(); running.Wait() })
+		fakes = append(fakes, f)
+	}
+	return fakes
+}
+
+func wantMismatches(t testing.TB, c *nodetest.Cluster, cacheFile string) {
+	t.Helper()
+	epochs, err := NewReader(c.Self("office-0"), cacheFile).Epochs(t.Context(), 1)
+	if err != nil || len(epochs) != 1 {
+		t.Fatalf("%d epochs: %v", len(epochs), err)
+	}
+	samples := c.Accord.Policy.Samples
+	if e := epochs[0]; e.Verdicts() != (audit.Verdicts{Challenges: samples, Mismatch: samples}) || e.Totals != (audit.Totals{Exchanges: 1, Bytes: 100}) {
+		t.Errorf("the epoch has %+v and %+v", e.Verdicts(), e.Totals)
+	}
+}
+
+func callThemMatches(s *audit.Summary) {
+	for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte} {
+		v.Match, v.Mismatch = v.Mismatch, 0
+	}
+}
+
+func dropVotes(b *audit.Bundle) {
+	for i := range b.Challenges {
+		b.Challenges[i].Votes = nil
+	}
+}
+
+func TestOneLyingReplicaChangesNoCount(t *testing.T) {
+	for name, lie := range map[string]func(*fake){
+		"it miscounts":            func(f *fake) { callThemMatches(f.summary) },
+		"it inflates the traffic": func(f *fake) { f.summary.Totals.Exchanges = 1e9 },
+		"it leaves the epoch out": func(f *fake) { f.summary = nil },
+		"it denies the draw":      func(f *fake) { f.summary.Drawn, f.summary.Bundle = false, audit.Hash{} },
+		"it denies the votes":     func(f *fake) { f.summary.Turnout, f.summary.Bundle = nil, audit.Hash{}; dropVotes(f.bundle) },
+		"it withholds the votes":  func(f *fake) { f.summary.Reveals++; dropVotes(f.bundle) },
+		"it forges the votes": func(f *fake) {
+			f.summary.Reveals++
+			for _, challenge := range f.bundle.Challenges {
+				for i := range challenge.Votes {
+					challenge.Votes[i].Reason = audit.Replayed
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := nodetest.New(t, nil)
+			serve(t, c, lie)
+			wantMismatches(t, c, filepath.Join(t.TempDir(), "cache"))
+		})
+	}
+}
+
+func TestCountsThatNobodyCanProveAreAnError(t *testing.T) {
+	c := nodetest.New(t, nil)
+	serve(t, c, func(f *fake) { callThemMatches(f.summary); dropVotes(f.bundle) })
+	epochs, err := NewReader(c.Self("office-0"), "").Pinned("replica-0").Epochs(t.Context(), 1)
+	if err == nil || len(epochs) != 1 || epochs[0].Verdicts().Match > 0 || epochs[0].Closed() {
+		t.Errorf("got %+v, and the error %v", epochs, err)
+	}
+}
+
+func TestAnArchivedEpochIsVerifiedOnceAndOnlyTheReaderCanCacheIt(t *testing.T) {
+	c := nodetest.New(t, nil)
+	fakes := serve(t, c, nil)
+	file := filepath.Join(t.TempDir(), "cache")
+	read := func(what string, wantFetch bool) {
+		t.Helper()
+		wantMismatches(t, c, file)
+		if fetched := fakes[0].fetches.Swap(0)+fakes[1].fetches.Swap(0) > 0; fetched != wantFetch {
+			t.Errorf("with %s, fetching the bundle was %v", what, fetched)
+		}
+	}
+	read("no cache", true)
+	read("a cache", false)
+
+	if err := os.Truncate(file, 100); err != nil {
+		t.Fatal(err)
+	}
+	read("a torn line", true)
+	read("a whole line after a torn one", false)
+
+	planted := *fakes[0].summary
+	callThemMatches(&planted)
+	file += ".planted"
+	newCache(c.Self("replica-0"), file).put(&planted)
+	read("a count that another party planted", true)
+}
+
+func TestAFindingThatOneReplicaSkipsIsStillRead(t *testing.T) {
+	first, second := audit.Finding{Cause: audit.TapSilent, Lane: 1}, audit.Finding{Cause: audit.Bypassed, Lane: 1}
+	var before, after Reading
+	before.mergeFindings(new(Reading), []*listing{{replica: "liar", findings: []audit.Finding{first}, cursor: 99}})
+	after.mergeFindings(&before, []*listing{{replica: "liar", cursor: 99}, {replica: "honest", findings: []audit.Finding{first, second}, cursor: 2}})
+	if len(before.Findings) != 1 || len(after.Findings) != 2 || before.cursors["honest"] != 0 || after.cursors["honest"] != 2 {
+		t.Errorf("got %+v, and then %+v", before, after)
+	}
+}
+
+// BenchmarkAnEpoch reads an epoch of 3,000 samples for the first time, and a year of hourly counts from the cache.
+func BenchmarkAnEpoch(b *testing.B) {
+	c := nodetest.New(b, nil, func(terms *audit.Terms) { terms.Policy.Samples = 3000 })
+	summary := *serve(b, c, nil)[0].summary
+	b.Run("verified", func(b *testing.B) {
+		for b.Loop() {
+			wantMismatches(b, c, filepath.Join(b.TempDir(), "cache"))
+		}
+	})
+	self, file := c.Self("office-0"), filepath.Join(b.TempDir(), "cache")
+	year := newCache(self, file)
+	for summary.Epoch = 1; summary.Epoch <= 365*24; summary.Epoch++ {
+		year.put(new(summary))
+	}
+	b.Run("cached-year", func(b *testing.B) {
+		for b.Loop() {
+			if got := len(newCache(self, file).epochs); got != 365*24 {
+				b.Fatalf("%d epochs", got)
+			}
+		}
+	})
+}

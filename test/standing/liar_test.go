@@ -1,0 +1,105 @@
+package standing
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+// miscountingBinary builds a tapseal whose replica calls every mismatch a match in the summaries that it signs.
+// It also ticks faster than the others, and so becomes the steward, whose summaries are archived for everybody.
+func miscountingBinary(t *testing.T) string {
+	const (
+		summary = "func (b book) summary(epoch uint64, c *count) *audit.Summary {\n"
+		lie     = `s := b.trueSummary(epoch, c)
+			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte} {
+				v.Match, v.Mismatch = v.Match+v.Mismatch, 0
+			}
+			return s
+		}
+		func (b book) trueSummary(epoch uint64, c *count) *audit.Summary {
+		`
+		tickWait = "func (b book) tickWait(name string) time.Duration {\n"
+		hurry    = "return tickEvery / 2\n"
+	)
+	source, err := filepath.Abs("../../internal/replica")
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict, clock := filepath.Join(source, "verdict.go"), filepath.Join(source, "clock.go")
+	return clustertest.BinaryWith(t, map[string]string{
+		verdict: longtest.Changed(t, verdict, summary, summary+lie),
+		clock:   longtest.Changed(t, clock, tickWait, tickWait+hurry),
+	})
+}
+
+func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
+	t.Parallel()
+	const liar = "replica-0"
+	binary := miscountingBinary(t)
+	c := clustertest.Start(t, "--cheat=other-model")
+	c.Kill(liar)
+	c.StartByHand(liar, append([]string{binary}, c.Node(liar).Argv[1:]...))
+	c.WaitReady(liar)
+
+	// The attack has worked once even an honest replica hands out an archived summary in which everything matched.
+	var forged audit.Summary
+	honest := ledger.New(c.As("office-0")).Pinned("replica-1")
+	clustertest.Eventually(t, "a false summary to be archived", func() bool {
+		c.Chat(5)
+		summaries, _ := honest.Epochs(t.Context(), 1, 0)
+		i := slices.IndexFunc(summaries, func(s audit.Summary) bool {
+			v := s.Verdicts()
+			return s.Archived() && s.Signer == liar && v.Match > 0 && v.Mismatch == 0
+		})
+		if i >= 0 {
+			forged = summaries[i]
+		}
+		return i >= 0
+	})
+	epoch, mismatches := int(forged.Epoch), 0
+	for _, challenge := range c.Challenges(epoch) {
+		if challenge.Verdict == "mismatch" {
+			mismatches++
+		}
+	}
+	if mismatches == 0 {
+		t.Fatal("the votes hold no mismatch, so the summary is no lie")
+	}
+
+	for _, flags := range [][]string{{"--replica", liar}, {"--replica", "replica-1"}, nil, nil} { // the last is from the cache
+		if got := c.Epochs(flags...)[epoch-1]; got.Mismatch != mismatches || got.Match != got.Challenges-mismatches {
+			t.Errorf("epochs %v gives %+v, and the votes give %d mismatches", flags, got, mismatches)
+		}
+	}
+	c.Wipe("office-0") // so that the office never saw the epoch before it was archived
+	c.Restart("office-0")
+	o := overviewThrough(t, c, epoch)
+	total := 0
+	for _, e := range c.WaitClosed(o.Assurance.To) {
+		total += e.Mismatch
+	}
+	if o.Standing.Standing != "not-compliant" || o.Totals.Mismatch < max(total, mismatches) {
+		t.Errorf("the console says %s, with %+v", o.Standing.Standing, o.Totals)
+	}
+	listed := 0
+	for _, f := range clustertest.Lines[struct {
+		Kind              string
+		Epoch, Challenges int
+	}](t, c.Must("findings", "--json")) {
+		if f.Kind == "mismatch" && f.Epoch == epoch {
+			listed = f.Challenges
+		}
+	}
+	if listed != mismatches {
+		t.Errorf("the findings list %d of the epoch's %d mismatches", listed, mismatches)
+	}
+	if s := c.Standing(); s.Standing != "not-compliant" || s.Claims.Answers.BadRequests < int(forged.Totals.Exchanges) {
+		t.Errorf("the standing is %+v", s)
+	}
+}
