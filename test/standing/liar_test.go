@@ -1,6 +1,8 @@
 package standing
 
 import (
+	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -80,12 +82,12 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	c.Wipe("office-0") // so that the office never saw the epoch before it was archived
 	c.Restart("office-0")
 	o := overviewThrough(t, c, epoch)
-	total := 0
-	for _, e := range c.WaitClosed(o.Assurance.To) {
-		total += e.Mismatch
+	var shown clustertest.Epoch
+	if err := json.Unmarshal([]byte(page(c, fmt.Sprint("/api/v1/epochs/", epoch))), &shown); err != nil {
+		t.Fatal(err)
 	}
-	if o.Standing.Standing != "not-compliant" || o.Totals.Mismatch < max(total, mismatches) {
-		t.Errorf("the console says %s, with %+v", o.Standing.Standing, o.Totals)
+	if o.Standing.Standing != "not-compliant" || shown.Mismatch != mismatches || shown.Match != shown.Challenges-mismatches {
+		t.Errorf("the console says %s, and shows %+v for %d mismatches", o.Standing.Standing, shown, mismatches)
 	}
 	listed := 0
 	for _, f := range clustertest.Lines[struct {

@@ -32,7 +32,6 @@ func page(c *clustertest.Cluster, path string) string {
 
 type overview struct {
 	clustertest.Standing
-	Totals    struct{ Match, Mismatch int }
 	Assurance struct {
 		To    int
 		Curve []struct {
