@@ -41,6 +41,9 @@ func (p *Policy) MaxOpening() int {
 	return int(p.MaxBody) + int(p.MaxTokens)*(255+3) + MaxPieces*36 + 1024
 }
 
+// LargestOpening is at least the MaxOpening of any valid policy.
+const LargestOpening = 21 << 20
+
 // An Outcome is how a challenge ends.
 type Outcome uint8
 

@@ -7,7 +7,8 @@
 //   - A vote is a function of the ledger and the blob alone, so honest checkers agree however late they run.
 //   - Every reveal gets a vote, unless its epoch is frozen first. A fault of the checker's own is
 //     retried and never voted on; whatever the operator can cause is voted on and never retried.
-//   - Memory does not grow with the backlog, and plaintext is never written or logged.
+//   - A blob is fetched and replayed once, however many reveals name it.
+//   - Memory does not grow with the backlog or with the size of openings, and plaintext is never written or logged.
 //   - Replayers may come and go at any time, and never see the text that they are to reproduce.
 package checker
 
@@ -30,13 +31,14 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// These bound a checker's memory. A blob's size is unknown until it has been fetched,
-// so at most fetchers blobs lie outside openingBytes.
+// These bound a checker's memory. A blob's size is unknown until a replica has been asked for it.
+// A small one comes at once. A larger one is asked for again, when there is room for it in openingBytes.
 const (
 	window       = 2048      // challenges taken from the queue whose votes have not been handed on
-	fetchers     = 32        // blobs being fetched; a checker judges at most this many in a round trip
-	openingBytes = 128 << 20 // of the blobs being judged
-	keptEpochs   = 4         // whose challenges are remembered
+	fetchers     = 32        // first requests under way; a checker judges at most this many blobs in a round trip
+	smallBlob    = 256 << 10 // the most that a first request returns
+	openingBytes = 48 << 20  // of the blobs being judged; the largest opening fits twice
+	keptEpochs   = 4         // whose challenges and rulings are remembered
 )
 
 // voteEvery is how long a trickle of votes gathers. Each write is a sync on every replica, which requests would wait behind.
@@ -57,14 +59,14 @@ type checker struct {
 	ledger *ledger.Client
 	pool   *pool
 
-	epochs   []*ledger.Challenges // the latest last; only take uses it
+	epochs   []*epochState // the latest last; only take uses it
 	fetching *semaphore.Weighted
 	openings *semaphore.Weighted
 	votes    chan *audit.Vote
 
 	taken, waiting, heldBytes atomic.Int64
 	voted                     *prometheus.CounterVec
-	faults                    prometheus.Counter
+	faults, replays           prometheus.Counter
 	complained                atomic.Int64 // when a fault was last logged, in Unix seconds
 }
 
@@ -99,13 +101,14 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 func (c *checker) measure() {
 	c.self.Gauge("checker_challenges", "Challenges taken from the ledger and not yet decided.", load(&c.taken))
 	c.self.Gauge("checker_opening_bytes", "Size of the openings being judged.", load(&c.heldBytes))
-	c.self.Gauge("checker_replays", "Replays that are running or waiting for a slot.", load(&c.waiting))
+	c.self.Gauge("checker_replays_pending", "Replays that are running or waiting for a slot.", load(&c.waiting))
 	c.self.Gauge("checker_slots", "Slots that replayers offer.", load(&c.pool.slots))
 	c.self.Gauge("checker_slots_busy", "Slots that are running a replay.", load(&c.pool.busy))
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
 	c.voted = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_votes_total", Help: "Votes written to the ledger."}, []string{"outcome"})
 	c.faults = prometheus.NewCounter(prometheus.CounterOpts{Name: "tapseal_checker_faults_total", Help: "Steps that failed through no fault of the operator's."})
-	c.self.Metrics.MustRegister(c.voted, c.faults)
+	c.replays = prometheus.NewCounter(prometheus.CounterOpts{Name: "tapseal_checker_replays_total", Help: "Replays begun. One serves every challenge on an exchange in an epoch."})
+	c.self.Metrics.MustRegister(c.voted, c.faults, c.replays)
 }
 
 // take starts on each reveal in the queue, as soon as the window has room. Nothing waits for
@@ -131,15 +134,28 @@ func (c *checker) take(ctx context.Context) {
 	}
 }
 
-// A challenge is a settled reveal, with the record that the draw is proved to have picked.
+// An epochState is a verified draw, and what has been made of the blobs that its reveals name.
+type epochState struct {
+	drawn *ledger.Challenges
+	blobs map[audit.Hash]*judgment // only take uses the map
+}
+
+// A judgment is the work on one blob, which all the challenges whose reveals name it share.
+type judgment struct {
+	mu      sync.Mutex // held while the blob is being judged, so that the other challenges wait for the result
+	done    bool
+	rulings rulings
+}
+
+// A challenge is a settled reveal, with the draw that it answers.
 type challenge struct {
-	sample audit.Sample
-	record audit.Record
-	reveal audit.Reveal
+	drawn    *ledger.Challenges
+	reveal   audit.Reveal
+	judgment *judgment
 }
 
 func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challenge, error) {
-	i := slices.IndexFunc(c.epochs, func(e *ledger.Challenges) bool { return e.Draw.Epoch == reveal.Epoch })
+	i := slices.IndexFunc(c.epochs, func(e *epochState) bool { return e.drawn.Draw.Epoch == reveal.Epoch })
 	if i < 0 {
 		drawn, err := c.ledger.Challenges(ctx, reveal.Epoch) // checks the root, the draw and each proof
 		if err != nil {
@@ -148,14 +164,17 @@ func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challeng
 		if len(c.epochs) == keptEpochs {
 			c.epochs = slices.Delete(c.epochs, 0, 1)
 		}
-		c.epochs = append(c.epochs, drawn)
+		c.epochs = append(c.epochs, &epochState{drawn, map[audit.Hash]*judgment{}})
 		i = len(c.epochs) - 1
 	}
-	drawn := c.epochs[i]
-	if int(reveal.Index) >= len(drawn.Samples) {
+	e := c.epochs[i]
+	if int(reveal.Index) >= len(e.drawn.Samples) {
 		return challenge{}, fmt.Errorf("%w: epoch %d has no challenge %d", ledger.ErrRejected, reveal.Epoch, reveal.Index)
 	}
-	return challenge{drawn.Samples[reveal.Index], drawn.Proofs[reveal.Index].Record, *reveal}, nil
+	if e.blobs[reveal.Blob] == nil {
+		e.blobs[reveal.Blob] = new(judgment)
+	}
+	return challenge{e.drawn, *reveal, e.blobs[reveal.Blob]}, nil
 }
 
 func (c *checker) vote(ctx context.Context, ch challenge) {
@@ -178,13 +197,28 @@ func (c *checker) decide(ctx context.Context, ch challenge) (audit.Reason, error
 	if ch.reveal.Missed() {
 		return audit.DeadlinePassed, nil
 	}
+	j := ch.judgment
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if !j.done {
+		rs, err := c.judgeBlob(ctx, ch)
+		if err != nil {
+			return audit.Undecided, err
+		}
+		j.rulings, j.done = rs, true
+	}
+	return j.rulings.reason(ch.drawn.Samples[ch.reveal.Index]), nil
+}
+
+func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) {
 	blob, release, err := c.fetch(ctx, &ch.reveal)
 	if err != nil {
-		return audit.Undecided, err
+		return nil, err
 	}
 	defer release()
 	a := c.self.Accord()
-	return judge(a, c.self.Secrets.For(a.At(ch.sample.Epoch)).Opening, ch.sample, &ch.record, blob, func(j *job) (result, error) {
+	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *job) (result, error) {
+		c.replays.Inc()
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
 		return c.pool.replay(ctx, j)
@@ -196,16 +230,30 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 	if err := c.fetching.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
-	defer c.fetching.Release(1)
-	if blob, err = c.ledger.Opening(ctx, reveal); err != nil {
+	blob, size, err := c.ledger.OpeningUpTo(ctx, reveal, smallBlob)
+	if err == nil {
+		err = c.openings.Acquire(ctx, int64(size)) // at most Policy.MaxOpening, so it fits
+	}
+	c.fetching.Release(1)
+	if err != nil {
 		return nil, nil, err
 	}
-	size := int64(len(blob)) // at most Policy.MaxOpening, so it fits
-	if err := c.openings.Acquire(ctx, size); err != nil {
+	c.heldBytes.Add(int64(size))
+	release = func() {
+		c.heldBytes.Add(-int64(size))
+		c.openings.Release(int64(size))
+	}
+	if len(blob) < size {
+		blob, _, err = c.ledger.OpeningUpTo(ctx, reveal, uint32(size))
+	}
+	if err == nil && len(blob) != size {
+		err = errors.New("a replica gave a wrong size for a blob")
+	}
+	if err != nil {
+		release()
 		return nil, nil, err
 	}
-	c.heldBytes.Add(size)
-	return blob, func() { c.heldBytes.Add(-size); c.openings.Release(size) }, nil
+	return blob, release, nil
 }
 
 // submit writes whatever votes have gathered since its last write. The ledger's taking a vote is

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
@@ -54,7 +55,7 @@ func (p *pool) server() *node.Server {
 
 // replay runs j on the next free slot. It sets no limit on how long a replay that reports may take.
 func (p *pool) replay(ctx context.Context, j *job) (result, error) {
-	o := offer{canon.Encode(j.code), make(chan *checkerpb.Report, 1)}
+	o := offer{canon.Append(make([]byte, 0, len(j.exchange.Prompt)+len(j.steps)+1024), j.code), make(chan *checkerpb.Report, 1)}
 	select {
 	case p.offers <- o:
 	case <-ctx.Done():
@@ -62,22 +63,27 @@ func (p *pool) replay(ctx context.Context, j *job) (result, error) {
 	}
 	select {
 	case report := <-o.answer:
-		return parseReport(report)
+		return parseReport(report, len(j.extents))
 	case <-ctx.Done():
 		return result{}, ctx.Err()
 	}
 }
 
-func parseReport(report *checkerpb.Report) (r result, err error) {
+// parseReport reads the report on a job with n extents.
+func parseReport(report *checkerpb.Report, n int) (r result, err error) {
+	const size = len(audit.Hash{})
 	switch {
 	case report == nil:
 		return r, errSlotLost
 	case report.State == checkerpb.Report_IMPOSSIBLE:
 		return result{impossible: true}, nil
-	case report.State != checkerpb.Report_REPLAYED || len(report.TextHash) != len(r.text) || len(report.MetadataHash) != len(r.metadata):
+	case report.State != checkerpb.Report_REPLAYED || len(report.TextHash) != n*size || len(report.MetadataHash) != n*size:
 		return r, errFailed
 	}
-	return result{text: audit.Hash(report.TextHash), metadata: audit.Hash(report.MetadataHash)}, nil
+	for i := range n {
+		r.hashes = append(r.hashes, link.Hashes{Text: audit.Hash(report.TextHash[i*size:]), Metadata: audit.Hash(report.MetadataHash[i*size:])})
+	}
+	return r, nil
 }
 
 // Replay serves one slot until it is lost.

@@ -40,7 +40,7 @@ func (b bench) pool() *pool {
 func (b bench) replayer(slots int, work func(context.Context, *job)) (stop func()) {
 	r := &replayer{self: b.Self("checker-0"), selfCheck: model.SelfCheck, replay: func(ctx context.Context, _ *audit.Accord, j *job) (result, error) {
 		work(ctx, j)
-		return result{text: audit.Hash{byte(j.exchange.Number)}}, ctx.Err()
+		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.exchange.Number)}}}}, ctx.Err()
 	}}
 	return b.background(func(ctx context.Context) error { return r.run(ctx, slots) })
 }
@@ -49,8 +49,8 @@ func (b bench) replayer(slots int, work func(context.Context, *job)) (stop func(
 func (b bench) start(p *pool, number byte) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		r, err := p.replay(b.t.Context(), &job{exchange: link.Exchange{Number: uint64(number)}})
-		if err == nil && r.text[0] != number {
+		r, err := p.replay(b.t.Context(), &job{exchange: link.Exchange{Number: uint64(number)}, extents: make([]link.Extent, 1)})
+		if err == nil && r.hashes[0].Text[0] != number {
 			err = errors.New("the result of another job")
 		}
 		done <- err

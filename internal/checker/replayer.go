@@ -24,7 +24,8 @@ import (
 const slotsPerCore = 4
 
 // RunReplayer replays jobs for the checker whose key self holds, until ctx ends. It keeps no
-// state and listens on no port: any number may be started or killed at any time.
+// state and listens on no port: any number may be started or killed at any time. The jobs
+// that it holds are part of their checker's openingBytes, however many slots it has.
 func RunReplayer(ctx context.Context, self *node.Self) error {
 	r := &replayer{self: self, selfCheck: model.SelfCheck, replay: replay}
 	return r.run(ctx, slotsPerCore*runtime.GOMAXPROCS(0))
@@ -116,10 +117,14 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 	case res.impossible:
 		return &checkerpb.Report{State: checkerpb.Report_IMPOSSIBLE}
 	}
-	return &checkerpb.Report{State: checkerpb.Report_REPLAYED, TextHash: res.text[:], MetadataHash: res.metadata[:]}
+	report := &checkerpb.Report{State: checkerpb.Report_REPLAYED}
+	for _, h := range res.hashes {
+		report.TextHash, report.MetadataHash = append(report.TextHash, h.Text[:]...), append(report.MetadataHash, h.Metadata[:]...)
+	}
+	return report
 }
 
-// replay hashes the answer that the declared model gives under the job's metadata.
+// replay hashes the answer that the declared model gives under the job's metadata, at each of its extents.
 func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
 	held := model.Declared()
 	i := slices.IndexFunc(held, func(m *model.Model) bool { return m.Digest() == j.model })
@@ -132,8 +137,5 @@ func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
 	} else if err != nil {
 		return result{}, err
 	}
-	transcript := link.NewTranscript(a, &j.exchange)
-	transcript.Add(answer)
-	text, metadata := transcript.Hashes()
-	return result{text: text, metadata: metadata}, nil
+	return result{hashes: link.HashPrefixes(a, &j.exchange, answer, j.extents)}, nil
 }

@@ -5,20 +5,22 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
 )
 
-// A job is all that a replayer learns about a challenge. It lacks the claimed text, token lengths
+// A job is all that a replayer learns about an exchange. It lacks the claimed text, token lengths
 // and final state, so a replayer can arrive at the committed hashes only by doing the work.
 type job struct {
 	exchange link.Exchange
 	model    audit.Hash
 	steps    link.Steps // every length is 0
 	ending   audit.Ending
+	extents  []link.Extent // how far into the answer each of the wanted hashes reaches, in order
 }
 
-func newJob(o *link.Opening) *job {
-	j := &job{exchange: o.Exchange, model: o.Answer.Model, ending: o.Answer.Ending}
+func newJob(o *link.JointOpening) *job {
+	j := &job{exchange: o.Exchange, model: o.Answer.Model, ending: o.Answer.Ending, extents: o.Extents()}
 	for i := range o.Answer.Steps.Len() {
 		batch, _ := o.Answer.Steps.At(i)
 		j.steps = j.steps.Append(batch, 0)
@@ -31,43 +33,89 @@ func (j *job) code(c *canon.Coder) {
 	c.Fixed(j.model[:])
 	c.Bytes((*[]byte)(&j.steps))
 	canon.Enum(c, &j.ending, audit.Unavailable)
+	canon.List(c, &j.extents, (*link.Extent).Code)
 }
 
-// A result is what a replay gave: the hashes of an honest answer, or that there is none.
+// A result is what a replay gave: the hashes of an honest answer at each of the job's extents, or that there is none.
 type result struct {
-	impossible     bool
-	text, metadata audit.Hash
+	impossible bool
+	hashes     []link.Hashes
 }
 
-// judge decides a challenge whose reveal names the blob. The record must be proved to hold the sample.
+// A ruling is the reason for every sample that falls in one piece, or on one exchange record.
+type ruling struct {
+	lane     audit.LaneID
+	by       audit.Basis
+	from, to uint64 // the positions that it covers, from included and to not
+	reason   audit.Reason
+}
+
+// rulings are all that one blob decides. They hold no plaintext.
+type rulings []ruling
+
+// reason returns the vote on a sample whose reveal names the blob.
+func (rs rulings) reason(s audit.Sample) audit.Reason {
+	for _, r := range rs {
+		if r.from <= s.Position && s.Position < r.to && r.by == s.By && r.lane == s.Lane {
+			return r.reason
+		}
+	}
+	return audit.BadOpening
+}
+
+// newRuling covers the samples that have the same commitment as s. The leaves must be verified.
+func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason audit.Reason) ruling {
+	if s.By == audit.ByRequest {
+		return ruling{s.Lane, s.By, s.Position, s.Position + 1, reason}
+	}
+	piece, from := s.Piece(record, leaves), record.Totals.Bytes-uint64(record.Size)
+	for _, leaf := range leaves[:piece] {
+		from += uint64(leaf.Size)
+	}
+	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), reason}
+}
+
+// judge decides every challenge of an epoch that a blob opens, with at most one replay.
+// The draw's records must be proved to hold its samples.
 //
-// The reason depends on nothing but the accord, the sample, the record and the blob, so honest
-// checkers agree whenever they run. Whatever the operator put in the blob ends in a reason.
-// An error is the checker's own fault, and never a vote.
-func judge(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay func(*job) (result, error)) (audit.Reason, error) {
-	opening, err := link.DecryptOpening(a, secret, sample, blob)
-	switch {
-	case errors.Is(err, link.ErrBadBlob):
-		return audit.BadOpening, nil
-	case err != nil:
-		return audit.Undecided, err
-	case !opening.Opens(a, sample, record):
-		return audit.BadOpening, nil
+// The rulings depend on nothing but the accord, the draw and the blob, so honest checkers agree
+// whenever they run, and in whatever order they meet the reveals. Whatever the operator put in
+// the blob ends in a reason. An error is the checker's own fault, and never a vote.
+func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay func(*job) (result, error)) (rulings, error) {
+	epoch := drawn.Draw.Epoch
+	opening, err := link.DecryptOpening(a, secret, epoch, blob)
+	if errors.Is(err, link.ErrBadBlob) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	if digest, ok := a.At(sample.Epoch).Model(opening.Exchange.Model); !ok || digest != opening.Answer.Model {
-		return audit.UndeclaredModel, nil
+	claimed, sound := opening.Verify(a, drawn.Samples, drawn.Proofs)
+	if !sound {
+		return nil, nil
 	}
-	text, metadata := opening.Hashes(a)
-	replayed, err := replay(newJob(opening))
-	switch {
-	case err != nil:
-		return audit.Undecided, err
-	case replayed.impossible:
-		return audit.ImpossibleMetadata, nil
-	case replayed.text != text:
-		return audit.TextDiffers, nil
-	case replayed.metadata != metadata:
-		return audit.MetadataDiffers, nil
+	digest, named := a.At(epoch).Model(opening.Exchange.Model)
+	declared := named && digest == opening.Answer.Model
+	var replayed result
+	if declared {
+		replayed, err = replay(newJob(opening))
+		if err != nil {
+			return nil, err
+		}
 	}
-	return audit.Replayed, nil
+	var rs rulings
+	for i, p := range opening.Prefixes {
+		reason := audit.Replayed
+		switch {
+		case !declared:
+			reason = audit.UndeclaredModel
+		case replayed.impossible:
+			reason = audit.ImpossibleMetadata
+		case replayed.hashes[i].Text != claimed[i].Text:
+			reason = audit.TextDiffers
+		case replayed.hashes[i].Metadata != claimed[i].Metadata:
+			reason = audit.MetadataDiffers
+		}
+		rs = append(rs, newRuling(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, reason))
+	}
+	return rs, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
@@ -50,8 +51,33 @@ func (b bench) committed(o *link.Opening) *audit.Record {
 	return &audit.Record{Kind: audit.ExchangeRecord, Digest: audit.Digest(o.Hashes(b.Accord))}
 }
 
+// alone returns the opening of one sample as a vault would post it.
+func alone(sample audit.Sample, o *link.Opening) *link.JointOpening {
+	return link.Join(map[uint32]*link.Opening{sample.Index: o})
+}
+
+// drawOf returns a draw whose sample of some index is the given one. Those before it are of other records.
+func drawOf(sample audit.Sample, record *audit.Record) *ledger.Challenges {
+	drawn := &ledger.Challenges{Draw: &audit.Draw{Epoch: sample.Epoch}}
+	for i := range sample.Index {
+		drawn.Samples = append(drawn.Samples, audit.Sample{Epoch: sample.Epoch, Index: i, Position: sample.Position + 1})
+		drawn.Proofs = append(drawn.Proofs, audit.Proof{})
+	}
+	drawn.Samples, drawn.Proofs = append(drawn.Samples, sample), append(drawn.Proofs, audit.Proof{Record: *record})
+	return drawn
+}
+
+// judgeOne returns a checker's vote on a draw's only interesting sample.
+func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay func(*job) (result, error)) (audit.Reason, error) {
+	rs, err := judge(a, secret, drawOf(sample, record), blob, replay)
+	if err != nil {
+		return audit.Undecided, err
+	}
+	return rs.reason(sample), nil
+}
+
 func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
-	blob, err := o.Encrypt(b.Accord, sample)
+	blob, err := alone(sample, o).Encrypt(b.Accord, sample.Epoch)
 	if err != nil {
 		b.t.Fatal(err)
 	}
@@ -59,7 +85,7 @@ func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
 }
 
 func (b bench) judge(sample audit.Sample, record *audit.Record, blob []byte) (audit.Reason, error) {
-	return judge(b.Accord, b.Secrets["checker-0"].Opening, sample, record, blob, func(j *job) (result, error) {
+	return judgeOne(b.Accord, b.Secrets["checker-0"].Opening, sample, record, blob, func(j *job) (result, error) {
 		return replay(b.t.Context(), b.Accord, j)
 	})
 }
@@ -126,14 +152,14 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		info := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(b.Accord.Domain("opening"), 1), 0)
+		info := binary.BigEndian.AppendUint64(b.Accord.Domain("opening"), 1)
 		blob, err := hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), info, plain)
 		if err != nil {
 			t.Fatal(err)
 		}
 		return blob
 	}
-	plain := canon.Encode(honest.Code)
+	plain := canon.Encode(alone(byRequest, honest).Code)
 	b.want(audit.Replayed, byRequest, b.committed(honest), encrypt(plain))
 	for end := range plain {
 		b.want(audit.BadOpening, byRequest, b.committed(honest), encrypt(append(plain[:end:end], marker...)))
@@ -163,11 +189,11 @@ func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 			t.Errorf("with %s, the vote is %q and the error %v", fault, reason, err)
 		}
 	}
-	reason, err := judge(b.Accord, accord.NewSecret(), byRequest, b.committed(o), b.blob(byRequest, o), nil)
+	reason, err := judgeOne(b.Accord, accord.NewSecret(), byRequest, b.committed(o), b.blob(byRequest, o), nil)
 	wantFault("the wrong opening key", reason, err)
 
 	lost := func(*job) (result, error) { return result{}, errors.New("lost") }
-	reason, err = judge(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), lost)
+	reason, err = judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), lost)
 	wantFault("a lost replayer", reason, err)
 
 	o.Exchange.Model, o.Answer.Model = "huge", audit.Hash{7}
@@ -177,7 +203,7 @@ func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 
 func TestAJobIsTheSameWhateverTextWasClaimed(t *testing.T) {
 	one, other := served(model.Named("nano")), served(model.Named("nano").Reseeded(1))
-	if bytes.Equal(one.Answer.Text, other.Answer.Text) || !bytes.Equal(canon.Encode(newJob(one).code), canon.Encode(newJob(other).code)) {
+	if bytes.Equal(one.Answer.Text, other.Answer.Text) || !bytes.Equal(canon.Encode(newJob(alone(byRequest, one)).code), canon.Encode(newJob(alone(byRequest, other)).code)) {
 		t.Error("a replayer can tell what the operator claimed")
 	}
 }
@@ -188,14 +214,18 @@ func FuzzJudge(f *testing.F) {
 	for _, lie := range lies {
 		o := served(model.Named("nano"))
 		lie.edit(o)
-		f.Add(canon.Encode(o.Code))
+		f.Add(canon.Encode(alone(byRequest, o).Code))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		b, o := bench{cluster, t}, new(link.Opening)
+		b, o := bench{cluster, t}, new(link.JointOpening)
 		if canon.Decode(data, o.Code) != nil || o.Answer.Model == (audit.Hash{7}) {
 			return
 		}
-		if reason, err := b.judge(byRequest, b.committed(o), b.blob(byRequest, o)); reason == audit.Undecided || err != nil {
+		blob, err := o.Encrypt(b.Accord, byRequest.Epoch)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reason, err := b.judge(byRequest, b.committed(&link.Opening{Exchange: o.Exchange, Answer: o.Answer}), blob); reason == audit.Undecided || err != nil {
 			t.Fatalf("the vote is %q, with the error %v", reason, err)
 		}
 	})
@@ -203,7 +233,7 @@ func FuzzJudge(f *testing.F) {
 
 func FuzzJob(f *testing.F) {
 	a := newBench(f).Accord
-	f.Add(canon.Encode(newJob(served(model.Named("nano"))).code))
+	f.Add(canon.Encode(newJob(alone(byRequest, served(model.Named("nano")))).code))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var j job
 		if canon.Decode(data, j.code) != nil {

@@ -292,6 +292,15 @@ func (s *Store) Blob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte
 	return b.getBlob(ctx, epoch, hash)
 }
 
+// BlobSize returns the size of a blob without reading it, or 0 if this replica has no copy of its own.
+func (s *Store) BlobSize(epoch uint64, hash audit.Hash) int {
+	b, err := s.ready()
+	if err != nil {
+		return 0
+	}
+	return b.blobs.Size(epoch, hash)
+}
+
 // DropBlobs deletes the blobs of every epoch up to the given one.
 func (s *Store) DropBlobs(through uint64) error {
 	b, err := s.ready()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -67,7 +68,7 @@ func (c *Client) submit(ctx context.Context, batch *replicapb.Submission) ([]err
 	})
 }
 
-// An Opening is a vault's answer to one challenge, encrypted to the checkers.
+// An Opening is a vault's answer to one challenge, encrypted to the checkers. Several may have the same blob.
 type Opening struct {
 	Index uint32
 	Blob  []byte
@@ -76,18 +77,22 @@ type Opening struct {
 // Reveal stores each opening on a majority, and then writes its reveal fact, signed as self.
 // The results are as for Submit. ErrConflict means that the challenge is settled
 // without this opening: another came first, or the deadline passed.
+// Consecutive openings with the same blob go in one call, up to MaxBatch of them, and the blob is sent once.
 func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) ([]error, error) {
 	var results []error
 	for len(results) < len(openings) {
 		batch, size := new(replicapb.Submission), 0
-		for i, o := range openings[len(results):] {
-			size += len(o.Blob)
-			if i == MaxBatch || i > 0 && size > maxBatchBytes {
-				break
+		var hash audit.Hash // of the batch's last blob
+		for i, o := range openings[len(results):min(len(openings), len(results)+MaxBatch)] {
+			if i == 0 || !bytes.Equal(o.Blob, batch.Blobs[len(batch.Blobs)-1]) {
+				if i > 0 && size+len(o.Blob) > maxBatchBytes {
+					break
+				}
+				size, hash, batch.Blobs = size+len(o.Blob), sha256.Sum256(o.Blob), append(batch.Blobs, o.Blob)
 			}
-			reveal := &audit.Reveal{Epoch: epoch, Index: o.Index, Blob: sha256.Sum256(o.Blob)}
+			reveal := &audit.Reveal{Epoch: epoch, Index: o.Index, Blob: hash}
 			c.self.Sign(reveal)
-			batch.Facts, batch.Blobs = append(batch.Facts, audit.Marshal(reveal)), append(batch.Blobs, o.Blob)
+			batch.Facts = append(batch.Facts, audit.Marshal(reveal))
 		}
 		weight := int64(min(size, maxUploads))
 		if err := c.uploads.Acquire(ctx, weight); err != nil {
@@ -120,13 +125,27 @@ func (c *Client) Reveals(ctx context.Context, epoch uint64, wanted func(index ui
 
 // Opening returns the blob that a reveal names, or ErrFrozen. Only checkers may ask.
 func (c *Client) Opening(ctx context.Context, reveal *audit.Reveal) ([]byte, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-		reply, err := r.Opening(ctx, &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:]})
-		if err == nil && sha256.Sum256(reply.Data) != reveal.Blob {
-			err = errors.New("the blob does not have the hash asked for")
+	blob, _, err := c.OpeningUpTo(ctx, reveal, 0)
+	return blob, err
+}
+
+// OpeningUpTo is Opening for a caller that must make room for a large blob before it arrives.
+// If the blob is over the limit it returns only its size. A limit of 0 is no limit.
+func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit uint32) (blob []byte, size int, _ error) {
+	request := &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:], Limit: limit}
+	reply, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.OpeningReply, error) {
+		reply, err := r.Opening(ctx, request)
+		switch {
+		case err != nil:
+			return nil, err
+		case limit > 0 && reply.Size > limit && reply.Size <= audit.LargestOpening:
+			return &replicapb.OpeningReply{Size: reply.Size}, nil
+		case len(reply.Blob) != int(reply.Size) || reply.Size > audit.LargestOpening || sha256.Sum256(reply.Blob) != reveal.Blob:
+			return nil, errors.New("the blob does not have the hash asked for")
 		}
-		return reply.GetData(), err
+		return reply, nil
 	})
+	return reply.GetBlob(), int(reply.GetSize()), err
 }
 
 // A Queue is a checker's work: the reveals that lack its vote, over all epochs, in the order

@@ -75,20 +75,20 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	}
 }
 
-func TestABlobOpensForOneKeyAndOneChallenge(t *testing.T) {
+func TestABlobOpensForOneKeyAndOneEpoch(t *testing.T) {
 	c := nodetest.New(t, nil)
-	o, sample, key := exampleOpening(), audit.Sample{Epoch: 1, Index: 2}, c.Secrets["checker-0"].Opening
-	blob, err := o.Encrypt(c.Accord, sample)
+	o, key := Join(map[uint32]*Opening{2: exampleOpening()}), c.Secrets["checker-0"].Opening
+	blob, err := o.Encrypt(c.Accord, 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, err := DecryptOpening(c.Accord, key, sample, blob); err != nil || !slices.Equal(canon.Encode(got.Code), canon.Encode(o.Code)) {
+	if got, err := DecryptOpening(c.Accord, key, 1, blob); err != nil || !slices.Equal(canon.Encode(got.Code), canon.Encode(o.Code)) {
 		t.Errorf("the opening did not come back: %v", err)
 	}
-	if _, err := DecryptOpening(c.Accord, key, audit.Sample{Epoch: 1, Index: 3}, blob); !errors.Is(err, ErrBadBlob) {
-		t.Errorf("for another challenge: %v", err)
+	if _, err := DecryptOpening(c.Accord, key, 2, blob); !errors.Is(err, ErrBadBlob) {
+		t.Errorf("for another epoch: %v", err)
 	}
-	if _, err := DecryptOpening(c.Accord, c.Secrets["office-0"].Draw, sample, blob); err == nil || errors.Is(err, ErrBadBlob) {
+	if _, err := DecryptOpening(c.Accord, c.Secrets["office-0"].Draw, 1, blob); err == nil || errors.Is(err, ErrBadBlob) {
 		t.Errorf("a wrong key must fail, and not as the operator's fault: %v", err)
 	}
 }
@@ -113,7 +113,16 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 		Answer:   Piece{Model: audit.Hash{1}, Text: make([]byte, 255*tokens), Steps: make(Steps, StepSize*tokens), Ending: audit.Length},
 		Leaves:   make([]audit.Leaf, audit.MaxPieces),
 	}
-	if blob, err := o.Encrypt(a, audit.Sample{}); err != nil || len(blob) > a.Policy.MaxOpening() {
+	joint := Join(map[uint32]*Opening{0: &o})
+	frame, exchange := &audit.Record{Kind: audit.FrameRecord, Number: audit.MaxPieces}, &audit.Record{Kind: audit.ExchangeRecord}
+	for room := MaxPrefixBytes - PrefixSize(frame); room > 0; room -= PrefixSize(exchange) {
+		joint.Prefixes = append(joint.Prefixes, Prefix{})
+	}
+	largest := audit.Policy{MaxBody: 8 << 20, MaxTokens: 32768}
+	if len(joint.Prefixes) < 2 || largest.MaxOpening() > audit.LargestOpening {
+		t.Error("the limits on an opening do not agree")
+	}
+	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Policy.MaxOpening() {
 		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
 	}
 }

@@ -33,7 +33,9 @@ var large = &pb.Data{Data: make([]byte, 12<<20)} // more than a stream's window
 
 func (v *victim) Links(context.Context, *pb.Empty) (*pb.LinkList, error) { return nil, nil }
 
-func (v *victim) Opening(context.Context, *pb.OpeningRequest) (*pb.Data, error) { return large, nil }
+func (v *victim) Opening(context.Context, *pb.OpeningRequest) (*pb.OpeningReply, error) {
+	return &pb.OpeningReply{Blob: large.Data}, nil
+}
 
 func (v *victim) Bundle(_ *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	return out.Send(large)

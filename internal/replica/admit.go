@@ -23,7 +23,18 @@ const (
 type offer struct {
 	caller string
 	data   []byte
-	blob   []byte // the opening, with a reveal
+	blobs  blobSet // those that came in the same call; a reveal must name one of them
+}
+
+// A blobSet holds blobs by their hashes, so that each is hashed once however many reveals name it.
+type blobSet map[audit.Hash][]byte
+
+func newBlobSet(blobs ...[]byte) blobSet {
+	set := blobSet{}
+	for _, blob := range blobs {
+		set[sha256.Sum256(blob)] = blob
+	}
+	return set
 }
 
 // admit decides an offer. It returns the transaction that writes it, or nil if there is nothing
@@ -42,7 +53,7 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 	case *audit.LaneClaim:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitLane(f) }
 	case *audit.Reveal:
-		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitReveal(f, o.blob) }
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitReveal(f, o.blobs) }
 	case *audit.Vote:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitVote(f) }
 	case *audit.Probe:
@@ -101,14 +112,15 @@ func (b book) challenged(epoch uint64, index uint32) error {
 	return nil
 }
 
-func (b book) admitReveal(r *audit.Reveal, blob []byte) (*member.Txn, error) {
+func (b book) admitReveal(r *audit.Reveal, blobs blobSet) (*member.Txn, error) {
 	if err := b.challenged(r.Epoch, r.Index); err != nil {
 		return nil, err
 	}
+	blob, came := blobs[r.Blob]
 	if len(blob) > b.accord.Policy.MaxOpening() {
 		return nil, errors.New("the blob is larger than any opening")
 	}
-	if sha256.Sum256(blob) != r.Blob {
+	if !came {
 		return nil, errors.New("the reveal does not name the blob that came with it")
 	}
 	if b.pace(r.Epoch).owed == 0 {

@@ -21,7 +21,7 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	w.commit(w.book().deadlines()...)
 	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
 	w.sign(late, "vault-0")
-	_, slow, err := w.book().admit(offer{"vault-0", audit.Marshal(late), nil}, nil)
+	_, slow, err := w.book().admit(offer{"vault-0", audit.Marshal(late), newBlobSet(nil)}, nil)
 	must(t, err)
 
 	w.skip(tickEvery)

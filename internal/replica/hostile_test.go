@@ -170,7 +170,7 @@ func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 			blob := fmt.Append(nil, call, i)
 			reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
 			c.Sign(reveal, "vault-0")
-			offers, hashes = append(offers, offer{"vault-0", audit.Marshal(reveal), blob}), append(hashes, reveal.Blob)
+			offers, hashes = append(offers, offer{"vault-0", audit.Marshal(reveal), newBlobSet(blob)}), append(hashes, reveal.Blob)
 		}
 		if calls.Go(func() { r.submit(hungUp, stale, offers) }); call == 3 {
 			calls.Wait()

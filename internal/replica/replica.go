@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane"
@@ -55,8 +56,8 @@ type replica struct {
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
 
-	turns     turns
-	revealing sync.Map // a reveal's key to the hash of the blob that is being stored for it
+	turns   turns
+	uploads uploads
 }
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
@@ -72,6 +73,7 @@ func newReplica(self *node.Self) *replica {
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.hearing.Store(new(hearing))
 	r.latest.Store(new(progress))
+	r.uploads.room = semaphore.NewWeighted(uploadBytes)
 	r.lanes = lane.NewStore(self, lane.Hooks{
 		Admit: r.admitAppend,
 		Fork:  func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },

@@ -78,9 +78,7 @@ func coded(err error) error {
 
 func rejected(err error) error { return fmt.Errorf("%w: %w", ledger.ErrRejected, err) }
 
-var errRival = errors.New("another opening of the challenge is being stored: offer this one again")
-
-var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and a blob for each or for none", ledger.MaxBatch))
+var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", ledger.MaxBatch))
 
 func (b book) reply(cursor uint64, facts ...[]byte) *pb.Facts {
 	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: b.last("amendment")}
@@ -126,14 +124,12 @@ func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error)
 
 func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
 	return answer(ctx, s, func(b book) (*pb.Results, error) {
-		if len(req.Facts) > ledger.MaxBatch || len(req.Blobs) != 0 && len(req.Blobs) != len(req.Facts) {
+		if len(req.Facts) > ledger.MaxBatch || len(req.Blobs) > len(req.Facts) {
 			return nil, errBatch
 		}
-		offers := make([]offer, len(req.Facts))
+		offers, blobs := make([]offer, len(req.Facts)), newBlobSet(req.Blobs...)
 		for i, data := range req.Facts {
-			if offers[i] = (offer{caller: node.Caller(ctx).Name, data: data}); len(req.Blobs) > 0 {
-				offers[i].blob = req.Blobs[i]
-			}
+			offers[i] = offer{node.Caller(ctx).Name, data, blobs}
 		}
 		results, err := s.submit(ctx, b, offers)
 		reply := new(pb.Results)
@@ -165,22 +161,28 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 	defer cancel()
 	defer context.AfterFunc(caller, func() { time.AfterFunc(seeThrough, cancel) })()
 	var (
-		results  = make([]error, len(offers))
-		facts    = make([]audit.Fact, len(offers))
-		admitted []int // the offer behind each transaction
-		txns     []member.Txn
-		blobs    = map[uint64][][]byte{} // by epoch
-		h        = *r.hearing.Load()
+		results = make([]error, len(offers))
+		facts   = make([]audit.Fact, len(offers))
+		writes  = make([]*member.Txn, len(offers))
+		h       = *r.hearing.Load()
 	)
 	for i, o := range offers {
-		var t *member.Txn
-		facts[i], t, results[i] = b.admit(o, h)
+		facts[i], writes[i], results[i] = b.admit(o, h)
+	}
+	var (
+		admitted []int // the offer behind each transaction
+		txns     []member.Txn
+		blobs    = map[uint64]blobSet{} // by epoch
+	)
+	// The challenges are claimed all at once. Otherwise two vaults with rival blobs for one exchange could each get some.
+	r.uploads.claiming.Lock()
+	for i, t := range writes {
 		if t == nil {
 			continue
 		}
 		if reveal, ok := facts[i].(*audit.Reveal); ok {
-			if storing, taken := r.revealing.LoadOrStore(reveal.Key(), reveal.Blob); !taken {
-				defer r.revealing.Delete(reveal.Key())
+			if storing, taken := r.uploads.claims.LoadOrStore(reveal.Key(), reveal.Blob); !taken {
+				defer r.uploads.claims.Delete(reveal.Key())
 			} else if storing != reveal.Blob {
 				results[i] = errRival
 				continue
@@ -189,12 +191,16 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 				results[i] = collision(reveal, held)
 				continue
 			}
-			blobs[reveal.Epoch] = append(blobs[reveal.Epoch], o.blob)
+			if blobs[reveal.Epoch] == nil {
+				blobs[reveal.Epoch] = blobSet{}
+			}
+			blobs[reveal.Epoch][reveal.Blob] = offers[i].blobs[reveal.Blob]
 		}
 		admitted, txns = append(admitted, i), append(txns, *t)
 	}
-	for epoch, some := range blobs {
-		if err := r.putOpenings(ctx, epoch, some); err != nil {
+	r.uploads.claiming.Unlock()
+	for epoch, set := range blobs {
+		if err := r.storeOpenings(ctx, epoch, set); err != nil {
 			return nil, err
 		}
 	}
@@ -303,28 +309,6 @@ func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 		})
 		return b.reply(cursor, reveals...), nil
 	})
-}
-
-// Opening gives out only a blob that a reveal names, and that will therefore be judged. A vault can leave
-// others here. It consults the ledger only if it must: the caller can tell the right blob by its hash.
-func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Data, error) {
-	if len(req.Hash) != len(audit.Hash{}) {
-		return nil, coded(rejected(errors.New("not a hash")))
-	}
-	fetch := func(b book) (*pb.Data, error) {
-		if err := b.underReview(req.Epoch); err != nil {
-			return nil, err
-		}
-		if r := b.reveal(req.Epoch, req.Index); r == nil || r.Blob != audit.Hash(req.Hash) {
-			return nil, rejected(errors.New("that is not the blob of the challenge's reveal"))
-		}
-		blob, err := s.lanes.Blob(ctx, req.Epoch, audit.Hash(req.Hash))
-		return &pb.Data{Data: blob}, err
-	}
-	if reply, err := inTurn(ctx, &s.turns, s.local(), fetch); err == nil {
-		return reply, nil
-	}
-	return answer(ctx, s, fetch)
 }
 
 func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {

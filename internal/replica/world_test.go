@@ -123,7 +123,7 @@ func (w *world) watch(ids []audit.LaneID, silences []time.Duration) {
 // offer signs a fact and submits it, as the named node.
 func (w *world) offer(f audit.Fact, name string, blob []byte) error {
 	w.sign(f, name)
-	_, t, err := w.book().admit(offer{name, audit.Marshal(f), blob}, w.hearing)
+	_, t, err := w.book().admit(offer{name, audit.Marshal(f), newBlobSet(blob)}, w.hearing)
 	if t != nil {
 		if result := w.commit(*t)[0]; !result.OK {
 			return collision(f, result.Conflict)

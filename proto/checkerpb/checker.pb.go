@@ -120,8 +120,8 @@ func (x *Job) GetData() []byte {
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         Report_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.checker.Report_State" json:"state,omitempty"`
-	TextHash      []byte                 `protobuf:"bytes,2,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`
-	MetadataHash  []byte                 `protobuf:"bytes,3,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"`
+	TextHash      []byte                 `protobuf:"bytes,2,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`             // 32 bytes for each of the job's extents
+	MetadataHash  []byte                 `protobuf:"bytes,3,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

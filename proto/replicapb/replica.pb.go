@@ -128,7 +128,7 @@ func (x Standing_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing_State.Descriptor instead.
 func (Standing_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type Empty struct {
@@ -626,7 +626,7 @@ func (x *LinkList) GetLinks() []*Link {
 type Submission struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
-	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"` // one for each fact, if the facts are reveals
+	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"` // each blob that the reveals among the facts name, once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +776,7 @@ type OpeningRequest struct {
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // of the challenge whose reveal names the hash
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"` // the largest blob to send, or 0 for any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +832,65 @@ func (x *OpeningRequest) GetIndex() uint32 {
 	return 0
 }
 
+func (x *OpeningRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type OpeningReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Blob          []byte                 `protobuf:"bytes,1,opt,name=blob,proto3" json:"blob,omitempty"` // empty if it is over the limit
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpeningReply) Reset() {
+	*x = OpeningReply{}
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpeningReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpeningReply) ProtoMessage() {}
+
+func (x *OpeningReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
+func (*OpeningReply) Descriptor() ([]byte, []int) {
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OpeningReply) GetBlob() []byte {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *OpeningReply) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 type ReleasesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Releases      [][]byte               `protobuf:"bytes,1,rep,name=releases,proto3" json:"releases,omitempty"`
@@ -841,7 +901,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +913,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +926,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -893,7 +953,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +965,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +978,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Standing) GetState() Standing_State {
@@ -944,7 +1004,7 @@ type Standings struct {
 
 func (x *Standings) Reset() {
 	*x = Standings{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1016,7 @@ func (x *Standings) String() string {
 func (*Standings) ProtoMessage() {}
 
 func (x *Standings) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1029,7 @@ func (x *Standings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standings.ProtoReflect.Descriptor instead.
 func (*Standings) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Standings) GetStandings() []*Standing {
@@ -1034,11 +1094,15 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06FROZEN\x10\x03\x12\f\n" +
 	"\bREJECTED\x10\x04\"<\n" +
 	"\aResults\x121\n" +
-	"\aresults\x18\x01 \x03(\v2\x17.tapseal.replica.ResultR\aresults\"P\n" +
+	"\aresults\x18\x01 \x03(\v2\x17.tapseal.replica.ResultR\aresults\"f\n" +
 	"\x0eOpeningRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\"I\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"6\n" +
+	"\fOpeningReply\x12\x12\n" +
+	"\x04blob\x18\x01 \x01(\fR\x04blob\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"I\n" +
 	"\x0fReleasesRequest\x12\x1a\n" +
 	"\breleases\x18\x01 \x03(\fR\breleases\x12\x1a\n" +
 	"\bcomplain\x18\x02 \x01(\bR\bcomplain\"\xac\x01\n" +
@@ -1053,7 +1117,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"D\n" +
 	"\tStandings\x127\n" +
-	"\tstandings\x18\x01 \x03(\v2\x19.tapseal.replica.StandingR\tstandings2\xa3\a\n" +
+	"\tstandings\x18\x01 \x03(\v2\x19.tapseal.replica.StandingR\tstandings2\xab\a\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1065,8 +1129,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x129\n" +
 	"\aReveals\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x12:\n" +
-	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12A\n" +
-	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x15.tapseal.replica.Data\x129\n" +
+	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
+	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
 	"\x06Epochs\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x129\n" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
 	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12H\n" +
@@ -1085,7 +1149,7 @@ func file_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),        // 0: tapseal.replica.Result.Code
 	(Standing_State)(0),     // 1: tapseal.replica.Standing.State
@@ -1102,9 +1166,10 @@ var file_proto_replicapb_replica_proto_goTypes = []any{
 	(*Result)(nil),          // 12: tapseal.replica.Result
 	(*Results)(nil),         // 13: tapseal.replica.Results
 	(*OpeningRequest)(nil),  // 14: tapseal.replica.OpeningRequest
-	(*ReleasesRequest)(nil), // 15: tapseal.replica.ReleasesRequest
-	(*Standing)(nil),        // 16: tapseal.replica.Standing
-	(*Standings)(nil),       // 17: tapseal.replica.Standings
+	(*OpeningReply)(nil),    // 15: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil), // 16: tapseal.replica.ReleasesRequest
+	(*Standing)(nil),        // 17: tapseal.replica.Standing
+	(*Standings)(nil),       // 18: tapseal.replica.Standings
 }
 var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 0: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
@@ -1112,7 +1177,7 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	0,  // 2: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
 	12, // 3: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
 	1,  // 4: tapseal.replica.Standing.state:type_name -> tapseal.replica.Standing.State
-	16, // 5: tapseal.replica.Standings.standings:type_name -> tapseal.replica.Standing
+	17, // 5: tapseal.replica.Standings.standings:type_name -> tapseal.replica.Standing
 	8,  // 6: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
 	2,  // 7: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
 	2,  // 8: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
@@ -1127,7 +1192,7 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	5,  // 17: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
 	4,  // 18: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
 	5,  // 19: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
-	15, // 20: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	16, // 20: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
 	7,  // 21: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
 	10, // 22: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
 	6,  // 23: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
@@ -1138,11 +1203,11 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	3,  // 28: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
 	6,  // 29: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.Facts
 	6,  // 30: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	3,  // 31: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.Data
+	15, // 31: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
 	6,  // 32: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
 	3,  // 33: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
 	6,  // 34: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	17, // 35: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.Standings
+	18, // 35: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.Standings
 	21, // [21:36] is the sub-list for method output_type
 	6,  // [6:21] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1161,7 +1226,7 @@ func file_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_replica_proto_rawDesc), len(file_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,7 +60,7 @@ type ReplicaClient interface {
 	Reveals(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
 	// Unvoted waits a while for reveals that lack the caller's vote.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
-	Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*Data, error)
+	Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*OpeningReply, error)
 	// Epochs returns an audit.Summary for each of the published epochs after the cursor.
 	Epochs(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	Bundle(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
@@ -185,9 +185,9 @@ func (c *replicaClient) Unvoted(ctx context.Context, in *Cursor, opts ...grpc.Ca
 	return out, nil
 }
 
-func (c *replicaClient) Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*Data, error) {
+func (c *replicaClient) Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*OpeningReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Data)
+	out := new(OpeningReply)
 	err := c.cc.Invoke(ctx, Replica_Opening_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -268,7 +268,7 @@ type ReplicaServer interface {
 	Reveals(context.Context, *Epoch) (*Facts, error)
 	// Unvoted waits a while for reveals that lack the caller's vote.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
-	Opening(context.Context, *OpeningRequest) (*Data, error)
+	Opening(context.Context, *OpeningRequest) (*OpeningReply, error)
 	// Epochs returns an audit.Summary for each of the published epochs after the cursor.
 	Epochs(context.Context, *Cursor) (*Facts, error)
 	Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error
@@ -314,7 +314,7 @@ func (UnimplementedReplicaServer) Reveals(context.Context, *Epoch) (*Facts, erro
 func (UnimplementedReplicaServer) Unvoted(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unvoted not implemented")
 }
-func (UnimplementedReplicaServer) Opening(context.Context, *OpeningRequest) (*Data, error) {
+func (UnimplementedReplicaServer) Opening(context.Context, *OpeningRequest) (*OpeningReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Opening not implemented")
 }
 func (UnimplementedReplicaServer) Epochs(context.Context, *Cursor) (*Facts, error) {

@@ -149,14 +149,15 @@ func (c *trial) addReplayer(checker, number int) {
 }
 
 // The three checkers drain the same backlog in turn, with one, two and four replayers.
-// Every challenge is on one long answer, so that replaying is what takes the time.
+// Every challenge is on a long answer, so that replaying is what takes the time. An answer is
+// replayed once however often it is drawn, so there are as many answers as an epoch has samples.
 func TestThroughputGrowsWithReplayers(t *testing.T) {
 	if longtest.Only(t); runtime.NumCPU() < 8 {
 		t.Skip("needs 8 cores")
 	}
 	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")
 	c.Kill("replayer-0", "replayer-1", "replayer-2")
-	clustertest.WaitAnswer(t, c.Links[0], strings.Replace(clustertest.Request("a long answer", 8000, false), "nano", "small", 1))
+	c.postAll(slices.Repeat([]string{strings.Replace(clustertest.Request("a long answer", 8000, false), "nano", "small", 1)}, 600), 32)
 	last := c.status().Sealed + 2
 	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
 
@@ -166,11 +167,12 @@ func TestThroughputGrowsWithReplayers(t *testing.T) {
 		for number := range replayers {
 			c.addReplayer(checker, number)
 		}
-		sum := c.waitVotes(last, checker)
-		rates[checker] = float64(sum.challenges) / time.Since(began).Seconds()
+		c.waitVotes(last, checker)
+		took := time.Since(began)
+		rates[checker] = c.Metric(fmt.Sprint("checker-", checker), "checker_replays_total") / took.Seconds()
 	}
 	t.Logf("replays a second with 1, 2 and 4 replayers: %.0f", rates)
-	if rates[1] < 1.3*rates[0] || rates[2] < 1.3*rates[1] {
+	if rates[0] == 0 || rates[1] < 1.3*rates[0] || rates[2] < 1.3*rates[1] {
 		t.Error("more replayers did not go faster")
 	}
 	if sum := c.tally(1, last); sum.match != sum.challenges {

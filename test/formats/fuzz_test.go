@@ -2,7 +2,6 @@ package formats
 
 import (
 	"bytes"
-	"encoding/hex"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -76,11 +75,14 @@ func FuzzReceipts(f *testing.F) {
 func FuzzLink(f *testing.F) {
 	e := work()
 	samples := must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal))
-	for _, x := range e.vectors["exchanges"].([]object) {
-		var o link.Opening
-		data := must(hex.DecodeString(x["opening"].(string)))
-		must(0, canon.Decode(data, o.Code))
-		f.Add(data)
+	var proofs []audit.Proof
+	for _, ch := range e.bundle.Challenges {
+		proofs = append(proofs, ch.Proof)
+	}
+	for _, o := range e.openings {
+		f.Add(canon.Encode(o.Code))
+	}
+	for _, o := range e.served {
 		f.Add(canon.Encode((&link.Frame{Number: 1, Pieces: []link.Piece{o.Answer}}).Code))
 		f.Add(canon.Encode((&link.Orders{Start: []*link.Exchange{&o.Exchange}, Cancel: []uint64{1}}).Code))
 		f.Add(canon.Encode(link.NewTranscript(e.accord, &o.Exchange).Code))
@@ -94,11 +96,9 @@ func FuzzLink(f *testing.F) {
 		if transcript := new(link.Transcript); canon.Decode(data, transcript.Code) == nil {
 			transcript.Digest()
 		}
-		if o := new(link.Opening); canon.Decode(data, o.Code) == nil {
+		if o := new(link.JointOpening); canon.Decode(data, o.Code) == nil {
 			sameBytes(t, data, canon.Encode(o.Code))
-			for i, s := range samples {
-				o.Opens(e.accord, s, &e.bundle.Challenges[i].Proof.Record)
-			}
+			o.Verify(e.accord, samples, proofs)
 		}
 	})
 }

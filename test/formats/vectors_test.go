@@ -73,6 +73,9 @@ type epoch struct {
 	bundle   audit.Bundle
 	receipts []audit.Receipt
 	texts    []audit.Hash
+	served   []link.Opening // each exchange, with no leaves
+	leaves   []audit.Leaf
+	openings []*link.JointOpening // of the exchanges that were drawn
 	vectors  object
 }
 
@@ -86,6 +89,7 @@ func work() *epoch {
 	records := e.serve()
 	e.seal(records)
 	e.judge(records)
+	e.open()
 	return e
 }
 
@@ -111,13 +115,14 @@ func (e *epoch) serve() []audit.Record {
 		opening := link.Opening{Exchange: *order, Answer: p}
 		text, metadata := opening.Hashes(e.accord)
 		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
-		leaves, e.texts = append(leaves, leaf), append(e.texts, text)
+		leaves, e.texts, e.served = append(leaves, leaf), append(e.texts, text), append(e.served, opening)
 		e.receipts = append(e.receipts, audit.Receipt{Piece: uint32(i), Size: leaf.Size, Salt: order.TextSalt, Metadata: metadata})
-		exchanges = append(exchanges, object{"request": x.body, "answer": string(p.Text), "opening": hex.EncodeToString(canon.Encode(opening.Code)), "text": text, "metadata": metadata, "digest": leaf.Digest})
+		exchanges = append(exchanges, object{"request": x.body, "answer": string(p.Text), "text": text, "metadata": metadata, "digest": leaf.Digest})
 		if records[1].Size += leaf.Size; x.ending != audit.Open {
 			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Ending: x.ending, Conn: 1, First: 1, Frame: 1, Number: order.Number, Size: leaf.Size, Digest: leaf.Digest})
 		}
 	}
+	e.leaves = leaves
 	tree := audit.FrameTree(leaves)
 	records[1].Digest = tree.Root()
 	release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Index: 1, Pieces: 3, Root: tree.Root()}
@@ -188,6 +193,34 @@ func (e *epoch) judge(records []audit.Record) {
 	e.sign(b, "replica-1")
 	e.vectors["draw"], e.vectors["seed"] = hex.EncodeToString(audit.Marshal(&b.Draw)), hex.EncodeToString(must(b.Draw.Seed(e.accord)))
 	e.vectors["samples"], e.vectors["bundle"] = samples, hex.EncodeToString(audit.Marshal(b))
+}
+
+// open makes one opening of each exchange that was drawn, for all its samples.
+func (e *epoch) open() {
+	var vectors []object
+	for i, served := range e.served {
+		var samples []uint32
+		openings, opened := map[uint32]*link.Opening{}, map[audit.Record]bool{}
+		for _, s := range must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal)) {
+			o, record := served, e.bundle.Challenges[s.Index].Proof.Record
+			if s.By == audit.ByByte {
+				o.Leaves = e.leaves
+			}
+			if !o.Opens(e.accord, s, &record) {
+				continue
+			}
+			samples = append(samples, s.Index)
+			if !opened[record] {
+				openings[s.Index], opened[record] = &o, true
+			}
+		}
+		if len(samples) > 0 {
+			joint := link.Join(openings)
+			e.openings = append(e.openings, joint)
+			vectors = append(vectors, object{"exchange": i, "samples": samples, "opening": hex.EncodeToString(canon.Encode(joint.Code))})
+		}
+	}
+	e.vectors["openings"] = vectors
 }
 
 // forgeries are bundles that a replica has signed, but that must not verify.

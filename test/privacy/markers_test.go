@@ -231,7 +231,7 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 		case 2:
 			o.Answer.Steps = link.Steps{}.Append(1, len(marker)) // it is well formed, and opens nothing
 		}
-		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(o.Encrypt(vault.Accord(), sample))})); refused[0] != nil {
+		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(vault.Accord(), epoch))})); refused[0] != nil {
 			t.Fatal(refused[0])
 		}
 	}

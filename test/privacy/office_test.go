@@ -105,18 +105,17 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 	office, checker := c.As("office-0"), c.As("checker-0")
 	a, asOffice := office.Accord(), ledger.New(office)
 	reveal := must(asOffice.Reveals(t.Context(), epoch, func(uint32) bool { return true }))[0]
-	sample := must(asOffice.Challenges(t.Context(), epoch)).Samples[reveal.Index]
 	if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("the office asked for an opening, and got %v", err)
 	}
 	blob := must(ledger.New(checker).Opening(t.Context(), &reveal))
-	if o := must(link.DecryptOpening(a, checker.Secrets.Opening, sample, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
+	if o := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, blob)); !bytes.Contains(o.Exchange.Prompt, []byte(marker)) {
 		t.Fatal("a checker cannot read the opening either")
 	}
 	for _, self := range []string{"office-0", "replica-0"} {
 		s := c.As(self).Secrets
 		for _, key := range []audit.Key{s.Signing, s.Draw, s.Opening, s.Retention} {
-			if _, err := link.DecryptOpening(a, key, sample, blob); err == nil {
+			if _, err := link.DecryptOpening(a, key, epoch, blob); err == nil {
 				t.Errorf("a key of %s decrypts an opening", self)
 			}
 		}

@@ -116,6 +116,12 @@ func (s *Store) Has(epoch uint64, hash audit.Hash) bool {
 	return ok
 }
 
+// Size returns the size of a blob, or 0 if the store does not list it.
+func (s *Store) Size(epoch uint64, hash audit.Hash) int {
+	it, _ := s.find(epoch, hash)
+	return int(it.size)
+}
+
 // Put returns once the blobs are durable.
 func (s *Store) Put(epoch uint64, blobs [][]byte) error {
 	hashes := make([]audit.Hash, len(blobs))

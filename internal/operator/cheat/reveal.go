@@ -40,7 +40,7 @@ func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *lin
 }
 
 func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *link.Opening) {
-	blob, err := o.Encrypt(self.Accord(), sample)
+	blob, err := link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(self.Accord(), sample.Epoch)
 	if err == nil {
 		var results []error
 		results, err = client.Reveal(context.Background(), sample.Epoch, ledger.Opening{Index: sample.Index, Blob: blob})

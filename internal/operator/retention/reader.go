@@ -28,7 +28,8 @@ type Opener struct {
 	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
 
-	recent []*decoded // the most recently used last
+	recent  []*decoded            // the most recently used last
+	started map[exchangeID][]byte // the transcripts of large requests, encoded, as they stood before any answer
 }
 
 // A Cost is what openings fetched.
@@ -50,7 +51,20 @@ const (
 	remembered      = 16
 	rememberedSmall = 256
 	rememberedBytes = 4 << 20
+	rememberedLimit = 20 << 20 // however few segments that is: one can hold a whole prompt of 8 MiB
 )
+
+// The leaves of a frame need the request of every exchange that began near it. An Opener remembers
+// the hash state of large ones, which would otherwise be read and hashed again for each sampled frame.
+const (
+	largeRequest       = 64 << 10
+	rememberedRequests = 4096
+)
+
+type exchangeID struct {
+	lane   audit.LaneID
+	number uint64
+}
 
 // decoded is a segment, from its first block through some other.
 type decoded struct {
@@ -69,10 +83,15 @@ type decoded struct {
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	o, err := r.open(sample, record)
-	if err != nil && ctx.Err() == nil {
-		op.recent = nil
-	}
+	r.forgetAfter(err)
 	return o, err
+}
+
+// forgetAfter drops what the opener remembers if a read failed, unless it was only cancelled.
+func (r *reader) forgetAfter(err error) {
+	if err != nil && r.ctx.Err() == nil {
+		r.recent, r.started = nil, nil
+	}
 }
 
 func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening, error) {
@@ -194,7 +213,7 @@ func (op *Opener) remember(s *decoded) {
 	for _, s := range op.recent {
 		size += s.size
 	}
-	for len(op.recent) > rememberedSmall || len(op.recent) > remembered && size > rememberedBytes {
+	for len(op.recent) > rememberedSmall || len(op.recent) > remembered && size > rememberedBytes || size > rememberedLimit {
 		size -= op.recent[0].size
 		op.recent = slices.Delete(op.recent, 0, 1)
 	}
@@ -363,13 +382,23 @@ func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 
 // transcript returns an exchange's hashes as they stood before a part.
 func (r *reader) transcript(p *part) (*link.Transcript, error) {
+	id, t := exchangeID{r.conn.Lane, p.pieces.Exchange}, new(link.Transcript)
 	if p.from.Kind == shard.Frames {
-		t := new(link.Transcript)
 		return t, canon.Decode(p.from.Transcript, t.Code)
+	}
+	if state, ok := r.started[id]; ok {
+		return t, canon.Decode(state, t.Code)
 	}
 	x, err := r.request(p.pieces.Exchange, p.from)
 	if err != nil {
 		return nil, err
 	}
-	return link.NewTranscript(r.self.Accord(), x), nil
+	t = link.NewTranscript(r.self.Accord(), x)
+	if len(x.Prompt) >= largeRequest {
+		if r.started == nil || len(r.started) == rememberedRequests {
+			r.started = map[exchangeID][]byte{}
+		}
+		r.started[id] = canon.Encode(t.Code)
+	}
+	return t, nil
 }

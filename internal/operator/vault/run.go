@@ -24,8 +24,8 @@ type Challenge struct {
 type Options struct {
 	// Capacity is about the most bytes that the vault may use, or 0 for its whole file system.
 	Capacity int64
-	// Reveal, if set, sees each opening before it is encrypted, on a goroutine of its
-	// own, and returns what to post: nil for nothing. ctx ends when the epoch is settled.
+	// Reveal, if set, sees each sample's opening before it is encrypted, on a goroutine of its
+	// own. It must not change it, and returns what to post: nil for nothing. ctx ends when the epoch is settled.
 	Reveal func(ctx context.Context, c Challenge, o *link.Opening) *link.Opening
 }
 

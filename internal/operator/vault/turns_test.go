@@ -5,19 +5,18 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/tapseal/tapseal/audit"
 )
 
 const window, samples = 16 * time.Second, 900
 
 var vaults = strings.Fields("0 1 2 3 4 5 6 7 8")
 
-func draw() (tasks []*task) {
-	for i := range uint32(samples) {
-		tasks = append(tasks, &task{Challenge: Challenge{Sample: audit.Sample{Epoch: 7, Index: i}}})
+// draw returns an epoch in which each sample is on a connection of its own, and so is a share.
+func draw() (shares []*share) {
+	for i := range samples {
+		shares = append(shares, &share{epoch: 7, number: i})
 	}
-	return tasks
+	return shares
 }
 
 func TestWhoseTurnItIs(t *testing.T) {
@@ -35,11 +34,11 @@ func TestWhoseTurnItIs(t *testing.T) {
 		{"the last one alive takes all by half time", window / 2, 1, false, samples, 0},
 	} {
 		quiet := func(v string) bool { return !c.busy || v >= fmt.Sprint(c.alive) }
-		taken, most := map[uint32]bool{}, 0
+		taken, most := map[int]bool{}, 0
 		for _, self := range vaults[:c.alive] {
 			mine := turns{vaults, self, window}.take(draw(), c.elapsed, quiet)
-			for _, task := range mine {
-				taken[task.Index] = true
+			for _, s := range mine {
+				taken[s.number] = true
 			}
 			most = max(most, len(mine))
 		}
@@ -52,7 +51,7 @@ func TestWhoseTurnItIs(t *testing.T) {
 func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
 	second := turns{[]string{"slow", "second"}, "second", 9 * time.Second}
 	never := func(string) bool { return false }
-	one := []*task{{}}
+	one := []*share{{}}
 	if len(second.take(one, 2*time.Second, never)) != 0 || len(second.take(one, 3*time.Second, never)) != 1 {
 		t.Error("the second in line should start when a third of the time is gone")
 	}
@@ -60,14 +59,14 @@ func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
 
 // On a starved machine a look comes late, and finds every vault quiet. Each then takes every sample.
 func TestVaultsThatTakeEachOtherForQuietDoNotRepeatEachOthersWork(t *testing.T) {
-	begun := map[uint32]bool{}
+	begun := map[int]bool{}
 	for _, self := range vaults {
 		mine := turns{vaults, self, window}.take(draw(), window, func(string) bool { return true })
 		if len(mine) != samples {
 			t.Fatalf("vault %s would leave %d samples to the others", self, samples-len(mine))
 		}
-		for _, task := range mine[:samples/len(vaults)] {
-			begun[task.Index] = true
+		for _, s := range mine[:samples/len(vaults)] {
+			begun[s.number] = true
 		}
 	}
 	if len(begun) != samples {

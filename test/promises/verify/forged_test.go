@@ -25,30 +25,43 @@ func TestEveryByteOfAnOpeningCounts(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c, data := b.Challenges[2], unhex(v.Exchanges[0].Opening)
-	if o, err := a.opens(b.Epoch, c, data); err != nil || string(o.Text) != v.Exchanges[0].Answer || !o.Declared {
-		t.Fatalf("%+v, %v", o, err)
-	}
-	for at := range data {
-		changed := slices.Clone(data)
-		changed[at] ^= 1
-		if _, err := a.opens(b.Epoch, c, changed); err == nil {
-			t.Errorf("it opens with byte %d changed", at)
+	opened := 0
+	for _, opening := range v.Openings {
+		data := unhex(opening.Opening)
+		for i := range b.Challenges {
+			o, err := a.opens(b, i, data)
+			if !slices.Contains(opening.Samples, i) {
+				if err == nil {
+					t.Errorf("exchange %d opens challenge %d, which falls in another", opening.Exchange, i)
+				}
+				continue
+			}
+			if err != nil || string(o.Text) != v.Exchanges[opening.Exchange].Answer || !o.Declared {
+				t.Fatalf("%+v, %v", o, err)
+			}
+			opened++
+			for at := range data {
+				changed := slices.Clone(data)
+				changed[at] ^= 1
+				if _, err := a.opens(b, i, changed); err == nil {
+					t.Errorf("challenge %d opens with byte %d changed", i, at)
+				}
+			}
 		}
 	}
-	if _, err := a.opens(b.Epoch, b.Challenges[1], data); err == nil {
-		t.Error("it opens a sample by byte, with no leaves")
+	if opened != len(b.Challenges) {
+		t.Errorf("the vectors open %d of %d challenges", opened, len(b.Challenges))
 	}
 }
 
 func FuzzOpeningsFindingsAndAmendments(f *testing.F) {
 	v, a := load(f)
 	b, _ := a.Bundle(unhex(v.Bundle))
-	f.Add(unhex(v.Exchanges[0].Opening))
+	f.Add(unhex(v.Openings[0].Opening))
 	f.Add(a.finding(dissented, "checker-0", none, none, nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, c := range b.Challenges {
-			a.opens(b.Epoch, c, data)
+		for i := range b.Challenges {
+			a.opens(b, i, data)
 		}
 		a.Finding(data)
 		if a.amendment(&reader{data: data}); a.Amendments() > 0 {

@@ -15,9 +15,14 @@ type vectors struct {
 	EpochRoot                string `json:"epoch_root"`
 	FrameRoot                string `json:"frame_root"`
 	Bundle, Checkpoint, Seed string
-	Exchanges                []struct{ Request, Answer, Receipt, Opening string }
-	Invalid                  []struct{ Bundle, Why string }
-	Samples                  []sample
+	Exchanges                []struct{ Request, Answer, Receipt string }
+	Openings                 []struct {
+		Exchange int
+		Samples  []int
+		Opening  string
+	}
+	Invalid []struct{ Bundle, Why string }
+	Samples []sample
 }
 
 type sample struct {

@@ -1,0 +1,283 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/retention"
+)
+
+// epochWork is a vault's work on one epoch. Shares that are its turn go through three stages:
+// gather finds the samples of each exchange, open builds one blob for them, and post sends it to the ledger.
+type epochWork struct {
+	*revealer
+	epoch        uint64
+	step, window time.Duration // see turns
+	ready        chan posting  // has room for every challenge; revealer.unposted bounds the bytes
+	running      sync.WaitGroup
+}
+
+// A posting is a blob that is ready for the ledger, with the challenges that it answers.
+type posting struct {
+	tasks   []*task
+	blob    []byte
+	release func() // gives back its room in revealer.unposted
+}
+
+// patience returns how long the vaults have to give one segment. A first attempt soon gives way to other samples,
+// unless they are as slow: work that is thrown away only slows the rest. Later ones wait a whole window and more.
+func (w *epochWork) patience(attempt int) time.Duration {
+	if attempt == 0 {
+		return min(max(2*w.step, 2*time.Duration(w.lately.Load())), w.window/2)
+	}
+	return w.window << min(attempt-1, 10)
+}
+
+// took notes how long an attempt has taken since it began, and what its opener fetched.
+func (w *epochWork) took(opener *retention.Opener, began time.Time) {
+	w.fetched.Add(int64(opener.Cost.TotalBytes()))
+	opener.Cost = retention.Cost{}
+	w.lately.Store(max(int64(time.Since(began)), w.lately.Load()/2))
+}
+
+func (w *epochWork) noteFailure(t *task, attempt int, err error) {
+	w.failed.Add(1)
+	if attempt == 0 {
+		w.self.Log.Warn("cannot open a sample; trying on", "epoch", t.Epoch, "index", t.Index, "err", err)
+	}
+}
+
+// gather starts an opening for each exchange of some shares, and paces them to take no longer than spread.
+// Samples that cannot be located at first are tried again in the background, since missing shards may come back.
+func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Duration) {
+	began, samples, started := time.Now(), 0, 0
+	for _, s := range shares {
+		samples += s.size()
+	}
+	for _, s := range shares {
+		unlocated := w.group(s, s.tasks, 0, func(tasks []*task) {
+			started = min(started+1, samples)
+			w.start(ctx, tasks, began.Add(spread*time.Duration(started)/time.Duration(samples)))
+		})
+		if len(unlocated) == 0 {
+			continue
+		}
+		w.running.Go(func() {
+			for attempt := 1; len(unlocated) > 0 && node.Sleep(ctx, w.step/2); attempt++ {
+				w.retries <- struct{}{}
+				unlocated = w.group(s, unlocated, attempt, func(tasks []*task) { w.start(ctx, tasks, time.Time{}) })
+				<-w.retries
+			}
+		})
+	}
+}
+
+// group makes one attempt at [share.group], reading frames to locate the samples by byte.
+func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*task)) (unlocated []*task) {
+	opener, lastEmitted := new(retention.Opener), time.Now()
+	locate := func(t *task) error {
+		w.pending.Add(1)
+		defer w.pending.Add(-1)
+		defer w.took(opener, time.Now())
+		opener.Patience = w.patience(attempt)
+		exchange, first, err := opener.Locate(t.unsettled, w.self, t.Sample, &t.Record)
+		if err != nil {
+			if !t.settled() {
+				w.noteFailure(t, attempt, err)
+			}
+			return err
+		}
+		if first {
+			t.firstFrame.Store(t.Record.Frame)
+		}
+		t.exchange.Store(exchange)
+		return nil
+	}
+	impatient := func() bool { return time.Since(lastEmitted) > w.window/4 }
+	return s.group(tasks, locate, impatient, func(tasks []*task) {
+		lastEmitted = time.Now()
+		emit(tasks)
+	})
+}
+
+// start queues the opening of one exchange. Its opener rests afterwards until the given time.
+func (w *epochWork) start(ctx context.Context, tasks []*task, rest time.Time) {
+	first := w.backlog.join(w.epoch)
+	w.running.Go(func() { w.open(ctx, tasks, first, rest) })
+}
+
+// open answers the challenges on one exchange, which are in their share's order, with one blob if it can.
+// It tries until they are settled, since missing shards may come back.
+func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest time.Time) {
+	w.pending.Add(int64(len(tasks)))
+	defer w.pending.Add(-int64(len(tasks)))
+	for attempt := 0; len(tasks) > 0; attempt++ {
+		opener, leave := w.opener(attempt, first, rest)
+		opener.Patience = w.patience(attempt)
+		// A first attempt that fails in part is dropped, as it may only have been impatient. After that,
+		// what can be opened is, so that a lost frame costs the operator only the samples that need it.
+		opened, err := w.read(opener, tasks, attempt > 0)
+		// The opener is kept until there is room for the result. So reading stops while posting is behind.
+		release := w.reserve(ctx, opened)
+		leave()
+		if len(opened) > 0 {
+			failure := w.seal(ctx, opened, release)
+			if failure != nil {
+				opened, err = nil, failure
+			}
+		}
+		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
+		if err != nil && len(tasks) > 0 {
+			w.noteFailure(tasks[0], attempt, err)
+			node.Sleep(ctx, w.step/2)
+		}
+	}
+}
+
+// opener waits for a first attempt's place in the backlog, or for a slot for a later attempt.
+func (w *epochWork) opener(attempt int, first place, rest time.Time) (_ *retention.Opener, leave func()) {
+	if attempt > 0 {
+		w.retries <- struct{}{}
+		return new(retention.Opener), func() { <-w.retries }
+	}
+	opener := <-first
+	return opener, func() { time.AfterFunc(time.Until(rest), func() { w.backlog.leave(opener) }) }
+}
+
+// read opens the unsettled tasks of one exchange, reading its request and answer once. Tasks with the same
+// record get the same opening. After a failure it returns nothing, unless partial results are wanted.
+//
+// It leaves the remaining tasks for another blob if this one has no room for their frames' leaves,
+// or if they are taking so long that the vaults might be silent for a whole deadline.
+func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) (opened map[*task]*link.Opening, failure error) {
+	began := time.Now()
+	defer w.took(opener, began)
+	var (
+		source   *retention.Source
+		stopAt   time.Time
+		room     = link.MaxPrefixBytes
+		byRecord = map[audit.Record]*link.Opening{} // nil for one that failed
+	)
+	opened = map[*task]*link.Opening{}
+	for _, t := range tasks {
+		if t.settled() {
+			continue
+		}
+		o, tried := byRecord[t.Record]
+		if !tried {
+			var err error
+			switch {
+			case source == nil:
+				o, err = opener.Open(t.unsettled, w.self, t.Sample, &t.Record)
+			case link.PrefixSize(&t.Record) > room || time.Now().After(stopAt):
+				return opened, failure
+			default:
+				o, err = opener.OpenFrom(t.unsettled, w.self, source, t.Sample, &t.Record)
+			}
+			if err != nil && !partial {
+				return nil, err
+			}
+			byRecord[t.Record], failure = o, errors.Join(failure, err)
+			if o != nil && source == nil {
+				// Another blob would have to read the exchange again, so the rest get at least as long as that took.
+				source, stopAt = retention.NewSource(o), time.Now().Add(max(w.window/4, time.Since(began)))
+			}
+			if o != nil {
+				room -= link.PrefixSize(&t.Record)
+			}
+		}
+		if o != nil {
+			opened[t] = o
+		}
+	}
+	return opened, failure
+}
+
+// reserve waits until there is room among the unposted openings for the blob of what was opened.
+// The room is given back by the function that it returns, or when ctx ends.
+func (w *epochWork) reserve(ctx context.Context, opened map[*task]*link.Opening) (release func()) {
+	var exchange, prefixes int
+	counted := map[*link.Opening]bool{}
+	for t, o := range opened {
+		if !counted[o] {
+			counted[o], prefixes = true, prefixes+link.PrefixSize(&t.Record)
+			exchange = max(exchange, len(o.Exchange.Prompt)+len(o.Answer.Text)+len(o.Answer.Steps))
+		}
+	}
+	size := int64(min(exchange+prefixes, unpostedBytes))
+	if size == 0 || w.unposted.Acquire(ctx, size) != nil {
+		return func() {}
+	}
+	w.heldBytes.Add(size)
+	giveBack := func() {
+		w.heldBytes.Add(-size)
+		w.unposted.Release(size)
+	}
+	stop := context.AfterFunc(ctx, giveBack)
+	return func() {
+		if stop() {
+			giveBack()
+		}
+	}
+}
+
+// seal joins and encrypts the openings of one exchange, and hands the blob on to be posted.
+func (w *epochWork) seal(ctx context.Context, opened map[*task]*link.Opening, release func()) error {
+	if w.options.Reveal != nil {
+		opened = w.intercept(ctx, opened)
+	}
+	var tasks []*task
+	byIndex, joined := map[uint32]*link.Opening{}, map[*link.Opening]bool{}
+	for t, o := range opened {
+		tasks = append(tasks, t)
+		if !joined[o] {
+			byIndex[t.Index], joined[o] = o, true
+		}
+	}
+	if len(tasks) == 0 {
+		release()
+		return nil
+	}
+	blob, err := link.Join(byIndex).Encrypt(w.self.Accord(), w.epoch)
+	if err != nil {
+		release()
+		return err
+	}
+	w.ready <- posting{tasks, blob, release}
+	return nil
+}
+
+// intercept shows each opening to Options.Reveal, and returns those that it leaves alone.
+// An opening that it replaces is posted in a blob of its own.
+func (w *epochWork) intercept(ctx context.Context, opened map[*task]*link.Opening) map[*task]*link.Opening {
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+		kept  = map[*task]*link.Opening{}
+	)
+	for t, truth := range opened {
+		calls.Go(func() {
+			o := w.options.Reveal(ctx, t.Challenge, truth)
+			if o == truth {
+				mu.Lock()
+				defer mu.Unlock()
+				kept[t] = o
+			} else if o != nil {
+				blob, err := link.Join(map[uint32]*link.Opening{t.Index: o}).Encrypt(w.self.Accord(), w.epoch)
+				if err != nil {
+					w.noteFailure(t, 0, err)
+					return
+				}
+				w.ready <- posting{[]*task{t}, blob, func() {}}
+			}
+		})
+	}
+	calls.Wait()
+	return kept
+}
