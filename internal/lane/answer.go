@@ -110,6 +110,8 @@ func (b *boot) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err er
 		b.lendBlobs(q.GetBlobs, a)
 	case *pb.Question_ListBlobs:
 		a.Data = joinHashes(b.blobs.List(q.ListBlobs.Epoch))
+	case *pb.Question_Handover:
+		b.keepToken(q.Handover, a)
 	default:
 		err = errors.New("an unknown question")
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/lane/blob"
 	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
@@ -57,6 +58,9 @@ type boot struct {
 
 	storing sync.Mutex // held from finding room for blobs until they have taken it
 
+	predecessor predecessor
+	tokens      handover.Keeper // for other replicas' clean stops
+
 	mu      sync.Mutex
 	awake   time.Duration                  // time for which it has been running and caught up
 	heard   map[audit.LaneID]time.Duration // when, by awake, each writer last spoke
@@ -97,6 +101,7 @@ func (s *setting) open(random uint64) (*boot, error) {
 			budget -= read
 		}
 	}
+	b.predecessor = b.readPredecessor()
 	return b, b.measure()
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
 	"github.com/tapseal/tapseal/internal/lane/tile"
@@ -26,10 +27,15 @@ var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or d
 // all of them know the new id, and all that they held at that moment is copied. Every majority
 // includes a source: what it acknowledged earlier is copied, and what it acknowledges later voids
 // this replica's old acks.
+//
+// If there are too few sources, it tries to resume from a clean stop instead (handover.go).
 func (b *boot) join(ctx context.Context) error {
 	sources, err := b.findSources(ctx)
 	if err != nil {
-		return err
+		if resuming := b.resume(ctx); resuming != nil {
+			return handover.Explain(err, resuming)
+		}
+		return nil
 	}
 	for _, r := range sources {
 		b.learn(r.Boots)
@@ -65,6 +71,7 @@ func (b *boot) join(ctx context.Context) error {
 	if b.shelf.Notes().Boots[b.me] != id {
 		return fmt.Errorf("boot id %d is taken", id)
 	}
+	handover.Discard(b.disk)
 	b.id.Store(id)
 	return nil
 }

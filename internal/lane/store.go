@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/lane/blob"
@@ -50,6 +51,7 @@ type Store struct {
 	boot    atomic.Pointer[boot]
 	trouble atomic.Pointer[error] // why it has not caught up
 	syncing prometheus.Histogram
+	stopped *boot // the last one, if it was serving when Run was told to return
 
 	questions atomic.Int64 // being answered
 }
@@ -69,16 +71,7 @@ func NewStore(self *node.Self, hooks Hooks) *Store {
 // Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk that
 // it cannot repair from memory, it starts over just as a new process would.
 func (s *Store) Run(ctx context.Context) error {
-	net := make(peers, s.replicas)
-	for i, name := range s.accord().Names(audit.Replica) {
-		if net[i] = (service{store: s}).Ask; i != s.me {
-			conn := s.self.DialNew(name) // so that copying never holds up the ledger's heartbeats
-			defer conn.Close()
-			client := pb.NewLanesClient(conn)
-			net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) { return client.Ask(ctx, q) }
-		}
-	}
-	s.net = net
+	defer s.connect()()
 	for ctx.Err() == nil {
 		if err := s.live(ctx); ctx.Err() == nil {
 			s.report(err)
@@ -86,6 +79,28 @@ func (s *Store) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// connect gives the store new connections to the other replicas, and returns the function that closes them.
+func (s *Store) connect() (disconnect func()) {
+	net := make(peers, s.replicas)
+	var conns []*grpc.ClientConn
+	for i, name := range s.accord().Names(audit.Replica) {
+		if i == s.me {
+			net[i] = service{store: s}.Ask
+			continue
+		}
+		conn := s.self.DialNew(name) // so that copying never holds up the ledger's heartbeats
+		conns = append(conns, conn)
+		client := pb.NewLanesClient(conn)
+		net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) { return client.Ask(ctx, q) }
+	}
+	s.net = net
+	return func() {
+		for _, conn := range conns {
+			conn.Close()
+		}
+	}
 }
 
 // report logs why the store is not ready, once for each reason in a row.
@@ -96,7 +111,7 @@ func (s *Store) report(err error) {
 }
 
 // live runs one boot until it ends.
-func (s *Store) live(ctx context.Context) error {
+func (s *Store) live(running context.Context) error {
 	if err := folder(s.self.Dir).Make(); err != nil {
 		return err
 	}
@@ -105,7 +120,7 @@ func (s *Store) live(ctx context.Context) error {
 		return err
 	}
 	s.boot.Store(b)
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(running)
 	var workers sync.WaitGroup
 	repeat := func(pause time.Duration, work func() error) {
 		workers.Go(func() {
@@ -128,6 +143,9 @@ func (s *Store) live(ctx context.Context) error {
 	repeat(scrubEvery, func() error { b.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep)); return nil })
 	workers.Wait()
 	s.boot.Store(nil)
+	if running.Err() != nil && b.ready() && b.shelf.Err() == nil {
+		s.stopped = b
+	}
 	return b.end(context.Cause(ctx))
 }
 

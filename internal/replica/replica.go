@@ -24,6 +24,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/ledger/member"
@@ -64,7 +65,26 @@ type replica struct {
 func Run(ctx context.Context, self *node.Self) error {
 	r, srv := newReplica(self), self.Server(access, member.Access, lane.Access)
 	r.ledger.Register(srv)
-	return r.run(ctx, srv)
+	err := r.run(ctx, srv)
+	if ctx.Err() != nil {
+		r.handOver(context.WithoutCancel(ctx))
+	}
+	return err
+}
+
+// handOver records a clean stop with other replicas, so that the next start can trust this
+// disk even while some are down. It is called once this replica can no longer acknowledge anything.
+func (r *replica) handOver(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
+	defer cancel()
+	var stores errgroup.Group
+	stores.Go(func() error { return r.ledger.HandOver(ctx) })
+	stores.Go(func() error { return r.lanes.HandOver(ctx) })
+	if err := stores.Wait(); err != nil {
+		r.self.Log.Warn("the stop was not witnessed, so the next start must catch up from the other replicas", "reason", err)
+	} else {
+		r.self.Log.Info("the stop was witnessed")
+	}
 }
 
 func newReplica(self *node.Self) *replica {

@@ -313,6 +313,7 @@ type Question struct {
 	//	*Question_PutBlobs
 	//	*Question_GetBlobs
 	//	*Question_ListBlobs
+	//	*Question_Handover
 	Kind          isQuestion_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -452,6 +453,15 @@ func (x *Question) GetListBlobs() *ListBlobs {
 	return nil
 }
 
+func (x *Question) GetHandover() *Handover {
+	if x != nil {
+		if x, ok := x.Kind.(*Question_Handover); ok {
+			return x.Handover
+		}
+	}
+	return nil
+}
+
 type isQuestion_Kind interface {
 	isQuestion_Kind()
 }
@@ -496,6 +506,10 @@ type Question_ListBlobs struct {
 	ListBlobs *ListBlobs `protobuf:"bytes,11,opt,name=list_blobs,json=listBlobs,proto3,oneof"`
 }
 
+type Question_Handover struct {
+	Handover *Handover `protobuf:"bytes,30,opt,name=handover,proto3,oneof"`
+}
+
 func (*Question_Hello) isQuestion_Kind() {}
 
 func (*Question_Inventory) isQuestion_Kind() {}
@@ -515,6 +529,8 @@ func (*Question_PutBlobs) isQuestion_Kind() {}
 func (*Question_GetBlobs) isQuestion_Kind() {}
 
 func (*Question_ListBlobs) isQuestion_Kind() {}
+
+func (*Question_Handover) isQuestion_Kind() {}
 
 // Hello registers the given boot ids. It is answered with those known before, in prior.
 type Hello struct {
@@ -998,6 +1014,67 @@ func (x *ListBlobs) GetEpoch() uint64 {
 	return 0
 }
 
+// Handover is answered with token if it has none, for a replica that is stopping, and otherwise with redeemed.
+type Handover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"` // the asker's place in the accord's order
+	Life          uint64                 `protobuf:"fixed64,2,opt,name=life,proto3" json:"life,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handover) Reset() {
+	*x = Handover{}
+	mi := &file_proto_lanepb_lane_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handover) ProtoMessage() {}
+
+func (x *Handover) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_lanepb_lane_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handover.ProtoReflect.Descriptor instead.
+func (*Handover) Descriptor() ([]byte, []int) {
+	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Handover) GetReplica() uint32 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Handover) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Handover) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
 type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Boots         []uint64               `protobuf:"varint,1,rep,packed,name=boots,proto3" json:"boots,omitempty"` // the boot ids that the replica knows
@@ -1014,6 +1091,8 @@ type Answer struct {
 	Pruned        bool                   `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	Data          []byte                 `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // 0 if it is refused
+	Redeemed      bool                   `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
 	Full          bool                   `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"` // it has no room for the blobs, and has stored none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1021,7 +1100,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[13]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1112,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[13]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1125,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{13}
+	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetBoots() []uint64 {
@@ -1147,6 +1226,20 @@ func (x *Answer) GetData() []byte {
 	return nil
 }
 
+func (x *Answer) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *Answer) GetRedeemed() bool {
+	if x != nil {
+		return x.Redeemed
+	}
+	return false
+}
+
 func (x *Answer) GetFull() bool {
 	if x != nil {
 		return x.Full
@@ -1164,7 +1257,7 @@ type LaneID struct {
 
 func (x *LaneID) Reset() {
 	*x = LaneID{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[14]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1269,7 @@ func (x *LaneID) String() string {
 func (*LaneID) ProtoMessage() {}
 
 func (x *LaneID) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[14]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1282,7 @@ func (x *LaneID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneID.ProtoReflect.Descriptor instead.
 func (*LaneID) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{14}
+	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LaneID) GetTap() string {
@@ -1219,7 +1312,7 @@ type Lane struct {
 
 func (x *Lane) Reset() {
 	*x = Lane{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[15]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1324,7 @@ func (x *Lane) String() string {
 func (*Lane) ProtoMessage() {}
 
 func (x *Lane) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[15]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1337,7 @@ func (x *Lane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lane.ProtoReflect.Descriptor instead.
 func (*Lane) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{15}
+	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lane) GetHead() []byte {
@@ -1294,7 +1387,7 @@ type Excerpt struct {
 
 func (x *Excerpt) Reset() {
 	*x = Excerpt{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1399,7 @@ func (x *Excerpt) String() string {
 func (*Excerpt) ProtoMessage() {}
 
 func (x *Excerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[16]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1412,7 @@ func (x *Excerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excerpt.ProtoReflect.Descriptor instead.
 func (*Excerpt) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{16}
+	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Excerpt) GetFrom() uint64 {
@@ -1360,7 +1453,7 @@ type Sum struct {
 
 func (x *Sum) Reset() {
 	*x = Sum{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[17]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1465,7 @@ func (x *Sum) String() string {
 func (*Sum) ProtoMessage() {}
 
 func (x *Sum) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[17]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1478,7 @@ func (x *Sum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sum.ProtoReflect.Descriptor instead.
 func (*Sum) Descriptor() ([]byte, []int) {
-	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{17}
+	return file_proto_lanepb_lane_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Sum) GetEpoch() uint64 {
@@ -1412,7 +1505,7 @@ type Survey_Item struct {
 
 func (x *Survey_Item) Reset() {
 	*x = Survey_Item{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[18]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1517,7 @@ func (x *Survey_Item) String() string {
 func (*Survey_Item) ProtoMessage() {}
 
 func (x *Survey_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[18]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1558,7 @@ type Hold_Item struct {
 
 func (x *Hold_Item) Reset() {
 	*x = Hold_Item{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[19]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1570,7 @@ func (x *Hold_Item) String() string {
 func (*Hold_Item) ProtoMessage() {}
 
 func (x *Hold_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[19]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1618,7 @@ type Copy_Item struct {
 
 func (x *Copy_Item) Reset() {
 	*x = Copy_Item{}
-	mi := &file_proto_lanepb_lane_proto_msgTypes[20]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1630,7 @@ func (x *Copy_Item) String() string {
 func (*Copy_Item) ProtoMessage() {}
 
 func (x *Copy_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_lanepb_lane_proto_msgTypes[20]
+	mi := &file_proto_lanepb_lane_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1687,7 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x06BEHIND\x10\x02\x12\f\n" +
 	"\bDIVERGED\x10\x03\x12\n" +
 	"\n" +
-	"\x06FENCED\x10\x04\"\x97\x04\n" +
+	"\x06FENCED\x10\x04\"\xcd\x04\n" +
 	"\bQuestion\x12\x1a\n" +
 	"\bstarting\x18\x01 \x01(\bR\bstarting\x12+\n" +
 	"\x05hello\x18\x02 \x01(\v2\x13.tapseal.lane.HelloH\x00R\x05hello\x127\n" +
@@ -1608,7 +1701,8 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\tget_blobs\x18\n" +
 	" \x01(\v2\x16.tapseal.lane.GetBlobsH\x00R\bgetBlobs\x128\n" +
 	"\n" +
-	"list_blobs\x18\v \x01(\v2\x17.tapseal.lane.ListBlobsH\x00R\tlistBlobsB\x06\n" +
+	"list_blobs\x18\v \x01(\v2\x17.tapseal.lane.ListBlobsH\x00R\tlistBlobs\x124\n" +
+	"\bhandover\x18\x1e \x01(\v2\x16.tapseal.lane.HandoverH\x00R\bhandoverB\x06\n" +
 	"\x04kind\"\x1d\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05boots\x18\x01 \x03(\x04R\x05boots\"\v\n" +
@@ -1648,7 +1742,11 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06hashes\x18\x02 \x01(\fR\x06hashes\"!\n" +
 	"\tListBlobs\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd5\x03\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"N\n" +
+	"\bHandover\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x12\x12\n" +
+	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\x87\x04\n" +
 	"\x06Answer\x12\x14\n" +
 	"\x05boots\x18\x01 \x03(\x04R\x05boots\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x1a\n" +
@@ -1664,7 +1762,9 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bexcerpts\x18\v \x03(\v2\x15.tapseal.lane.ExcerptR\bexcerpts\x12\x16\n" +
 	"\x06pruned\x18\f \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05blobs\x18\r \x03(\fR\x05blobs\x12\x12\n" +
-	"\x04data\x18\x0e \x01(\fR\x04data\x12\x12\n" +
+	"\x04data\x18\x0e \x01(\fR\x04data\x12\x14\n" +
+	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
+	"\bredeemed\x18\x1f \x01(\bR\bredeemed\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\"2\n" +
 	"\x06LaneID\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x16\n" +
@@ -1704,7 +1804,7 @@ func file_proto_lanepb_lane_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_lanepb_lane_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_proto_lanepb_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_proto_lanepb_lane_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_proto_lanepb_lane_proto_goTypes = []any{
 	(Holding)(0),        // 0: tapseal.lane.Holding
 	(Ack_Status)(0),     // 1: tapseal.lane.Ack.Status
@@ -1722,14 +1822,15 @@ var file_proto_lanepb_lane_proto_goTypes = []any{
 	(*PutBlobs)(nil),    // 13: tapseal.lane.PutBlobs
 	(*GetBlobs)(nil),    // 14: tapseal.lane.GetBlobs
 	(*ListBlobs)(nil),   // 15: tapseal.lane.ListBlobs
-	(*Answer)(nil),      // 16: tapseal.lane.Answer
-	(*LaneID)(nil),      // 17: tapseal.lane.LaneID
-	(*Lane)(nil),        // 18: tapseal.lane.Lane
-	(*Excerpt)(nil),     // 19: tapseal.lane.Excerpt
-	(*Sum)(nil),         // 20: tapseal.lane.Sum
-	(*Survey_Item)(nil), // 21: tapseal.lane.Survey.Item
-	(*Hold_Item)(nil),   // 22: tapseal.lane.Hold.Item
-	(*Copy_Item)(nil),   // 23: tapseal.lane.Copy.Item
+	(*Handover)(nil),    // 16: tapseal.lane.Handover
+	(*Answer)(nil),      // 17: tapseal.lane.Answer
+	(*LaneID)(nil),      // 18: tapseal.lane.LaneID
+	(*Lane)(nil),        // 19: tapseal.lane.Lane
+	(*Excerpt)(nil),     // 20: tapseal.lane.Excerpt
+	(*Sum)(nil),         // 21: tapseal.lane.Sum
+	(*Survey_Item)(nil), // 22: tapseal.lane.Survey.Item
+	(*Hold_Item)(nil),   // 23: tapseal.lane.Hold.Item
+	(*Copy_Item)(nil),   // 24: tapseal.lane.Copy.Item
 }
 var file_proto_lanepb_lane_proto_depIdxs = []int32{
 	1,  // 0: tapseal.lane.Ack.status:type_name -> tapseal.lane.Ack.Status
@@ -1743,26 +1844,27 @@ var file_proto_lanepb_lane_proto_depIdxs = []int32{
 	13, // 8: tapseal.lane.Question.put_blobs:type_name -> tapseal.lane.PutBlobs
 	14, // 9: tapseal.lane.Question.get_blobs:type_name -> tapseal.lane.GetBlobs
 	15, // 10: tapseal.lane.Question.list_blobs:type_name -> tapseal.lane.ListBlobs
-	21, // 11: tapseal.lane.Survey.items:type_name -> tapseal.lane.Survey.Item
-	22, // 12: tapseal.lane.Hold.items:type_name -> tapseal.lane.Hold.Item
-	23, // 13: tapseal.lane.Copy.items:type_name -> tapseal.lane.Copy.Item
-	17, // 14: tapseal.lane.Tile.lane:type_name -> tapseal.lane.LaneID
-	2,  // 15: tapseal.lane.Prove.by:type_name -> tapseal.lane.Prove.By
-	18, // 16: tapseal.lane.Answer.lanes:type_name -> tapseal.lane.Lane
-	17, // 17: tapseal.lane.Answer.retired:type_name -> tapseal.lane.LaneID
-	20, // 18: tapseal.lane.Answer.sums:type_name -> tapseal.lane.Sum
-	0,  // 19: tapseal.lane.Answer.holdings:type_name -> tapseal.lane.Holding
-	19, // 20: tapseal.lane.Answer.excerpts:type_name -> tapseal.lane.Excerpt
-	17, // 21: tapseal.lane.Survey.Item.lane:type_name -> tapseal.lane.LaneID
-	3,  // 22: tapseal.lane.Lanes.Append:input_type -> tapseal.lane.Batch
-	5,  // 23: tapseal.lane.Lanes.Ask:input_type -> tapseal.lane.Question
-	4,  // 24: tapseal.lane.Lanes.Append:output_type -> tapseal.lane.Ack
-	16, // 25: tapseal.lane.Lanes.Ask:output_type -> tapseal.lane.Answer
-	24, // [24:26] is the sub-list for method output_type
-	22, // [22:24] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 11: tapseal.lane.Question.handover:type_name -> tapseal.lane.Handover
+	22, // 12: tapseal.lane.Survey.items:type_name -> tapseal.lane.Survey.Item
+	23, // 13: tapseal.lane.Hold.items:type_name -> tapseal.lane.Hold.Item
+	24, // 14: tapseal.lane.Copy.items:type_name -> tapseal.lane.Copy.Item
+	18, // 15: tapseal.lane.Tile.lane:type_name -> tapseal.lane.LaneID
+	2,  // 16: tapseal.lane.Prove.by:type_name -> tapseal.lane.Prove.By
+	19, // 17: tapseal.lane.Answer.lanes:type_name -> tapseal.lane.Lane
+	18, // 18: tapseal.lane.Answer.retired:type_name -> tapseal.lane.LaneID
+	21, // 19: tapseal.lane.Answer.sums:type_name -> tapseal.lane.Sum
+	0,  // 20: tapseal.lane.Answer.holdings:type_name -> tapseal.lane.Holding
+	20, // 21: tapseal.lane.Answer.excerpts:type_name -> tapseal.lane.Excerpt
+	18, // 22: tapseal.lane.Survey.Item.lane:type_name -> tapseal.lane.LaneID
+	3,  // 23: tapseal.lane.Lanes.Append:input_type -> tapseal.lane.Batch
+	5,  // 24: tapseal.lane.Lanes.Ask:input_type -> tapseal.lane.Question
+	4,  // 25: tapseal.lane.Lanes.Append:output_type -> tapseal.lane.Ack
+	17, // 26: tapseal.lane.Lanes.Ask:output_type -> tapseal.lane.Answer
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_proto_lanepb_lane_proto_init() }
@@ -1781,6 +1883,7 @@ func file_proto_lanepb_lane_proto_init() {
 		(*Question_PutBlobs)(nil),
 		(*Question_GetBlobs)(nil),
 		(*Question_ListBlobs)(nil),
+		(*Question_Handover)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1788,7 +1891,7 @@ func file_proto_lanepb_lane_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_lanepb_lane_proto_rawDesc), len(file_proto_lanepb_lane_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 
 type PositionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"` // of the asker
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -55,6 +56,13 @@ func (x *PositionRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PositionRequest.ProtoReflect.Descriptor instead.
 func (*PositionRequest) Descriptor() ([]byte, []int) {
 	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PositionRequest) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
 }
 
 type PositionReply struct {
@@ -281,6 +289,110 @@ func (*StepReply) Descriptor() ([]byte, []int) {
 	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{4}
 }
 
+type HandoverRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`   // of the asker
+	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"` // to redeem, or 0 to ask for one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverRequest) Reset() {
+	*x = HandoverRequest{}
+	mi := &file_proto_memberpb_member_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverRequest) ProtoMessage() {}
+
+func (x *HandoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_memberpb_member_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverRequest.ProtoReflect.Descriptor instead.
+func (*HandoverRequest) Descriptor() ([]byte, []int) {
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HandoverRequest) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *HandoverRequest) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+type HandoverReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         uint64                 `protobuf:"fixed64,1,opt,name=token,proto3" json:"token,omitempty"` // 0 if it is refused
+	Redeemed      bool                   `protobuf:"varint,2,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandoverReply) Reset() {
+	*x = HandoverReply{}
+	mi := &file_proto_memberpb_member_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandoverReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandoverReply) ProtoMessage() {}
+
+func (x *HandoverReply) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_memberpb_member_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandoverReply.ProtoReflect.Descriptor instead.
+func (*HandoverReply) Descriptor() ([]byte, []int) {
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HandoverReply) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *HandoverReply) GetRedeemed() bool {
+	if x != nil {
+		return x.Redeemed
+	}
+	return false
+}
+
 // Command is the payload of one Raft entry.
 type Command struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -294,7 +406,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[5]
+	mi := &file_proto_memberpb_member_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +418,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[5]
+	mi := &file_proto_memberpb_member_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +431,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{5}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetLife() uint64 {
@@ -364,7 +476,7 @@ type Txn struct {
 
 func (x *Txn) Reset() {
 	*x = Txn{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[6]
+	mi := &file_proto_memberpb_member_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +488,7 @@ func (x *Txn) String() string {
 func (*Txn) ProtoMessage() {}
 
 func (x *Txn) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[6]
+	mi := &file_proto_memberpb_member_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +501,7 @@ func (x *Txn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Txn.ProtoReflect.Descriptor instead.
 func (*Txn) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{6}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Txn) GetAbsent() [][]byte {
@@ -445,7 +557,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[7]
+	mi := &file_proto_memberpb_member_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +569,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[7]
+	mi := &file_proto_memberpb_member_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +582,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{7}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetKey() []byte {
@@ -510,7 +622,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[8]
+	mi := &file_proto_memberpb_member_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +634,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[8]
+	mi := &file_proto_memberpb_member_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +647,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{8}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Header) GetVersion() uint32 {
@@ -589,7 +701,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[9]
+	mi := &file_proto_memberpb_member_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +713,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[9]
+	mi := &file_proto_memberpb_member_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +726,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{9}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -636,7 +748,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[10]
+	mi := &file_proto_memberpb_member_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +760,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[10]
+	mi := &file_proto_memberpb_member_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +773,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{10}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Append) GetTerm() uint64 {
@@ -703,7 +815,7 @@ type LogEntry struct {
 
 func (x *LogEntry) Reset() {
 	*x = LogEntry{}
-	mi := &file_proto_memberpb_member_proto_msgTypes[11]
+	mi := &file_proto_memberpb_member_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +827,7 @@ func (x *LogEntry) String() string {
 func (*LogEntry) ProtoMessage() {}
 
 func (x *LogEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_memberpb_member_proto_msgTypes[11]
+	mi := &file_proto_memberpb_member_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +840,7 @@ func (x *LogEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEntry.ProtoReflect.Descriptor instead.
 func (*LogEntry) Descriptor() ([]byte, []int) {
-	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{11}
+	return file_proto_memberpb_member_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogEntry) GetTerm() uint64 {
@@ -756,8 +868,9 @@ var File_proto_memberpb_member_proto protoreflect.FileDescriptor
 
 const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/memberpb/member.proto\x12\x06member\"\x11\n" +
-	"\x0fPositionRequest\"\xb9\x01\n" +
+	"\x1bproto/memberpb/member.proto\x12\x06member\"%\n" +
+	"\x0fPositionRequest\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\"\xb9\x01\n" +
 	"\rPositionReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\fR\acluster\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x06R\x04life\x12\x12\n" +
@@ -772,7 +885,13 @@ const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\v\n" +
-	"\tStepReply\"j\n" +
+	"\tStepReply\";\n" +
+	"\x0fHandoverRequest\x12\x12\n" +
+	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"A\n" +
+	"\rHandoverReply\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\x06R\x05token\x12\x1a\n" +
+	"\bredeemed\x18\x02 \x01(\bR\bredeemed\"j\n" +
 	"\aCommand\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -806,11 +925,12 @@ const file_proto_memberpb_member_proto_rawDesc = "" +
 	"\bLogEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data2\xa0\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data2\xdc\x01\n" +
 	"\x06Member\x12:\n" +
 	"\bPosition\x12\x17.member.PositionRequest\x1a\x15.member.PositionReply\x12.\n" +
 	"\x05Image\x12\x14.member.ImageRequest\x1a\r.member.Chunk0\x01\x12*\n" +
-	"\x04Step\x12\r.member.Chunk\x1a\x11.member.StepReply(\x01B+Z)github.com/tapseal/tapseal/proto/memberpbb\x06proto3"
+	"\x04Step\x12\r.member.Chunk\x1a\x11.member.StepReply(\x01\x12:\n" +
+	"\bHandover\x12\x17.member.HandoverRequest\x1a\x15.member.HandoverReplyB+Z)github.com/tapseal/tapseal/proto/memberpbb\x06proto3"
 
 var (
 	file_proto_memberpb_member_proto_rawDescOnce sync.Once
@@ -824,36 +944,40 @@ func file_proto_memberpb_member_proto_rawDescGZIP() []byte {
 	return file_proto_memberpb_member_proto_rawDescData
 }
 
-var file_proto_memberpb_member_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_proto_memberpb_member_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_proto_memberpb_member_proto_goTypes = []any{
 	(*PositionRequest)(nil), // 0: member.PositionRequest
 	(*PositionReply)(nil),   // 1: member.PositionReply
 	(*ImageRequest)(nil),    // 2: member.ImageRequest
 	(*Chunk)(nil),           // 3: member.Chunk
 	(*StepReply)(nil),       // 4: member.StepReply
-	(*Command)(nil),         // 5: member.Command
-	(*Txn)(nil),             // 6: member.Txn
-	(*Entry)(nil),           // 7: member.Entry
-	(*Header)(nil),          // 8: member.Header
-	(*Entries)(nil),         // 9: member.Entries
-	(*Append)(nil),          // 10: member.Append
-	(*LogEntry)(nil),        // 11: member.LogEntry
+	(*HandoverRequest)(nil), // 5: member.HandoverRequest
+	(*HandoverReply)(nil),   // 6: member.HandoverReply
+	(*Command)(nil),         // 7: member.Command
+	(*Txn)(nil),             // 8: member.Txn
+	(*Entry)(nil),           // 9: member.Entry
+	(*Header)(nil),          // 10: member.Header
+	(*Entries)(nil),         // 11: member.Entries
+	(*Append)(nil),          // 12: member.Append
+	(*LogEntry)(nil),        // 13: member.LogEntry
 }
 var file_proto_memberpb_member_proto_depIdxs = []int32{
-	6,  // 0: member.Command.txns:type_name -> member.Txn
-	7,  // 1: member.Txn.unchanged:type_name -> member.Entry
-	7,  // 2: member.Txn.create:type_name -> member.Entry
-	7,  // 3: member.Txn.put:type_name -> member.Entry
-	7,  // 4: member.Entries.entries:type_name -> member.Entry
-	11, // 5: member.Append.log:type_name -> member.LogEntry
+	8,  // 0: member.Command.txns:type_name -> member.Txn
+	9,  // 1: member.Txn.unchanged:type_name -> member.Entry
+	9,  // 2: member.Txn.create:type_name -> member.Entry
+	9,  // 3: member.Txn.put:type_name -> member.Entry
+	9,  // 4: member.Entries.entries:type_name -> member.Entry
+	13, // 5: member.Append.log:type_name -> member.LogEntry
 	0,  // 6: member.Member.Position:input_type -> member.PositionRequest
 	2,  // 7: member.Member.Image:input_type -> member.ImageRequest
 	3,  // 8: member.Member.Step:input_type -> member.Chunk
-	1,  // 9: member.Member.Position:output_type -> member.PositionReply
-	3,  // 10: member.Member.Image:output_type -> member.Chunk
-	4,  // 11: member.Member.Step:output_type -> member.StepReply
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
+	5,  // 9: member.Member.Handover:input_type -> member.HandoverRequest
+	1,  // 10: member.Member.Position:output_type -> member.PositionReply
+	3,  // 11: member.Member.Image:output_type -> member.Chunk
+	4,  // 12: member.Member.Step:output_type -> member.StepReply
+	6,  // 13: member.Member.Handover:output_type -> member.HandoverReply
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name
@@ -870,7 +994,7 @@ func file_proto_memberpb_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_memberpb_member_proto_rawDesc), len(file_proto_memberpb_member_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Member_Position_FullMethodName = "/member.Member/Position"
 	Member_Image_FullMethodName    = "/member.Member/Image"
 	Member_Step_FullMethodName     = "/member.Member/Step"
+	Member_Handover_FullMethodName = "/member.Member/Handover"
 )
 
 // MemberClient is the client API for Member service.
@@ -36,6 +37,8 @@ type MemberClient interface {
 	Image(ctx context.Context, in *ImageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Chunk], error)
 	// Step carries Raft messages, each as one or more chunks.
 	Step(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, StepReply], error)
+	// Handover issues a token to a member that has stopped, or redeems one for a member that is starting.
+	Handover(ctx context.Context, in *HandoverRequest, opts ...grpc.CallOption) (*HandoverReply, error)
 }
 
 type memberClient struct {
@@ -88,6 +91,16 @@ func (c *memberClient) Step(ctx context.Context, opts ...grpc.CallOption) (grpc.
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Member_StepClient = grpc.ClientStreamingClient[Chunk, StepReply]
 
+func (c *memberClient) Handover(ctx context.Context, in *HandoverRequest, opts ...grpc.CallOption) (*HandoverReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HandoverReply)
+	err := c.cc.Invoke(ctx, Member_Handover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MemberServer is the server API for Member service.
 // All implementations must embed UnimplementedMemberServer
 // for forward compatibility.
@@ -100,6 +113,8 @@ type MemberServer interface {
 	Image(*ImageRequest, grpc.ServerStreamingServer[Chunk]) error
 	// Step carries Raft messages, each as one or more chunks.
 	Step(grpc.ClientStreamingServer[Chunk, StepReply]) error
+	// Handover issues a token to a member that has stopped, or redeems one for a member that is starting.
+	Handover(context.Context, *HandoverRequest) (*HandoverReply, error)
 	mustEmbedUnimplementedMemberServer()
 }
 
@@ -118,6 +133,9 @@ func (UnimplementedMemberServer) Image(*ImageRequest, grpc.ServerStreamingServer
 }
 func (UnimplementedMemberServer) Step(grpc.ClientStreamingServer[Chunk, StepReply]) error {
 	return status.Error(codes.Unimplemented, "method Step not implemented")
+}
+func (UnimplementedMemberServer) Handover(context.Context, *HandoverRequest) (*HandoverReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Handover not implemented")
 }
 func (UnimplementedMemberServer) mustEmbedUnimplementedMemberServer() {}
 func (UnimplementedMemberServer) testEmbeddedByValue()                {}
@@ -176,6 +194,24 @@ func _Member_Step_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Member_StepServer = grpc.ClientStreamingServer[Chunk, StepReply]
 
+func _Member_Handover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HandoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MemberServer).Handover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Member_Handover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MemberServer).Handover(ctx, req.(*HandoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Member_ServiceDesc is the grpc.ServiceDesc for Member service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -186,6 +222,10 @@ var Member_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Position",
 			Handler:    _Member_Position_Handler,
+		},
+		{
+			MethodName: "Handover",
+			Handler:    _Member_Handover_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -47,7 +47,10 @@ type Shelf struct {
 	accord  audit.Hash
 	journal *journal // nil during replay
 
+	openedAs audit.Hash // see OpenedAs
+
 	snapshotting sync.Mutex
+	written      audit.Hash // the digest of the last snapshot; guarded by snapshotting
 
 	mu      sync.Mutex
 	lanes   map[audit.LaneID]*lane

@@ -128,6 +128,9 @@ func load(d disk.Disk) (s *Shelf, problems []error, err error) {
 			l.Head, l.tree = audit.Head{Lane: id}, tile.New(d, id)
 		}
 	}
+	if len(frames) == 1 && len(problems) == 0 {
+		s.openedAs = snap.digest()
+	}
 	return s, problems, nil
 }
 
@@ -201,6 +204,7 @@ func (s *Shelf) writeSnapshot(generation uint64, beforeCommit func() error) erro
 	if err := disk.Replace(s.disk, snapshotFile, binary.BigEndian.AppendUint32(data, disk.Checksum(0, data))); err != nil {
 		return err
 	}
+	s.written = snap.digest()
 	for l, n := range covered {
 		l.mu.Lock()
 		l.unsynced = append([]tile.Saved(nil), l.unsynced[n:]...) // a copy, so that the others are freed

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
@@ -21,6 +22,7 @@ import (
 // fromBarrier, which works while a majority is running, whatever has become of the rest.
 //
 // Either way, the member then records the term of that state as one in which it has voted, for itself.
+// If neither way is open, a member that can prove that it has forgotten nothing keeps its state (handover.go).
 
 const (
 	guardRetry = 50 * time.Millisecond
@@ -39,6 +41,7 @@ func (m *Member) guard(ctx context.Context) bool {
 	for {
 		err := m.recoverPromises(ctx)
 		if err == nil {
+			handover.Discard(m.folder())
 			m.metrics.guardSeconds.Set(time.Since(began).Seconds())
 			return true
 		}
@@ -60,7 +63,10 @@ func (m *Member) recoverPromises(ctx context.Context) error {
 	}
 	running := m.namesOf(first, (*memberpb.PositionReply).GetVoting)
 	if !m.isMajority(len(running)) {
-		return absent
+		if err := m.fromCleanStop(ctx); err != nil {
+			return handover.Explain(absent, err)
+		}
+		return nil
 	}
 	return m.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be cut off from the leader
 }
@@ -169,11 +175,15 @@ func (m *Member) ask(ctx context.Context, name string) (*memberpb.PositionReply,
 	if name == m.self.Name {
 		return service{m: m}.Position(ctx, nil)
 	}
-	p, err := m.peer(name).Position(ctx, &memberpb.PositionRequest{})
-	if err == nil && !bytes.Equal(p.Cluster, m.cluster) {
+	p, err := m.peer(name).Position(ctx, &memberpb.PositionRequest{Life: m.life})
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(p.Cluster, m.cluster) {
 		return nil, errors.New("it serves another accord")
 	}
-	return p, err
+	m.tokens.Hear(int(m.idOf(name)), p.Life)
+	return p, nil
 }
 
 // fetch copies a member's image.

@@ -7,9 +7,10 @@
 // disks, of any number of members, cost time and nothing else.
 //
 // An old copy of a disk looks like a good one, so every start goes through the guard (guard.go),
-// which needs either a running majority or an answer from all other members. It lets nobody pass
-// once a majority of disks are empty or damaged. After the guard, memory is the truth and the file a
-// checksummed copy of it (disk.go), written again whenever it is damaged or has grown.
+// which needs a running majority, an answer from all other members, or proof of a clean stop
+// (handover.go). It lets nobody pass once a majority of disks are empty or damaged. After the guard,
+// memory is the truth and the file a checksummed copy of it (disk.go), written again whenever it is
+// damaged or has grown.
 package member
 
 import (
@@ -18,6 +19,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +28,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
@@ -53,6 +56,7 @@ var Access = node.Access{
 	memberpb.Member_Position_FullMethodName: {audit.Replica},
 	memberpb.Member_Image_FullMethodName:    {audit.Replica},
 	memberpb.Member_Step_FullMethodName:     {audit.Replica},
+	memberpb.Member_Handover_FullMethodName: {audit.Replica},
 }
 
 // A Member's methods may be called from any goroutine, before Run too.
@@ -72,6 +76,9 @@ type Member struct {
 	status atomic.Pointer[status]
 	// lost is set from when the file is found missing or damaged at the start until the guard is passed.
 	lost atomic.Bool
+
+	note   func() (handover.Note, error) // of its own clean stop; read once, at the guard
+	tokens handover.Keeper               // for the others' clean stops
 
 	proposals chan *proposal
 	reads     chan *read
@@ -101,6 +108,7 @@ func New(self *node.Self) *Member {
 		stopped:   make(chan struct{}),
 	}
 	m.id = m.idOf(self.Name)
+	m.note = sync.OnceValues(m.readNote)
 	m.view.Store(emptyView())
 	m.status.Store(&status{err: errStarting})
 	m.metrics = newMetrics(m)

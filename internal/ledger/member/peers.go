@@ -31,7 +31,10 @@ type service struct {
 	m *Member
 }
 
-func (s service) Position(context.Context, *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
+func (s service) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
+	if req.GetLife() != 0 {
+		s.m.tokens.Hear(int(s.m.idOf(node.Caller(ctx).Name)), req.Life)
+	}
 	if s.m.held.Load() == nil {
 		return nil, errNotReady
 	}

@@ -1,0 +1,89 @@
+package replicas
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/handover"
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
+	withThreeAndFive(t, func(t *testing.T, n int) {
+		c := start(t, shape{replicas: n, taps: 2})
+		dead, survivors := c.replicas[:n/2], c.replicas[n/2:]
+		tr := c.startTraffic()
+		c.Kill(dead...)
+		for _, name := range slices.Repeat(survivors, 2) {
+			c.Stop(name)
+			c.Restart(name)
+			c.WaitReady(name)
+			c.wantServing()
+			c.waitEpochs(1)
+		}
+		tr.stop()
+		c.wantAllKept(tr)
+	})
+}
+
+// Only replica-1 and replica-2 have the latest receipts, so trusting replica-1's disk would leave them on one replica.
+func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	const name = "replica-1"
+	for what, test := range map[string]struct {
+		reason  error
+		variant bool
+		spoil   func(c *trial, data, earlier string)
+	}{
+		"a copy from an earlier clean stop": {handover.ErrVoid, false, func(c *trial, data, earlier string) {
+			c.Stop(name)
+			c.must(os.RemoveAll(data))
+			c.must(os.CopyFS(data, os.DirFS(earlier)))
+		}},
+		"a copy of the lanes alone": {handover.ErrVoid, true, func(c *trial, data, earlier string) {
+			c.Stop(name)
+			c.must(os.RemoveAll(filepath.Join(data, "lanes")))
+			c.must(os.CopyFS(filepath.Join(data, "lanes"), os.DirFS(filepath.Join(earlier, "lanes"))))
+		}},
+		"damage while stopped": {handover.ErrChanged, true, func(c *trial, _, _ string) {
+			c.Stop(name)
+			c.flipBits(name)
+		}},
+		"a kill": {handover.ErrNoNote, true, func(c *trial, _, _ string) { c.Kill(name) }},
+	} {
+		t.Run(what, func(t *testing.T) {
+			if test.variant {
+				longtest.Variant(t) // the ledger's tests and the lanes' simulation have these too
+			}
+			t.Parallel()
+			c := start(t, shape{replicas: 3, taps: 1})
+			data, earlier := c.Node(name).Data, filepath.Join(t.TempDir(), "earlier")
+			tr := c.startTraffic()
+			c.Kill("replica-0")
+			c.Stop(name)
+			c.must(os.CopyFS(earlier, os.DirFS(data)))
+			c.Restart(name)
+			c.wantServing()
+			c.waitEpochs(1)
+
+			test.spoil(c, data, earlier)
+			c.Restart(name)
+			clustertest.Eventually(t, name+" to say why it waits", func() bool {
+				return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), c.Node(name).Monitor)), test.reason.Error())
+			})
+			if answer := clustertest.Post(c.Links[0], clustertest.Request("Hello", 5, false)); answer.Whole() || answer.Receipt != "" {
+				t.Errorf("a request was served: %s", answer.Response)
+			}
+			c.Restart("replica-0")
+			c.wantServing()
+			tr.stop()
+			c.wantAllKept(tr)
+		})
+	}
+}
