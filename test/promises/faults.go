@@ -106,7 +106,8 @@ func (f *fault) kill(these nodes, with syscall.Signal, meanwhile func(*rig.Node)
 	}
 	defer f.strike(these, these...)()
 	each(these, func(n *rig.Node) { n.End(with) })
-	back := f.absent(these, "", true)
+	// A replica that stopped cleanly, and whose disk is left alone, may resume without catching up.
+	back := f.absent(these, "", with != syscall.SIGTERM || meanwhile != nil)
 	if meanwhile != nil {
 		each(these, meanwhile)
 	}
