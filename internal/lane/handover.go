@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -34,8 +35,15 @@ func (s *Store) HandOver(ctx context.Context) error {
 	return s.stopped.handOver(ctx)
 }
 
-// handOver writes the note for a boot that had caught up, and has been ended by nothing but the stop.
+// handOver writes the note for a boot that has been ended by nothing but the stop.
 func (b *boot) handOver(ctx context.Context) error {
+	if !b.ready() {
+		// It was stopped while starting, and may have used up its predecessor's tokens, so it needs its own.
+		if err := b.redeem(ctx); err != nil {
+			return fmt.Errorf("the lanes had not caught up: %w", err)
+		}
+		b.id.Store(b.predecessor.id)
+	}
 	if b.shelf.Notes().Boots[b.me] != b.id.Load() {
 		return errors.New("another replica has heard of a later boot")
 	}
@@ -84,6 +92,21 @@ func (b *boot) readPredecessor() predecessor {
 // resume makes one attempt to take over from the predecessor, after which the boot is ready.
 // It copies nothing. Like a replica that was paused, it gets what it missed from taps and from tend.
 func (b *boot) resume(ctx context.Context) error {
+	if err := b.redeem(ctx); err != nil {
+		return err
+	}
+	if err := b.shelf.Sync(); err != nil {
+		return err
+	}
+	handover.Discard(b.disk)
+	b.log.Info("lanes resume from a clean stop", "boot", b.predecessor.id)
+	b.id.Store(b.predecessor.id)
+	return nil
+}
+
+// redeem returns nil if the holders confirm that no other boot has served since the predecessor.
+// It takes the boot ids that they know, since a start in between may have registered one and lost it.
+func (b *boot) redeem(ctx context.Context) error {
 	p := b.predecessor
 	if p.err != nil {
 		return p.err
@@ -102,12 +125,6 @@ func (b *boot) resume(ctx context.Context) error {
 	if b.shelf.Notes().Boots[b.me] != p.id {
 		return handover.ErrVoid
 	}
-	if err := b.shelf.Sync(); err != nil {
-		return err
-	}
-	handover.Discard(b.disk)
-	b.log.Info("lanes resume from a clean stop", "boot", p.id)
-	b.id.Store(p.id)
 	return nil
 }
 

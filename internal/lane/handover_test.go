@@ -148,13 +148,15 @@ func (s *stopSchedule) checkResumptions() {
 
 // stopCleanly does what a replica does on SIGTERM, and keeps a copy of the disk that this leaves.
 func (s *stopSchedule) stopCleanly(r *replica) {
-	b, ready := r.boot, r.ready()
+	b := r.boot
 	s.crash(r)
-	if !ready {
+	if b == nil || b.shelf.Err() != nil {
 		return
 	}
 	s.log("replica %d stops cleanly", r.index)
-	s.stops[r] = stop{holdings(b), r.bad}
+	if b.ready() {
+		s.stops[r] = stop{holdings(b), r.bad}
+	}
 	b.end(errors.New("stopped"))
 	p, done := &process{world: s.world}, false
 	r.process, b.net = p, wire{p, r.index, s.serve}
@@ -180,6 +182,11 @@ func (s *stopSchedule) restartSurvivorsInTurn() {
 	for _, r := range slices.Concat(survivors, survivors) {
 		s.stopCleanly(r)
 		s.start(r)
+		for s.chance(0.4) { // it is stopped again, at any point of its start
+			s.run(s.upTo(20 * time.Millisecond))
+			s.stopCleanly(r)
+			s.start(r)
+		}
 		s.run(300 * time.Millisecond)
 		if !r.ready() {
 			s.fatalf("replica %d did not resume from a clean stop: %v", r.index, r.boot.predecessor.err)
@@ -221,6 +228,11 @@ func (s *stopSchedule) stopAndStart(r *replica) {
 		s.severFor(apart, other, r.index)
 	}
 	s.start(r)
+	if s.chance(0.15) {
+		s.run(s.upTo(pick(s.world, 20*time.Millisecond, apart)))
+		s.stopCleanly(r)
+		s.start(r)
+	}
 	if away > 0 {
 		s.run(apart)
 	}

@@ -51,7 +51,7 @@ type Store struct {
 	boot    atomic.Pointer[boot]
 	trouble atomic.Pointer[error] // why it has not caught up
 	syncing prometheus.Histogram
-	stopped *boot // the last one, if it was serving when Run was told to return
+	stopped *boot // the last one, if its disk was sound when Run was told to return
 
 	questions atomic.Int64 // being answered
 }
@@ -143,7 +143,7 @@ func (s *Store) live(running context.Context) error {
 	repeat(scrubEvery, func() error { b.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep)); return nil })
 	workers.Wait()
 	s.boot.Store(nil)
-	if running.Err() != nil && b.ready() && b.shelf.Err() == nil {
+	if running.Err() != nil && b.shelf.Err() == nil {
 		s.stopped = b
 	}
 	return b.end(context.Cause(ctx))

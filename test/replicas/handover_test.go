@@ -32,6 +32,28 @@ func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
 	})
 }
 
+// A host that has lost power refuses no connection, so each attempt to reach it runs into a timeout.
+func TestACleanRestartThatIsItselfInterruptedResumesBesideASilentReplica(t *testing.T) {
+	longtest.Variant(t) // the ledger's tests and the lanes' simulation have this too
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1})
+	tr := c.startTraffic()
+	c.Pause("replica-0")
+	c.waitEpochs(1)
+	c.Stop("replica-1")
+	c.Restart("replica-1")
+	clustertest.Eventually(t, "replica-1 to be starting", func() bool {
+		err := cluster.Ready(t.Context(), c.Node("replica-1").Monitor)
+		return err == nil || strings.Contains(err.Error(), "catching up")
+	})
+	c.Stop("replica-1")
+	c.Restart("replica-1")
+	c.wantServing()
+	c.Resume("replica-0")
+	tr.stop()
+	c.wantAllKept(tr)
+}
+
 // Only replica-1 and replica-2 have the latest receipts, so trusting replica-1's disk would leave them on one replica.
 func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
 	t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/handover"
@@ -18,8 +19,15 @@ import (
 
 // HandOver lets the next start pass the guard without a majority of the other members. Call it after Run has returned.
 func (m *Member) HandOver(ctx context.Context) error {
+	defer m.disk.close()
+	if m.held.Load() == nil {
+		return errors.New("the ledger's file had not been read")
+	}
 	if !m.isVoting() {
-		return errors.New("the ledger had not caught up")
+		// It was stopped at the guard, and its survey has used up the last stop's tokens, so it needs its own.
+		if err := m.fromCleanStop(ctx); err != nil {
+			return fmt.Errorf("the ledger had not caught up: %w", err)
+		}
 	}
 	tokens, err := m.collectTokens(ctx)
 	if err != nil {
@@ -27,7 +35,6 @@ func (m *Member) HandOver(ctx context.Context) error {
 	}
 	// The file's last records may not be synced, and it may have damage that no scrub has found yet.
 	im := *m.held.Load()
-	defer m.disk.close()
 	if err := m.disk.rewrite(im); err != nil {
 		return err
 	}

@@ -167,6 +167,24 @@ func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 	}
 }
 
+func TestAMemberThatIsStoppedAgainAtTheGuardStillResumes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	h := c.hosts[1]
+	c.kill(c.hosts[0])
+	c.commit(h, create("k", "v"))
+	c.stopCleanly(h)
+	for range 2 {
+		// This start gets as far as its survey, which voids the tokens for every later one.
+		m := New(c.nodes.Self(h.name))
+		c.must(m.load(t.Context()))
+		m.survey(t.Context())
+		c.must(m.HandOver(t.Context()))
+	}
+	c.start(h)
+	c.expect("k", "v", h)
+}
+
 func TestAStopThatNobodyWitnessesLeavesNoNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
