@@ -26,7 +26,8 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |
 | **Surviving** | | |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |
-| [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others at every start; etcd's Raft, not its server |
+| [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server |
+| [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
 | [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch |
 | **Auditing** | | |

@@ -24,21 +24,45 @@ The last row is `TAPSEAL_LONG=1 go test -v -run RandomFaults ./internal/ledger/m
 minority is cut off or has a full disk, any number then lose power, and a minority come back wrong. That made 265 old copies, 293
 wipes and 287 flipped bits. The double vote has a directed test, with scripted candidates, because chance does not produce it.
 
+## When a member is absent
+
+At first, asking all the others was the only way in. A review then killed one replica of five and restarted two others in turn. Neither rejoined, and service stopped.
+`TestFiveReplicasWithOneDeadRestartInTurn` repeats that on running processes, and used to give up after two minutes of waiting for the first.
+
+Members that have passed the guard remember their promises, so a majority of them holds every committed entry. But that is not enough, because the absent member
+may only be cut off. If it is a leader or a candidate, it may hold the starting member's forgotten acknowledgement or vote, and complete a majority with it later.
+
+| Option | Result |
+|---|---|
+| Copy from a running majority | `TestAForgottenAckCannotCommitAnAbsentLeadersEntry` and `TestAForgottenVoteCannotElectAnAbsentCandidate` both fail |
+| The same, and the majority must include the leader, as in Viewstamped Replication | It leaves the forgotten vote, which is the flaw that "Recovering Shared Objects Without Stable Storage" found there |
+| Boot ids on every message, as in that paper and in our lanes | Raft's library cannot take back one acknowledgement or vote, so each restart would have to depose the leader |
+| **The running majority commits a barrier, and the member copies the result** | Both tests pass. It costs one commit, and no election |
+
+A barrier is an empty entry, proposed after the member started and committed without it. Whatever the member once acknowledged is then either before the barrier or dead.
+Any candidate that it once voted for lacks the barrier, and a majority refuses it. Nothing here depends on the number of members, beyond the word majority.
+
+Working through this showed one more hole, which was there before. A candidate on an old disk can stand twice in one term, and receive a vote that was cast the first time by a
+member that has since forgotten it. So a vote now names the process that asked for it, and counts for no other.
+
+The random test with an absent member, `TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent`, shows that members rejoin under load. The directed tests are what show that the barrier
+is needed. `TAPSEAL_LONG=1 go test -run Planted ./internal/ledger/member` removes each rule in turn, and requires that its test fails.
+
 ## What it costs
 
-A start needs an answer from every other replica. One that is starting too, or is empty, or has a full disk, does answer.
-One that is dead or cut off does not.
+A start needs a running majority, or else an answer from every other replica. One that is starting too, or is empty, or has a full disk, does answer.
+One that is dead or cut off does not, and a start waits up to 3 s to find that out.
 
 | | 3 replicas | 5 replicas |
 |---|---|---|
 | One down | serves | serves |
-| One down, and another restarts | **stops** | serves; the restarted one waits outside |
+| One down, and another restarts | **stops** | serves, and the restarted one rejoins |
 | Two down, and another restarts | stopped already | **stops** |
 | All lose power, and all but one come back | **stops** | **stops** |
 
 Plain Raft would serve in each bold case. The stop lasts until the missing replica answers, and the waiting replica's log and `/readyz`
 name it. If its host is gone for good, starting it elsewhere with an empty folder is enough. That is a person's decision on purpose: it
-declares a disk lost, and is safe only while at most a minority are.
+declares a disk lost. Once a majority are, [the replicas refuse to go on](lost-majority.md).
 
 With everybody present the guard is cheap. Time without writes, with 12,000 facts in the ledger (`go test -run - -bench Outage ./internal/ledger/member`):
 
@@ -103,7 +127,7 @@ file, whose log it replays first. The real ledger is smaller, since seals leave 
 
 ## Limits
 
-- More than a minority of bad disks at one time can lose facts, silently. If all are empty, the replicas refuse to start.
+- More than a minority of bad disks at one time can lose facts. The guard notices only if a majority are empty or damaged: see [lost-majority.md](lost-majority.md).
 - The scrubber reads through the page cache. A bit that flips under a cached page is found later, or at the next start.
 - `fsck` cannot tell an old copy from a good one, nor a damaged length near the file's end from a write that a crash cut short.
   The guard treats all of them alike.
