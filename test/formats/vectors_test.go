@@ -90,7 +90,19 @@ func work() *epoch {
 	e.seal(records)
 	e.judge(records)
 	e.open()
+	e.lose()
 	return e
+}
+
+// lose ends the accord after its one epoch, in favour of a successor that differs only in its nonce.
+func (e *epoch) lose() {
+	terms := e.accord.Terms
+	terms.Nonce = fixed("successor's nonce")
+	successor := must(audit.NewAccord(terms))
+	l := &audit.Loss{Predecessor: e.accord.ID(), Epoch: 1, Root: e.bundle.Published.Seal.Root()}
+	l.Office, l.Operator = l.Sign(successor, secrets("office-0").SigningKey()), l.Sign(successor, secrets("operator").SigningKey())
+	must(successor.WithLoss(l))
+	e.vectors["successor"] = object{"nonce": terms.Nonce, "id": successor.ID(), "loss_toml": string(must(toml.Marshal(l)))}
 }
 
 func (e *epoch) serve() []audit.Record {

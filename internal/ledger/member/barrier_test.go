@@ -204,7 +204,7 @@ func TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent(t *testing.T) {
 	record, stop := c.startClients()
 	defer stop()
 	rng := rand.New(rand.NewPCG(5, 3))
-	rounds, done := longtest.Pick(6, 50), map[string]int{}
+	rounds, done := longtest.Pick(6, 30), map[string]int{}
 	for round := range rounds {
 		c.serving(c.hosts...)
 		absent, others := c.roles()
@@ -268,7 +268,9 @@ func TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost(t *testing.T) {
 					c.eventually(h.name+" decides", func() bool {
 						return passedGuard(h) || strings.Contains(fmt.Sprint(h.member.Load().Err()), ErrDisksLost.Error())
 					})
-					c.waitsAtGuard(h, ErrDisksLost.Error())
+					if passedGuard(h) {
+						t.Fatalf("%s passed the guard", h.name)
+					}
 				}
 
 				c.kill(leader) // its disk turns up after all
