@@ -29,7 +29,8 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [ledger-guard](ledger-guard.md) | And its ledger? | Ask all the others, or copy a barrier that a running majority commits; etcd's Raft, not its server |
 | [lost-majority](lost-majority.md) | And if a majority of the disks is lost? | Stop, until both parties sign a successor accord |
 | [gaps](gaps.md) | Did a tap crash, or is the operator hiding? | Only signed evidence accuses |
-| [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch |
+| [amendments](amendments.md) | How do keys and models change? | Whole new terms in the ledger, from a stated epoch; any replica passes them on |
+| [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | **Auditing** | | |
 | [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |

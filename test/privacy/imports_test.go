@@ -31,7 +31,7 @@ func within(name string, trees ...string) bool {
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
 		"audit", "internal/canon", "internal/accord", "internal/node", "internal/lane", "internal/ledger",
-		"internal/moment",
+		"internal/moment", "internal/handover",
 		"proto/lanepb", "proto/memberpb", "proto/replicapb",
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
