@@ -119,7 +119,11 @@ func (f *Finding) Detail() string {
 	length := f.Length.Round(100 * time.Millisecond)
 	switch f.Cause {
 	case TapReturned:
-		return fmt.Sprintf("lane %d ended and lane %d took over after %v; %d probes found the link dark, and none found a bypass", f.Lane, f.Next.Lane.Number, length, f.Count)
+		probes := fmt.Sprintf("%d probes found the link dark, and none found a bypass", f.Count)
+		if f.Count == 0 {
+			probes = "no probe tested the link meanwhile"
+		}
+		return fmt.Sprintf("lane %d ended and lane %d took over after %v, not counting any time for which the inspection itself was down; %s", f.Lane, f.Next.Lane.Number, length, probes)
 	case TapSilent:
 		return fmt.Sprintf("lane %d ended after %d records, and nothing yet shows whether traffic went around the tap", f.Lane, f.Head.Size)
 	case Bypassed:

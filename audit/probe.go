@@ -8,7 +8,7 @@ import (
 )
 
 // A ProbeOutcome is what a checker found at a link's public address.
-// An answer with a valid receipt is the normal case, and is not reported.
+// An answer with a valid receipt is the normal case, and is only counted, in a [ProbeReport].
 type ProbeOutcome uint8
 
 const (

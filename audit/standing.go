@@ -52,12 +52,6 @@ type AnswersClaim struct {
 	AwaitingBytes    uint64 `json:"awaiting_bytes"`
 }
 
-// CoverageClaim says for how much real time the links were recording.
-type CoverageClaim struct {
-	Claim
-	UnrecordedSeconds float64 `json:"unrecorded_seconds"` // of the worst link
-}
-
 // ComputeClaim bounds the declared capacity that no verified work explains.
 type ComputeClaim struct {
 	Claim

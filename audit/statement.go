@@ -27,6 +27,7 @@ type Statement interface {
 }
 
 // A Fact is a statement that the ledger holds, at most once under its key.
+// Only a [Watch] and a [ProbeReport] are ever replaced, by a later version from the same signer.
 type Fact interface {
 	Statement
 	Key() string
@@ -42,6 +43,8 @@ var facts = []func() Fact{
 	func() Fact { return new(Draw) },
 	func() Fact { return new(Amendment) },
 	func() Fact { return new(Probe) },
+	func() Fact { return new(ProbeReport) },
+	func() Fact { return new(Watch) },
 	func() Fact { return new(Finding) },
 	func() Fact { return new(Summary) },
 }

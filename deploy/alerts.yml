@@ -60,6 +60,13 @@ groups:
         annotations:
           summary: "The replicas do not hear {{ $value }} taps"
           runbook: docs/runbook.md#a-tap-is-down-or-cut-off
+      - alert: TapsealProbesFailing
+        expr: tapseal_checker_links_failing_probes > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} gets no receipts from {{ $value }} running links, so it would miss a bypass"
+          runbook: docs/runbook.md#probes-get-no-receipts
       - alert: TapsealNewFinding
         expr: delta(tapseal_replica_findings[10m]) > 0
         labels: {severity: ticket}

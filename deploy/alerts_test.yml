@@ -31,6 +31,16 @@ tests:
           - {labels: '{alertname="TapsealLedgerStalled"}', value: 1}
           - {labels: '{alertname="TapsealSealLate"}', value: 1}
 
+  - name: a checker whose probes keep failing is named, and one that soon recovers is not
+    interval: 30s
+    input_series:
+      - {series: 'tapseal_checker_links_failing_probes{instance="blind"}', values: 0 4x20}
+      - {series: 'tapseal_checker_links_failing_probes{instance="recovered"}', values: 0 1 0x19}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate='firing'}[10m]))
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TapsealProbesFailing",instance="blind"}', value: 1}]
+
   - name: a node that missed an amendment is named
     interval: 1m
     input_series:

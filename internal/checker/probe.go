@@ -5,13 +5,17 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,10 +30,11 @@ import (
 )
 
 const (
-	gapHaste     = 8 // how many times more often a link is probed during a gap
 	probeTimeout = 10 * time.Second
 	probeTokens  = 16
 	probeBytes   = 1 << 20 // of a response
+
+	watchEvery = 500 * time.Millisecond // how often the replicas are asked about the links
 
 	// A checker that is cut off from the replicas goes on probing. It keeps only
 	// so much for them, and ordinary receipts cannot crowd out a bypass.
@@ -45,21 +50,35 @@ type prober struct {
 	client    *http.Client
 	disguises []disguise
 	sent      *prometheus.CounterVec
-	links     atomic.Pointer[[]ledger.Link] // as last heard
-	heard     atomic.Bool                   // the ledger answered when last asked
+	tally     *tally
+	links     atomic.Pointer[linkNews] // as last heard
+	heard     atomic.Bool              // the ledger answered when last asked
 
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
 
+// linkNews is what the replicas said about the links, and when they were asked.
+type linkNews struct {
+	links []ledger.Link
+	asked time.Time
+}
+
+// live reports whether the replicas are known to be hearing a link's tap.
+func (n *linkNews) live(tap string) bool {
+	i := slices.IndexFunc(n.links, func(l ledger.Link) bool { return l.Tap == tap })
+	return i >= 0 && n.links[i].Lane > 0 && !n.links[i].Gap && time.Since(n.asked) < 4*watchEvery
+}
+
 func newProber(self *node.Self, l *ledger.Client, disguises []disguise) *prober {
 	p := &prober{
-		self: self, ledger: l, disguises: disguises,
+		self: self, ledger: l, disguises: disguises, tally: newTally(),
 		// A kept connection would go on reaching the tap after something else took its address.
 		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment}},
 		sent:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
 	}
 	self.Metrics.MustRegister(p.sent)
-	p.links.Store(new([]ledger.Link))
+	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.tally.failingLinks)
+	p.links.Store(new(linkNews))
 	return p
 }
 
@@ -76,26 +95,40 @@ func (p *prober) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { p.watch(ctx) })
+	reporting := make(chan struct{})
+	wg.Go(func() { p.report(ctx, func() { close(reporting) }) })
+	select {
+	case <-reporting:
+	case <-ctx.Done():
+	}
 	for ctx.Err() == nil {
 		// Pick among all links at the rate of a gap, and thin out the picks of healthy ones.
 		a := p.self.Accord()
-		mean := float64(a.Policy.Probe.Duration) / gapHaste / float64(len(a.Names(audit.Tap)))
+		mean := float64(a.Policy.Probe.Duration) / audit.ProbeHaste / float64(len(a.Names(audit.Tap)))
 		node.Sleep(ctx, time.Duration(rand.ExpFloat64()*mean))
-		if links := *p.links.Load(); len(links) > 0 {
-			if link := links[rand.N(len(links))]; link.Gap || rand.N(gapHaste) == 0 {
+		if links := p.links.Load().links; len(links) > 0 {
+			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(audit.ProbeHaste) == 0 {
 				wg.Go(func() { p.probe(ctx, link) })
 			}
 		}
 	}
 }
 
+// urgent reports whether a link is in a gap, has yet to show whether probes can get a receipt from it, or seems to be recovering.
+func (p *prober) urgent(link ledger.Link) bool {
+	l := p.tally.record(link.Tap)
+	return link.Gap || !l.receipted && l.tried < firstProbes || l.failing && !l.missed
+}
+
 func (p *prober) watch(ctx context.Context) {
 	for ctx.Err() == nil {
+		asked := time.Now()
 		links, err := p.ledger.Links(ctx)
-		if p.heard.Store(err == nil); err == nil {
-			p.links.Store(&links)
+		p.heard.Store(err == nil)
+		if err == nil {
+			p.links.Store(&linkNews{links, asked})
 		}
-		node.Sleep(ctx, 500*time.Millisecond)
+		node.Sleep(ctx, watchEvery)
 	}
 }
 
@@ -105,7 +138,9 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	if !ok {
 		return
 	}
-	x := send(ctx, p.client, tap.Public, pick(p.disguises, a))
+	wasLive := p.links.Load().live(link.Tap)
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.tally.delivered(time.Now()) }}
+	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, pick(p.disguises, a))
 	found, release := x.examine(a, link.Tap)
 	if found == unreceipted {
 		// The tap may have been given a key or an address that this checker has yet to hear of.
@@ -119,6 +154,12 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		found, release = x.examine(a, link.Tap)
 	}
 	p.sent.WithLabelValues(string(found)).Inc()
+	if ctx.Err() == nil && (found == receipted || wasLive && p.links.Load().live(link.Tap)) {
+		log := p.tally.count(link.Tap, found == receipted, a.Policy.Silence.Duration, time.Now())
+		if log && found == dark {
+			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
+		}
+	}
 
 	fact := &audit.Probe{Lane: audit.LaneID{Tap: link.Tap, Number: link.Lane}, Request: sha256.Sum256(x.request), Response: sha256.Sum256(x.response)}
 	cryptorand.Read(fact.Nonce[:])
@@ -135,10 +176,18 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
 		p.insist(ctx, keptBypasses, report)
-	case link.Gap:
+	case link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = audit.ProbeDark
 		report() // only ever counted, so not worth keeping through an outage
 	}
+}
+
+// couldSeeBypass reports whether a probe that got no output is evidence that the link gave none. It is not if
+// this checker gets no receipts even from the running tap, or hung up on a server whose certificate it did not trust.
+func (p *prober) couldSeeBypass(tap string, x probing) bool {
+	l := p.tally.record(tap)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](x.err)
+	return l.receipted && !l.failing && !untrusted
 }
 
 // blame says what output without a receipt shows about a link. It is the operator's doing only if nobody
@@ -166,13 +215,34 @@ func (p *prober) insist(ctx context.Context, most int64, do func() error) bool {
 type probing struct {
 	request, response []byte
 	receipt           string
+	status            int   // of the response
+	err               error // why there is no response
+}
+
+// failure says why a probe got no output. The text is safe to log: errors in reading
+// a response can quote it, so only those from lower layers are passed on.
+func (x probing) failure() string {
+	if x.err == nil {
+		return fmt.Sprintf("HTTP status %d, with no model output", x.status)
+	}
+	if err, ok := errors.AsType[*tls.CertificateVerificationError](x.err); ok {
+		return err.Error()
+	}
+	if err, ok := errors.AsType[*net.OpError](x.err); ok {
+		return err.Error()
+	}
+	for _, known := range []error{context.DeadlineExceeded, io.EOF, io.ErrUnexpectedEOF, http.ErrSchemeMismatch} {
+		if errors.Is(x.err, known) {
+			return known.Error()
+		}
+	}
+	return "the response is not valid HTTP, or the request could not be sent"
 }
 
 func send(ctx context.Context, client *http.Client, link string, d disguise) probing {
-	nothing := probing{request: d.Body}
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+"/v1/chat/completions", bytes.NewReader(d.Body))
 	if err != nil {
-		return nothing
+		return probing{request: d.Body, err: err}
 	}
 	r.Header.Set("Content-Type", "application/json")
 	for name, value := range d.Headers {
@@ -180,14 +250,14 @@ func send(ctx context.Context, client *http.Client, link string, d disguise) pro
 	}
 	response, err := client.Do(r)
 	if err != nil {
-		return nothing
+		return probing{request: d.Body, err: err}
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, probeBytes))
 	if err != nil {
-		return nothing
+		return probing{request: d.Body, err: err}
 	}
-	return probing{d.Body, body, response.Header.Get(openai.ReceiptHeader)}
+	return probing{request: d.Body, response: body, receipt: response.Header.Get(openai.ReceiptHeader), status: response.StatusCode}
 }
 
 // A sighting is what a probe found.

@@ -119,7 +119,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 		want      audit.ProbeOutcome
 	}{
 		"anybody, over HTTP":       {"http://example.com:80", false, audit.ProbeUnproven},
-		"an impostor, over TLS":    {"https://example.com:443", false, audit.ProbeDark},
+		"an impostor, over TLS":    {"https://example.com:443", false, audit.ProbeDark}, // and only once it has gone
 		"the operator, over TLS":   {"https://example.com:443", true, audit.ProbeBypass},
 		"the operator, rehearsing": {"http://127.0.0.1:80", false, audit.ProbeBypass},
 	} {
@@ -149,6 +149,14 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 			}
 			if c.certified {
 				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
+			}
+			if c.want == audit.ProbeDark {
+				p.tally.count("tap-0", true, time.Second, time.Now())
+				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
+				if len(w.probes) > 0 {
+					t.Errorf("a server that the checker would not talk to was reported as %s", (<-w.probes).Outcome)
+				}
+				stripper.Close() // now the link really is dark
 			}
 			nodetest.Eventually(t, "a report", func() bool {
 				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
@@ -209,7 +217,7 @@ func TestADisguisedProbeCatchesABypassThatServesOnlyCustomers(t *testing.T) {
 func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
 	b := bench{nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.MaxTokens = 100 }), t}
 	request := []byte(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`)
-	if got, _ := (probing{request, []byte(completion), b.receipt("tap-0", request, "hello")}).examine(b.Accord, "tap-0"); got != receipted {
+	if got, _ := (probing{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello")}).examine(b.Accord, "tap-0"); got != receipted {
 		t.Errorf("an honest tap's answer counts as %q", got)
 	}
 }
@@ -219,7 +227,7 @@ func FuzzProbeResponse(f *testing.F) {
 	request := pick(nil, b.Accord).Body
 	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
 	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
-		if got, _ := (probing{request, response, receipt}).examine(b.Accord, "tap-0"); got == receipted {
+		if got, _ := (probing{request: request, response: response, receipt: receipt}).examine(b.Accord, "tap-0"); got == receipted {
 			t.Fatal("a receipt was forged")
 		}
 	})

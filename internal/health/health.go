@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,9 +30,10 @@ type State string
 
 const (
 	OK       State = "ok"
-	Down     State = "down"      // it does not answer
-	NotReady State = "not-ready" // it answers that it cannot do its work
-	Behind   State = "behind"    // it works, but its stage of the audit lags
+	Down     State = "down"           // it does not answer
+	NotReady State = "not-ready"      // it answers that it cannot do its work
+	Behind   State = "behind"         // it works, but its stage of the audit lags
+	Failing  State = "failing-probes" // a checker's probes get no receipts from a link whose tap is running
 )
 
 // A Line is the health of one node, or of the ledger.
@@ -62,6 +64,7 @@ var advice = map[audit.Role]map[State]string{
 		Down:     "start it; verdicts go on while two checkers work",
 		NotReady: "start a replayer for it, and check that it reaches the replicas",
 		Behind:   "add replayers, and look for errors in its log",
+		Failing:  "its log gives the probes' error; it must reach each link and trust its certificate, and the link must be serving",
 	},
 	audit.Office: {
 		Down:   "start it; draws wait for it",
@@ -134,8 +137,9 @@ func reach(ctx context.Context, self *node.Self, n audit.Node) State {
 // progress is how far the audit has come, by the replicas' account.
 type progress struct {
 	ledger.Status
-	links []ledger.Link
-	open  []audit.Summary // published epochs that are not archived
+	links  []ledger.Link
+	probes []audit.ProbeReport // each checker's latest
+	open   []audit.Summary     // published epochs that are not archived
 }
 
 func readProgress(ctx context.Context, client *ledger.Client) (p progress, err error) {
@@ -145,6 +149,10 @@ func readProgress(ctx context.Context, client *ledger.Client) (p progress, err e
 		return p, err
 	}
 	if p.links, err = client.Links(ctx); err != nil {
+		return p, err
+	}
+	p.probes, err = client.ProbeReports(ctx)
+	if err != nil && !errors.Is(err, ledger.ErrRejected) { // the operator's keys may not see them
 		return p, err
 	}
 	p.open, err = client.Epochs(ctx, p.Frozen+1, 0)
@@ -169,6 +177,9 @@ func (p progress) of(n audit.Node) (State, string) {
 			return Behind, fmt.Sprintf("%d epochs wait for reveals", p.Drawn-p.Settled)
 		}
 	case audit.Checker:
+		if taps := p.failingLinks(n.Name); len(taps) > 0 {
+			return Failing, "its probes get no receipts from " + strings.Join(taps, ", ") + ", so it would not see a bypass there"
+		}
 		var owed uint32
 		for _, epoch := range p.open {
 			for _, turnout := range epoch.Turnout {
@@ -182,4 +193,16 @@ func (p progress) of(n audit.Node) (State, string) {
 		}
 	}
 	return OK, ""
+}
+
+// failingLinks returns the links from which a checker last reported that it gets no receipts.
+func (p progress) failingLinks(checker string) (taps []string) {
+	for _, r := range p.probes {
+		for _, f := range r.Failures {
+			if r.Signer == checker && f.Ongoing {
+				taps = append(taps, f.Tap)
+			}
+		}
+	}
+	return taps
 }

@@ -31,7 +31,11 @@ func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
 		"a recent vote is missing": {unvoted(8), ""},
 		"an old vote is missing":   {unvoted(7), "checker-0"},
 		"a link is in a gap":       {progress{links: []ledger.Link{{Tap: "tap-0", Lane: 1}, {Tap: "tap-1", Lane: 1, Gap: true}}}, "tap-1"},
-		"a tap was never heard":    {progress{links: []ledger.Link{{Tap: "tap-0"}}}, "tap-0"},
+		"probes fail": {progress{probes: []audit.ProbeReport{
+			{Signed: audit.Signed{Signer: "checker-0"}, Failures: []audit.LinkFailure{{Tap: "tap-0"}}},
+			{Signed: audit.Signed{Signer: "checker-1"}, Failures: []audit.LinkFailure{{Tap: "tap-0", Ongoing: true}}},
+		}}, "checker-1"},
+		"a tap was never heard": {progress{links: []ledger.Link{{Tap: "tap-0"}}}, "tap-0"},
 	} {
 		for _, n := range nodes {
 			state, detail := c.of(n)

@@ -232,6 +232,16 @@ func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Durat
 	return b.silences(ctx, lanes)
 }
 
+// Size returns how many records of a lane this replica holds, under a head that its tap signed.
+func (s *Store) Size(id audit.LaneID) (uint64, error) {
+	b, err := s.ready()
+	if err != nil {
+		return 0, err
+	}
+	state, _ := b.shelf.Lane(id)
+	return state.Head.Size, nil
+}
+
 // Close ends each lane at the head where a seal closed it. Records beyond are never served again.
 // Like Prune and DropBlobs, it acts on this replica, may be repeated, and spreads to the others by itself.
 func (s *Store) Close(heads ...audit.Head) error {

@@ -58,6 +58,8 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitVote(f) }
 	case *audit.Probe:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitProbe(f, h) }
+	case *audit.ProbeReport:
+		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitReport(f) }
 	case *audit.Amendment:
 		signer, rule = f.Signer, func() (*member.Txn, error) { return b.admitAmendment(f) }
 	default: // not even verified: these kinds can hold any number of signatures
@@ -69,7 +71,8 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 	if signer != o.caller {
 		return nil, nil, fmt.Errorf("%s may not submit what %s signed", o.caller, signer)
 	}
-	if held, ok := b.Get(f.Key()); ok {
+	_, replaceable := f.(*audit.ProbeReport)
+	if held, ok := b.Get(f.Key()); ok && !replaceable {
 		return f, nil, collision(f, held)
 	}
 	t, err := rule()

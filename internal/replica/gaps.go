@@ -16,6 +16,7 @@ import (
 
 // A gap runs from when a majority last heard a lane's writer until the tap opens its next lane.
 // It is measured in ledger time, so no clock of the tap's and no outage of ours adds to it.
+// That suits a budget, which is held against the operator. For real time, see coverage.go.
 const (
 	silentAfter = time.Second     // four missed heartbeats: from here a lane counts as silent
 	lastProbes  = 2 * time.Second // how long a gap that has ended waits for probes that were under way
@@ -114,7 +115,7 @@ func (b book) explain(h hearing) (txns []member.Txn) {
 				txns = append(txns, member.Txn{DeletePrefix: []string{laneKey("gap", id)}})
 			}
 		case b.has(laneKey("complaint", id)): // concealment is about to be shown
-		case !ended || doubted:
+		case !ended || doubted || b.unprobed(id.Tap):
 			txns = append(txns, b.find(g.finding(audit.TapSilent))...)
 		case b.now()-end >= lastProbes:
 			f := g.finding(audit.TapReturned)

@@ -7,8 +7,8 @@
 //
 // The rules are methods on [book], which do no I/O. The methods on [replica] feed them and commit
 // what they return. An epoch's life runs through seal.go, draw.go, admit.go, deadline.go,
-// verdict.go and archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time;
-// loss.go stops the replicas once a majority of their disks is lost.
+// verdict.go and archive.go; gaps.go and receipts.go tell a crash from hiding; clock.go keeps ledger time,
+// and coverage.go relates it to real time; loss.go stops the replicas once a majority of their disks is lost.
 package replica
 
 import (
@@ -140,6 +140,7 @@ func (r *replica) work(ctx context.Context) error {
 	repeat("sealing", 0, r.seal)
 	repeat("cosigning", 0, r.cosign)
 	repeat("watching lanes", tickEvery, r.watch)
+	repeat("recording coverage", sampleEvery, r.recordCoverage())
 	repeat("watching reveals", tickEvery, r.watchReveals)
 	repeat("reporting forks", tickEvery, r.reportForks)
 	repeat("reporting the predecessor", tickEvery, r.reportPredecessor)

@@ -38,6 +38,10 @@ var access = node.Access{
 	pb.Replica_Remind_FullMethodName:     {audit.Office},
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
 	pb.Replica_Opening_FullMethodName:    {audit.Checker},
+
+	// Probe counts would tell the operator how well it can pick probes out.
+	pb.Replica_Observations_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
+	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 }
 
 type service struct {
@@ -343,6 +347,23 @@ func (b book) findingsPage(after uint64) (page [][]byte, cursor uint64) {
 		}
 	}
 	return page, b.Revision()
+}
+
+func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		page, cursor := b.observationsPage(req.After)
+		return b.reply(cursor, page...), nil
+	})
+}
+
+func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
+	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+		reply := b.reply(0)
+		for _, e := range b.latestReports() {
+			reply.Facts = append(reply.Facts, e.Value)
+		}
+		return reply, nil
+	})
 }
 
 func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Standings, error) {

@@ -19,21 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replica_Status_FullMethodName     = "/tapseal.replica.Replica/Status"
-	Replica_Links_FullMethodName      = "/tapseal.replica.Replica/Links"
-	Replica_Amendments_FullMethodName = "/tapseal.replica.Replica/Amendments"
-	Replica_Submit_FullMethodName     = "/tapseal.replica.Replica/Submit"
-	Replica_Draw_FullMethodName       = "/tapseal.replica.Replica/Draw"
-	Replica_Remind_FullMethodName     = "/tapseal.replica.Replica/Remind"
-	Replica_Seal_FullMethodName       = "/tapseal.replica.Replica/Seal"
-	Replica_Proofs_FullMethodName     = "/tapseal.replica.Replica/Proofs"
-	Replica_Reveals_FullMethodName    = "/tapseal.replica.Replica/Reveals"
-	Replica_Unvoted_FullMethodName    = "/tapseal.replica.Replica/Unvoted"
-	Replica_Opening_FullMethodName    = "/tapseal.replica.Replica/Opening"
-	Replica_Epochs_FullMethodName     = "/tapseal.replica.Replica/Epochs"
-	Replica_Bundle_FullMethodName     = "/tapseal.replica.Replica/Bundle"
-	Replica_Findings_FullMethodName   = "/tapseal.replica.Replica/Findings"
-	Replica_Releases_FullMethodName   = "/tapseal.replica.Replica/Releases"
+	Replica_Status_FullMethodName       = "/tapseal.replica.Replica/Status"
+	Replica_Links_FullMethodName        = "/tapseal.replica.Replica/Links"
+	Replica_Amendments_FullMethodName   = "/tapseal.replica.Replica/Amendments"
+	Replica_Submit_FullMethodName       = "/tapseal.replica.Replica/Submit"
+	Replica_Draw_FullMethodName         = "/tapseal.replica.Replica/Draw"
+	Replica_Remind_FullMethodName       = "/tapseal.replica.Replica/Remind"
+	Replica_Seal_FullMethodName         = "/tapseal.replica.Replica/Seal"
+	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
+	Replica_Reveals_FullMethodName      = "/tapseal.replica.Replica/Reveals"
+	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
+	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
+	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
+	Replica_Bundle_FullMethodName       = "/tapseal.replica.Replica/Bundle"
+	Replica_Findings_FullMethodName     = "/tapseal.replica.Replica/Findings"
+	Replica_Observations_FullMethodName = "/tapseal.replica.Replica/Observations"
+	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
+	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -65,6 +67,10 @@ type ReplicaClient interface {
 	Epochs(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	Bundle(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
 	Findings(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
+	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// ProbeReports returns each checker's latest audit.ProbeReport.
+	ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*Standings, error)
 }
 
@@ -234,6 +240,26 @@ func (c *replicaClient) Findings(ctx context.Context, in *Cursor, opts ...grpc.C
 	return out, nil
 }
 
+func (c *replicaClient) Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Observations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_ProbeReports_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*Standings, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Standings)
@@ -273,6 +299,10 @@ type ReplicaServer interface {
 	Epochs(context.Context, *Cursor) (*Facts, error)
 	Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error
 	Findings(context.Context, *Cursor) (*Facts, error)
+	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
+	Observations(context.Context, *Cursor) (*Facts, error)
+	// ProbeReports returns each checker's latest audit.ProbeReport.
+	ProbeReports(context.Context, *Empty) (*Facts, error)
 	Releases(context.Context, *ReleasesRequest) (*Standings, error)
 	mustEmbedUnimplementedReplicaServer()
 }
@@ -325,6 +355,12 @@ func (UnimplementedReplicaServer) Bundle(*Epoch, grpc.ServerStreamingServer[Data
 }
 func (UnimplementedReplicaServer) Findings(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Findings not implemented")
+}
+func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Observations not implemented")
+}
+func (UnimplementedReplicaServer) ProbeReports(context.Context, *Empty) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeReports not implemented")
 }
 func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*Standings, error) {
 	return nil, status.Error(codes.Unimplemented, "method Releases not implemented")
@@ -588,6 +624,42 @@ func _Replica_Findings_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Observations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Observations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Observations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Observations(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_ProbeReports_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).ProbeReports(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_ProbeReports_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).ProbeReports(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Releases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReleasesRequest)
 	if err := dec(in); err != nil {
@@ -660,6 +732,14 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Findings",
 			Handler:    _Replica_Findings_Handler,
+		},
+		{
+			MethodName: "Observations",
+			Handler:    _Replica_Observations_Handler,
+		},
+		{
+			MethodName: "ProbeReports",
+			Handler:    _Replica_ProbeReports_Handler,
 		},
 		{
 			MethodName: "Releases",

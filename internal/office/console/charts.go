@@ -66,12 +66,15 @@ type mark struct {
 // narrowestMark keeps a second visible in a year.
 const narrowestMark = 0.8
 
+// Place returns where a time lies in the period, in percent.
+func (p Period) Place(t time.Time) float64 {
+	return min(max(100*float64(t.Sub(p.From))/float64(max(p.To.Sub(p.From), 1)), 0), 100)
+}
+
 // plotMarks leaves out a gap that the last mark of its kind already covers, so a timeline's
 // size is bounded. Graver kinds come last, to be drawn on top.
 func plotMarks(p Period, gaps []Gap) (marks []mark) {
-	at := func(t time.Time) float64 {
-		return min(max(100*float64(t.Sub(p.From))/float64(max(p.To.Sub(p.From), 1)), 0), 100)
-	}
+	at := p.Place
 	covered := map[string]float64{}
 	for _, g := range gaps {
 		if end, ok := covered[g.Kind]; !ok || at(g.To) > end {
@@ -80,7 +83,7 @@ func plotMarks(p Period, gaps []Gap) (marks []mark) {
 			marks, covered[g.Kind] = append(marks, m), m.X+m.Width
 		}
 	}
-	order := []string{"outage", "unexplained-gap", "concealment"}
+	order := []string{notRecording, inspectionDown, "outage", "unexplained-gap", "concealment"}
 	slices.SortStableFunc(marks, func(a, b mark) int { return slices.Index(order, a.Kind) - slices.Index(order, b.Kind) })
 	return marks
 }

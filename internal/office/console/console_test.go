@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -57,12 +58,48 @@ func (w *world) find(cause audit.Cause, subject string, lane uint64, ago time.Du
 	})
 }
 
+// observed returns a watch and a probe report from each replica and checker for each epoch.
+// Links that are silent now have been for the last minute, and each outage lasted ten seconds.
+func (w *world) observed() (o evidence.Observed) {
+	o.At = w.read
+	if w.read.IsZero() {
+		return o
+	}
+	life := time.Duration(len(w.epochs))*time.Hour + time.Minute
+	start := w.read.Add(-life)
+	silent := map[time.Duration][]string{life - time.Minute: names(w.links, func(l ledger.Link) (string, bool) { return l.Tap, l.Gap || l.Lane == 0 })}
+	edges := []time.Duration{life}
+	for _, f := range w.findings {
+		if at := f.Time.Sub(start); f.Cause == audit.TapReturned && at > 0 {
+			silent[at], edges = append(silent[at], f.Subject), append(edges, at, at+10*time.Second)
+		}
+	}
+	probes := slices.Repeat([]audit.LinkProbes{{Sent: 60, Receipted: 60}}, len(w.links))
+	for epoch := range len(w.epochs) + 1 {
+		edges = append(edges, time.Duration(epoch)*time.Hour)
+		for i := range audit.Checkers {
+			o.Reports = append(o.Reports, &audit.ProbeReport{Epoch: uint64(epoch + 1), Delivered: 60 * 64, Links: probes, Signed: audit.Signed{Signer: fmt.Sprint("checker-", i)}})
+		}
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i, to := range edges[1:] {
+		for replica := range 3 {
+			o.Watches = append(o.Watches, &audit.Watch{
+				Epoch: 1, From: edges[i], To: to, Length: to - edges[i], Start: start.Add(edges[i]), End: start.Add(to),
+				Silent: silent[edges[i]], Signed: audit.Signed{Signer: fmt.Sprint("replica-", replica)},
+			})
+		}
+	}
+	return o
+}
+
 func (w *world) console(t testing.TB, o Options) *console {
 	cluster := nodetest.New(t, nodetest.Counts{audit.Tap: 64}, func(terms *audit.Terms) {
 		terms.Policy = accord.DefaultPolicy(time.Hour, 3000, 10*time.Minute)
 	})
 	c := newConsole(cluster.Self("office-0"), o, func() error { return w.alarm })
-	r := &evidence.Reading{Read: w.read, Complete: w.read, Links: w.links}
+	r := &evidence.Reading{Read: w.read, Complete: w.read, Links: w.links, Observed: w.observed()}
 	for i := range w.epochs {
 		r.Epochs = append(r.Epochs, &w.epochs[i])
 		if w.epochs[i].Archived() && r.Archived == i {
@@ -128,14 +165,16 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 		"a mismatch, then a clock that is behind": {"not-compliant", "did not match", func(w *world) {
 			w.epochs[400].ByByte, w.epochs[500].Time = audit.Verdicts{Challenges: 1, Mismatch: 1}, time.Unix(0, 0)
 		}},
-		"no epochs":                {"unconfirmed", "", func(w *world) { w.epochs = nil }},
-		"the ledger never read":    {"unconfirmed", "not yet been able", func(w *world) { *w = world{} }},
-		"the ledger out of reach":  {"unconfirmed", "not been able to read", func(w *world) { w.read = w.read.Add(-time.Minute) }},
-		"history rewritten":        {"unconfirmed", "stopped drawing", func(w *world) { w.alarm = errors.New("rewritten") }},
-		"a silent link":            {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Gap = true }},
-		"a tap that never started": {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Lane = 0 }},
-		"sealing has stalled":      {"unconfirmed", "No epoch has been sealed since", func(w *world) { w.epochs = w.epochs[:995] }},
-		"two checkers long away":   {"unconfirmed", "Epoch 991 still lacks verdicts", func(w *world) { unfinish(&w.epochs[990]) }},
+		"a link that was over its budget": {"unconfirmed", "longer than the accord allows", func(w *world) { w.find(audit.GapsOverBudget, "tap-1", 0, day) }},
+		"a bypass that is not proved":     {"unconfirmed", "without receipts", func(w *world) { w.find(audit.BypassUnproven, "tap-1", 1, day) }},
+		"no epochs":                       {"unconfirmed", "", func(w *world) { w.epochs = nil }},
+		"the ledger never read":           {"unconfirmed", "not yet been able", func(w *world) { *w = world{} }},
+		"the ledger out of reach":         {"unconfirmed", "not been able to read", func(w *world) { w.read = w.read.Add(-time.Minute) }},
+		"history rewritten":               {"unconfirmed", "stopped drawing", func(w *world) { w.alarm = errors.New("rewritten") }},
+		"a silent link":                   {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Gap = true }},
+		"a tap that never started":        {"unconfirmed", "heard from tap-3", func(w *world) { w.links[3].Lane = 0 }},
+		"sealing has stalled":             {"unconfirmed", "No epoch has been sealed since", func(w *world) { w.epochs = w.epochs[:995] }},
+		"two checkers long away":          {"unconfirmed", "Epoch 991 still lacks verdicts", func(w *world) { unfinish(&w.epochs[990]) }},
 	} {
 		w := newWorld(1000)
 		c.edit(w)

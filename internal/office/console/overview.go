@@ -12,7 +12,7 @@ import (
 // A Period is how far back the overview looks.
 type Period struct {
 	Name   string    `json:"name"`
-	From   time.Time `json:"from"` // never before the first epoch
+	From   time.Time `json:"from"` // never before the inspection began
 	To     time.Time `json:"to"`
 	Label  string    `json:"-"`
 	length time.Duration
@@ -49,21 +49,6 @@ type Item struct {
 	Text     string   `json:"text"`
 	Detail   string   `json:"detail,omitempty"`
 	Page     string   `json:"page,omitempty"`
-}
-
-// A Link is one tap's timeline.
-type Link struct {
-	Tap    string `json:"tap"`
-	Silent bool   `json:"silent"` // now
-	Gaps   []Gap  `json:"gaps"`   // oldest first
-}
-
-// A Gap is an outage, a concealment, or a silence that is neither yet.
-type Gap struct {
-	Kind    string    `json:"kind"`
-	From    time.Time `json:"from"`
-	To      time.Time `json:"to"`
-	Finding string    `json:"finding,omitempty"`
 }
 
 // A Checker is one checker's part in the period. Its backlog is over all time.
@@ -120,17 +105,16 @@ func (q *query) overview() (any, error) {
 	if i := slices.IndexFunc(findings, func(f *Finding) bool { return !f.Time.After(start) }); i >= 0 {
 		findings = findings[:i]
 	}
-	p.From, p.To = start, q.now
-	if len(s.Epochs) == 0 {
+	standing := q.console.assess(s, start, q.now)
+	p.From, p.To = standing.Claims.Coverage.From, q.now
+	if p.From.IsZero() {
 		p.From = q.now.Add(-q.accord.Policy.Epoch.Duration)
-	} else if first := s.Epochs[0].Time.Add(-s.Epochs[0].Length); first.After(start) {
-		p.From = first
 	}
 	o := &Overview{
-		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: q.console.assess(s, start, q.now),
+		Accord: q.accord.ID(), Read: s.Read.UTC(), Period: p, Standing: standing,
 		Totals: total(epochs...), Assurance: assurance(audit.Due(q.accord, epochs, s.Read)),
 		Epochs: newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
-		Links:  q.links(p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
+		Links:  q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
 	o.Attention = append([]Item{}, slices.Concat(q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))...) // never null
 	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
@@ -212,38 +196,6 @@ func earlier(findings []*Finding) []Item {
 		return nil
 	}
 	return []Item{{Severity: Notice, Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
-}
-
-func (q *query) links(from time.Time) []Link {
-	links, index := []Link{}, map[string]int{}
-	for _, l := range q.snapshot.Links {
-		index[l.Tap] = len(links)
-		links = append(links, Link{Tap: l.Tap, Silent: l.Gap || l.Lane == 0, Gaps: []Gap{}})
-	}
-	for _, f := range slices.Backward(q.snapshot.findings) {
-		i, ok := index[f.Subject]
-		if !ok || f.SettledBy != "" || !slices.Contains([]string{"outage", "unexplained-gap", "concealment"}, f.Kind) {
-			continue
-		}
-		gap := Gap{f.Kind, f.Time, f.Time.Add(f.recorded.Length), f.ID}
-		if l := q.snapshot.Links[i]; l.Gap && l.Lane == f.recorded.Lane {
-			gap.To = q.now
-		}
-		if !gap.To.Before(from) {
-			links[i].Gaps = append(links[i].Gaps, gap)
-		}
-	}
-	for i, l := range q.snapshot.Links {
-		// A silence has no finding until its lane is fenced, and a tap that never started has no lane.
-		if gaps := links[i].Gaps; links[i].Silent && !slices.ContainsFunc(gaps, func(g Gap) bool { return g.To.Equal(q.now) }) {
-			gap := Gap{Kind: "unexplained-gap", From: from, To: q.now}
-			if l.Lane > 0 {
-				gap.From = q.snapshot.Read.Add(-l.Silence).UTC()
-			}
-			links[i].Gaps = append(gaps, gap)
-		}
-	}
-	return links
 }
 
 func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {

@@ -51,6 +51,8 @@ var labels = map[string]label{
 	"concealment":     {"Concealment", "bad"},
 	"unexplained-gap": {"Unexplained gap", "warn"},
 	"outage":          {"Outage", "info"},
+	notRecording:      {"Not recording", "info"},
+	inspectionDown:    {"Inspection down", "warn"},
 	"dissent":         {"Dissent", "warn"},
 	"overdue":         {"Overdue", "warn"},
 	"budget":          {"Over budget", "warn"},

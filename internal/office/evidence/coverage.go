@@ -1,42 +1,149 @@
 package evidence
 
 import (
+	"context"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
 )
 
-// coverage returns the coverage claim for the period that starts at from.
-func (r *Reading) coverage(_ *audit.Accord, from time.Time) (c audit.CoverageClaim) {
-	var concealed, silent []string
-	gaps := map[string]float64{}
-	for _, f := range r.Findings {
-		switch {
-		case !f.Time.After(from):
-		case f.Kind() == "concealment" && !slices.Contains(concealed, f.Subject):
-			concealed = append(concealed, f.Subject)
-		case f.Kind() == "outage":
-			gaps[f.Subject] += f.Length.Seconds()
-			c.UnrecordedSeconds = max(c.UnrecordedSeconds, gaps[f.Subject])
+// Observed is the evidence for the coverage claim, merged from the replicas' listings.
+// It has only the latest version of each watch and report.
+type Observed struct {
+	ledger.Observations
+	At time.Time // when they were listed
+
+	// Skew is how far this machine's clock is ahead of the replicas' clocks. It is 0 unless they were seen to differ.
+	Skew time.Duration
+
+	cursors map[string]uint64 // after the last observation that each replica gave
+	mark    mark
+}
+
+// A mark is a moment by this machine's clock at which ledger time had not passed a value.
+// Once a majority has watched beyond that value, its clocks can be compared with this one.
+type mark struct {
+	ledger time.Duration
+	at     time.Time
+}
+
+// observe returns the last observations with all that have been written since.
+func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
+	o, err := r.observeOnce(ctx, last)
+	if !last.At.IsZero() {
+		return o, err
+	}
+	// In a first reading, watches that look old mean either an outage or a skewed clock. A short wait shows which.
+	giveUp := time.Now().Add(audit.CoverageLag)
+	for err == nil && !o.current(r.self.Accord()) && time.Now().Before(giveUp) && node.Sleep(ctx, ledger.PollHold/2) {
+		o, err = r.observeOnce(ctx, o)
+	}
+	return o, err
+}
+
+// current reports whether the last watched moment, if there is one, is close to the time of the listing.
+func (o *Observed) current(a *audit.Accord) bool {
+	_, wall := audit.LastWatched(a, o.Watches)
+	return wall.IsZero() || o.At.Sub(wall.Add(o.Skew)).Abs() <= audit.CoverageLag
+}
+
+func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, error) {
+	fresh := mark{at: time.Now()}
+	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) error {
+		replica := r.ledger.Pinned(l.replica)
+		status, err := replica.Status(ctx)
+		if err != nil {
+			return err
+		}
+		l.observations, l.cursor, err = replica.Observations(ctx, last.cursors[l.replica])
+		l.ledgerTime, l.at = status.Time, time.Now()
+		return err
+	})
+	if err != nil {
+		return last, err
+	}
+	o := last
+	o.cursors = map[string]uint64{}
+	maps.Copy(o.cursors, last.cursors)
+	var news ledger.Observations
+	for _, l := range listings { // in the order in which they were finished
+		o.cursors[l.replica], o.At, fresh.ledger = l.cursor, l.at, max(fresh.ledger, l.ledgerTime)
+		news.Watches = append(news.Watches, l.observations.Watches...)
+		news.Reports = append(news.Reports, l.observations.Reports...)
+	}
+	o.merge(news)
+	o.compareClocks(r.self.Accord(), fresh)
+	return o, nil
+}
+
+// merge adds observations, without changing the lists that o had.
+func (o *Observed) merge(news ledger.Observations) {
+	type id struct {
+		signer     string
+		start, run uint64
+	}
+	o.Watches = latest(o.Watches, news.Watches, func(w *audit.Watch) (id, int64) { return id{w.Signer, uint64(w.From), 0}, int64(w.To) })
+	o.Reports = latest(o.Reports, news.Reports, func(r *audit.ProbeReport) (id, int64) { return id{r.Signer, r.Epoch, r.Run}, int64(r.Version) })
+}
+
+// latest returns a new list of the old facts and then the fresh ones, with only the highest version of each.
+func latest[T any, ID comparable](old, fresh []*T, identify func(*T) (id ID, version int64)) []*T {
+	type best struct {
+		fact    *T
+		version int64
+	}
+	bests := make(map[ID]best, len(fresh))
+	for _, f := range fresh {
+		id, version := identify(f)
+		if b, ok := bests[id]; !ok || version > b.version {
+			bests[id] = best{f, version}
 		}
 	}
-	for _, l := range r.Links {
-		if l.Gap || l.Lane == 0 {
-			silent = append(silent, l.Tap)
+	for _, f := range old {
+		id, version := identify(f)
+		if b, ok := bests[id]; ok && version >= b.version {
+			bests[id] = best{f, version}
 		}
 	}
+	return slices.DeleteFunc(slices.Concat(old, fresh), func(f *T) bool {
+		id, _ := identify(f)
+		b, ok := bests[id]
+		return ok && b.fact != f
+	})
+}
+
+// compareClocks corrects Skew if the last watched moment is known to lie between the mark and the listing.
+func (o *Observed) compareClocks(a *audit.Accord, fresh mark) {
+	const tolerance = time.Second
+	watched, wall := audit.LastWatched(a, o.Watches)
 	switch {
-	case len(concealed) > 0:
-		c.Claim = audit.Claim{State: audit.Violated, Because: "Traffic was concealed on " + strings.Join(concealed, ", ") + "."}
-	case len(silent) > 0:
-		c.Claim = audit.Claim{State: audit.Unconfirmed, Because: "Nothing is being heard from " + strings.Join(silent, ", ") + "."}
-	default:
-		c.Claim = audit.Claim{State: audit.Holds, Because: "Every link is recording, and no traffic was found going around a tap."}
+	case o.At.Sub(o.mark.at) > audit.CoverageLag:
+		o.mark = fresh
+	case watched > o.mark.ledger:
+		if at := wall.Add(o.Skew); at.Before(o.mark.at.Add(-tolerance)) || at.After(o.At.Add(tolerance)) {
+			o.Skew = o.At.Sub(wall)
+		}
+		o.mark = fresh
 	}
-	return c
+}
+
+// coverage returns the coverage claim for the period that starts at from. If the reading has
+// gone stale, the period runs until now, so that the time since shows as not recorded.
+func (r *Reading) coverage(a *audit.Accord, from time.Time) audit.CoverageClaim {
+	o, now := &r.Observed, time.Now()
+	if now.Sub(r.Read) <= StaleAfter || now.Sub(r.Complete) <= StaleAfter {
+		now = o.At
+	}
+	return audit.AssessCoverage(a, audit.CoverageEvidence{
+		From: from, Now: now, Skew: o.Skew, Watches: o.Watches, Reports: o.Reports, Findings: r.Findings, Epochs: r.Epochs,
+	})
 }
 
 // probes returns the function for [audit.Evidence.Probes].
-func (r *Reading) probes(*audit.Accord) func(first, last uint64) uint64 { return nil }
+func (r *Reading) probes(a *audit.Accord) func(first, last uint64) uint64 {
+	return func(first, last uint64) uint64 { return audit.ProbesIn(a, r.Observed.Reports, r.Epochs[first-1:last]) }
+}

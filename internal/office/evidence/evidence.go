@@ -32,6 +32,7 @@ type Reading struct {
 	Archived int              // how many of the first epochs can no longer change
 	Findings []*audit.Finding // in the ledger's order
 	Links    []ledger.Link
+	Observed Observed
 
 	cursors map[string]uint64 // after the last finding that each replica gave
 }
@@ -90,6 +91,10 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	next := &Reading{Read: started, Complete: last.Complete, Archived: last.Archived}
 	next.mergeFindings(last, listings)
 	next.Links, err = r.ledger.Links(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next.Observed, err = r.observe(ctx, last.Observed) // after the epochs, so that the probe reports cover them
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,10 @@ type listing struct {
 	epochs   []audit.Summary
 	findings []audit.Finding
 	cursor   uint64
+
+	observations ledger.Observations
+	ledgerTime   time.Duration // just before they were listed
+	at           time.Time     // when the listing was finished
 }
 
 func (r *Reader) quorum() int { return len(r.replicas)/2 + 1 }

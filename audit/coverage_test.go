@@ -1,0 +1,245 @@
+package audit_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// An inspection makes the evidence of two links, with a gap budget of 30 s and a probe every 2 s.
+// Each step of it is one epoch. Nothing here is signed, because AssessCoverage checks no signatures.
+type inspection struct {
+	audit.CoverageEvidence
+	accord *audit.Accord
+
+	ledger  time.Duration
+	clocks  map[string]time.Duration // how wrong each replica's is
+	away    map[string]bool          // replicas and checkers that are down
+	failing map[string]time.Duration // for how long each checker has had no receipt from tap-0
+}
+
+func newInspection(t *testing.T, replicas int) *inspection {
+	nodes := nodetest.New(t, nodetest.Counts{audit.Tap: 2, audit.Replica: replicas}, func(terms *audit.Terms) {
+		terms.Policy = accord.DefaultPolicy(10*time.Second, 200, 10*time.Second)
+	})
+	return newInspectionOf(nodes.Accord)
+}
+
+func newInspectionOf(a *audit.Accord) *inspection {
+	in := &inspection{accord: a, clocks: map[string]time.Duration{}, away: map[string]bool{}, failing: map[string]time.Duration{}}
+	in.Now = time.Unix(1e9, 0)
+	return in
+}
+
+// run lets seconds pass with the inspection up. Ledger time runs a tenth slow, as it does on busy replicas.
+func (in *inspection) run(seconds int, silent ...string) {
+	d, epoch := time.Duration(seconds)*time.Second, uint64(len(in.Epochs)+1)
+	for _, name := range in.accord.Names(audit.Replica) {
+		if start := in.Now.Add(in.clocks[name]); !in.away[name] {
+			in.Watches = append(in.Watches, &audit.Watch{
+				Epoch: epoch, From: in.ledger, To: in.ledger + d*9/10, Length: d, Start: start, End: start.Add(d),
+				Silent: silent, Signed: audit.Signed{Signer: name},
+			})
+		}
+	}
+	for _, name := range in.accord.Names(audit.Checker) {
+		n := uint16(seconds / 2)
+		r := &audit.ProbeReport{Epoch: epoch, Delivered: 2 * uint32(n), Links: []audit.LinkProbes{{Sent: n, Receipted: n}, {Sent: n, Receipted: n}}, Signed: audit.Signed{Signer: name}}
+		if spell, ok := in.failing[name]; ok {
+			in.failing[name] = spell + d
+			r.Links[0].Receipted, r.Failures = 0, []audit.LinkFailure{{Tap: "tap-0", Length: spell + d, Ongoing: true}}
+		}
+		if !in.away[name] {
+			in.Reports = append(in.Reports, r)
+		}
+	}
+	in.ledger, in.Now = in.ledger+d*9/10, in.Now.Add(d)
+	in.Epochs = append(in.Epochs, &audit.Summary{Epoch: epoch, Time: in.Now, Length: d})
+}
+
+// down lets seconds pass with the inspection down. Ledger time barely moves.
+func (in *inspection) down(seconds int) {
+	in.ledger, in.Now = in.ledger+300*time.Millisecond, in.Now.Add(time.Duration(seconds)*time.Second)
+}
+
+func (in *inspection) find(cause audit.Cause) {
+	in.Findings = append(in.Findings, &audit.Finding{Cause: cause, Subject: "tap-1", Lane: 1, Epoch: uint64(len(in.Epochs) + 1), Time: in.Now})
+}
+
+func (in *inspection) fail(seconds int, checkers ...string) {
+	for _, name := range checkers {
+		in.failing[name] = 0
+	}
+	in.run(seconds)
+}
+
+func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
+	const holds, unconfirmed, violated = audit.Holds, audit.Unconfirmed, audit.Violated
+	for name, c := range map[string]struct {
+		state      audit.ClaimState
+		unrecorded float64
+		because    string
+		story      func(*inspection) // after 100 s in which all was well
+	}{
+		"all is well": {holds, 0, "100%", func(*inspection) {}},
+		"a tap crashes": {holds, 20, "", func(in *inspection) {
+			in.find(audit.TapSilent)
+			in.run(20, "tap-1")
+			in.find(audit.TapReturned)
+			in.run(10)
+		}},
+		"a replica crashes":                       {holds, 3, "", func(in *inspection) { in.away["replica-0"] = true; in.down(3); in.run(100) }},
+		"a checker is dead":                       {holds, 0, "", func(in *inspection) { in.away["checker-0"] = true; in.run(1000) }},
+		"one checker is blind":                    {holds, 0, "", func(in *inspection) { in.fail(100, "checker-0") }},
+		"a short refusal":                         {holds, 0, "", func(in *inspection) { in.fail(20, "checker-0", "checker-1"); clear(in.failing); in.run(10) }},
+		"one replica lies":                        {holds, 0, "", func(in *inspection) { in.Watches[0].Silent, in.Watches[0].Length = []string{"tap-0"}, math.MaxInt64 }},
+		"the reader's clock is known to be wrong": {holds, 0, "", func(in *inspection) { in.Now, in.Skew = in.Now.Add(time.Hour), time.Hour }},
+		"trouble before the period": {holds, 0, "", func(in *inspection) {
+			in.find(audit.Bypassed)
+			in.down(329)
+			in.run(60, "tap-0")
+			in.run(100)
+			in.From = in.Now.Add(-50 * time.Second)
+		}},
+
+		"nothing is known":                {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = nil }},
+		"only one replica speaks":         {unconfirmed, 0, "not yet reported", func(in *inspection) { in.Watches = in.Watches[:1] }},
+		"the cluster was stopped":         {unconfirmed, 329, "was down for 5m29s", func(in *inspection) { in.down(329); in.run(100) }},
+		"it is still stopped":             {unconfirmed, 76, "for 1m16s", func(in *inspection) { in.down(76) }},
+		"the reader's clock is behind":    {unconfirmed, 0, "ahead of this one", func(in *inspection) { in.Now = in.Now.Add(-time.Minute) }},
+		"a link is silent":                {unconfirmed, 3, "heard from tap-1", func(in *inspection) { in.run(3, "tap-1") }},
+		"a link was dark for too long":    {unconfirmed, 31, "gaps of tap-1", func(in *inspection) { in.run(31, "tap-1"); in.run(1000) }},
+		"twice within an epoch":           {unconfirmed, 40, "gaps of tap-1", func(in *inspection) { in.run(20, "tap-1"); in.run(5); in.run(20, "tap-1"); in.run(1000) }},
+		"a period starts inside that gap": {unconfirmed, 5, "gaps of tap-1", func(in *inspection) { in.run(60, "tap-1"); in.run(100); in.From = in.Now.Add(-105 * time.Second) }},
+		"dark for most of the time": {unconfirmed, 290, "gaps of tap-1", func(in *inspection) {
+			for range 10 {
+				in.run(29, "tap-1")
+				in.run(11)
+			}
+		}},
+		"many short outages": {unconfirmed, 90, "short outages", func(in *inspection) {
+			for range 10 {
+				in.down(9)
+				in.run(2)
+			}
+		}},
+		"one replica alone saw the link": {unconfirmed, 50, "gaps of tap-1", func(in *inspection) { in.run(50, "tap-1"); in.Watches[len(in.Watches)-1].Silent = nil; in.run(500) }},
+		"a budget finding":               {unconfirmed, 0, "budget for restarts", func(in *inspection) { in.find(audit.RestartsOverBudget); in.run(100) }},
+		"an unproven bypass":             {unconfirmed, 0, "plain HTTP", func(in *inspection) { in.find(audit.BypassUnproven); in.find(audit.TapReturned); in.run(100) }},
+		"a gap that was never explained": {unconfirmed, 0, "around tap-1", func(in *inspection) { in.find(audit.TapSilent); in.run(100) }},
+		"two checkers are blind":         {unconfirmed, 0, "receipts from tap-0", func(in *inspection) { in.fail(10, "checker-0", "checker-1") }},
+		"they were, for long":            {unconfirmed, 0, "receipts from tap-0", func(in *inspection) { in.fail(40, "checker-0", "checker-1"); clear(in.failing); in.run(1000) }},
+		"one is blind and one is dead":   {unconfirmed, 0, "receipts from tap-0", func(in *inspection) { in.away["checker-2"] = true; in.run(10); in.run(10); in.fail(10, "checker-0") }},
+		"two checkers hardly ever probe": {unconfirmed, 0, "Too few probes", func(in *inspection) { in.away["checker-0"], in.away["checker-1"] = true, true; in.run(1000) }},
+
+		"a bypass":                 {violated, 0, "concealed on tap-1", func(in *inspection) { in.find(audit.Bypassed); in.run(100) }},
+		"a fork, during an outage": {violated, 76, "concealed on tap-1", func(in *inspection) { in.find(audit.LaneForked); in.down(76) }},
+	} {
+		in := newInspection(t, 3)
+		in.run(100)
+		c.story(in)
+		got := audit.AssessCoverage(in.accord, in.CoverageEvidence)
+		if got.State != c.state || math.Abs(got.UnrecordedSeconds-c.unrecorded) > 0.01 || !strings.Contains(got.Because, c.because) {
+			t.Errorf("%s: %s, with %v s unrecorded: %s", name, got.State, got.UnrecordedSeconds, got.Because)
+		}
+	}
+}
+
+func TestTimeBeforeATapsFirstLaneIsNotRecorded(t *testing.T) {
+	in := newInspection(t, 3)
+	in.run(20, "tap-1")
+	in.run(60)
+	links := audit.AssessCoverage(in.accord, in.CoverageEvidence).Links
+	if links[0].Share != 1 || links[1].Share != 0.75 || len(links[1].Gaps) != 1 {
+		t.Errorf("%+v", links)
+	}
+}
+
+// Each history has outages of links and of the inspection, replicas that come and go,
+// clocks that are all skewed, and one that is stepped at any time by up to a day.
+func TestOneWrongClockNeverHidesAnOutage(t *testing.T) {
+	for _, n := range []int{3, 5} {
+		a := newInspection(t, n).accord
+		for seed := range uint64(500) {
+			in, random, replicas := newInspectionOf(a), rand.New(rand.NewPCG(seed, 0)), a.Names(audit.Replica)
+			for _, name := range replicas {
+				in.clocks[name] = time.Duration(random.IntN(2000)) * time.Millisecond
+			}
+			absences, want := seed%2 == 0, 0.0
+			in.run(100)
+			for range 20 {
+				in.clocks["replica-1"] = time.Duration(random.IntN(2*86400)-86400) * time.Second
+				if absences {
+					clear(in.away)
+					for range n / 2 {
+						in.away[replicas[random.IntN(n)]] = true
+					}
+				}
+				length := 1 + random.IntN(400)
+				want += float64(length)
+				if random.IntN(2) == 0 {
+					in.down(length)
+				} else {
+					in.run(length, "tap-0")
+				}
+				in.run(10 + random.IntN(100))
+			}
+			clear(in.away)
+			in.run(100)
+			// With replicas away there may be no third clock, and an outage can then be too long. But for skew, it is never too short.
+			got := audit.AssessCoverage(a, in.CoverageEvidence)
+			if off := got.UnrecordedSeconds - want; got.State == audit.Violated || !absences && math.Abs(off) > 0.01 || off < -20*2 {
+				t.Fatalf("%d replicas, seed %d: %s, with %v s unrecorded of %v", n, seed, got.State, got.UnrecordedSeconds, want)
+			}
+		}
+	}
+}
+
+func TestTheBoundOnProbesAllowsForThoseThatWereNeverReported(t *testing.T) {
+	for name, c := range map[string]struct {
+		least, most uint64 // the first 100 epochs have 3,000 probes
+		edit        func(*inspection)
+	}{
+		"every report is in": {3000, 3000, func(*inspection) {}},
+		"a checker was cut off and never came back": {3000, 3100, func(in *inspection) {
+			in.Reports = slices.DeleteFunc(in.Reports, func(r *audit.ProbeReport) bool { return r.Signer == "checker-0" && r.Epoch > 50 })
+		}},
+		"a checker crashed": {3000, 3040, func(in *inspection) {
+			in.Reports[3*49].Delivered = 0
+			for _, r := range in.Reports[3*50:] {
+				if r.Signer == "checker-0" {
+					r.Run = 1
+				}
+			}
+		}},
+		"a checker lies": {3000, 20000, func(in *inspection) { in.Reports[0].Delivered = math.MaxUint32 }},
+	} {
+		in := newInspection(t, 3)
+		for range 101 {
+			in.run(10)
+		}
+		c.edit(in)
+		if got := audit.ProbesIn(in.accord, in.Reports, in.Epochs[:100]); got < c.least || got > c.most {
+			t.Errorf("%s: %d probes", name, got)
+		}
+	}
+}
+
+func TestAYearOfCoverageEvidenceIsSmall(t *testing.T) {
+	signed := func(role audit.Role) audit.Signed { return audit.Signed{Signer: fmt.Sprint(role, "-0")} }
+	size := func(f audit.Fact) int { return len(f.Key()) + len(audit.Marshal(f)) }
+	watch, report := size(&audit.Watch{Signed: signed(audit.Replica)}), size(&audit.ProbeReport{Links: make([]audit.LinkProbes, 64), Signed: signed(audit.Checker)})
+	year := 365 * 24 * 3 * (watch + report)
+	t.Logf("a watch takes %d bytes and a report on 64 links %d, which is %.1f MB in a year of hourly epochs", watch, report, float64(year)/1e6)
+	if year > 16e6 {
+		t.Error("that is too much for every replica to hold in memory")
+	}
+}

@@ -1,0 +1,197 @@
+package audit
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// This file reads the checkers' probe reports. It takes two checkers to prove a bypass,
+// so a link counts as probed only while two of them get receipts from it.
+
+// ProbeHaste is how many times more often a checker probes a link during a gap.
+const ProbeHaste = 8
+
+// countProbes adds the reports from an epoch on to each link's counts.
+func (c *CoverageClaim) countProbes(a *Accord, reports []*ProbeReport, firstEpoch uint64) {
+	type source struct {
+		terms   *Accord
+		checker string
+	}
+	type counts struct{ sent, receipted uint64 }
+	sums := map[source][]counts{}
+	for _, r := range reports {
+		if r.Epoch < firstEpoch {
+			continue
+		}
+		from := source{a.At(r.Epoch), r.Signer}
+		if sums[from] == nil {
+			sums[from] = make([]counts, len(r.Links))
+		}
+		sum := sums[from]
+		for i, l := range r.Links {
+			sum[i].sent += uint64(l.Sent)
+			sum[i].receipted += uint64(l.Receipted)
+		}
+	}
+	for i := range c.Links {
+		l := &c.Links[i]
+		l.receipts = map[string]uint64{}
+		for from, sum := range sums {
+			if at := slices.Index(from.terms.Names(Tap), l.Tap); at >= 0 {
+				l.Probes += sum[at].sent
+				l.Receipts += sum[at].receipted
+				l.receipts[from.checker] += sum[at].receipted
+			}
+		}
+	}
+}
+
+// probeDoubts returns a sentence for each way in which probes could have missed a bypass.
+func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoch uint64) (doubts []string) {
+	failing := unprobedLinks(a, reports, firstEpoch)
+	if len(failing) > 0 {
+		doubts = append(doubts, "Probes failed to get receipts from "+listNames(failing)+" although the tap was running, so a bypass could have gone unseen. The checkers' logs give the error.")
+	}
+	var slowest time.Duration
+	for terms := a; terms != nil; terms = terms.previous {
+		slowest = max(slowest, terms.Policy.Probe.Duration)
+	}
+	var seldom []string
+	for _, l := range c.Links {
+		// A quarter of the expected number, less two, is too few to come about by chance.
+		enough, probers := max(1, float64(l.declared-l.unrecorded)/float64(slowest)/4-2), 0
+		for _, n := range l.receipts {
+			if float64(n) >= enough {
+				probers++
+			}
+		}
+		if probers < 2 && !slices.Contains(failing, l.Tap) {
+			seldom = append(seldom, l.Tap)
+		}
+	}
+	if len(seldom) > 0 {
+		doubts = append(doubts, "Too few probes have got a receipt from "+listNames(seldom)+" to show that a bypass would be seen.")
+	}
+	return doubts
+}
+
+// unprobedLinks returns the links for which a checker's probes are failing now, or failed for longer
+// than the gap budget, unless both other checkers were reporting at the time and had no such trouble.
+func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps []string) {
+	latest, byEpoch := latestReports(reports), map[uint64][]*ProbeReport{}
+	var lastEpoch uint64
+	for _, r := range reports {
+		byEpoch[r.Epoch], lastEpoch = append(byEpoch[r.Epoch], r), max(lastEpoch, r.Epoch)
+	}
+	for _, r := range reports {
+		if r.Epoch < firstEpoch {
+			continue
+		}
+		// Checkers report at their own pace, so "at the time" includes the epochs on either side.
+		p := a.At(r.Epoch).Policy
+		near := 1 + uint64(CoverageLag/p.Epoch.Duration)
+		current := r == latest[r.Signer] && lastEpoch-r.Epoch <= near
+		for _, f := range r.Failures {
+			matters := f.Length > p.GapBudget.Duration || f.Ongoing && current
+			if !matters || slices.Contains(taps, f.Tap) {
+				continue
+			}
+			failed := map[string]bool{} // for each checker that reported
+			for step := range 2*near + 1 {
+				for _, other := range byEpoch[r.Epoch-near+step] {
+					its := other.Failure(f.Tap)
+					failed[other.Signer] = failed[other.Signer] || its.Ongoing || its.Length > p.GapBudget.Duration
+				}
+			}
+			working := 0
+			for _, failed := range failed {
+				if !failed {
+					working++
+				}
+			}
+			if working < 2 {
+				taps = append(taps, f.Tap)
+			}
+		}
+	}
+	return taps
+}
+
+// latestReports returns the last of each checker's reports, which must be in the order in which they were last written.
+func latestReports(reports []*ProbeReport) map[string]*ProbeReport {
+	latest := map[string]*ProbeReport{}
+	for _, r := range reports {
+		if before := latest[r.Signer]; before == nil || r.Epoch >= before.Epoch {
+			latest[r.Signer] = r
+		}
+	}
+	return latest
+}
+
+// ProbesIn returns an upper bound on how many exchanges of some consecutive epochs were probes.
+//
+// A checker process that has died, or cannot reach the replicas, may have sent probes after its last report.
+// The bound allows for those until another process of the same checker reports. A count far beyond what
+// the policy allows is capped, so that one checker cannot explain away all traffic.
+func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
+	if len(epochs) == 0 {
+		return 0
+	}
+	first, last := epochs[0].Epoch, epochs[len(epochs)-1].Epoch
+
+	// sums[i] is how many probes a checker is expected to send in the first i of the epochs.
+	sums, links := make([]float64, len(epochs)+1), map[*Accord]float64{}
+	for i, e := range epochs {
+		terms := a.At(e.Epoch)
+		if links[terms] == 0 {
+			links[terms] = float64(len(terms.Names(Tap)))
+		}
+		sums[i+1] = sums[i] + links[terms]*float64(e.Length)/float64(terms.Policy.Probe.Duration)
+	}
+
+	var bound float64
+	for _, checker := range a.Names(Checker) {
+		var delivered, unreported float64
+		runs := probeRuns(reports, checker)
+		for i, run := range runs {
+			for j, r := range run {
+				// A checker hears of a seal late, so a report can count probes of every epoch up to that of its next.
+				if r.Epoch <= last && run[min(j+1, len(run)-1)].Epoch >= first {
+					delivered += float64(r.Delivered)
+				}
+			}
+			from, to := run[len(run)-1].Epoch, last
+			if i+1 < len(runs) {
+				to = min(last, max(from, runs[i+1][0].Epoch))
+			}
+			from = max(from, first)
+			if from <= to {
+				unreported += sums[to-first+1] - sums[from-first]
+			}
+		}
+		if unreported > 0 {
+			unreported += 3*math.Sqrt(unreported) + 1 // three standard deviations of a Poisson count
+		}
+		terms := a.At(first)
+		perEpoch := links[terms] * (1 + float64(terms.Policy.Epoch.Duration)/float64(terms.Policy.Probe.Duration))
+		bound += min(delivered+unreported, 2*ProbeHaste*(sums[len(epochs)]+perEpoch))
+	}
+	return uint64(math.Ceil(bound))
+}
+
+// probeRuns groups a checker's reports by the process that made them. Both levels are in order of epochs.
+func probeRuns(reports []*ProbeReport, checker string) (runs [][]*ProbeReport) {
+	own := slices.DeleteFunc(slices.Clone(reports), func(r *ProbeReport) bool { return r.Signer != checker })
+	slices.SortStableFunc(own, func(x, y *ProbeReport) int { return cmp.Compare(x.Epoch, y.Epoch) })
+	index := map[uint64]int{}
+	for _, r := range own {
+		i, ok := index[r.Run]
+		if !ok {
+			i, index[r.Run], runs = len(runs), len(runs), append(runs, nil)
+		}
+		runs[i] = append(runs[i], r)
+	}
+	return runs
+}

@@ -1,0 +1,218 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// This file turns the replicas' watches into a timeline in real time.
+//
+// Watches are lined up by ledger time, so the replicas' clocks need not agree. Only differences between
+// two readings of one clock are used, and of those the median, so that one wrong clock changes nothing.
+// Where there is no middle value, the longer one is taken: a wrong clock may then exaggerate an outage,
+// but it cannot hide one.
+
+const (
+	// nearby is how close, in ledger time, a replica's watches must come to both ends of an outage for its
+	// clock to time that outage. A replica that was away for longer may have missed other outages too.
+	nearby = 5 * time.Second
+
+	// longestSpan caps each length, so that absurd clocks cannot overflow a sum.
+	longestSpan = 10 * 365 * 24 * time.Hour
+)
+
+// A span is a part of the timeline in which nothing changed.
+type span struct {
+	length  time.Duration // in real time
+	terms   *Accord       // whose taps had to be recording
+	watched bool          // by a majority of replicas; if not, no link counts as recording
+	silent  []string      // if so, the taps that no majority saw recording
+}
+
+// witnesses holds each replica's watches, in order of ledger time and without overlaps.
+type witnesses [][]*Watch
+
+func newWitnesses(watches []*Watch) (all witnesses) {
+	bySigner := map[string][]*Watch{}
+	for _, w := range watches {
+		bySigner[w.Signer] = append(bySigner[w.Signer], w)
+	}
+	for _, signer := range slices.Sorted(maps.Keys(bySigner)) {
+		own := bySigner[signer]
+		slices.SortFunc(own, func(x, y *Watch) int { return cmp.Compare(x.From, y.From) })
+		var kept []*Watch
+		for _, w := range own {
+			if len(kept) == 0 || w.From >= kept[len(kept)-1].To {
+				kept = append(kept, w)
+			}
+		}
+		all = append(all, kept)
+	}
+	return all
+}
+
+// around returns a replica's last watch that starts before a ledger time, and its first that ends after it.
+// They are the same if the time is inside a watch, and either may be nil.
+func around(own []*Watch, t time.Duration) (before, after *Watch) {
+	i, _ := slices.BinarySearchFunc(own, t, func(w *Watch, t time.Duration) int { return cmp.Compare(w.From, t) })
+	if i > 0 {
+		before = own[i-1]
+	}
+	if before != nil && before.To > t {
+		return before, before
+	}
+	if i < len(own) {
+		after = own[i]
+	}
+	return before, after
+}
+
+// covering returns the watches that cover the moment just before a ledger time.
+func (all witnesses) covering(t time.Duration) (watches []*Watch) {
+	for _, own := range all {
+		if w, _ := around(own, t); w != nil && w.To >= t {
+			watches = append(watches, w)
+		}
+	}
+	return watches
+}
+
+// edges returns, in order, every ledger time at which a watch starts or ends.
+func (all witnesses) edges() (edges []time.Duration) {
+	for _, own := range all {
+		for _, w := range own {
+			edges = append(edges, w.From, w.To)
+		}
+	}
+	slices.Sort(edges)
+	return slices.Compact(edges)
+}
+
+// real converts a length of ledger time inside the watch to the replica's monotonic time.
+func (w *Watch) real(ledger time.Duration) time.Duration {
+	return time.Duration(min(float64(ledger)/float64(w.To-w.From)*float64(w.Length), float64(longestSpan)))
+}
+
+// wallBefore returns the replica's wall clock at a ledger time in the watch or just after it.
+func (w *Watch) wallBefore(t time.Duration) time.Time {
+	if t > w.To {
+		return w.End.Add(t - w.To)
+	}
+	return w.End.Add(-w.real(w.To - t))
+}
+
+// wallAfter returns the replica's wall clock at a ledger time in the watch or just before it.
+func (w *Watch) wallAfter(t time.Duration) time.Time {
+	if t < w.From {
+		return w.Start.Add(t - w.From)
+	}
+	return w.Start.Add(w.real(t - w.From))
+}
+
+// upperMedian sorts its argument, which must not be empty.
+func upperMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+// outage returns the real time between two ledger times, each of which a majority watched.
+func (all witnesses) outage(from, to time.Duration) time.Duration {
+	var lengths []time.Duration
+	var stopped, resumed []time.Time // by replicas that saw only one end
+	for _, own := range all {
+		before, _ := around(own, from)
+		_, after := around(own, to)
+		sawStart := before != nil && from-before.To <= nearby
+		sawEnd := after != nil && after.From-to <= nearby
+		switch {
+		case sawStart && sawEnd:
+			lengths = append(lengths, after.wallAfter(to).Sub(before.wallBefore(from)))
+		case sawStart:
+			stopped = append(stopped, before.wallBefore(from))
+		case sawEnd:
+			resumed = append(resumed, after.wallAfter(to))
+		}
+	}
+	// Two majorities share a replica, so there is always one length. If that is all, others saw each end.
+	if len(lengths) == 1 && len(stopped) > 0 && len(resumed) > 0 {
+		lengths = append(lengths, resumed[0].Sub(stopped[0]))
+	}
+	return min(max(upperMedian(lengths), to-from), longestSpan) // ledger time never runs faster than real time
+}
+
+// watchedSpan returns the span for a length of ledger time that a majority's watches all cover.
+func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
+	var lengths []time.Duration
+	var epochs []uint64
+	for _, w := range watches {
+		lengths, epochs = append(lengths, w.real(ledger)), append(epochs, w.Epoch)
+	}
+	s := span{length: upperMedian(lengths), terms: a.At(upperMedian(epochs)), watched: true}
+	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
+		return s
+	}
+	majority := a.Majority()
+	for _, tap := range s.terms.Names(Tap) {
+		saw := 0
+		for _, w := range watches {
+			if n, _ := a.At(w.Epoch).Node(tap); n.Role == Tap && !slices.Contains(w.Silent, tap) {
+				saw++
+			}
+		}
+		if saw < majority {
+			s.silent = append(s.silent, tap)
+		}
+	}
+	return s
+}
+
+// spans returns the timeline from ledger time 0 to the last moment that a majority watched.
+func (all witnesses) spans(a *Accord) (spans []span) {
+	var previous, watchedTo time.Duration
+	majority := a.Majority()
+	for _, edge := range all.edges() {
+		from, watches := previous, all.covering(edge)
+		previous = edge
+		if len(watches) < majority {
+			continue
+		}
+		s := watchedSpan(a, edge-from, watches)
+		if len(spans) == 0 && from > 0 {
+			spans = append(spans, span{length: from, terms: a.At(1)})
+		} else if from > watchedTo {
+			spans = append(spans, span{length: all.outage(watchedTo, from), terms: s.terms})
+		}
+		watchedTo = edge
+		if n := len(spans); n > 0 && spans[n-1].watched && spans[n-1].terms == s.terms && slices.Equal(spans[n-1].silent, s.silent) {
+			spans[n-1].length = saturatingAdd(spans[n-1].length, s.length)
+		} else {
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}
+
+// LastWatched returns the last moment that a majority of replicas watched, in ledger time
+// and by the median of their wall clocks. Both are zero if there is none.
+func LastWatched(a *Accord, watches []*Watch) (ledger time.Duration, wall time.Time) {
+	return newWitnesses(watches).last(a)
+}
+
+func (all witnesses) last(a *Accord) (time.Duration, time.Time) {
+	for _, edge := range slices.Backward(all.edges()) {
+		if len(all.covering(edge)) < a.Majority() {
+			continue
+		}
+		var walls []time.Time
+		for _, own := range all {
+			if w, _ := around(own, edge); w != nil && edge-w.To <= nearby {
+				walls = append(walls, w.wallBefore(edge))
+			}
+		}
+		slices.SortFunc(walls, time.Time.Compare)
+		return edge, walls[(len(walls)-1)/2] // the earlier of two, which makes an outage since then longer
+	}
+	return 0, time.Time{}
+}

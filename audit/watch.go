@@ -1,0 +1,120 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/canon"
+)
+
+// A Watch is one replica's statement about an unbroken stretch of time: ledger time kept advancing, and
+// records signed by every tap but those in Silent kept arriving. It pairs ledger time, on which all
+// replicas agree, with the replica's own clocks, so that a reader can work out real time.
+//
+// A replica rewrites its latest watch as it grows. It starts another when Silent changes, and after
+// any interruption. Time that no majority's watches cover counts as not recorded.
+type Watch struct {
+	Epoch      uint64        // one that was open meanwhile; the watch is about the taps of its terms
+	From, To   time.Duration // ledger time
+	Length     time.Duration // from From to To, by the replica's monotonic clock
+	Start, End time.Time     // From and To, by the replica's wall clock
+	Silent     []string      // in the accord's order
+	Signed
+}
+
+func (*Watch) kind() string  { return "watch" }
+func (w *Watch) Key() string { return fmt.Sprintf("watch/%s/%019d", w.Signer, w.From) }
+
+func (w *Watch) body(c *canon.Coder) {
+	c.U64(&w.Epoch)
+	codeDuration(c, &w.From)
+	codeDuration(c, &w.To)
+	codeDuration(c, &w.Length)
+	codeTime(c, &w.Start)
+	codeTime(c, &w.End)
+	canon.List(c, &w.Silent, func(tap *string, c *canon.Coder) { c.Name(tap) })
+}
+
+func (w *Watch) Verify(a *Accord) error {
+	if w.Epoch == 0 || w.To <= w.From {
+		return errors.New("a watch needs an epoch, and must end after it starts")
+	}
+	return a.checkSigned(w, anyEpoch, Replica)
+}
+
+// A ProbeReport is one checker process's count of the probes that it sent while it knew one
+// epoch to be open. The checker rewrites it as the counts grow, and the ledger keeps the last version.
+// A report is complete once the same process has made one for a later epoch.
+type ProbeReport struct {
+	Epoch   uint64
+	Run     uint64 // random for each process, so that a restart adds to the counts and does not replace them
+	Version uint32 // rises with each rewrite
+
+	Delivered uint32        // probes that reached any link, and so may be exchanges in a lane
+	Links     []LinkProbes  // one for each tap of the epoch's terms, in their order
+	Failures  []LinkFailure // only for links that had any
+	Signed
+}
+
+// LinkProbes counts one link's probes. Those that failed while the replicas did not hear the tap
+// are left out, because the link's gap explains them. Both counts stop rising once Sent is 65,535.
+type LinkProbes struct {
+	Sent, Receipted uint16
+}
+
+// A LinkFailure says that most probes of a link got no receipt, although the replicas heard its tap.
+// The checker could not have seen a bypass of that link meanwhile.
+type LinkFailure struct {
+	Tap     string
+	Length  time.Duration // of the longest such spell, counted whole even if it began in an earlier epoch
+	Ongoing bool
+}
+
+func (*ProbeReport) kind() string { return "probe-report" }
+func (r *ProbeReport) Key() string {
+	return fmt.Sprintf("probes/%s/%010d/%016x", r.Signer, r.Epoch, r.Run)
+}
+
+func (r *ProbeReport) body(c *canon.Coder) {
+	c.U64(&r.Epoch)
+	c.U64(&r.Run)
+	c.U32(&r.Version)
+	c.U32(&r.Delivered)
+	canon.List(c, &r.Links, func(l *LinkProbes, c *canon.Coder) {
+		c.U16(&l.Sent)
+		c.U16(&l.Receipted)
+		c.Require(l.Receipted <= l.Sent, "more receipts than probes")
+	})
+	canon.List(c, &r.Failures, func(f *LinkFailure, c *canon.Coder) {
+		c.Name(&f.Tap)
+		codeDuration(c, &f.Length)
+		c.Bool(&f.Ongoing)
+	})
+}
+
+func (r *ProbeReport) Verify(a *Accord) error {
+	taps := a.At(r.Epoch).Names(Tap)
+	if r.Epoch == 0 || len(r.Links) != len(taps) {
+		return fmt.Errorf("the probe report needs an epoch, and counts for each of its %d links", len(taps))
+	}
+	for _, f := range r.Failures {
+		i := slices.Index(taps, f.Tap)
+		if i < 0 {
+			return errors.New("the probe report's failures must name taps of its epoch, in order")
+		}
+		taps = taps[i+1:]
+	}
+	return a.checkSigned(r, r.Epoch, Checker)
+}
+
+// Failure returns what the report says about a link's failing probes, which is zero if there were none.
+func (r *ProbeReport) Failure(tap string) LinkFailure {
+	for _, f := range r.Failures {
+		if f.Tap == tap {
+			return f
+		}
+	}
+	return LinkFailure{}
+}

@@ -1,0 +1,74 @@
+package checker
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestALinkIsFailingOnlyWhileMostOfItsProbesGetNoReceipt(t *testing.T) {
+	a := newBench(t).Accord
+	for probes, want := range map[string]struct{ ever, now bool }{ // one a second: r got a receipt, and x did not
+		"rrrrxxxrrrr":              {},
+		"xrxrxrxrxrxrxrxrxrxrxrxr": {},
+		"xxxxxrrr":                 {}, // too brief
+		"rrrrrrrrrrrrxxxxxx":       {true, true},
+		"xxrxxrxxrxxrxxr":          {true, true},
+		"xxxxxxxxxxxxxxxxrrrrr":    {true, false},
+	} {
+		tally, now := newTally(), time.Now()
+		tally.enter(a, 1, now)
+		for i, probe := range probes {
+			tally.count("tap-0", probe == 'r', 5*time.Second, now.Add(time.Duration(i)*time.Second))
+		}
+		r := tally.pending()[0]
+		if f := r.Failure("tap-0"); f.Length > 0 != want.ever || f.Ongoing != want.now || tally.failingLinks() > 0 != want.now {
+			t.Errorf("%s gives %+v", probes, f)
+		}
+		if l := r.Links[0]; int(l.Sent) != len(probes) || int(l.Receipted) != strings.Count(probes, "r") {
+			t.Errorf("%s is counted as %+v", probes, l)
+		}
+	}
+}
+
+func TestAReportIsSentAgainUntilTheLedgerHasItsLastVersion(t *testing.T) {
+	a, tally, now := newBench(t).Accord, newTally(), time.Now()
+	tally.enter(a, 1, now)
+	sent := tally.pending()[0]
+	tally.delivered(now)
+	tally.enter(a, 2, now)
+	tally.saved(sent)
+	pending := tally.pending()
+	if len(pending) != 2 || pending[0].Delivered != 1 || pending[1].Epoch != 2 {
+		t.Fatalf("%+v", pending)
+	}
+	tally.saved(pending[0])
+	tally.saved(pending[1])
+	if left := tally.pending(); len(left) > 0 {
+		t.Errorf("%+v", left)
+	}
+}
+
+func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
+	a := newBench(t).Accord
+	for response, want := range map[string]string{
+		marker + "\r\n\r\n": "not valid HTTP",
+		"HTTP/1.1 503 " + marker + "\r\nConnection: close\r\n\r\n" + marker:       "status 503",
+		"HTTP/1.1 302 Found\r\nLocation: " + marker + "://x\r\n\r\n":              "not valid HTTP",
+		"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n" + marker + "\r\n": "not valid HTTP",
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			io.WriteString(conn, response)
+			conn.Close()
+		}))
+		if got := send(t.Context(), server.Client(), server.URL, pick(nil, a)).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
+			t.Errorf("%q is logged as %q", response, got)
+		}
+		server.Close()
+	}
+}

@@ -1,0 +1,85 @@
+package console
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A Link is one tap's timeline.
+type Link struct {
+	Tap    string `json:"tap"`
+	Silent bool   `json:"silent"` // now
+	Gaps   []Gap  `json:"gaps"`   // oldest first
+}
+
+// A Gap is a stretch of real time in which a link was not recording, or a concealment.
+// Its kind is that of its finding, or else one of those below.
+type Gap struct {
+	Kind    string    `json:"kind"`
+	From    time.Time `json:"from"`
+	To      time.Time `json:"to"`
+	Finding string    `json:"finding,omitempty"`
+}
+
+const (
+	notRecording   = "not-recording"   // the tap had not started, was refused by the replicas, or was silent too briefly for a finding
+	inspectionDown = "inspection-down" // no majority of replicas was watching
+)
+
+// sameGap is how far a finding's time may be from a gap that the replicas' watches show, if they are one event.
+const sameGap = 3 * time.Second
+
+// links returns each link's timeline. Times and lengths come from the coverage claim, because
+// a finding's length is in ledger time. Findings add what is known about each gap.
+func (q *query) links(c audit.CoverageClaim, from time.Time) []Link {
+	findings := map[string][]Gap{}
+	for _, f := range slices.Backward(q.snapshot.findings) {
+		if f.SettledBy != "" || !slices.Contains([]string{"outage", "unexplained-gap", "concealment"}, f.Kind) {
+			continue
+		}
+		start := f.Time.Add(q.snapshot.Observed.Skew)
+		findings[f.Subject] = append(findings[f.Subject], Gap{f.Kind, start, start.Add(f.recorded.Length), f.ID})
+	}
+	silent := map[string]bool{}
+	for _, l := range q.snapshot.Links {
+		silent[l.Tap] = l.Gap || l.Lane == 0
+	}
+	links := []Link{}
+	for _, l := range c.Links {
+		gaps := slices.DeleteFunc(explainGaps(l.Gaps, findings[l.Tap]), func(g Gap) bool { return g.To.Before(from) })
+		links = append(links, Link{Tap: l.Tap, Silent: silent[l.Tap], Gaps: gaps})
+	}
+	return links
+}
+
+// explainGaps gives each measured gap the findings that were made during it. Both lists are oldest first.
+// A finding that fits no gap, such as a bypass of a live tap or a very quick restart, keeps its own times.
+func explainGaps(measured []audit.CoverageGap, findings []Gap) []Gap {
+	gaps := []Gap{}
+	for _, m := range measured {
+		g := Gap{Kind: notRecording, From: m.From, To: m.To}
+		switch {
+		case m.Cause == audit.InspectionDown:
+			g.Kind = inspectionDown
+		case m.Cause == audit.LinkSilent && m.Ongoing:
+			g.Kind = "unexplained-gap"
+		}
+		explained := false
+		for m.Cause == audit.LinkSilent && len(findings) > 0 && !findings[0].From.After(m.To) {
+			f := findings[0]
+			findings = findings[1:]
+			if !f.From.Before(m.From.Add(-sameGap)) {
+				f.From, f.To, explained = m.From, m.To, true
+			}
+			gaps = append(gaps, f)
+		}
+		if !explained {
+			gaps = append(gaps, g)
+		}
+	}
+	gaps = append(gaps, findings...)
+	slices.SortStableFunc(gaps, func(x, y Gap) int { return x.From.Compare(y.From) })
+	return gaps
+}

@@ -1,0 +1,250 @@
+package coverage
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+// waitCoverage waits until the command line gives coverage a state, for a reason that contains some words.
+func waitCoverage(t *testing.T, c *clustertest.Cluster, state, because string, flags ...string) (s clustertest.Standing) {
+	t.Helper()
+	defer func() { t.Logf("coverage is %+v", s.Claims.Coverage) }()
+	clustertest.Eventually(t, fmt.Sprintf("coverage to be %s (%q)", state, because), func() bool {
+		s = c.Standing(flags...)
+		return s.Claims.Coverage.State == state && strings.Contains(s.Claims.Coverage.Because, because)
+	})
+	return s
+}
+
+func waitFinding(t *testing.T, c *clustertest.Cluster, kind string) (found clustertest.Finding) {
+	t.Helper()
+	clustertest.Eventually(t, "a finding of the kind "+kind, func() bool {
+		findings := c.Findings()
+		i := slices.IndexFunc(findings, func(f clustertest.Finding) bool { return f.Kind == kind })
+		if i >= 0 {
+			found = findings[i]
+		}
+		return i >= 0
+	})
+	return found
+}
+
+// longestGap returns the longest gap of a kind on the console's timeline of the first link.
+func longestGap(c *clustertest.Cluster, kind string) (longest time.Duration) {
+	response, err := http.Get(c.Console + "/api/v1/overview")
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	var overview struct {
+		Links []struct {
+			Gaps []struct {
+				Kind     string
+				From, To time.Time
+			}
+		}
+	}
+	if json.NewDecoder(response.Body).Decode(&overview) != nil || len(overview.Links) == 0 {
+		return 0
+	}
+	for _, g := range overview.Links[0].Gaps {
+		if g.Kind == kind {
+			longest = max(longest, g.To.Sub(g.From))
+		}
+	}
+	return longest
+}
+
+// An outage is a way to stop the inspection for a time.
+type outage func(c *clustertest.Cluster, length time.Duration)
+
+func stopEverything(c *clustertest.Cluster, length time.Duration) {
+	c.Down()
+	time.Sleep(length)
+	c.Up()
+}
+
+func killAMajority(c *clustertest.Cluster, length time.Duration) {
+	c.Kill("replica-0", "replica-2")
+	time.Sleep(length)
+	c.Restart("replica-0", "replica-2")
+}
+
+func pauseEverything(c *clustertest.Cluster, length time.Duration) {
+	var names []string
+	for _, n := range c.Nodes() {
+		names = append(names, n.Name)
+	}
+	c.Pause(names...)
+	time.Sleep(length)
+	c.Resume(names...)
+}
+
+// wantOutageShown checks that an outage of the inspection shows at its real length, and accuses nobody.
+func wantOutageShown(t *testing.T, stop outage) {
+	const length = 11 * time.Second // just over what the default policy tolerates
+	c := clustertest.Start(t)
+	before := waitCoverage(t, c, "holds", "").Claims.Coverage.UnrecordedSeconds
+	began := time.Now()
+	stop(c, length)
+	c.WaitReady("replica-0", "replica-1", "replica-2")
+	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("Are you back?", 5, false))
+	c.WantClean()
+
+	coverage := waitCoverage(t, c, "unconfirmed", "The inspection itself was down for").Claims.Coverage
+	// Watches are written every second, so a crash loses the end of one. The first reading was as far behind.
+	most := time.Since(began) + 5*time.Second
+	if added := coverage.UnrecordedSeconds - before; coverage.UnrecordedSeconds < length.Seconds() || added > most.Seconds() {
+		t.Errorf("an outage of between %v and %v added %.1f s", length, most, added)
+	}
+	clustertest.Eventually(t, "the console to show the outage", func() bool { return longestGap(c, "inspection-down") >= length })
+	for _, f := range c.Findings() {
+		if f.Kind == "budget" || f.Kind == "concealment" {
+			t.Errorf("an outage of the inspection was held against the operator: %+v", f)
+		}
+	}
+	waitCoverage(t, c, "holds", "", "--last=2s")
+}
+
+func TestAStoppedClusterShowsAtItsRealLength(t *testing.T) {
+	t.Parallel()
+	wantOutageShown(t, stopEverything)
+}
+
+func TestALostMajorityOrAPausedClusterShowsAtItsRealLength(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	for name, stop := range map[string]outage{"majority": killAMajority, "paused": pauseEverything} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wantOutageShown(t, stop)
+		})
+	}
+}
+
+func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
+	c.Chat(20)
+	c.Kill("tap-0")
+	killed := time.Now()
+	waitCoverage(t, c, "unconfirmed", "heard from tap-0")
+	waitFinding(t, c, "budget")
+	dark := time.Since(killed)
+	c.Restart("tap-0")
+	waitFinding(t, c, "outage")
+	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("Are you back?", 5, false))
+	c.Chat(100)
+	c.WantClean()
+
+	// A later period is in order, so the link is back. The whole life is not.
+	waitCoverage(t, c, "holds", "", "--last=2s")
+	s := c.Standing()
+	if coverage := s.Claims.Coverage; s.Standing != "unconfirmed" || coverage.State != "unconfirmed" || !strings.Contains(coverage.Because, "budget") || coverage.UnrecordedSeconds < dark.Seconds()-1 {
+		t.Errorf("after %v in the dark, the standing is %+v", dark, s)
+	}
+}
+
+func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--taps=2")
+	waitCoverage(t, c, "holds", "")
+	for _, name := range []string{"tap-0", "replica-1", "checker-2"} {
+		c.Restart(name)
+		c.WaitReady(name)
+	}
+	waitFinding(t, c, "outage")
+	waitCoverage(t, c, "holds", "")
+
+	c.RestartWith("tap-1", "--bare")
+	waitCoverage(t, c, "violated", "tap-1")
+	c.Restart("tap-1")
+	c.WaitReady("tap-1")
+	if s := c.Standing(); s.Standing != "not-compliant" || s.Claims.Coverage.State != "violated" {
+		t.Errorf("once the tap is back, the standing is %+v", s)
+	}
+}
+
+// untrustedCertificate writes a certificate for the loopback address that no authority has signed, and its key.
+func untrustedCertificate(t *testing.T) (certFile, keyFile string) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	check(err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template.Subject.CommonName = "tap"
+	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	check(err)
+	secret, err := x509.MarshalPKCS8PrivateKey(key)
+	check(err)
+	certFile, keyFile = filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
+	check(os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o600))
+	check(os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600))
+	return certFile, keyFile
+}
+
+func TestCheckersThatDistrustTheLinksCertificateConfirmNothing(t *testing.T) {
+	t.Parallel()
+	cert, key := untrustedCertificate(t)
+	flags := []string{"--https", "--policy=silence=2s", "--policy=probe=500ms"}
+	for _, role := range []string{"tap", "office"} {
+		flags = append(flags, "--node-flag="+role+"=--tls-cert="+cert, "--node-flag="+role+"=--tls-key="+key)
+	}
+	c := clustertest.Start(t, flags...)
+	if coverage := c.Standing().Claims.Coverage; coverage.State != "unconfirmed" {
+		t.Errorf("before any probe got a receipt, coverage is %+v", coverage)
+	}
+	clustertest.Eventually(t, "status to name all three checkers", func() bool {
+		status := c.Run("status")
+		return status.Exit == 1 && strings.Count(status.Stdout, "get no receipts from tap-0") == 3
+	})
+	waitCoverage(t, c, "unconfirmed", "Probes failed to get receipts from tap-0")
+	if failing := c.Metric("checker-0", "checker_links_failing_probes"); failing != 1 {
+		t.Errorf("the gauge that raises the alert is %v", failing)
+	}
+	if log, _ := os.ReadFile(c.Node("checker-0").Log); !strings.Contains(string(log), "certificate signed by unknown authority") {
+		t.Errorf("the checker does not log why its probes fail:\n%s", log)
+	}
+
+	// The operator serves around its stopped tap, and no probe can see that.
+	c.RestartWith("tap-0", "--bare")
+	waitFinding(t, c, "unexplained-gap")
+	c.Restart("tap-0")
+	c.WaitReady("tap-0")
+	c.WaitClosed(len(c.Epochs()) + 5) // longer than the replicas wait before they call a gap an outage
+	for _, f := range c.Findings() {
+		if f.Kind == "outage" {
+			t.Errorf("no probe could have seen a bypass, but the gap is explained: %+v", f)
+		}
+	}
+	waitCoverage(t, c, "unconfirmed", "Probes failed to get receipts from tap-0")
+
+	// Once the checkers trust the certificate the gap is settled, with no claim that it was probed.
+	for _, n := range c.Nodes("checker") {
+		c.Kill(n.Name)
+		c.StartByHand(n.Name, append([]string{"env", "SSL_CERT_FILE=" + cert}, n.Argv...))
+	}
+	if outage := waitFinding(t, c, "outage"); !strings.Contains(outage.Detail, "no probe tested the link") {
+		t.Errorf("the outage says: %s", outage.Detail)
+	}
+	clustertest.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
+}
