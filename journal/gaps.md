@@ -47,7 +47,7 @@ was running and had committed the answer got `bypassed`: concealment, for ever, 
 | **An outcome of their own, which leaves things unexplained** | Chosen. It adds a code to two lists, and changes no existing encoding. |
 
 The checker decides, since it knows what it dialled, and the accord may have been amended by the time a replica looks. An impostor on an `https` link fails
-the handshake, which is a dark probe. A bypass could use a bad certificate to look like one, but then it has no ordinary customers.
+the handshake, which [proves nothing either way](coverage.md#probes). A bypass could use a bad certificate to hide from probes, but then it has no ordinary customers.
 
 ## What it cannot show
 
@@ -56,4 +56,4 @@ the handshake, which is a dark probe. A bypass could use a bad certificate to lo
 - A bypass too short for two checkers to hit. The budgets on gap time and restarts bound how much of that there can be.
 - A link that never had a tap.
 - A forged receipt that nobody complains about within the receipt window.
-- A silence shorter than the policy's `silence`, after which the same process goes on, is no gap at all. Only the routine probes cover it.
+- A silence shorter than the policy's `silence`, after which the same process goes on, is no gap at all. It counts against [coverage](coverage.md) if it lasts 1.5 s.

@@ -2,6 +2,7 @@ package formats
 
 import (
 	"bytes"
+	"encoding/hex"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
@@ -25,6 +26,9 @@ func FuzzStatements(f *testing.F) {
 	for _, s := range []audit.Statement{b, &b.Published.Seal, &b.Published.Cosignatures[0], &b.Published.Seal.Cut[0].Head,
 		&b.Draw, b.Challenges[0].Reveal, &b.Challenges[0].Votes[0], &e.receipts[0].Release, amendment} {
 		f.Add(audit.Marshal(s))
+	}
+	for _, name := range []string{"watch", "probe_report"} {
+		f.Add(must(hex.DecodeString(e.vectors[name].(string))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		check := func(s audit.Statement, err error) {

@@ -89,6 +89,7 @@ func work() *epoch {
 	records := e.serve()
 	e.seal(records)
 	e.judge(records)
+	e.observe()
 	e.open()
 	e.lose()
 	return e
@@ -233,6 +234,19 @@ func (e *epoch) open() {
 		}
 	}
 	e.vectors["openings"] = vectors
+}
+
+// observe adds a replica's watch and a checker's probe report.
+func (e *epoch) observe() {
+	start := time.Unix(1_799_996_400, 0)
+	watch := &audit.Watch{Epoch: 1, From: time.Second, To: 20 * time.Second, Length: 21 * time.Second, Start: start, End: start.Add(21 * time.Second), Silent: []string{"tap-0"}}
+	report := &audit.ProbeReport{
+		Epoch: 1, Run: 7, Version: 120, Delivered: 55, Links: []audit.LinkProbes{{Sent: 60, Receipted: 50}},
+		Failures: []audit.LinkFailure{{Tap: "tap-0", Length: 10 * time.Minute}},
+	}
+	e.sign(watch, "replica-0")
+	e.sign(report, "checker-0")
+	e.vectors["watch"], e.vectors["probe_report"] = hex.EncodeToString(audit.Marshal(watch)), hex.EncodeToString(audit.Marshal(report))
 }
 
 // forgeries are bundles that a replica has signed, but that must not verify.

@@ -66,7 +66,7 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	t.Parallel()
 	var allowed []string
-	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Releases") {
+	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Observations ProbeReports Releases") {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
 	c := clustertest.Start(t, "--vaults=3")

@@ -21,6 +21,7 @@ type terms struct {
 	samples, maxTokens uint32
 	models             map[string]Hash
 	keys               map[node][]byte
+	taps               []string // in order
 }
 
 type node struct{ name, role string }
@@ -39,6 +40,9 @@ func (r *reader) terms() terms {
 		n := node{r.name(), r.name()}
 		t.keys[n], _, _ = r.take(32), r.name(), r.name()
 		r.each(func() { r.name() })
+		if n.role == "tap" {
+			t.taps = append(t.taps, n.name)
+		}
 	})
 	return t
 }

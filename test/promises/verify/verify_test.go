@@ -14,6 +14,8 @@ type vectors struct {
 	AccordTOML               string `json:"accord_toml"`
 	EpochRoot                string `json:"epoch_root"`
 	FrameRoot                string `json:"frame_root"`
+	ProbeReport              string `json:"probe_report"`
+	Watch                    string
 	Bundle, Checkpoint, Seed string
 	Exchanges                []struct{ Request, Answer, Receipt string }
 	Openings                 []struct {
@@ -92,6 +94,28 @@ func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {
 		_, err := a.Bundle(unhex(bad.Bundle))
 		if t.Logf("%s: %v", bad.Why, err); err == nil {
 			t.Errorf("accepted a bundle with %s", bad.Why)
+		}
+	}
+}
+
+func TestTheDocumentIsEnoughToCheckTheEvidenceOfCoverage(t *testing.T) {
+	v, a := load(t)
+	watch, report := unhex(v.Watch), unhex(v.ProbeReport)
+	if silent, err := a.Watch(watch); err != nil || !slices.Equal(silent, []string{"tap-0"}) {
+		t.Errorf("the watch says that %v were silent, %v", silent, err)
+	}
+	if sent, receipted, err := a.ProbeReport(report); err != nil || sent != 60 || receipted != 50 {
+		t.Errorf("the report has %d receipts for %d probes, %v", receipted, sent, err)
+	}
+	for _, data := range [][]byte{watch, report} {
+		for at := range data {
+			changed := slices.Clone(data)
+			changed[at] ^= 1
+			_, asWatch := a.Watch(changed)
+			_, _, asReport := a.ProbeReport(changed)
+			if asWatch == nil || asReport == nil {
+				t.Errorf("%x is good with byte %d changed", data, at)
+			}
 		}
 	}
 }

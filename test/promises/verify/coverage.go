@@ -1,0 +1,44 @@
+package verify
+
+// Watch checks a replica's watch, and returns the taps that it says were silent.
+func (a *Accord) Watch(data []byte) (silent []string, _ error) {
+	r := &reader{data: data}
+	r.require(r.name() == "watch", "not a watch")
+	body := r.at
+	epoch, from, to, length := r.u64(), r.u64(), r.u64(), r.u64()
+	r.require(epoch > 0 && from < to, "the watch has no epoch, or does not end after it starts")
+	r.require(max(to, length) < 1<<63, "a duration is too long")
+	r.take(2 * 8) // the wall clock's readings
+	r.each(func() { silent = append(silent, r.name()) })
+	a.signed(r, body, anyEpoch, "watch", "replica")
+	return silent, r.end()
+}
+
+// ProbeReport checks a checker's report, and returns how many probes it sent and how many got receipts.
+func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
+	r := &reader{data: data}
+	r.require(r.name() == "probe-report", "not a probe report")
+	body := r.at
+	epoch := r.u64()
+	r.require(epoch > 0, "the report has no epoch")
+	r.take(8 + 4 + 4) // the run, the version and the probes delivered
+	taps, links := a.at(epoch).taps, 0
+	r.each(func() {
+		counts := r.u32()
+		r.require(counts&0xffff <= counts>>16, "more receipts than probes")
+		sent, receipted, links = sent+int(counts>>16), receipted+int(counts&0xffff), links+1
+	})
+	r.require(links == len(taps), "the report does not count each link")
+	r.each(func() {
+		tap := r.name()
+		for len(taps) > 0 && taps[0] != tap {
+			taps = taps[1:]
+		}
+		r.require(len(taps) > 0, "a failure names no tap, or is out of order")
+		taps = taps[min(1, len(taps)):]
+		r.require(r.u64() < 1<<63, "a duration is too long")
+		r.bool()
+	})
+	a.signed(r, body, epoch, "probe-report", "checker")
+	return sent, receipted, r.end()
+}
