@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func (l *busyLink) send(others int, pieces ...link.Piece) []vaulttest.Draw {
 func (l *busyLink) drain() {
 	for {
 		for _, b := range l.valve.Take() {
-			if b.Kind == shard.Copies {
+			if b.Header.Segment.Track.Kind == shard.Copies {
 				l.waiting = append(l.waiting, b)
 			} else {
 				l.confirm(b)
@@ -213,6 +214,20 @@ func TestCopiesAreKeptWhileTheyCanBeDrawnAndThenFreed(t *testing.T) {
 	l := newBusyLink(t, 1)
 	lifetimes := [][2]int{{0, 30}, {10, 150}, {20, 60}, {70, 130}, {140, 170}}
 	numbers := make([]uint64, len(lifetimes))
+	// A limit that is too low would stop the repair of a copy, even while frames keep its files.
+	var latest shard.Shard
+	l.onCopy = func(b retention.Held) bool {
+		if !slices.Contains(numbers, b.Header.Limit-1) {
+			t.Errorf("the limit %d does not follow any of the exchanges %v", b.Header.Limit, numbers)
+		}
+		if b.Header.Segment.Start >= latest.Segment.Start {
+			if b.Header.Limit < latest.Limit {
+				t.Errorf("the limit %d does not cover an earlier segment's, %d", b.Header.Limit, latest.Limit)
+			}
+			latest = b.Header
+		}
+		return l.confirm(b)
+	}
 	var draws []vaulttest.Draw
 	for frame := 0; frame <= 170; frame++ {
 		var pieces []link.Piece

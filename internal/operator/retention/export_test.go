@@ -13,8 +13,8 @@ type Valve struct {
 
 // A Held is a block that a Valve has stopped.
 type Held struct {
-	Kind  shard.Kind
-	valve *Valve
+	Header shard.Shard
+	valve  *Valve
 	parcel
 }
 
@@ -34,7 +34,7 @@ func (v *Valve) Take() (blocks []Held) {
 	defer v.queue.mu.Unlock()
 	for _, p := range v.queue.queued {
 		s, _, _ := shard.Parse(p.shard)
-		blocks = append(blocks, Held{s.Segment.Track.Kind, v, p})
+		blocks = append(blocks, Held{s, v, p})
 	}
 	v.queue.queued, v.queue.backlog = nil, 0
 	return blocks
