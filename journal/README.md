@@ -15,6 +15,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
 | [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
 | [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
+| [long-streams](long-streams.md) | How is a long answer opened without reading everything that its link sent meanwhile? | The gateway appends it to a copy of its own, every few segments |
 | **Speed** | | |
 | [baseline](baseline.md) | What is speed measured against? | The first version that did the whole job |
 | [speed](speed.md) | What was in the way? | One goroutine, the price of a frame, and waking threads |

@@ -125,8 +125,8 @@ and uses the first that suffice, so nobody records where a segment went.
 | 1 million | 188 MB | 13.8 s | 56 MB |
 | 10 million | 1,883 MB | 13.2 s | 74 MB |
 
-Memory is not quite constant: it holds a few hundred bytes for each track in each file, and a large store's files are 64 MiB. An opening does cost
-more the longer its stream lasted and the busier its link was, since it reads the link's frames over that time.
+Memory is not quite constant: it holds a few hundred bytes for each track in each file, and a large store's files are 64 MiB. An opening once cost
+more the longer its stream had lasted on a busy link. Long answers now have [a copy of their own](long-streams.md).
 
 ## Dropping
 
