@@ -109,7 +109,7 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 			return posted.Standing == standing && posted.Claims.Answers.State == answers
 		})
 	}
-	c := clustertest.Start(t, "--deadline=3s", "--node-flag=office-0=--webhook="+hook.URL)
+	c := clustertest.Start(t, "--node-flag=office-0=--webhook="+hook.URL)
 	c.Chat(40)
 	waitPosted("compliant", "holds")
 
