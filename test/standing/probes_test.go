@@ -1,0 +1,35 @@
+package standing
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+func TestProbesAloneConfirmNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, "--taps=2")
+	wantUnconfirmed := func(when string) {
+		t.Helper()
+		first := c.WantClean().Epoch
+		for epoch := first; epoch < first+2; epoch++ {
+			if o := overviewThrough(t, c, epoch); o.Standing.Standing != "unconfirmed" || o.Claims.Answers.State != "unconfirmed" {
+				t.Fatalf("%s, the console says %s: %s", when, o.Standing.Standing, o.Because)
+			}
+			if answers := c.Standing().Claims.Answers; answers.State != "unconfirmed" || !strings.Contains(answers.Because, "probes") {
+				t.Fatalf("%s, the answers are %+v", when, answers)
+			}
+		}
+	}
+	clustertest.Eventually(t, "ten probes to be judged", func() bool { return c.Settle().Exchanges >= 10 })
+	wantUnconfirmed("with no customer")
+
+	// A checker that crashes has sent probes that it never reported. They must not pass for customers.
+	c.Restart("checker-0", "checker-1", "checker-2", "tap-1")
+	c.WaitReady("checker-0", "checker-1", "checker-2", "tap-1")
+	wantUnconfirmed("after the checkers crashed")
+
+	c.StartLoad("--rate=50")
+	waitStanding(t, c, "compliant")
+}
