@@ -50,7 +50,8 @@ One answer of 32 KB is spread over more and more segments, and drawn in every on
 | 64 | 55 KB | 209 KB |
 | 256 | 60 KB | 213 KB |
 
-In the test of 500 streams, a reveal fetched 44 MB on average without copies, and 0.1 MB with them. There are no findings.
+In the test of 500 streams, a reveal fetched 44 MB on average without copies, and 0.1 MB with them. Both figures include repeated attempts, and leave out
+what a vault remembered from earlier samples. With copies there are no findings.
 
 ## What it costs
 
