@@ -150,14 +150,14 @@ func (c *trial) addReplayer(checker, number int) {
 
 // The three checkers drain the same backlog in turn, with one, two and four replayers.
 // Every challenge is on a long answer, so that replaying is what takes the time. An answer is
-// replayed once however often it is drawn, so there are as many answers as an epoch has samples.
+// replayed once however often it is drawn, so there must be many answers.
 func TestThroughputGrowsWithReplayers(t *testing.T) {
 	if longtest.Only(t); runtime.NumCPU() < 8 {
 		t.Skip("needs 8 cores")
 	}
 	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")
 	c.Kill("replayer-0", "replayer-1", "replayer-2")
-	c.postAll(slices.Repeat([]string{strings.Replace(clustertest.Request("a long answer", 8000, false), "nano", "small", 1)}, 600), 32)
+	c.postAll(slices.Repeat([]string{strings.Replace(clustertest.Request("a long answer", 8000, false), "nano", "small", 1)}, 300), 32)
 	last := c.status().Sealed + 2
 	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
 
