@@ -49,7 +49,9 @@ A vault goes through a share from the last frame to the first, and opens an exch
 
 ## Memory
 
-A vault's openers now wait while 16 MiB of openings are unposted, and their caches are bounded in bytes. They also remember the hash state of large
+A vault now stops reading while 16 MiB of openings are unposted. The first version had one semaphore for all epochs, which could have deadlocked:
+full replicas take only the oldest epoch's openings, and a later epoch's could have held all the room. So an epoch counts only its own bytes and those of
+earlier ones. The openers' caches are bounded in bytes too. They also remember the hash state of large
 requests, because a frame's leaves need every request that began near it. A replica copies at most 16 MiB of openings to its peers at once.
 A checker used to fetch 32 blobs before it knew their sizes, which could be 690 MB outside its budget. It now takes a blob over 256 KiB only after it has
 asked for the size and made room. [The deployment guide](../docs/deployment.md#what-openings-cost) has the limits, and the bound on disks.
@@ -62,12 +64,16 @@ opening is stored. Memory is the highest peak resident size of any process of th
 | | Challenges | Replays by each checker | On a replica's disk | Vault | Replica | Checker | Replayer |
 |---|---|---|---|---|---|---|---|
 | One 8 MB request, before | 201 | 201 | 1,608 MB | 448 | 673 | 1,158 | 558 |
-| after | 201 | 1 | 8 MB | 118 | 97 | 75 | 51 |
-| One 8 MB request streamed over two epochs, after | 401 | 2 | 16 MB | 127 | 173 | 101 | 75 |
+| after | 201 | 1 | 8 MB | 114 | 122 | 76 | 52 |
+| One 8 MB request streamed over two epochs, after | 406 | 2 | 16 MB | 134 | 163 | 102 | 76 |
 | Sixty 8 MB requests, before | 282 | 282 | 2,256 MB | 484 | 851 | 1,131 | 610 |
-| after | 200 | 57 | 456 MB | 338 | 287 | 356 | 331 |
+| after | 323 | 58 | 464 MB | 328 | 296 | 373 | 332 |
 
-The runs with sixty requests differ in challenges because the requests took seven epochs to send in one and five in the other.
+With six 8 MB streams in one epoch and a deadline of 3 s, on a badly overloaded machine, vaults raced: a replica stored seven blobs for six exchanges and peaked at 369 MiB.
+Ordinary traffic is revealed about as fast as before. With one link at 1,500 requests a second, the last verdict came 2.3 s after the root for 200 samples, both before and after.
+For 3,000 it took from 3.8 to 6.2 s before, and from 4.4 to 6.4 s after.
+
+The runs with sixty requests differ in challenges because the requests took seven epochs to send in one and eight in the other.
 
 ## What remains
 

@@ -4,14 +4,12 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tapseal/tapseal/internal/node"
 )
 
 // Attempts opens a challenge so many times in a row as a revealer would, and returns how many attempts failed.
 func Attempts(ctx context.Context, self *node.Self, c Challenge, times int, step, window time.Duration) (failed int64) {
-	r := &revealer{self: self, retries: make(chan struct{}, openers), unposted: semaphore.NewWeighted(unpostedBytes)}
+	r := &revealer{self: self, retries: make(chan struct{}, openers)}
 	for range times {
 		w := &epochWork{revealer: r, epoch: c.Epoch, step: step, window: window, ready: make(chan posting, 1)}
 		w.open(ctx, []*task{newTask(ctx, c)}, r.backlog.join(c.Epoch), time.Time{})

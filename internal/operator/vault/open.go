@@ -27,7 +27,7 @@ type epochWork struct {
 type posting struct {
 	tasks   []*task
 	blob    []byte
-	release func() // gives back its room in revealer.unposted
+	release func() // stops counting it in revealer.unposted
 }
 
 // patience returns how long the vaults have to give one segment. A first attempt soon gives way to other samples,
@@ -118,19 +118,15 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest t
 	w.pending.Add(int64(len(tasks)))
 	defer w.pending.Add(-int64(len(tasks)))
 	for attempt := 0; len(tasks) > 0; attempt++ {
-		opener, leave := w.opener(attempt, first, rest)
+		opener, leave := w.opener(ctx, attempt, first, rest)
 		opener.Patience = w.patience(attempt)
 		// A first attempt that fails in part is dropped, as it may only have been impatient. After that,
 		// what can be opened is, so that a lost frame costs the operator only the samples that need it.
 		opened, err := w.read(opener, tasks, attempt > 0)
-		// The opener is kept until there is room for the result. So reading stops while posting is behind.
-		release := w.reserve(ctx, opened)
+		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
 		leave()
-		if len(opened) > 0 {
-			failure := w.seal(ctx, opened, release)
-			if failure != nil {
-				opened, err = nil, failure
-			}
+		if failure := w.seal(ctx, opened, release); failure != nil {
+			opened, err = nil, failure
 		}
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {
@@ -140,14 +136,31 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest t
 	}
 }
 
-// opener waits for a first attempt's place in the backlog, or for a slot for a later attempt.
-func (w *epochWork) opener(attempt int, first place, rest time.Time) (_ *retention.Opener, leave func()) {
-	if attempt > 0 {
-		w.retries <- struct{}{}
-		return new(retention.Opener), func() { <-w.retries }
+// opener waits for a first attempt's place in the backlog, or for a slot for a later attempt. Reading stops
+// while too much is unposted. Nobody keeps an opener meanwhile, since an earlier epoch may need it.
+func (w *epochWork) opener(ctx context.Context, attempt int, first place, rest time.Time) (opener *retention.Opener, leave func()) {
+	for {
+		if attempt > 0 {
+			w.retries <- struct{}{}
+			opener, leave = new(retention.Opener), func() { <-w.retries }
+		} else {
+			lent := <-first
+			opener, leave = lent, func() { time.AfterFunc(time.Until(rest), func() { w.backlog.leave(lent) }) }
+		}
+		freed := w.unposted.full(w.epoch)
+		if freed == nil || ctx.Err() != nil {
+			return opener, leave
+		}
+		rest = time.Time{}
+		leave()
+		select {
+		case <-freed:
+		case <-ctx.Done():
+		}
+		if attempt == 0 {
+			first = w.backlog.join(w.epoch)
+		}
 	}
-	opener := <-first
-	return opener, func() { time.AfterFunc(time.Until(rest), func() { w.backlog.leave(opener) }) }
 }
 
 // read opens the unsettled tasks of one exchange, reading its request and answer once. Tasks with the same
@@ -199,9 +212,8 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 	return opened, failure
 }
 
-// reserve waits until there is room among the unposted openings for the blob of what was opened.
-// The room is given back by the function that it returns, or when ctx ends.
-func (w *epochWork) reserve(ctx context.Context, opened map[*task]*link.Opening) (release func()) {
+// blobSize returns about how large the blob will be for the openings of one exchange.
+func blobSize(opened map[*task]*link.Opening) int {
 	var exchange, prefixes int
 	counted := map[*link.Opening]bool{}
 	for t, o := range opened {
@@ -210,21 +222,7 @@ func (w *epochWork) reserve(ctx context.Context, opened map[*task]*link.Opening)
 			exchange = max(exchange, len(o.Exchange.Prompt)+len(o.Answer.Text)+len(o.Answer.Steps))
 		}
 	}
-	size := int64(min(exchange+prefixes, unpostedBytes))
-	if size == 0 || w.unposted.Acquire(ctx, size) != nil {
-		return func() {}
-	}
-	w.heldBytes.Add(size)
-	giveBack := func() {
-		w.heldBytes.Add(-size)
-		w.unposted.Release(size)
-	}
-	stop := context.AfterFunc(ctx, giveBack)
-	return func() {
-		if stop() {
-			giveBack()
-		}
-	}
+	return exchange + prefixes
 }
 
 // seal joins and encrypts the openings of one exchange, and hands the blob on to be posted.

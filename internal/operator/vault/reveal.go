@@ -3,12 +3,11 @@ package vault
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -19,10 +18,6 @@ import (
 // openers is how many openings a vault builds at once. A draw comes as a burst,
 // and must not take the processors that writes need.
 const openers = 2
-
-// unpostedBytes bounds the openings that a vault has read and the ledger has yet to take, over all epochs.
-// Beyond those it holds only what its openers are reading.
-const unpostedBytes = 16 << 20
 
 // The vaults take some time over a fresh draw by choice: so much for each sample, within bounds. Opened
 // flat out, the samples would hit vaults, replicas and checkers all at once, and requests would queue behind them.
@@ -46,18 +41,18 @@ type revealer struct {
 	retries chan struct{} // slots for later ones, so that lost data holds up nothing else
 	lately  atomic.Int64  // how long attempts take: it rises at once, and falls by halves
 
-	unposted *semaphore.Weighted // of unpostedBytes
+	unposted unposted
 
-	pending, posted, failed, fetched, heldBytes atomic.Int64
+	pending, posted, failed, fetched atomic.Int64
 }
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
-	r := &revealer{self: self, ledger: client, options: options, retries: make(chan struct{}, openers), unposted: semaphore.NewWeighted(unpostedBytes)}
+	r := &revealer{self: self, ledger: client, options: options, retries: make(chan struct{}, openers)}
 	gauge := func(name, help string, n *atomic.Int64) {
 		self.Gauge("vault_"+name, help, func() float64 { return float64(n.Load()) })
 	}
 	gauge("openings_pending", "Challenges that this vault is opening or waiting to.", &r.pending)
-	gauge("opening_bytes", "Size of the openings that are waiting to be posted.", &r.heldBytes)
+	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(math.MaxUint64)) })
 	gauge("openings_failed", "Attempts at an opening that failed, since the start.", &r.failed)
 	gauge("openings_fetched_bytes", "Compressed bytes that openings fetched from the vaults, since the start.", &r.fetched)
 	gauge("reveals", "Reveals by this vault that the ledger took, since the start.", &r.posted)
@@ -117,6 +112,14 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	w := &epochWork{revealer: r, epoch: epoch, step: turns.step(), window: turns.window, ready: make(chan posting, len(tasks))}
 	defer w.running.Wait()
 	w.running.Go(func() { w.post(ctx) })
+	// Shares are gathered in the order in which they were taken, so those of other vaults come after this one's own.
+	gathering := make(chan func(), len(untaken))
+	defer close(gathering)
+	w.running.Go(func() {
+		for gather := range gathering {
+			gather()
+		}
+	})
 	for look := 0; ; look++ {
 		active, err := r.look(ctx, epoch, tasks)
 		quiet := func(vault string) bool { return look > 0 && err == nil && !active[vault] }
@@ -124,7 +127,8 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
 		if mine := turns.take(untaken, elapsed, quiet); len(mine) > 0 {
 			untaken = slices.DeleteFunc(untaken, func(s *share) bool { return slices.Contains(mine, s) })
-			w.running.Go(func() { w.gather(ctx, mine, spread-elapsed) })
+			until := time.Now().Add(spread - elapsed)
+			gathering <- func() { w.gather(ctx, mine, time.Until(until)) }
 		}
 		if !node.Sleep(ctx, turns.step()) {
 			return
@@ -170,7 +174,7 @@ func (w *epochWork) post(ctx context.Context) {
 		} else {
 			limit = min(max(limit, 2*len(batch)), ledger.MaxBatch)
 		}
-		crowded := w.heldBytes.Load() > unpostedBytes/4 // Waiting to fill a batch would keep the openers waiting for room.
+		crowded := w.unposted.bytes(w.epoch) > unpostedBytes/4 // Waiting to fill a batch would keep the openers waiting for room.
 		for _, p := range batch {
 			if !slices.ContainsFunc(p.tasks, func(t *task) bool { return again[t] }) {
 				p.release()

@@ -1,0 +1,76 @@
+package vault
+
+import (
+	"context"
+	"sync"
+)
+
+// unpostedBytes is how much of the openings that a vault has read may wait for the ledger before it reads no more.
+const unpostedBytes = 16 << 20
+
+// unposted counts the bytes of openings that have been read and not yet posted. The zero value is ready to use.
+//
+// An epoch waits for its own openings and for those of earlier epochs, but never for later ones. Replicas
+// that are short of space take only the oldest epoch's, so waiting for a later epoch could be waiting for ever.
+type unposted struct {
+	mu      sync.Mutex
+	byEpoch map[uint64]int
+	freed   chan struct{} // closed when some bytes are given back; nil while nobody waits
+}
+
+// through returns the bytes held for an epoch and those before it. The caller holds u.mu.
+func (u *unposted) through(epoch uint64) (bytes int) {
+	for e, held := range u.byEpoch {
+		if e <= epoch {
+			bytes += held
+		}
+	}
+	return bytes
+}
+
+// bytes returns how much is held for an epoch and those before it.
+func (u *unposted) bytes(epoch uint64) int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.through(epoch)
+}
+
+// full returns nil if more of an epoch may be read, or else what to wait on before asking again.
+func (u *unposted) full(epoch uint64) <-chan struct{} {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.through(epoch) < unpostedBytes {
+		return nil
+	}
+	if u.freed == nil {
+		u.freed = make(chan struct{})
+	}
+	return u.freed
+}
+
+// hold counts some bytes until release is called or ctx ends.
+func (u *unposted) hold(ctx context.Context, epoch uint64, bytes int) (release func()) {
+	u.add(epoch, bytes)
+	stop := context.AfterFunc(ctx, func() { u.add(epoch, -bytes) })
+	return func() {
+		if stop() {
+			u.add(epoch, -bytes)
+		}
+	}
+}
+
+func (u *unposted) add(epoch uint64, bytes int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.byEpoch == nil {
+		u.byEpoch = map[uint64]int{}
+	}
+	u.byEpoch[epoch] += bytes
+	if u.byEpoch[epoch] == 0 {
+		delete(u.byEpoch, epoch)
+	}
+	if bytes < 0 && u.freed != nil {
+		close(u.freed)
+		u.freed = nil
+	}
+}
