@@ -155,5 +155,5 @@ func (c *trial) acceptLoss(lost clustertest.Answer) {
 	c.Down()
 	wantRefused("good for one accord, once", "loss", "resume", file)
 	c.must(accord.Update(cluster.Dir(c.Dir).Accord(), c.accord))
-	wantRefused("", "loss", "resume", file)
+	wantRefused("has already left that accord", "loss", "resume", file)
 }
