@@ -192,7 +192,7 @@ func (b *boot) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit
 }
 
 func (b *boot) lacking(epoch uint64, hashes []audit.Hash) []audit.Hash {
-	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return b.blobs.Has(epoch, hash) })
+	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !b.blobs.Lacks(epoch, hash) })
 }
 
 func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {

@@ -1,6 +1,10 @@
 package lane
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/tapseal/tapseal/audit"
+)
 
 // Freeing space takes writes. An epoch's openings are deleted when it is archived, and its records a
 // receipt window later. To get there it needs a seal, a draw with its proofs, openings, votes, a
@@ -72,4 +76,21 @@ func (b *boot) copyPriority() priority {
 		return newWork
 	}
 	return catchingUp
+}
+
+// ListBlobs returns the hashes of the blobs that this replica holds of an epoch, even while it is catching up.
+func (s *Store) ListBlobs(epoch uint64) []audit.Hash {
+	if b := s.boot.Load(); b != nil {
+		return b.blobs.List(epoch)
+	}
+	return nil
+}
+
+// FreeBlobs deletes some of an epoch's blobs from this replica alone, even while it is catching up.
+// The caller must know that nobody will ever need them. They are not copied again until the next boot.
+func (s *Store) FreeBlobs(epoch uint64, hashes []audit.Hash) error {
+	if b := s.boot.Load(); b != nil {
+		return b.blobs.Free(epoch, hashes)
+	}
+	return ErrCatchingUp
 }

@@ -28,6 +28,7 @@ import (
 //	sealed/EPOCH      the ledger time of a seal, for as long as the seal is kept
 //	epoch/EPOCH/samples  what was drawn, and the blobs that prove it
 //	epoch/EPOCH/pace  when openings last came; overwritten
+//	epoch/EPOCH/salt, epoch/EPOCH/salted/INDEX  only if openings were deleted early: see sweep.go
 //	full/EPOCH        when the replicas last had no room for its blobs, if ever; overwritten
 //	frozen/EPOCH      from the freeze until archive/EPOCH takes over as the marker
 //	bundle/EPOCH      the blobs of an archived epoch's bundle

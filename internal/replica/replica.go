@@ -145,6 +145,7 @@ func (r *replica) work(ctx context.Context) error {
 	repeat("reporting forks", tickEvery, r.reportForks)
 	repeat("reporting the predecessor", tickEvery, r.reportPredecessor)
 	repeat("tidying", tickEvery, r.tidy())
+	repeat("sweeping", sweepEvery, r.sweep)
 	repeat("judging", tickEvery, r.asSteward(r.judge()))
 	repeat("archiving", tickEvery, r.asSteward(r.archive))
 	repeat("pursuing complaints", tickEvery, r.asSteward(r.pursue))

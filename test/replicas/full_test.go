@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -81,6 +82,35 @@ func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
 			c.wantNoGap()
 			c.wantNoBlameForAFullDisk()
 		})
+	}
+}
+
+// The openings of one epoch are more than the disks can hold at once.
+func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
+	clustertest.NeedIsolation(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--epoch=10s", "--samples=200")
+	c.Stop("office-0")
+	c.waitEpochs(1)
+	answers := make([]clustertest.Answer, 32)
+	var clients sync.WaitGroup
+	for client := range 4 {
+		clients.Go(func() {
+			for i := client; i < len(answers); i += 4 {
+				answers[i] = clustertest.Post(c.Links[0], clustertest.Request(fmt.Sprint(i, strings.Repeat("a", 2<<20)), 20, false))
+			}
+		})
+	}
+	clients.Wait()
+	c.leaveFree(reserve + 1<<20) // which leaves 21 MiB for the oldest epoch
+	c.Restart("office-0")
+
+	c.WantClean()
+	c.WantSealed(answers...)
+	c.wantServing()
+	c.wantNoBlameForAFullDisk()
+	if log, _ := os.ReadFile(c.Node("replica-0").Log); !strings.Contains(string(log), "deleting openings that are no longer needed") {
+		t.Error("the openings fitted, so this showed nothing")
 	}
 }
 

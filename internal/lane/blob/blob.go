@@ -41,7 +41,8 @@ type epochBlobs struct {
 	packs  map[string][]item
 	unread map[string]bool // the packs that gave an I/O error
 	byHash map[audit.Hash]item
-	sum    audit.Hash // of the names in order, or zero if they have changed since
+	freed  map[audit.Hash]bool // see Free
+	sum    audit.Hash          // of the names in order, or zero if they have changed since
 }
 
 // A Summary tells cheaply whether two replicas hold the same blobs of an epoch.
@@ -88,7 +89,7 @@ func (s *Store) index(epoch uint64, pack string, items []item) {
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]
 	if e == nil {
-		e = &epochBlobs{packs: map[string][]item{}, unread: map[string]bool{}, byHash: map[audit.Hash]item{}}
+		e = &epochBlobs{packs: map[string][]item{}, unread: map[string]bool{}, byHash: map[audit.Hash]item{}, freed: map[audit.Hash]bool{}}
 		s.epochs[epoch] = e
 	}
 	if e.packs[pack] = items; items == nil {
