@@ -44,6 +44,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses records for lack of space"
           runbook: docs/runbook.md#a-replicas-disk-is-full
+      - alert: TapsealReplicaWriteFailed
+        expr: increase(tapseal_lanes_rewrites_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} recovered from a failed write"
+          runbook: docs/runbook.md#a-replicas-write-failed
       - alert: TapsealDiskDamaged
         expr: >-
           increase(tapseal_lanes_repairs_total[1h]) > 0

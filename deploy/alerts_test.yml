@@ -41,6 +41,16 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{alertname="TapsealProbesFailing",instance="blind"}', value: 1}]
 
+  - name: a failed write is raised for an hour after the replica has recovered
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_lanes_rewrites_total{instance="r"}', values: 0x5 1x90}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="TapsealReplicaWriteFailed"}', value: 1}]
+      - {expr: "ALERTS{alertstate='firing'}", eval_time: 80m, exp_samples: []}
+
   - name: a node that missed an amendment is named
     interval: 1m
     input_series:

@@ -17,8 +17,8 @@ Each row but the last is one line changed in today's code, and the random simula
 | Copy records but not fences | A closed lane's tap can reach a majority again | 178 |
 | **Register a boot id, then copy; void acks from boots that are over** | Nothing, in 4,000 schedules | |
 
-The rule is in `internal/lane/join.go`. It runs at every start, and also inside a running process after any failed write, so it is
-never cold, and a disk error needs no supervisor.
+The rule is in `internal/lane/join.go`. It runs at every start, and also inside a running process after a failed write that it cannot
+[repair from memory](full-replicas.md), so it is never cold, and a disk error needs no supervisor.
 
 On paper it had two steps: register, then copy. It needs three questions, all answered by the same life of each source: which ids
 do you know, register this one, what do you hold. Otherwise, of five replicas, X can answer while empty and catch up, and then Y,
