@@ -81,7 +81,10 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *member.Txn, error) {
 
 // collision says what it means that a fact's transaction failed on the given entry.
 func collision(f audit.Fact, held member.Entry) error {
+	reveal, isReveal := f.(*audit.Reveal)
 	switch {
+	case isReveal && held.Key == saltKey(reveal.Epoch):
+		return errSwept
 	case held.Key != f.Key():
 		if _, ok := f.(*audit.Amendment); ok {
 			return errors.New("it is too late for the amendment's first epoch")

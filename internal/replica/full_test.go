@@ -66,8 +66,8 @@ func TestASweepDeletesNothingThatARevealCanStillNeed(t *testing.T) {
 	admit := func(index uint32, opening string) (member.Txn, audit.Hash) {
 		b, r := w.book(), &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(opening))}
 		w.sign(r, "vault-0")
-		_, stored := b.toStore(r, []byte(opening))
-		return b.storedAs(create(factEntry(r)), r, stored), stored
+		_, stored := b.salt(epoch, newBlobSet([]byte(opening)))
+		return b.storedAs(create(factEntry(r)), r, stored[r.Blob]), stored[r.Blob]
 	}
 	sweep := func(salt string, held ...audit.Hash) []audit.Hash {
 		w.commit(member.Txn{Put: []member.Entry{{Key: saltKey(epoch), Value: []byte(salt)}}})
@@ -92,9 +92,11 @@ func TestASweepDeletesNothingThatARevealCanStillNeed(t *testing.T) {
 	if got := sweep("two", shared); len(got) != 1 {
 		t.Fatal("an opening with every vote is kept")
 	}
-	if w.commit(late)[0].OK {
+	result := w.commit(late)[0]
+	if result.OK {
 		t.Fatal("a reveal names a blob that was deleted while it was on its way")
 	}
+	want(t, collision(&audit.Reveal{Epoch: epoch, Index: 2}, result.Conflict), errSwept)
 	again, salted := admit(2, "shared")
 	if !w.commit(again)[0].OK || salted == shared {
 		t.Fatal("the same opening should be taken again, as another blob")

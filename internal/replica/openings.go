@@ -52,13 +52,16 @@ func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.Openi
 		if err := b.underReview(req.Epoch); err != nil {
 			return nil, err
 		}
-		if r := b.reveal(req.Epoch, req.Index); r == nil || r.Blob != hash {
+		r := b.reveal(req.Epoch, req.Index)
+		if r == nil || r.Blob != hash {
 			return nil, rejected(errors.New("that is not the blob of the challenge's reveal"))
 		}
-		if size := s.lanes.BlobSize(req.Epoch, hash); overLimit(size) {
+		stored, salt := b.stored(r)
+		if size := s.lanes.BlobSize(req.Epoch, stored) - salt; overLimit(size) {
 			return &pb.OpeningReply{Size: uint32(size)}, nil
 		}
-		blob, err := s.lanes.Blob(ctx, req.Epoch, hash)
+		blob, err := s.lanes.Blob(ctx, req.Epoch, stored)
+		blob = blob[:max(0, len(blob)-salt)]
 		reply := &pb.OpeningReply{Size: uint32(len(blob))}
 		if !overLimit(len(blob)) { // It can be, if it came from another replica.
 			reply.Blob = blob

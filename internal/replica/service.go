@@ -203,9 +203,17 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 		admitted, txns = append(admitted, i), append(txns, *t)
 	}
 	r.uploads.claiming.Unlock()
+	stored := map[uint64]map[audit.Hash]audit.Hash{} // by epoch, and then by the opening's own hash
 	for epoch, set := range blobs {
-		if err := r.storeOpenings(ctx, epoch, set); err != nil {
+		var salted blobSet
+		salted, stored[epoch] = b.salt(epoch, set)
+		if err := r.storeOpenings(ctx, epoch, salted); err != nil {
 			return nil, err
+		}
+	}
+	for j, i := range admitted {
+		if reveal, ok := facts[i].(*audit.Reveal); ok {
+			txns[j] = b.storedAs(txns[j], reveal, stored[reveal.Epoch][reveal.Blob])
 		}
 	}
 	moment.At("admit")

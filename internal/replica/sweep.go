@@ -37,14 +37,19 @@ func saltedKey(r *audit.Reveal) string {
 	return fmt.Sprintf("%ssalted/%06d", audit.EpochPrefix(r.Epoch), r.Index)
 }
 
-// toStore returns the blob to store for an opening that is admitted under this book, with its hash.
-func (b book) toStore(r *audit.Reveal, opening []byte) ([]byte, audit.Hash) {
-	salt, swept := b.Get(saltKey(r.Epoch))
-	if !swept {
-		return opening, r.Blob
+// salt returns the blobs to store for openings that are admitted under this book, and for each opening's hash, its blob's.
+func (b book) salt(epoch uint64, openings blobSet) (blobSet, map[audit.Hash]audit.Hash) {
+	salt, swept := b.Get(saltKey(epoch))
+	blobs, stored := blobSet{}, map[audit.Hash]audit.Hash{}
+	for opening, blob := range openings {
+		hash := opening
+		if swept {
+			blob = slices.Concat(blob, salt.Value)
+			hash = sha256.Sum256(blob)
+		}
+		blobs[hash], stored[opening] = blob, hash
 	}
-	blob := slices.Concat(opening, salt.Value)
-	return blob, sha256.Sum256(blob)
+	return blobs, stored
 }
 
 // storedAs adds to a reveal's transaction where its opening is stored, and makes it fail after another sweep.

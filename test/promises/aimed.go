@@ -44,8 +44,12 @@ func (f *fault) longAbsence() {
 	}
 }
 
-// nearlyFull is free space in which a replica keeps the ledger going, but takes no records.
-const nearlyFull = 100 << 20
+const (
+	// nearlyFull is free space in which a replica takes no new records, but goes on with the audit of older ones.
+	nearlyFull = 100 << 20
+	// ledgerOnly is free space in which a replica keeps the ledger going, but takes no records at all, even for a cut.
+	ledgerOnly = 12 << 20
+)
 
 // lastCopy leaves a dead tap's last records on one slow replica. A minority never had room for them,
 // and the rest lose their disks and come back out of its reach. Together those are a majority.
@@ -65,7 +69,7 @@ func (f *fault) lastCopy() {
 	f.hold = silence + 6*time.Second
 	defer f.strike(fmt.Sprint("on ", last, ", with ", full, " full and ", wiped, " wiped"), append(tap, replicas...)...)()
 	for _, n := range full {
-		defer n.Fill(nearlyFull)()
+		defer n.Fill(ledgerOnly)()
 	}
 	sleep(f.ctx, 2*time.Second)
 	each(append(tap, wiped...), func(n *rig.Node) { n.End(syscall.SIGKILL) })

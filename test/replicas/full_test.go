@@ -102,7 +102,7 @@ func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
 		})
 	}
 	clients.Wait()
-	c.leaveFree(reserve + 1<<20) // which leaves 21 MiB for the oldest epoch
+	c.leaveFree(reserve + 6<<20) // 26 MiB for the oldest epoch, and afterwards room for the bundles, which stay
 	c.Restart("office-0")
 
 	c.WantClean()
