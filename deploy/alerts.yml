@@ -105,6 +105,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} still lacks shards"
           runbook: docs/runbook.md#a-vault-or-a-gateway-is-down
+      - alert: TapsealDataLost
+        expr: tapseal_vault_lost_blocks > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot rebuild {{ $value }} confirmed blocks; samples that fall in them will be missed"
+          runbook: docs/runbook.md#stored-data-is-lost
+      - alert: TapsealDataAtRisk
+        expr: min(tapseal_vault_loss_margin) < 2 # of 3, with four vaults or more; -1 means that some data may be unreadable
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The stored data can bear the loss of only {{ $value }} more of the vaults; stop none"
+          runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
+      - alert: TapsealDataDegraded
+        expr: min(tapseal_vault_loss_margin) == 2
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A vault has been down or behind for 30 minutes; the stored data can bear the loss of 2 more"
+          runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealOpeningsFailing
         expr: delta(tapseal_vault_openings_failed[5m]) > 0 and tapseal_vault_openings_pending > 0
         for: 1m

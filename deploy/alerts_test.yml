@@ -75,3 +75,23 @@ tests:
           - {labels: '{alertname="TapsealChallengeFailed",instance="up"}', value: 1}
           - {labels: '{alertname="TapsealChallengeFailed",instance="down"}', value: 1}
       - {expr: "ALERTS{alertstate='firing'}", eval_time: 28h, exp_samples: []}
+
+  - name: the worst vault's margin decides, a restart raises nothing, and lost data pages at once
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_vault_loss_margin{instance="a"}', values: 3x4 2 3x4 2x39 1x9 -1x9}
+      - {series: 'tapseal_vault_loss_margin{instance="b"}', values: 3x4 -1 3x63}
+      - {series: 'tapseal_vault_lost_blocks{instance="a"}', values: 0x64 12x4}
+    promql_expr_test:
+      - {expr: "count_over_time(ALERTS{alertstate='firing'}[35m])", eval_time: 35m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 45m
+        exp_samples: [{labels: '{alertname="TapsealDataDegraded"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 55m
+        exp_samples: [{labels: '{alertname="TapsealDataAtRisk"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate='firing'})
+        eval_time: 65m
+        exp_samples:
+          - {labels: '{alertname="TapsealDataAtRisk"}', value: 1}
+          - {labels: '{alertname="TapsealDataLost"}', value: 1}

@@ -116,7 +116,7 @@ What would use it up is a shorter wait for thin frames, or weaker compression.
 A record names a connection and a frame, and frames are stored under their numbers. An exchange's first piece in each segment says where its
 previous piece is, or its request; if there was a previous piece, it also carries the running hashes, so that a frame's leaves need no earlier
 segment of frames. Requests lie in a track of their own, or following one long stream would read everybody's prompts. A reader asks every vault
-and uses the first that suffice, so nobody records where a segment went.
+and uses the first that suffice, so it need not know where a segment went.
 
 `TAPSEAL_LONG=1 go test -run RevealCost ./internal/operator/vault`, with small exchanges so that they fit the disk:
 
@@ -158,7 +158,9 @@ time to reveal, and the segments and files that straddle the cut. One long strea
 
 ## Repair
 
-A vault finds its place in a stripe from its neighbours' places on the ring. Adding a tenth vault by amendment shifts that ring under the older
+This was the first design, and it lost data. [repair.md](repair.md) has the one that replaced it.
+
+A vault found its place in a stripe from its neighbours' places on the ring. Adding a tenth vault by amendment shifts that ring under the older
 stripes, and a wiped vault could then rebuild its neighbour's shard in place of its own. Every reveal still succeeded, so the first test passed; counting
 each stripe's different shards showed that in two runs of three they fell to seven of nine, and stayed there. Where the ring has changed, repair now looks at which
 shard is missing, and all nine remained in three runs of three. A vault that is alone on its side of the new one may still skip an old stripe, which leaves eight.

@@ -31,7 +31,7 @@ func (c statusCmd) Run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(unwell) > 0:
-		return verificationError{fmt.Errorf("down, not ready or behind: %d; see docs/runbook.md", len(unwell))}
+		return verificationError{fmt.Errorf("down, not ready, behind, degraded or lost: %d; see docs/runbook.md", len(unwell))}
 	case !c.JSON:
 		fmt.Printf("All %d nodes are well.\n", len(self.Accord().Nodes))
 	}

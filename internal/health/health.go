@@ -1,7 +1,7 @@
 // Package health says what in a cluster is down or behind, and what to do.
 //
 // It needs only the accord and any one node's key. From other nodes it takes
-// one bit, ready or not, so no party's text reaches another this way.
+// only answers of yes or no, so no party's text reaches another this way.
 package health
 
 import (
@@ -25,7 +25,7 @@ import (
 // patience is how long a node has to answer before it counts as down.
 const patience = 3 * time.Second
 
-// A State is how a node, or the ledger, is doing.
+// A State is how a node, the ledger or the stored data is doing.
 type State string
 
 const (
@@ -34,9 +34,11 @@ const (
 	NotReady State = "not-ready"      // it answers that it cannot do its work
 	Behind   State = "behind"         // it works, but its stage of the audit lags
 	Failing  State = "failing-probes" // a checker's probes get no receipts from a link whose tap is running
+	Degraded State = "degraded"       // the stored data can bear fewer losses than its code allows
+	Lost     State = "lost"           // some confirmed data is gone
 )
 
-// A Line is the health of one node, or of the ledger.
+// A Line is the health of one node, of the ledger, or of the stored data.
 type Line struct {
 	Name   string `json:"name"`
 	State  State  `json:"state"`
@@ -52,8 +54,8 @@ var advice = map[audit.Role]map[State]string{
 		NotReady: "its /readyz says why: it may need the other replicas to run, or room on its disk; never run genesis again",
 	},
 	audit.Vault: {
-		Down:     "start it, with an empty data folder if its disk is lost, and let repair finish before another stops",
-		NotReady: "check that its disk is writable and not full",
+		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",
+		NotReady: "its /readyz says why: it may be catching up, waiting for other vaults, or short of space; stop no other vault meanwhile",
 		Behind:   "check that the vaults reach each other and the replicas, or reveals will be missed",
 	},
 	audit.Gateway: {
@@ -78,12 +80,14 @@ var advice = map[audit.Role]map[State]string{
 
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
-// Survey returns a line for the ledger, and then one for each node of the accord.
+// Survey returns a line for the ledger, one for each node of the accord, and one for the data that the vaults store.
 func Survey(ctx context.Context, self *node.Self) []Line {
 	progress, err := readProgress(ctx, ledger.New(self)) // first, since it brings in amendments
 	nodes := self.Accord().Nodes
 	lines := make([]Line, len(nodes))
 	var wg sync.WaitGroup
+	var data Line
+	wg.Go(func() { data = surveyData(ctx, self) })
 	for i, n := range nodes {
 		wg.Go(func() {
 			line := Line{Name: n.Name, State: reach(ctx, self, n)}
@@ -108,7 +112,7 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 	if errors.Is(err, ledger.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
-	return slices.Insert(lines, 0, first)
+	return slices.Concat([]Line{first}, lines, []Line{data})
 }
 
 // reach asks a node whether it is ready. Of a tap or the office, which serve no

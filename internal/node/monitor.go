@@ -7,7 +7,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -42,12 +44,15 @@ func (s *Self) Monitor() http.Handler {
 			return
 		}
 		fmt.Fprintln(w, "ready")
+		if details := s.details.Load(); details != nil {
+			fmt.Fprintln(w, details.Note())
+		}
 	})
 	return mux
 }
 
-// readiness tells any node of the accord whether this one is ready. It does not
-// say why not: the reason is text, and belongs to the party that runs the node.
+// readiness tells any node of the accord whether this one is ready, or answers one of its role's
+// yes or no questions. It does not say why not: the reason is text, and belongs to the party that runs the node.
 type readiness struct {
 	grpc_health_v1.UnimplementedHealthServer
 	self *Self
@@ -55,8 +60,16 @@ type readiness struct {
 
 var readinessAccess = Access{grpc_health_v1.Health_Check_FullMethodName: audit.Roles}
 
-func (r readiness) Check(context.Context, *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	if r.self.Ready() != nil {
+func (r readiness) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	yes := r.self.Ready() == nil
+	if request.Service != "" {
+		details := r.self.details.Load()
+		if details == nil {
+			return nil, status.Error(codes.NotFound, "the node answers no such question")
+		}
+		yes = details.Answer(request.Service)
+	}
+	if !yes {
 		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
 	}
 	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil

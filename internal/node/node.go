@@ -34,10 +34,11 @@ type Self struct {
 	Bind    string        // where Serve listens, if not at the node's address in the accord
 	Drain   time.Duration // how long exchanges under way may run on, once the node is asked to stop
 
-	accord atomic.Pointer[audit.Accord]
-	sealed atomic.Uint64
-	ready  atomic.Pointer[func() error]
-	cert   tls.Certificate
+	accord  atomic.Pointer[audit.Accord]
+	sealed  atomic.Uint64
+	ready   atomic.Pointer[func() error]
+	details atomic.Pointer[Details]
+	cert    tls.Certificate
 
 	adopting sync.Mutex // keeps a slow reader from replacing the accord with an older one
 	standing context.Context
@@ -88,6 +89,17 @@ func (s *Self) Sign(st audit.Statement) { audit.Sign(s.Accord(), st, s.Name, s.K
 
 // SetReady tells the node how to find out whether its role is being served, and if not, why.
 func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
+
+// Details is what a role says about its health, beyond whether it is ready.
+type Details struct {
+	// Note returns a line for /readyz to print while the node is ready.
+	Note func() string
+	// Answer answers a yes or no question from any node of the accord, which names it as the service of a gRPC health check.
+	Answer func(question string) bool
+}
+
+// SetDetails tells the node how to find its role's details.
+func (s *Self) SetDetails(d Details) { s.details.Store(&d) }
 
 // Ready returns nil if the node is serving its role.
 func (s *Self) Ready() error {

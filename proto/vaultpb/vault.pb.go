@@ -242,8 +242,10 @@ func (x *Cursor) GetOffset() uint32 {
 }
 
 type InventoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          *Cursor                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  *Cursor                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	// The lanes whose horizons the caller wants, without their oldest.
+	Lanes         []*Horizon `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -285,20 +287,98 @@ func (x *InventoryRequest) GetFrom() *Cursor {
 	return nil
 }
 
+func (x *InventoryRequest) GetLanes() []*Horizon {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+// Horizon is the lowest exchange number of a lane that a draw may still need, as far as a vault knows.
+type Horizon struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tap           string                 `protobuf:"bytes,1,opt,name=tap,proto3" json:"tap,omitempty"`
+	Lane          uint64                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
+	Oldest        uint64                 `protobuf:"varint,3,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Horizon) Reset() {
+	*x = Horizon{}
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Horizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Horizon) ProtoMessage() {}
+
+func (x *Horizon) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
+func (*Horizon) Descriptor() ([]byte, []int) {
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Horizon) GetTap() string {
+	if x != nil {
+		return x.Tap
+	}
+	return ""
+}
+
+func (x *Horizon) GetLane() uint64 {
+	if x != nil {
+		return x.Lane
+	}
+	return 0
+}
+
+func (x *Horizon) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 type InventoryPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What one file holds from the cursor on, without offsets and sizes.
 	Holdings []*Holding `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
 	// Where to go on: at once if there is more, or else later.
-	Next          *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
-	More          bool    `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	More bool    `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The number of the latest ring that the vault knows.
+	Ring uint32 `protobuf:"varint,4,opt,name=ring,proto3" json:"ring,omitempty"`
+	// The vault holds every shard that it should, by that ring.
+	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// One for each lane of the request.
+	Horizons []*Horizon `protobuf:"bytes,6,rep,name=horizons,proto3" json:"horizons,omitempty"`
+	// The vault has read the settled seals since its start, so its horizons account for all that it has pruned.
+	Informed bool `protobuf:"varint,7,opt,name=informed,proto3" json:"informed,omitempty"`
+	// The vault began with an empty disk or has lost shards, and has not caught up since.
+	Refilling     bool `protobuf:"varint,8,opt,name=refilling,proto3" json:"refilling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InventoryPage) Reset() {
 	*x = InventoryPage{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +390,7 @@ func (x *InventoryPage) String() string {
 func (*InventoryPage) ProtoMessage() {}
 
 func (x *InventoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +403,7 @@ func (x *InventoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryPage.ProtoReflect.Descriptor instead.
 func (*InventoryPage) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InventoryPage) GetHoldings() []*Holding {
@@ -347,6 +427,41 @@ func (x *InventoryPage) GetMore() bool {
 	return false
 }
 
+func (x *InventoryPage) GetRing() uint32 {
+	if x != nil {
+		return x.Ring
+	}
+	return 0
+}
+
+func (x *InventoryPage) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
+}
+
+func (x *InventoryPage) GetHorizons() []*Horizon {
+	if x != nil {
+		return x.Horizons
+	}
+	return nil
+}
+
+func (x *InventoryPage) GetInformed() bool {
+	if x != nil {
+		return x.Informed
+	}
+	return false
+}
+
+func (x *InventoryPage) GetRefilling() bool {
+	if x != nil {
+		return x.Refilling
+	}
+	return false
+}
+
 // IndexHead begins the index that is stored beside each finished file.
 type IndexHead struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -360,7 +475,7 @@ type IndexHead struct {
 
 func (x *IndexHead) Reset() {
 	*x = IndexHead{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +487,7 @@ func (x *IndexHead) String() string {
 func (*IndexHead) ProtoMessage() {}
 
 func (x *IndexHead) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[6]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +500,7 @@ func (x *IndexHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHead.ProtoReflect.Descriptor instead.
 func (*IndexHead) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexHead) GetSize() int64 {
@@ -421,7 +536,7 @@ type Section struct {
 
 func (x *Section) Reset() {
 	*x = Section{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +548,7 @@ func (x *Section) String() string {
 func (*Section) ProtoMessage() {}
 
 func (x *Section) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[7]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +561,7 @@ func (x *Section) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Section.ProtoReflect.Descriptor instead.
 func (*Section) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{7}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Section) GetTrack() []byte {
@@ -481,14 +596,17 @@ type Holding struct {
 	// The limit that its shards carry, which an end mark does not lower.
 	Promised uint64 `protobuf:"varint,11,opt,name=promised,proto3" json:"promised,omitempty"`
 	// Where its last shard or end mark lies in the file.
-	Newest        uint32 `protobuf:"varint,12,opt,name=newest,proto3" json:"newest,omitempty"`
+	Newest uint32 `protobuf:"varint,12,opt,name=newest,proto3" json:"newest,omitempty"`
+	// The placement that its shards carry.
+	Ring          uint32 `protobuf:"varint,13,opt,name=ring,proto3" json:"ring,omitempty"`
+	First         uint32 `protobuf:"varint,14,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +618,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_vaultpb_vault_proto_msgTypes[8]
+	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +631,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
+	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Holding) GetTrack() []byte {
@@ -600,6 +718,20 @@ func (x *Holding) GetNewest() uint32 {
 	return 0
 }
 
+func (x *Holding) GetRing() uint32 {
+	if x != nil {
+		return x.Ring
+	}
+	return 0
+}
+
+func (x *Holding) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 var File_proto_vaultpb_vault_proto protoreflect.FileDescriptor
 
 const file_proto_vaultpb_vault_proto_rawDesc = "" +
@@ -618,20 +750,30 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offset\"5\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\"[\n" +
 	"\x10InventoryRequest\x12!\n" +
-	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\"r\n" +
+	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\x12$\n" +
+	"\x05lanes\x18\x02 \x03(\v2\x0e.vault.HorizonR\x05lanes\"G\n" +
+	"\aHorizon\x12\x10\n" +
+	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
+	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x16\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x89\x02\n" +
 	"\rInventoryPage\x12*\n" +
 	"\bholdings\x18\x01 \x03(\v2\x0e.vault.HoldingR\bholdings\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"S\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
+	"\x04ring\x18\x04 \x01(\rR\x04ring\x12\x1b\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12*\n" +
+	"\bhorizons\x18\x06 \x03(\v2\x0e.vault.HorizonR\bhorizons\x12\x1a\n" +
+	"\binformed\x18\a \x01(\bR\binformed\x12\x1c\n" +
+	"\trefilling\x18\b \x01(\bR\trefilling\"S\n" +
 	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
 	"\bsections\x18\x03 \x01(\rR\bsections\"K\n" +
 	"\aSection\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\fR\x05track\x12*\n" +
-	"\bholdings\x18\x02 \x03(\v2\x0e.vault.HoldingR\bholdings\"\x9b\x02\n" +
+	"\bholdings\x18\x02 \x03(\v2\x0e.vault.HoldingR\bholdings\"\xc5\x02\n" +
 	"\aHolding\x12\x14\n" +
 	"\x05track\x18\x01 \x01(\fR\x05track\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
@@ -645,7 +787,9 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x05sizes\x18\n" +
 	" \x03(\rR\x05sizes\x12\x1a\n" +
 	"\bpromised\x18\v \x01(\x04R\bpromised\x12\x16\n" +
-	"\x06newest\x18\f \x01(\rR\x06newest2\x98\x01\n" +
+	"\x06newest\x18\f \x01(\rR\x06newest\x12\x12\n" +
+	"\x04ring\x18\r \x01(\rR\x04ring\x12\x14\n" +
+	"\x05first\x18\x0e \x01(\rR\x05first2\x98\x01\n" +
 	"\x05Vault\x12&\n" +
 	"\x05Write\x12\r.vault.Shards\x1a\n" +
 	".vault.Ack(\x010\x01\x12+\n" +
@@ -664,34 +808,37 @@ func file_proto_vaultpb_vault_proto_rawDescGZIP() []byte {
 	return file_proto_vaultpb_vault_proto_rawDescData
 }
 
-var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_proto_vaultpb_vault_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*Shards)(nil),           // 0: vault.Shards
 	(*Ack)(nil),              // 1: vault.Ack
 	(*ReadRequest)(nil),      // 2: vault.ReadRequest
 	(*Cursor)(nil),           // 3: vault.Cursor
 	(*InventoryRequest)(nil), // 4: vault.InventoryRequest
-	(*InventoryPage)(nil),    // 5: vault.InventoryPage
-	(*IndexHead)(nil),        // 6: vault.IndexHead
-	(*Section)(nil),          // 7: vault.Section
-	(*Holding)(nil),          // 8: vault.Holding
+	(*Horizon)(nil),          // 5: vault.Horizon
+	(*InventoryPage)(nil),    // 6: vault.InventoryPage
+	(*IndexHead)(nil),        // 7: vault.IndexHead
+	(*Section)(nil),          // 8: vault.Section
+	(*Holding)(nil),          // 9: vault.Holding
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	3, // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
-	8, // 1: vault.InventoryPage.holdings:type_name -> vault.Holding
-	3, // 2: vault.InventoryPage.next:type_name -> vault.Cursor
-	8, // 3: vault.Section.holdings:type_name -> vault.Holding
-	0, // 4: vault.Vault.Write:input_type -> vault.Shards
-	2, // 5: vault.Vault.Read:input_type -> vault.ReadRequest
-	4, // 6: vault.Vault.Inventory:input_type -> vault.InventoryRequest
-	1, // 7: vault.Vault.Write:output_type -> vault.Ack
-	0, // 8: vault.Vault.Read:output_type -> vault.Shards
-	5, // 9: vault.Vault.Inventory:output_type -> vault.InventoryPage
-	7, // [7:10] is the sub-list for method output_type
-	4, // [4:7] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 1: vault.InventoryRequest.lanes:type_name -> vault.Horizon
+	9, // 2: vault.InventoryPage.holdings:type_name -> vault.Holding
+	3, // 3: vault.InventoryPage.next:type_name -> vault.Cursor
+	5, // 4: vault.InventoryPage.horizons:type_name -> vault.Horizon
+	9, // 5: vault.Section.holdings:type_name -> vault.Holding
+	0, // 6: vault.Vault.Write:input_type -> vault.Shards
+	2, // 7: vault.Vault.Read:input_type -> vault.ReadRequest
+	4, // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest
+	1, // 9: vault.Vault.Write:output_type -> vault.Ack
+	0, // 10: vault.Vault.Read:output_type -> vault.Shards
+	6, // 11: vault.Vault.Inventory:output_type -> vault.InventoryPage
+	9, // [9:12] is the sub-list for method output_type
+	6, // [6:9] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_proto_vaultpb_vault_proto_init() }
@@ -705,7 +852,7 @@ func file_proto_vaultpb_vault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_vaultpb_vault_proto_rawDesc), len(file_proto_vaultpb_vault_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,11 +2,10 @@ package deploy
 
 import (
 	"fmt"
-	"maps"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
@@ -14,28 +13,66 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// fewestShards returns how many different shards the poorest stripe has in some vaults' folders.
-func fewestShards(folders []string) int {
-	type stripe struct {
-		track shard.Track
-		block uint64
+// addVault makes a key for a new vault, has edit put its entry into the terms, and starts it. It returns its data folder.
+func (c *amendable) addVault(name string, edit func(*audit.Terms, audit.Node)) string {
+	clustertest.Must(c.t, "keys", "new", "--dir", c.keys(), name)
+	var public accord.Public
+	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(c.keys(), name+".pub"))), &public))
+	c.amend(func(t *audit.Terms) {
+		edit(t, audit.Node{Name: name, Role: audit.Vault, Key: public.Key, Addr: elsewhere(nodeNamed(t, "vault-0").Addr)})
+	})
+	data := c.t.TempDir()
+	c.StartByHand(name, []string{clustertest.Binary(c.t), "node", "--key", c.desk.Key(name), "--data", data, "--accord", c.desk.Accord()})
+	return data
+}
+
+// Replacing a vault shifts the ring under the stripes. A vault that is then wiped while its neighbour
+// is away must rebuild its own shard, and not take the neighbour's for the one that is lost.
+func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t, "--policy=probe=1000h")
+	c.Stop("office-0")
+	var answers []clustertest.Answer
+	for range 3 { // each start of a gateway picks another place on the ring
+		answers = append(answers, c.Chat(10)...)
+		c.Stop("gateway-0", "gateway-1")
+		c.Restart("gateway-0", "gateway-1")
+		clustertest.WaitAnswer(t, c.Links[0], askFor("nano"))
 	}
-	places := map[stripe]uint{}
-	for _, folder := range folders {
-		for _, path := range must(filepath.Glob(filepath.Join(folder, "*", "*.shards"))) {
-			for b, file := must(os.ReadFile(path)), new(shard.Abridger); len(b) > 0; {
-				s, size, err := file.Parse(b)
-				if b = b[max(size, 1):]; err == nil && len(s.Data) > 0 {
-					places[stripe{s.Segment.Track, s.Block}] |= 1 << s.Index
-				}
-			}
-		}
+	folders := []string{c.addVault("vault-9", func(t *audit.Terms, added audit.Node) {
+		t.Nodes = append(slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == "vault-3" }), added)
+	})}
+	c.Wipe("vault-3")
+	for _, n := range c.Nodes("vault") {
+		folders = append(folders, n.Data)
 	}
-	return bits.OnesCount(slices.MinFunc(slices.Collect(maps.Values(places)), func(a, b uint) int { return bits.OnesCount(a) - bits.OnesCount(b) }))
+	clustertest.Eventually(t, "the new vault to hold shards", func() bool {
+		return len(must(filepath.Glob(filepath.Join(folders[0], "*", "*.shards")))) > 0
+	})
+
+	for _, pair := range [][2]string{{"vault-1", "vault-2"}, {"vault-5", "vault-4"}} {
+		wiped, away := pair[0], pair[1]
+		c.Kill(away)
+		c.Wipe(wiped)
+		c.RestartWith(wiped, "--accord", c.desk.Accord())
+		c.WaitRepaired(wiped)
+		c.RestartWith(away, "--accord", c.desk.Accord())
+		c.WaitRepaired(away)
+	}
+	clustertest.Eventually(t, "every vault to be ready", func() bool {
+		return !slices.ContainsFunc(clustertest.Lines[health.Line](t, c.Run("status", "--json").Stdout), func(l health.Line) bool {
+			return strings.HasPrefix(l.Name, "vault-") && l.State != health.OK
+		})
+	})
+	clustertest.WantWholeStripes(t, "after repair", folders...)
+	c.Wipe("vault-0", "vault-7")
+	c.Restart("office-0")
+	c.WantClean()
+	c.WantSealed(answers...)
 }
 
 // A tenth vault shifts the ring under stripes that were laid on nine. The office is away, so those must
@@ -49,14 +86,7 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 	tr := startTraffic(t, c.Links)
 	tr.flow(t)
 
-	clustertest.Must(t, "keys", "new", "--dir", c.keys(), "vault-9")
-	var public accord.Public
-	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(c.keys(), "vault-9.pub"))), &public))
-	c.amend(func(t *audit.Terms) {
-		t.Nodes = append(t.Nodes, audit.Node{Name: "vault-9", Role: audit.Vault, Key: public.Key, Addr: elsewhere(nodeNamed(t, "vault-0").Addr)})
-	})
-	data := t.TempDir()
-	c.StartByHand("vault-9", []string{clustertest.Binary(t), "node", "--key", c.desk.Key("vault-9"), "--data", data, "--accord", c.desk.Accord()})
+	data := c.addVault("vault-9", func(t *audit.Terms, added audit.Node) { t.Nodes = append(t.Nodes, added) })
 	clustertest.Eventually(t, "the gateways to take up the new vault", func() bool {
 		return c.Metric("gateway-0", "retention_vaults_storing") == 10 && c.Metric("gateway-1", "retention_vaults_storing") == 10
 	})
@@ -74,10 +104,7 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 		c.RestartWith(name, "--accord", c.desk.Accord())
 		c.WaitReady(name)
 		c.WaitRepaired(name)
-		fewest := fewestShards(folders)
-		if t.Logf("after %s, each stripe has %d different shards at least", name, fewest); fewest < 8 {
-			t.Error("that is too few to lose two vaults")
-		}
+		clustertest.WantWholeStripes(t, "after the loss of "+name, folders...)
 	}
 	c.Wipe("vault-2", "vault-6")
 	c.Restart("office-0")

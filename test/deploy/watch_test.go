@@ -91,7 +91,7 @@ func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 	await(nil)
 
 	c.Kill("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
-	want := map[string]health.State{"vault-3": "down", "checker-1": "not-ready", "office-0": "down", "tap-0": "down", "replica-2": "down"}
+	want := map[string]health.State{"vault-3": "down", "checker-1": "not-ready", "office-0": "down", "tap-0": "down", "replica-2": "down", "stored-data": "degraded"}
 	await(want)
 	c.Restart("vault-3", "replayer-1", "office-0", "tap-0", "replica-2")
 	await(nil)

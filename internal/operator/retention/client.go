@@ -116,6 +116,7 @@ func (c *Client) run() {
 // ring is the vaults in the accord's order. A segment's shards go to neighbours on it.
 type ring struct {
 	accord *audit.Accord
+	number uint32 // in the accord's history of rings
 	shape  shard.Shape
 	vaults []*vault
 }
@@ -130,7 +131,7 @@ func (c *Client) followAccord() {
 	for _, v := range old.vaults {
 		unlisted[v.name] = v
 	}
-	r := &ring{accord: accord}
+	r := &ring{accord: accord, number: shard.RingsOf(accord).Current()}
 	for _, name := range accord.Names(audit.Vault) {
 		v := unlisted[name]
 		if delete(unlisted, name); v == nil {
@@ -147,8 +148,9 @@ func (c *Client) followAccord() {
 
 // place is where a segment's stripes go: shard i to vaults[i].
 type place struct {
-	shape  shard.Shape
-	vaults []*vault
+	placement shard.Placement // the record of that, which each shard carries
+	shape     shard.Shape
+	vaults    []*vault
 }
 
 func (p place) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
@@ -160,9 +162,10 @@ func (r *ring) choose(first int, least health) (best place, healthy int) {
 	twice := append(r.vaults[:n:n], r.vaults...)
 	healthy = -1
 	for i := 0; i < n && healthy < min(r.shape.Quorum()+1, width); i++ {
-		vaults := twice[(first+i)%n:][:width]
+		start := (first + i) % n
+		vaults := twice[start:][:width]
 		if found := count(vaults, least); found > healthy {
-			best, healthy = place{r.shape, vaults}, found
+			best, healthy = place{shard.Placement{Ring: r.number, First: uint32(start)}, r.shape, vaults}, found
 		}
 	}
 	return best, healthy

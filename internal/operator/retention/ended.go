@@ -18,6 +18,6 @@ func (w *Writer) Ended(e link.Ended) {
 			mark.Index = i % r.shape.Width()
 			marks[i] = mark.Append(nil)
 		}
-		w.client.queue(place{r.shape, r.vaults}, marks, nil)
+		w.client.queue(place{shape: r.shape, vaults: r.vaults}, marks, nil)
 	}
 }

@@ -69,7 +69,8 @@ func (e *extent) full() bool {
 type segment struct {
 	extent
 	client  *Client
-	header  shard.Shard // of the block being filled
+	header  shard.Shard   // of the block being filled
+	last    *Confirmation // of the latest block, which succeeds only if the earlier ones did
 	coder   *shard.Coder
 	encoder *zstd.Encoder
 	pool    *sync.Pool   // of the encoder
@@ -106,7 +107,7 @@ func (c *Client) beginAt(p place, name shard.Segment, limit uint64) *segment {
 		s.pool = fastEncoders
 	}
 	s.encoder = s.pool.Get().(*zstd.Encoder)
-	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.place.shape}
+	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.place.shape, Placement: s.place.placement}
 	s.encoder.Reset(&s.block)
 	return s
 }
@@ -139,6 +140,7 @@ func (s *segment) divide() { _ = s.encoder.Flush() }
 func (s *segment) cut(conf *Confirmation) {
 	s.divide()
 	s.client.queue(s.place, s.coder.Split(s.header, s.block.Bytes()), conf)
+	s.last = conf
 	s.block.Reset()
 	s.header.Block++
 	s.blocks++
@@ -146,10 +148,19 @@ func (s *segment) cut(conf *Confirmation) {
 
 // end follows the last cut. It tells the vaults the segment's exact limit, so
 // that they need not wait for the lane to reach the cautious one that begin promised.
+//
+// The end mark is also the vaults' proof that the segment was confirmed, by which they tell lost data from
+// the torn end of a failed write. So it is sent only after the confirmation. After a failure the gateway
+// drops the connection, and [Writer.Ended] gives the vaults the limit.
 func (s *segment) end(limit uint64) {
 	mark := s.header
 	mark.Block, mark.Limit = mark.Block-1, min(limit, mark.Limit)
-	s.client.queue(s.place, shard.EndMarks(mark), nil)
+	client, place, last := s.client, s.place, s.last
+	go func() {
+		if last.Wait(client.ctx) == nil {
+			client.queue(place, shard.EndMarks(mark), nil)
+		}
+	}()
 	s.release()
 }
 

@@ -157,7 +157,7 @@ func (w *Writer) bulk(x *exchange) *Confirmation {
 	go func() {
 		x.hashes(w.client.self.Accord())
 		s := w.client.begin(name, limit)
-		defer s.release()
+		defer s.end(limit)
 		rest := shard.AppendField(nil, canon.Encode(request.Code))
 		for i, conf := range confs {
 			n := len(rest) / (len(confs) - i)

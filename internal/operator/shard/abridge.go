@@ -51,7 +51,7 @@ func (a *Abridger) Append(b []byte, s *Shard, encoded []byte) []byte {
 	}
 	tag := s.tag()
 	w := &a.whole[tag]
-	if w.Segment != s.Segment || w.Limit != s.Limit || w.Shape != s.Shape || w.Index != s.Index || s.Block-w.Block >= reach {
+	if w.Segment != s.Segment || w.Limit != s.Limit || w.Shape != s.Shape || w.Placement != s.Placement || w.Index != s.Index || s.Block-w.Block >= reach {
 		a.remember(s)
 		return append(b, encoded...)
 	}

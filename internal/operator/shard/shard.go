@@ -7,7 +7,7 @@
 // into a stripe of shards.
 //
 // A shard is immutable, checksummed from the gateway to the reader, and
-// describes itself fully, down to when it may be dropped. Vaults therefore need
+// describes itself fully, down to where it belongs and when it may be dropped. Vaults therefore need
 // no agreement, and any intact shard found anywhere is of use.
 package shard
 
@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"math"
 
 	"github.com/tapseal/tapseal/internal/link"
 )
@@ -50,22 +51,24 @@ func (s Segment) Compare(other Segment) int {
 }
 
 // Shard is one vault's part of one block. With no Data it is an end mark: it
-// says that Block was the segment's last, and gives the exact Limit.
+// says that Block was the segment's last and that all of its blocks were
+// confirmed, and it gives the exact Limit.
 type Shard struct {
 	Segment Segment
 	Block   uint64
 	// Limit is the writer's promise that every exchange in this segment, and in
 	// the track's earlier ones, has a lower number. The lowest Limit seen holds.
-	Limit   uint64
-	Shape   Shape
-	Index   int // place in the stripe
-	Padding int // bytes added to the block to make it divide evenly
-	Data    []byte
+	Limit     uint64
+	Shape     Shape
+	Placement Placement
+	Index     int // place in the stripe
+	Padding   int // bytes added to the block to make it divide evenly
+	Data      []byte
 }
 
 const (
 	// Version is the first byte of every shard.
-	Version = 0xA1
+	Version = 0xA2
 	// MaxSize bounds a shard's encoding.
 	MaxSize = 64 << 20
 	// MaxBlocks bounds the blocks of a segment.
@@ -84,8 +87,8 @@ var ErrDamaged = errors.New("damaged shard")
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Append appends the shard's encoding, in which numbers are varints: Version, a
-// CRC-32C of all that follows it, track, start, block less start, limit, a byte
-// for the shape, a byte for index and padding, and the data after its length.
+// CRC-32C of all that follows it, track, start, block less start, limit, ring and first
+// position, a byte for the shape, a byte for index and padding, and the data after its length.
 func (s *Shard) Append(b []byte) []byte {
 	at := len(b)
 	b = append(b, Version, 0, 0, 0, 0)
@@ -93,6 +96,8 @@ func (s *Shard) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, s.Segment.Start)
 	b = binary.AppendUvarint(b, s.Block-s.Segment.Start)
 	b = binary.AppendUvarint(b, s.Limit)
+	b = binary.AppendUvarint(b, uint64(s.Placement.Ring))
+	b = binary.AppendUvarint(b, uint64(s.Placement.First))
 	b = append(b, byte(s.Shape.Data<<4|s.Shape.Parity), byte(s.Index<<4|s.Padding))
 	b = binary.AppendUvarint(b, uint64(len(s.Data)))
 	b = append(b, s.Data...)
@@ -111,11 +116,13 @@ func Parse(b []byte) (Shard, int, error) {
 	s.Segment = Segment{Track: c.track(), Start: c.Number()}
 	offset := c.Number()
 	s.Block, s.Limit = s.Segment.Start+offset, c.Number()
+	ring, first := c.Number(), c.Number()
+	s.Placement = Placement{Ring: uint32(ring), First: uint32(first)}
 	shape, place := int(c.Byte()), int(c.Byte())
 	s.Shape, s.Index, s.Padding = Shape{Data: shape >> 4, Parity: shape & 15}, place>>4, place&15
 	s.Data = c.Field()
 	size := len(b) - len(c.Rest)
-	if c.Failed || size > MaxSize || offset >= MaxBlocks || !s.Shape.Valid() || s.Index >= s.Shape.Width() || s.Padding >= s.Shape.Data ||
+	if c.Failed || size > MaxSize || max(ring, first) > math.MaxUint32 || offset >= MaxBlocks || !s.Shape.Valid() || s.Index >= s.Shape.Width() || s.Padding >= s.Shape.Data ||
 		binary.BigEndian.Uint32(b[1:]) != crc32.Checksum(b[5:size], castagnoli) {
 		return Shard{}, 0, ErrDamaged
 	}

@@ -92,7 +92,7 @@ func must[T any](v T, err error) T {
 func blockLabel(block uint64) []byte { return binary.BigEndian.AppendUint64(nil, block) }
 
 // Split encrypts a block and returns its stripe, encoded. The shards take their
-// Segment, Block, Limit and Shape from s.
+// Segment, Block, Limit, Shape and Placement from s.
 func (c *Coder) Split(s Shard, block []byte) [][]byte {
 	sealed := len(block) + c.aead.Overhead()
 	each := (sealed + s.Shape.Data - 1) / s.Shape.Data

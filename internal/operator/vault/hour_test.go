@@ -25,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -65,6 +66,7 @@ func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 			s := shard.Shard{
 				Segment: shard.Segment{Track: hourTrack(tap, shard.Kind(kind)), Start: start},
 				Block:   block, Limit: start + blocks, Shape: shard.ShapeFor(hourVaults), Index: index, Data: data,
+				Placement: shard.Placement{First: uint32((hourVaults - index) % hourVaults)},
 			}
 			shards = append(shards, s.Append(nil))
 			if s.Data = nil; block+1 == start+blocks {
@@ -202,7 +204,7 @@ func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 				for block := first + blocks - 1; block < first+turn && hourIndex(tap, first) < shard.Widest; block += blocks {
 					lasts = append(lasts, block)
 				}
-				for batch := range slices.Chunk(lasts, min(batchSegments, 1+batchBlocks/int(blocks))) {
+				for batch := range slices.Chunk(lasts, min(repair.BatchSegments, 1+repair.BatchBlocks/int(blocks))) {
 					if pace.WaitN(ctx, len(batch)*int(blocks)) == nil {
 						all.Go(func() error { read(b, vault, hourTrack(tap, shard.Kind(kind)), batch...); return nil })
 					}

@@ -36,6 +36,7 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	if err != nil {
 		return err
 	}
+	v.uninformed.Store(true)
 	var following sync.WaitGroup
 	defer following.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -54,8 +55,7 @@ func (v *Vault) Settled(seal *audit.Seal) { v.horizon.pass(seal) }
 // Puzzled reports whether the vault holds shards, or lacks some that it cannot rebuild, of a lane
 // that was in no seal that it has been told of. Only such a seal can say that they are not needed.
 func (v *Vault) Puzzled() bool {
-	owed := v.owedLanes.Load()
-	return !v.horizon.knows(v.store.Lanes()) || owed != nil && !v.horizon.knows(*owed)
+	return !v.horizon.knows(v.store.Lanes()) || !v.horizon.knows(v.repaired.Load().OwedLanes)
 }
 
 // followSeals passes every seal from the last settled one on. A closed lane is in
@@ -71,6 +71,9 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 				return
 			}
 		}
+	}
+	if status, ok := await(ctx, client, func(ledger.Status) bool { return true }); ok && status.Settled == 0 {
+		v.uninformed.Store(false) // nothing can have been pruned
 	}
 	var first, last uint64 // the epochs passed
 	for {
@@ -89,6 +92,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			first--
 			pass(first)
 		}
+		v.uninformed.Store(ctx.Err() != nil)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
-	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -106,14 +105,9 @@ func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServ
 }
 
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
-	var from store.Position
-	life := s.life + s.store.Stats().Returns // peers start again when there may be shards behind their cursors
-	if c := request.From; c.GetLife() == life {
-		from = store.Position{File: c.GetFile(), Offset: c.GetOffset()}
-	}
-	holdings, next, more, err := s.store.Inventory(from)
+	page, err := s.inventory(request, s.conditions(), s.report())
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, "the vault cannot read one of its files")
 	}
-	return &vaultpb.InventoryPage{Holdings: holdings, Next: &vaultpb.Cursor{Life: life, File: next.File, Offset: next.Offset}, More: more}, nil
+	return page, nil
 }

@@ -28,7 +28,7 @@ func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
 	served.Go(func() { _ = v.Serve(ctx) })
 
 	one := shard.Shard{Limit: 1, Shape: shard.ShapeFor(1), Data: []byte("data")}
-	file := Folder(self.Dir) + "/000000000000.shards"
+	file := Folder(self.Dir) + "/000000000000.v2.shards"
 	if err := errors.Join(v.store.Put(one.Append(nil)), os.Rename(file, file+".aside")); err != nil {
 		t.Fatal(err)
 	}

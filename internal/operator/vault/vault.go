@@ -10,9 +10,11 @@
 //   - nothing is dropped before every draw that could need it has been settled.
 //     No clock has a say in that.
 //
-// Vaults need no agreement, and no catching up before they serve: one with an
+// A vault stores and gives shards from the moment that it starts: one with an
 // old or empty disk has fewer shards to offer, never wrong ones, and every
-// opening is checked against the tap's record before it is posted.
+// opening is checked against the tap's record before it is posted. But it says
+// that it is ready only once it has caught up, and one more vault can be lost.
+// Only people and their tools wait for that, so it cannot stop the service.
 package vault
 
 import (
@@ -31,6 +33,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -45,16 +49,21 @@ const (
 
 // Vault stores and repairs shards. It knows the audit only through its horizon.
 type Vault struct {
-	self      *node.Self
-	store     *store.Store
-	capacity  int64
-	life      uint64
-	horizon   horizon
-	owedLanes atomic.Pointer[map[audit.LaneID]bool] // of the segments that repair cannot complete
+	holdings
+	self     *node.Self
+	capacity int64
+	rings    atomic.Pointer[accordRings]
+	repaired atomic.Pointer[repair.State] // what repair last found
 
 	pruned  atomic.Uint64
 	room    atomic.Int32
 	refused atomic.Bool // a write has failed since room was last reviewed
+}
+
+// accordRings caches the rings of one version of the accord.
+type accordRings struct {
+	accord *audit.Accord
+	rings  *shard.Rings
 }
 
 // Folder returns where in a node's data folder a vault keeps its shards.
@@ -85,11 +94,12 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if err := claim(self.Dir, self.Accord()); err != nil {
 		return nil, err
 	}
-	s, err := store.Open(Folder(self.Dir))
-	if err != nil {
+	v := &Vault{self: self, capacity: capacity}
+	if err := v.open(Folder(self.Dir), rand.Uint64()); err != nil {
 		return nil, err
 	}
-	v := &Vault{self: self, store: s, capacity: capacity, life: rand.Uint64()}
+	s := v.store
+	v.repaired.Store(new(repair.State))
 	if damaged := s.Stats().Losses; damaged > 0 {
 		self.Log.Warn("files are damaged or unreadable; their shards will be rebuilt", "files", damaged)
 	}
@@ -100,6 +110,10 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	self.Gauge("vault_damaged_files", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
 	self.Gauge("vault_pruned_epoch", "The last epoch whose files were dropped.", func() float64 { return float64(v.pruned.Load()) })
 	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.room.Load()) })
+	self.Gauge("vault_loss_margin", "How many more vaults the worst stripe that this vault shares can lose, or -1 if it may be unreadable.",
+		func() float64 { return float64(v.report().Margin) })
+	self.Gauge("vault_lost_blocks", "Confirmed blocks that should have a shard here, and have too few left to be rebuilt.",
+		func() float64 { return float64(v.report().Lost) })
 	return v, nil
 }
 
@@ -110,8 +124,8 @@ func (v *Vault) Serve(ctx context.Context) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	repair := newRepair(v)
-	background.Go(func() { repair.run(ctx) })
+	repairer := newRepairer(v)
+	background.Go(func() { repairer.run(ctx) })
 	background.Go(func() { v.upkeep(ctx) })
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })
@@ -120,7 +134,13 @@ func (v *Vault) Serve(ctx context.Context) error {
 		if room(v.room.Load()) == full {
 			return errors.New("out of space, or the disk refuses writes")
 		}
-		return nil
+		return v.report().Ready()
+	})
+	v.self.SetDetails(node.Details{
+		Note: func() string {
+			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults", v.report().Margin)
+		},
+		Answer: func(question string) bool { return v.report().Answer(question) },
 	})
 	srv := v.self.Server(access)
 	vaultpb.RegisterVaultServer(srv, server{Vault: v})

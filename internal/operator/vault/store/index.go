@@ -84,6 +84,7 @@ func (in *section) holding(s *shard.Shard) *vaultpb.Holding {
 	h := &vaultpb.Holding{
 		Start: s.Segment.Start, Limit: s.Limit,
 		Data: uint32(s.Shape.Data), Parity: uint32(s.Shape.Parity), Index: uint32(s.Index),
+		Ring: s.Placement.Ring, First: s.Placement.First,
 	}
 	in.holdings = append(in.holdings, h)
 	return h
@@ -117,7 +118,7 @@ func scan(b []byte) *index {
 
 // A saved index is this line and then fields: a vaultpb.IndexHead, and each vaultpb.Section. A field
 // is a length, a message and its CRC-32. Blocks and offsets are written as differences, to be short.
-const indexMagic = "tapseal vault index 3\n"
+const indexMagic = "tapseal vault index 4\n"
 
 var errBadIndex = errors.New("damaged index")
 
@@ -142,7 +143,7 @@ func (x *index) encode() []byte {
 func snapshot(h *vaultpb.Holding) *vaultpb.Holding {
 	return &vaultpb.Holding{
 		Start: h.Start, Data: h.Data, Parity: h.Parity, Index: h.Index, Limit: h.Limit, Promised: h.Promised,
-		End: h.End, Newest: h.Newest, Blocks: h.Blocks, Offsets: h.Offsets, Sizes: h.Sizes,
+		End: h.End, Newest: h.Newest, Blocks: h.Blocks, Offsets: h.Offsets, Sizes: h.Sizes, Ring: h.Ring, First: h.First,
 	}
 }
 

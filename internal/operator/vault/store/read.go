@@ -150,6 +150,7 @@ func (h held) read(file io.ReaderAt, track shard.Track, through uint64, yield fu
 	header := shard.Shard{
 		Segment: shard.Segment{Track: track, Start: h.Start}, Limit: h.Promised,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
+		Placement: shard.Placement{Ring: h.Ring, First: h.First},
 	}
 	var last int64 // where the last wanted shard ends
 	for i, block := range h.Blocks {
@@ -195,12 +196,16 @@ func (h held) runEnd(i int) int64 {
 	return h.end(i)
 }
 
-// Held returns which of a segment's blocks the store has a shard of, less the
-// segment's start and in order, and whether it has the end mark.
-func (s *Store) Held(segment shard.Segment) (blocks []uint32, ended bool) {
+// Held returns which of a segment's blocks the store has the shard with that index of, less
+// the segment's start and in order, and whether it has the end mark.
+func (s *Store) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
 	for _, h := range s.latest(sectionOf(segment), segment.Start) {
-		if h.Start == segment.Start {
-			blocks, ended = append(blocks, h.Blocks...), ended || h.End != 0
+		if h.Start != segment.Start {
+			continue
+		}
+		ended = ended || h.End != 0
+		if int(h.Index) == index {
+			blocks = append(blocks, h.Blocks...)
 		}
 	}
 	slices.Sort(blocks)

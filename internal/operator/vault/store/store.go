@@ -31,7 +31,8 @@ import (
 )
 
 const (
-	shardsSuffix = ".shards" // a new shard.Version needs a new suffix, or older code would take it for damage
+	shardsSuffix = ".v2.shards" // a new shard.Version needs a new suffix, or older code would take it for damage
+	v1Suffix     = ".shards"
 	indexSuffix  = ".index"
 )
 
@@ -160,6 +161,8 @@ func listFiles(dir string) ([]uint64, error) {
 			if number, err := strconv.ParseUint(name, 10, 63); err == nil {
 				numbers = append(numbers, number)
 			}
+		} else if strings.HasSuffix(e.Name(), v1Suffix) {
+			return nil, fmt.Errorf("%s holds shards in format 1, which this release cannot read: let the earlier release reveal and prune them first", filepath.Join(dir, e.Name()))
 		}
 	}
 	slices.Sort(numbers)

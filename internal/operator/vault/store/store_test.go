@@ -85,7 +85,7 @@ func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
 	whole, ends := fileOf(t, sample(0, 5), sample(1, 5), sample(2, 5))
 	for cut := range len(whole) {
 		dir := t.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, "000000000004.shards"), whole[:cut], 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, "000000000004.v2.shards"), whole[:cut], 0o600); err != nil {
 			t.Fatal(err)
 		}
 		if report, err := Check(dir); err != nil || len(report.Damage) > 0 {
@@ -165,7 +165,7 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	s := open(t, dir)
 	put(t, s, 0, 5, 100)
 	s.Close()
-	path := filepath.Join(dir, "000000000000.shards")
+	path := filepath.Join(dir, "000000000000.v2.shards")
 	b, _ := os.ReadFile(path)
 	b[len(b)/2] ^= 1
 	if err := os.WriteFile(path, b, 0o600); err != nil {
@@ -179,7 +179,7 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err != nil {
 		t.Fatal(err)
 	}
-	if held, _ := s.Held(shard.Segment{Track: track}); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
+	if held, _ := s.Held(shard.Segment{Track: track}, 0); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
 		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
 	}
 }
@@ -213,7 +213,7 @@ func TestAStartCountsDamageAndTrustsNoIndexOfAnotherLength(t *testing.T) {
 			t.Fatal(err)
 		}
 		s := open(t, dir)
-		if held, _ := s.Held(shard.Segment{Track: track}); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
+		if held, _ := s.Held(shard.Segment{Track: track}, 0); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
 			t.Errorf("%s: it holds %v after %d losses", name, held, s.Stats().Losses)
 		}
 		s.Close()
@@ -256,7 +256,7 @@ func TestAFailedWriteIsNotAcknowledgedAndTheNextGoesOn(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
 	defer s.Close()
-	if err := os.Mkdir(filepath.Join(dir, "000000000000.shards"), 0o700); err != nil {
+	if err := os.Mkdir(filepath.Join(dir, "000000000000.v2.shards"), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	if s.Put(sample(0, 5)) == nil || s.Put(sample(1, 5)[1:]) == nil || s.Put(append(sample(1, 5), 0)) == nil {
@@ -272,14 +272,14 @@ func TestAFailedWriteIsNotAcknowledgedAndTheNextGoesOn(t *testing.T) {
 func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
-	if err := os.Mkdir(filepath.Join(dir, "000000000000.shards"), 0o700); err != nil || s.Put(sample(0, 5)) == nil {
+	if err := os.Mkdir(filepath.Join(dir, "000000000000.v2.shards"), 0o700); err != nil || s.Put(sample(0, 5)) == nil {
 		t.Fatal("the first write did not fail", err)
 	}
 	put(t, s, 0, 5, 5)
 	s.finishActive()
 	put(t, s, 5, 10, 5)
 	mark := shard.Shard{Segment: shard.Segment{Track: track}, Block: 9, Limit: 3, Shape: shard.ShapeFor(9)}
-	if err := errors.Join(s.Put(mark.Append(nil)), os.Remove(filepath.Join(dir, "000000000000.shards"))); err != nil {
+	if err := errors.Join(s.Put(mark.Append(nil)), os.Remove(filepath.Join(dir, "000000000000.v2.shards"))); err != nil {
 		t.Fatal(err)
 	}
 	if got, unabridged := s.Stats().Bytes, int64(10*len(sample(0, 5))); got >= unabridged*3/4 {
@@ -310,7 +310,7 @@ func TestAFileThatCannotBeOpenedIsNotTakenForEmpty(t *testing.T) {
 	s.Close()
 	s = open(t, dir)
 	defer s.Close()
-	path := filepath.Join(dir, "000000000000.shards")
+	path := filepath.Join(dir, "000000000000.v2.shards")
 	err := errors.Join(os.Rename(path, path+".aside"), os.Symlink(path, path), os.Remove(filepath.Join(dir, "000000000000.index")))
 	if err != nil {
 		t.Fatal(err)

@@ -1,0 +1,92 @@
+package health
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+)
+
+// storedData names the line about what the vaults hold between them.
+const storedData = "stored-data"
+
+// A vaultAnswer is what one vault says. It is the zero value for a vault that does not answer.
+type vaultAnswer struct {
+	caughtUp, lost bool
+	margin         int // of the stripes that it shares, if it is caught up
+}
+
+// surveyData asks every vault about the stored data.
+func surveyData(ctx context.Context, self *node.Self) Line {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	rings := shard.RingsOf(self.Accord())
+	answers := map[string]vaultAnswer{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, name := range rings.Vaults() {
+		asking.Go(func() {
+			a := askVault(ctx, grpc_health_v1.NewHealthClient(self.Dial(name)), shard.ShapeFor(len(rings.Vaults())).Parity)
+			mu.Lock()
+			defer mu.Unlock()
+			answers[name] = a
+		})
+	}
+	asking.Wait()
+	return judgeData(rings, answers)
+}
+
+func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int) (a vaultAnswer) {
+	var failed bool
+	ask := func(question string) bool {
+		reply, err := vault.Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: question})
+		failed = failed || err != nil
+		return reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	a.lost = !ask(repair.AskIntact) && !failed
+	a.margin = parity
+	for a.margin >= 0 && !failed && !ask(repair.AskBears(a.margin)) {
+		a.margin--
+	}
+	a.caughtUp = ask(repair.AskCaughtUp) && !failed
+	return a
+}
+
+// judgeData finds the margin of the worst stripe. The vaults know which old placements are still in use,
+// but hear of each other a moment late. So it also counts for itself, and takes the lower figure.
+func judgeData(rings *shard.Rings, answers map[string]vaultAnswer) Line {
+	shape := shard.ShapeFor(len(rings.Vaults()))
+	margin := shape.Parity
+	var lost []string
+	for first, name := range rings.Vaults() {
+		homes := rings.Homes(shard.Placement{Ring: rings.Current(), First: uint32(first)}, shape)
+		margin = min(margin, shape.Margin(homes, func(name string) bool { return answers[name].caughtUp }))
+		if answers[name].caughtUp {
+			margin = min(margin, answers[name].margin)
+		}
+		if answers[name].lost {
+			lost = append(lost, name)
+		}
+	}
+
+	const wait = "start the vaults that are down, and let all become ready before you stop another"
+	bears := fmt.Sprintf("it can bear the loss of %d more of the vaults", margin)
+	switch {
+	case len(lost) > 0:
+		return Line{storedData, Lost, "confirmed data is gone, and cannot be rebuilt on " + strings.Join(lost, ", "),
+			"start any vault whose old disk still exists; otherwise the samples that fall in that data will be missed"}
+	case margin == shape.Parity:
+		return Line{Name: storedData, State: OK, Detail: bears}
+	case margin < 0:
+		return Line{storedData, Degraded, "some of it may be unreadable until vaults return or catch up", wait}
+	case margin == 0:
+		return Line{storedData, Degraded, "it cannot bear the loss of another vault", wait}
+	}
+	return Line{storedData, Degraded, bears, wait}
+}

@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A Placement records where a gateway sent a stripe: shard i went to the vault at position First+i
+// of the numbered ring. Every shard carries it, so nobody has to infer which shard belongs where.
+type Placement struct{ Ring, First uint32 }
+
+// Rings is the history of the accord's list of vaults. Ring 0 is the first list, and each amendment
+// that changes the list begins the next ring. A Rings never changes, and the zero value has no ring.
+//
+// It gives every shard exactly one home. A shard's home changes only when that vault is retired, so vaults
+// that know different numbers of amendments still agree on the home of every shard that they both can place.
+type Rings struct {
+	vaults []string     // of the current ring
+	homes  [][][]string // by ring, then by first position, then by the shard's index
+}
+
+// RingsOf returns the history of an accord's vaults.
+func RingsOf(a *audit.Accord) *Rings {
+	r := new(Rings).Next(a.At(0).Names(audit.Vault))
+	for _, m := range a.Amendments() {
+		var vaults []string
+		for _, n := range m.Terms.Nodes {
+			if n.Role == audit.Vault {
+				vaults = append(vaults, n.Name)
+			}
+		}
+		r = r.Next(vaults)
+	}
+	return r
+}
+
+// Next returns the history with one more list of vaults, or r itself if the list has not changed.
+// The list must have a vault for each shard of the earlier stripes, as the rules for amendments ensure.
+func (r *Rings) Next(vaults []string) *Rings {
+	if slices.Equal(vaults, r.vaults) {
+		return r
+	}
+	next := &Rings{vaults: slices.Clone(vaults)}
+	added := slices.DeleteFunc(slices.Clone(vaults), func(name string) bool { return slices.Contains(r.vaults, name) })
+	for _, ring := range r.homes {
+		moved := make([][]string, len(ring))
+		for first, homes := range ring {
+			moved[first] = rehome(homes, vaults, added)
+		}
+		next.homes = append(next.homes, moved)
+	}
+	twice, ring := slices.Concat(vaults, vaults), make([][]string, len(vaults))
+	for first := range ring {
+		ring[first] = twice[first:][:min(len(vaults), Widest)]
+	}
+	next.homes = append(next.homes, ring)
+	return next
+}
+
+// rehome gives the shard of each retired vault to one that has no shard of the stripe. A vault that the same
+// amendment added is preferred, so that a replacement takes over everything and its readiness covers it all.
+// Otherwise it is the nearest on the ring, which keeps the number of each vault's peers small.
+func rehome(homes, vaults, added []string) []string {
+	homes = slices.Clone(homes)
+	after := slices.Index(vaults, homes[len(homes)-1])
+	if after < 0 {
+		after = max(slices.Index(vaults, homes[0]), 0)
+	}
+	candidates := slices.Concat(added, vaults[after:], vaults[:after])
+	for index, name := range homes {
+		if slices.Contains(vaults, name) {
+			continue
+		}
+		heir := slices.IndexFunc(candidates, func(name string) bool { return !slices.Contains(homes, name) })
+		if heir >= 0 {
+			homes[index] = candidates[heir]
+		}
+	}
+	return homes
+}
+
+// Current returns the number of the latest ring.
+func (r *Rings) Current() uint32 { return uint32(len(r.homes) - 1) }
+
+// Vaults returns the latest ring. The caller must not change it.
+func (r *Rings) Vaults() []string { return r.vaults }
+
+// Homes returns the vault that should now hold each shard of a stripe, by index. The caller must not
+// change the list. It is nil if the placement is of a later ring than r knows, or does not fit its ring.
+func (r *Rings) Homes(p Placement, s Shape) []string {
+	if uint64(p.Ring) >= uint64(len(r.homes)) || uint64(p.First) >= uint64(len(r.homes[p.Ring])) {
+		return nil
+	}
+	homes := r.homes[p.Ring][p.First]
+	if s.Width() > len(homes) {
+		return nil
+	}
+	return homes[:s.Width():s.Width()]
+}
+
+// Peers returns, in order of name, the other vaults that can share a stripe of any ring with the named one.
+func (r *Rings) Peers(name string) []string {
+	var peers []string
+	for _, ring := range r.homes {
+		for _, homes := range ring {
+			if slices.Contains(homes, name) {
+				peers = append(peers, homes...)
+			}
+		}
+	}
+	slices.Sort(peers)
+	return slices.DeleteFunc(slices.Compact(peers), func(peer string) bool { return peer == name })
+}
+
+// Margin returns how many more of its homes a stripe can lose and still be read, if only those for which
+// holds is true can be counted on. It is -1 if those are already too few.
+func (s Shape) Margin(homes []string, holds func(vault string) bool) int {
+	margin := -s.Data
+	for _, name := range homes {
+		if holds(name) {
+			margin++
+		}
+	}
+	return max(margin, -1)
+}
+
+// Placements yields every placement of every ring.
+func (r *Rings) Placements() iter.Seq[Placement] {
+	return func(yield func(Placement) bool) {
+		for number, ring := range r.homes {
+			for first := range ring {
+				if !yield(Placement{uint32(number), uint32(first)}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Shape returns the code that gateways use on the ring of a placement that r knows.
+func (r *Rings) Shape(p Placement) Shape { return ShapeFor(len(r.homes[p.Ring])) }

@@ -1,0 +1,109 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+)
+
+// MaxLag is how long a round's findings are believed. A vault that was paused or cut off for
+// longer is not caught up until it has looked again. It allows for two rounds that each wait for a hung peer.
+const MaxLag = 7 * time.Second
+
+// These say why a vault is not caught up. docs/runbook.md explains each.
+var (
+	errComparing  = errors.New("catching up: it has yet to compare its shards with enough of its peers")
+	errRebuilding = errors.New("catching up: it is rebuilding shards that it lacks")
+	errWaiting    = errors.New("catching up: it lacks shards that it cannot rebuild yet; start the vaults that are down")
+	errAmendment  = errors.New("catching up: other nodes know of a change of vaults that it has not heard of")
+)
+
+// The questions that any node of the accord may ask a vault, each of which has a yes or no answer.
+const (
+	AskCaughtUp = "caught-up" // does it hold every shard that it should?
+	AskIntact   = "intact"    // does it know of no lost data?
+)
+
+// AskBears is the question whether the stripes that a vault shares can bear the loss of so many more vaults.
+func AskBears(losses int) string { return fmt.Sprint("bears-", losses) }
+
+// layout is what stripes that lie on the same vaults have in common.
+type layout struct {
+	placement shard.Placement
+	shape     shard.Shape
+}
+
+func (l layout) homes(rings *shard.Rings) []string { return rings.Homes(l.placement, l.shape) }
+
+// State is what a vault's repair has found. The zero State knows nothing.
+type State struct {
+	Backlog   int                   // segments known to lack shards here
+	OwedLanes map[audit.LaneID]bool // the lanes of those that could not be completed
+
+	self       string
+	conditions Conditions // of the last round that ended
+	lacking    error      // nil if that round found nothing lacking
+	complete   time.Time  // when the last such round began
+	sound      map[string]bool
+	layouts    []layout
+	lost       int
+}
+
+// A Report is what a vault may claim at one moment.
+type Report struct {
+	// Behind is nil if the vault holds its shard of every stripe that was confirmed more than MaxLag ago, and otherwise says why not.
+	Behind error
+	// Margin is how many more vaults the worst of the stripes that this vault shares can lose, or -1 if it may be unreadable
+	// already. It is a lower bound: a vault that is absent or not caught up is counted as holding nothing.
+	Margin int
+	// Lost is how many confirmed blocks, of those that this vault should have a shard of, can no longer be rebuilt.
+	Lost int
+
+	redundant bool // the current ring's code can bear a loss at all
+}
+
+// Report returns what the state still proves at a later time, and under the conditions of that time.
+func (s State) Report(now time.Time, c Conditions) Report {
+	r := Report{Behind: s.lacking, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
+	if !c.same(s.conditions) || r.Behind == nil && now.Sub(s.complete) > MaxLag {
+		r.Behind = errComparing
+	}
+	holds := func(name string) bool { return s.sound[name] || name == s.self && r.Behind == nil }
+	for i, l := range s.layouts {
+		if margin := l.shape.Margin(l.homes(c.Rings), holds); i == 0 || margin < r.Margin {
+			r.Margin = margin
+		}
+	}
+	if r.Lost > 0 {
+		r.Margin = -1
+	}
+	return r
+}
+
+// Ready returns nil if the vault is caught up, and one more vault can be lost without losing data.
+func (r Report) Ready() error {
+	switch {
+	case r.Lost > 0:
+		return fmt.Errorf("confirmed data is lost: %d blocks have too few shards left; start any vault whose old disk still exists", r.Lost)
+	case r.Behind != nil:
+		return r.Behind
+	case r.Margin < 0:
+		return errors.New("some stored data may be unreadable, since too many other vaults are down or catching up")
+	case r.Margin == 0 && r.redundant:
+		return errors.New("the stored data cannot bear the loss of another vault, since others are down or catching up")
+	}
+	return nil
+}
+
+// Answer answers one of the questions above. To any other, the answer is no.
+func (r Report) Answer(question string) bool {
+	for losses := range r.Margin + 1 {
+		if question == AskBears(losses) {
+			return true
+		}
+	}
+	return question == AskCaughtUp && r.Behind == nil || question == AskIntact && r.Lost == 0
+}

@@ -1,0 +1,400 @@
+package vault
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"hash/fnv"
+	"math"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+)
+
+var (
+	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
+	schedules = flag.Int("schedules", 0, "how many schedules of the simulation to run")
+)
+
+const (
+	longSchedules = 400
+	simTick       = 200 * time.Millisecond
+)
+
+// TestSimulation runs random schedules of writes, pruning, amendments, wipes, old copies, lost files, pauses and partitions.
+//
+// With an even seed, the operator harms one disk at a time and goes only by readiness. Then nothing may be lost, or be
+// called lost. With an odd seed it harms disks at any time, and what is lost must be reported. In both, no vault may
+// claim more than is true, and repair must end with every surviving stripe whole.
+func TestSimulation(t *testing.T) {
+	if *oneSeed >= 0 {
+		simulate(t, *oneSeed, t.Logf)
+		return
+	}
+	n := longtest.Pick(12, longSchedules)
+	if *schedules > 0 {
+		n = *schedules
+	}
+	workers := runtime.GOMAXPROCS(0)
+	for worker := range workers {
+		t.Run(fmt.Sprint(worker), func(share *testing.T) {
+			share.Parallel()
+			for seed := worker; seed < n && !t.Failed(); seed += workers {
+				simulate(share, seed, func(string, ...any) {})
+			}
+		})
+	}
+}
+
+func TestASeedGivesOneSchedule(t *testing.T) {
+	t.Parallel()
+	trace := func() uint64 {
+		h := fnv.New64()
+		simulate(t, 1, func(format string, args ...any) { fmt.Fprintf(h, format, args...) })
+		return h.Sum64()
+	}
+	if first, second := trace(), trace(); first != second {
+		t.Error("a seed ran differently the second time")
+	}
+}
+
+// A schedule is a world with random work and random faults.
+type schedule struct {
+	*world
+	careful   bool
+	awaited   []*simVault // a careful operator harms no disk until it has seen each of these ready
+	lastFault time.Time
+}
+
+func simulate(t *testing.T, seed int, logf func(string, ...any)) {
+	// The stores sync thousands of times, which costs nothing in memory.
+	dir, err := os.MkdirTemp("/dev/shm", "tapseal-vaults")
+	if err != nil {
+		dir = t.TempDir()
+	}
+	defer os.RemoveAll(dir)
+	began := time.Unix(1<<30, 0)
+	w := &world{rand: rand.New(rand.NewPCG(uint64(seed), 0)), now: began, dir: dir, cut: map[[2]string]bool{}, exchange: 1}
+	w.logf = func(format string, args ...any) { logf("%v: %s", w.now.Sub(began), fmt.Sprintf(format, args...)) }
+	w.fatalf = func(format string, args ...any) {
+		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/operator/vault -v -run TestSimulation -seed %d", seed, w.now.Sub(began), fmt.Sprintf(format, args...), seed)
+	}
+	defer func() {
+		for _, v := range w.vaults {
+			w.stop(v)
+		}
+	}()
+	s := &schedule{world: w, careful: seed%2 == 0}
+	w.amend(-1, []int{9, 11, 9, 5, 18, 3}[seed/2%6])
+	s.wantAllReady(0)
+	s.storm(60 * time.Second)
+	s.recover()
+	s.pruneAll()
+}
+
+func (s *schedule) storm(length time.Duration) {
+	s.flaky = []float64{0, 0.02, 0.1}[s.rand.IntN(3)]
+	settling := []float64{0.003, 0.03}[s.rand.IntN(2)]
+	for end := s.now.Add(length); s.now.Before(end); {
+		if s.chance(0.4) {
+			s.write()
+		}
+		if s.chance(settling) {
+			s.settled += s.rand.Uint64N(s.exchange - s.settled + 1)
+		}
+		if s.chance(0.15) {
+			s.disturb()
+		}
+		if s.chance(0.06) && (!s.careful || len(s.awaited) == 0) {
+			s.harm()
+		}
+		s.tick()
+	}
+}
+
+// tick lets each vault do a little, and checks what each claims.
+func (s *schedule) tick() {
+	s.now = s.now.Add(simTick)
+	if len(s.late) > 0 && s.chance(0.5) {
+		s.late[0]()
+		s.late = s.late[1:]
+	}
+	if s.chance(0.1) {
+		s.gatewayKnows = len(s.history) - 1
+	}
+	for _, i := range s.rand.Perm(len(s.vaults)) {
+		v := s.vaults[i]
+		if v.holdings == nil || v.paused {
+			continue
+		}
+		if s.chance(0.08) {
+			s.learn(v)
+		}
+		for range s.rand.IntN(3) {
+			s.step(v, func() { s.checkMargin(v) })
+		}
+	}
+	live := s.live()
+	for _, v := range s.vaults {
+		if v.holdings != nil && !v.paused {
+			s.checkClaims(v, live)
+		}
+	}
+	s.awaited = slices.DeleteFunc(s.awaited, s.ready)
+}
+
+func (s *schedule) ready(v *simVault) bool {
+	return v.holdings != nil && !v.paused && v.knows == len(s.history)-1 && s.report(v).Ready() == nil
+}
+
+func (s *schedule) anyVault() *simVault { return s.vaults[s.rand.IntN(len(s.vaults))] }
+
+// disturb begins or ends an absence. No disk suffers.
+func (s *schedule) disturb() {
+	s.lastFault = s.now
+	switch v := s.anyVault(); s.rand.IntN(12) {
+	case 0, 1:
+		s.logf("%s is killed", v.name)
+		s.stop(v)
+	case 2:
+		s.logf("%s restarts", v.name)
+		s.start(v)
+	case 3:
+		s.logf("%s is paused", v.name)
+		v.paused = true
+	case 4:
+		s.logf("the gateway cannot reach %s", v.name)
+		s.cut[[2]string{"gateway", v.name}] = true
+	case 5:
+		s.logf("%s cannot reach most of its peers", v.name)
+		s.cut[[2]string{"gateway", v.name}] = true
+		for _, peer := range s.vaults {
+			s.cut[[2]string{v.name, peer.name}] = s.chance(0.85)
+		}
+	case 6:
+		s.logf("%s is backed up", v.name)
+		v.backup = v.dir + ".backup"
+		s.check(os.RemoveAll(v.backup))
+		s.check(os.CopyFS(v.backup, os.DirFS(v.dir)))
+	case 7, 8:
+		s.logf("%s is back", v.name)
+		s.revive(v)
+	default:
+		if s.chance(0.6) {
+			s.heal()
+		}
+	}
+}
+
+func (s *schedule) revive(v *simVault) {
+	v.paused = false
+	if v.holdings == nil {
+		s.start(v)
+	}
+}
+
+func (s *schedule) heal() {
+	s.logf("all are back")
+	s.lastFault = s.now
+	clear(s.cut)
+	for _, v := range s.vaults {
+		s.revive(v)
+	}
+}
+
+// harm takes shards from one vault, or changes the ring.
+func (s *schedule) harm() {
+	s.lastFault = s.now
+	at := s.rand.IntN(len(s.vaults))
+	v := s.vaults[at]
+	s.awaited = []*simVault{v}
+	switch kind := s.rand.IntN(8); {
+	case kind == 0:
+		s.awaited = s.amend(at, 1)
+	case kind == 1 && len(s.vaults) > shard.Widest:
+		s.amend(at, 0)
+		s.awaited = slices.Clone(s.vaults)
+	case kind == 2:
+		s.awaited = s.amend(-1, 1)
+	case kind == 3 && v.holdings != nil && len(s.files(v)) > 0:
+		s.logf("%s loses a file", v.name)
+		files := s.files(v)
+		s.check(os.Remove(files[s.rand.IntN(len(files))]))
+		s.scrub(v)
+	default:
+		s.stop(v)
+		s.check(os.RemoveAll(v.dir))
+		restore := v.backup != "" && kind%2 == 0
+		s.logf("%s loses its disk; it gets an old copy: %v", v.name, restore)
+		if restore {
+			s.check(os.CopyFS(v.dir, os.DirFS(v.backup)))
+		}
+		s.start(v)
+	}
+	for _, stripe := range s.live() {
+		if s.shardsOn(stripe, s.vaults) >= stripe.header.Shape.Data {
+			continue
+		}
+		stripe.broken = true
+		if s.careful {
+			s.fatalf("block %d is lost, though the operator waited for readiness", stripe.header.Block)
+		}
+	}
+	if !s.careful && s.chance(0.4) {
+		s.harm()
+	}
+}
+
+func (s *schedule) scrub(v *simVault) {
+	pace := rate.NewLimiter(rate.Inf, 0)
+	for next, first := uint64(0), true; first || next != 0; first = false {
+		var err error
+		next, err = v.store.Scrub(context.Background(), next, pace)
+		s.check(err)
+	}
+	s.scan(v)
+}
+
+// shardsOn counts the distinct shards of a stripe on some vaults' disks.
+func (s *schedule) shardsOn(stripe *simStripe, vaults []*simVault) int {
+	indexes := map[int]bool{}
+	for _, v := range vaults {
+		for index := range v.disk[stripe.name()] {
+			indexes[index] = true
+		}
+	}
+	return len(indexes)
+}
+
+// promised reports whether a vault that was caught up at some time has promised to hold its shard of a stripe, or count it.
+// Its callers also leave out a stripe that losses have left on one vault alone, which can be read only on the smallest rings.
+func (s *schedule) promised(v *simVault, stripe *simStripe, at time.Time) bool {
+	return !stripe.broken && at.Sub(stripe.confirmed) > repair.MaxLag &&
+		slices.Contains(s.history[v.knows].Homes(stripe.header.Placement, stripe.header.Shape), v.name)
+}
+
+func (s *schedule) checkClaims(v *simVault, live []*simStripe) {
+	report := s.report(v)
+	if s.careful && report.Lost > 0 {
+		s.fatalf("%s says that %d blocks are lost, and none is", v.name, report.Lost)
+	}
+	if report.Behind != nil {
+		return
+	}
+	for _, stripe := range live {
+		if len(v.disk[stripe.name()]) == 0 && s.promised(v, stripe, s.now) && s.shardsOn(stripe, s.vaults) > 1 {
+			s.fatalf("%s says that it has caught up, and lacks block %d of connection %d", v.name, stripe.header.Block, stripe.header.Segment.Track.Conn.Conn)
+		}
+	}
+}
+
+// checkMargin compares the margin with the truth, at the end of a round during which nothing failed.
+func (s *schedule) checkMargin(v *simVault) {
+	report := s.report(v)
+	if !s.lastFault.Before(v.began) || report.Behind != nil || report.Margin < 0 {
+		return
+	}
+	running := slices.DeleteFunc(slices.Clone(s.vaults), func(v *simVault) bool { return v.holdings == nil || v.paused })
+	for _, stripe := range s.live() {
+		margin := s.shardsOn(stripe, running) - stripe.header.Shape.Data
+		if margin < report.Margin && s.promised(v, stripe, v.began) && s.shardsOn(stripe, s.vaults) > 1 {
+			s.fatalf("%s says that %d more vaults can be lost, and block %d can lose %d", v.name, report.Margin, stripe.header.Block, margin)
+		}
+	}
+}
+
+// recover ends the faults, gives repair time, and checks where it has come to.
+func (s *schedule) recover() {
+	s.heal()
+	s.flaky = 0
+	s.endSegment()
+	for _, v := range s.vaults {
+		s.learn(v)
+	}
+	s.run(2 * repair.MaxLag)
+
+	var lost, provablyLost bool
+	for _, stripe := range s.live() {
+		if s.shardsOn(stripe, s.vaults) >= stripe.header.Shape.Data {
+			s.checkWhole(stripe)
+			continue
+		}
+		lost = true
+		provablyLost = provablyLost || slices.ContainsFunc(s.vaults, func(v *simVault) bool { return v.marks[stripe.header.Segment] })
+	}
+	reported := slices.ContainsFunc(s.vaults, func(v *simVault) bool { return s.report(v).Lost > 0 })
+	s.logf("%d live stripes; lost: %v; reported: %v", len(s.live()), lost, reported)
+	// After two disks are lost at once, a torn write looks exactly like a confirmed one that was on those disks.
+	if provablyLost && !reported || reported && !lost && s.torn <= s.settled {
+		s.fatalf("data is lost: %v, but the vaults say: %v", lost, reported)
+	}
+	if !lost && !reported {
+		s.wantAllReady(0)
+	}
+}
+
+// run ticks for at least some time, and until every vault has been through several rounds.
+func (s *schedule) run(least time.Duration) {
+	rounds, latest := map[*simVault]int{}, map[*simVault]time.Time{}
+	for end := s.now.Add(least); s.now.Before(end) || slices.ContainsFunc(s.vaults, func(v *simVault) bool { return rounds[v] < 5 }); {
+		s.tick()
+		for _, v := range s.vaults {
+			if !v.began.Equal(latest[v]) {
+				rounds[v], latest[v] = rounds[v]+1, v.began
+			}
+		}
+	}
+}
+
+// checkWhole wants each shard of a stripe exactly once, as the gateway wrote it, and no two on one vault.
+func (s *schedule) checkWhole(stripe *simStripe) {
+	var indexes []int
+	for _, v := range s.vaults {
+		held := v.disk[stripe.name()]
+		for index, encoded := range held {
+			if len(held) > 1 || encoded != string(stripe.shards[index]) {
+				s.fatalf("%s has %d shards of block %d, or a wrong one", v.name, len(held), stripe.header.Block)
+			}
+			indexes = append(indexes, index)
+		}
+	}
+	if width := stripe.header.Shape.Width(); len(indexes) != width || s.shardsOn(stripe, s.vaults) != width {
+		s.fatalf("block %d is not whole: the vaults have shards %v of %d", stripe.header.Block, indexes, width)
+	}
+}
+
+// wantAllReady waits until every vault is ready, and claims at least that margin.
+func (s *schedule) wantAllReady(margin int) {
+	unready := func(v *simVault) bool { return !s.ready(v) || s.report(v).Margin < margin }
+	for end := s.now.Add(time.Minute); slices.ContainsFunc(s.vaults, unready); s.tick() {
+		if s.now.After(end) {
+			v := s.vaults[slices.IndexFunc(s.vaults, unready)]
+			s.fatalf("%s stays at %+v", v.name, s.report(v))
+		}
+	}
+}
+
+// pruneAll closes the lane. Nothing may be left, and no vault may still miss what is gone.
+func (s *schedule) pruneAll() {
+	s.settled, s.late = math.MaxUint64, nil
+	for _, v := range s.vaults {
+		s.learn(v)
+	}
+	s.run(0)
+	s.wantAllReady(shard.ShapeFor(len(s.vaults)).Parity)
+	for _, v := range s.vaults {
+		s.learn(v)
+		if files := s.files(v); len(files) > 0 || v.state.Backlog > 0 {
+			s.fatalf("%s keeps %d files, and a backlog of %d", v.name, len(files), v.state.Backlog)
+		}
+	}
+}

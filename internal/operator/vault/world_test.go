@@ -1,0 +1,373 @@
+package vault
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+)
+
+// A world is some vaults and a gateway, run from one seed on one goroutine. Each vault has the
+// real store, horizon, inventory and planner. The world plays the network, the clock and the ledger.
+type world struct {
+	rand   *rand.Rand
+	now    time.Time
+	dir    string
+	fatalf func(format string, args ...any)
+	logf   func(format string, args ...any)
+
+	history []*shard.Rings // after each amendment
+	vaults  []*simVault    // those of the current ring
+	cut     map[[2]string]bool
+	stripes []*simStripe
+	late    []func() // shards that the gateway has sent, and that are still on their way
+	settled uint64   // no draw needs an exchange below this
+
+	// The gateway.
+	gatewayKnows int // its index into history
+	conn         uint32
+	block        uint64
+	exchange     uint64 // the next number; each block holds one exchange
+	open         *shard.Shard
+	openFrom     int    // the first of stripes that belongs to the open segment
+	torn         uint64 // the limit of the last segment that was left torn
+	flaky        float64
+}
+
+var simLane = audit.LaneID{Tap: "tap-0", Number: 1}
+
+type stripeName struct {
+	track shard.Track
+	block uint64
+}
+
+// A simStripe is the truth about a block that was confirmed.
+type simStripe struct {
+	header    shard.Shard
+	shards    [][]byte
+	confirmed time.Time
+	needed    uint64 // a draw may need it while the settled horizon is below this
+	broken    bool   // at some time, the disks had too few of its shards
+}
+
+func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Track, s.header.Block} }
+
+type simVault struct {
+	name, dir string
+	knows     int  // its index into history
+	paused    bool // it neither acts nor answers
+	backup    string
+	disk      map[stripeName]map[int]string // the shards that its files hold, by index
+	marks     map[shard.Segment]bool
+
+	// These are nil while it is down.
+	*holdings
+	planner *repair.Planner
+	state   repair.State
+	steps   []func() // the rest of its round
+	began   time.Time
+}
+
+func (w *world) check(err error) {
+	if err != nil {
+		w.fatalf("%v", err)
+	}
+}
+
+func (w *world) rings() *shard.Rings { return w.history[len(w.history)-1] }
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+func (w *world) vault(name string) *simVault {
+	if i := slices.IndexFunc(w.vaults, func(v *simVault) bool { return v.name == name }); i >= 0 {
+		return w.vaults[i]
+	}
+	return nil
+}
+
+// reach returns the named vault if it would answer a call now.
+func (w *world) reach(from, to string) *simVault {
+	if v := w.vault(to); v != nil && v.holdings != nil && !v.paused && !w.cut[[2]string{from, to}] {
+		return v
+	}
+	return nil
+}
+
+func (w *world) start(v *simVault) {
+	w.stop(v)
+	v.holdings = new(holdings)
+	w.check(v.open(v.dir, w.rand.Uint64()))
+	v.uninformed.Store(true)
+	v.planner, v.state, v.steps, v.paused = repair.New(v.name, v.holdings), repair.State{}, nil, false
+	w.scan(v)
+}
+
+func (w *world) stop(v *simVault) {
+	if v.holdings != nil {
+		v.store.Close()
+		v.holdings = nil
+	}
+}
+
+// scan finds out what a vault's files hold, without the help of its store.
+func (w *world) scan(v *simVault) {
+	v.disk, v.marks = map[stripeName]map[int]string{}, map[shard.Segment]bool{}
+	for _, path := range w.files(v) {
+		b, err := os.ReadFile(path)
+		w.check(err)
+		for file := new(shard.Abridger); len(b) > 0; {
+			s, size, err := file.Parse(b)
+			w.check(err)
+			v.note(s)
+			b = b[size:]
+		}
+	}
+}
+
+func (w *world) files(v *simVault) []string {
+	paths, err := filepath.Glob(filepath.Join(v.dir, "*.shards"))
+	w.check(err)
+	return paths
+}
+
+func (v *simVault) note(s shard.Shard) {
+	name := stripeName{s.Segment.Track, s.Block}
+	if len(s.Data) == 0 {
+		v.marks[s.Segment] = true
+		return
+	}
+	if v.disk[name] == nil {
+		v.disk[name] = map[int]string{}
+	}
+	v.disk[name][s.Index] = string(s.Append(nil))
+}
+
+func (w *world) put(v *simVault, encoded ...[]byte) {
+	w.check(v.store.Put(encoded...))
+	for _, b := range encoded {
+		s, _, err := shard.Parse(b)
+		w.check(err)
+		v.note(s)
+	}
+}
+
+func (w *world) conditions(v *simVault) repair.Conditions {
+	return repair.Conditions{Rings: w.history[v.knows], Losses: v.store.Stats().Losses}
+}
+
+func (w *world) report(v *simVault) repair.Report { return v.state.Report(w.now, w.conditions(v)) }
+
+// step takes a vault one step through its round of repair. Anything may happen between two steps.
+func (w *world) step(v *simVault, ended func()) {
+	if len(v.steps) == 0 {
+		w.beginRound(v, ended)
+	}
+	next := v.steps[0]
+	v.steps = v.steps[1:]
+	next()
+}
+
+func (w *world) beginRound(v *simVault, ended func()) {
+	v.began = w.now
+	v.noteRound(w.conditions(v), w.report(v))
+	peers := slices.Clone(v.planner.Begin(w.now, w.conditions(v)))
+	w.rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	survey := func(peers []string) func() {
+		return func() {
+			for _, name := range peers {
+				w.askInventory(v, name)
+			}
+		}
+	}
+	plan := func() {
+		for batches := range slices.Chunk(v.planner.Plan(w.now), 4) {
+			v.steps = append(v.steps, func() {
+				for _, b := range batches {
+					w.rebuild(v, b)
+				}
+			})
+		}
+		v.state = v.planner.State()
+		v.steps = append(v.steps, func() {
+			v.planner.End()
+			v.state = v.planner.State()
+			v.noteRound(w.conditions(v), w.report(v))
+			ended()
+		})
+	}
+	v.steps = []func(){survey(peers[:len(peers)/2]), survey(peers[len(peers)/2:]), plan}
+}
+
+func (w *world) askInventory(v *simVault, name string) {
+	peer := w.reach(v.name, name)
+	for more := peer != nil; more && !w.chance(w.flaky); {
+		page, err := peer.inventory(v.planner.Request(name), w.conditions(peer), w.report(peer))
+		w.check(err)
+		v.planner.Heard(name, page)
+		more = page.More
+	}
+}
+
+func (w *world) rebuild(v *simVault, b *repair.Batch) {
+	if w.chance(w.flaky) { // the disk is full
+		v.planner.Finish(b, false)
+		return
+	}
+	request := b.Request()
+	track, err := shard.ParseTrack(request.Track)
+	w.check(err)
+	for _, name := range b.Sources {
+		peer := w.reach(v.name, name)
+		switch {
+		case b.Enough():
+		case peer == nil || w.chance(w.flaky):
+			b.Add(name, nil, false)
+		default:
+			b.Add(name, slices.Collect(peer.store.Read(track, request.Blocks...)), true)
+		}
+	}
+	shards, marks := b.Rebuild()
+	w.put(v, append(shards, marks...)...)
+	v.planner.Finish(b, true)
+}
+
+// learn tells a vault what the ledger knows, and lets it prune.
+func (w *world) learn(v *simVault) {
+	v.knows = len(w.history) - 1
+	v.horizon.pass(&audit.Seal{Cut: []audit.Entry{{Head: audit.Head{Lane: simLane, Tally: audit.Tally{Oldest: w.settled}}}}})
+	v.uninformed.Store(false)
+	before, files := v.disk, v.store.Stats().Files
+	_, err := v.store.Prune(v.horizon.oldest)
+	w.check(err)
+	if v.store.Stats().Files == files {
+		return
+	}
+	w.scan(v)
+	for _, s := range w.live() {
+		if len(v.disk[s.name()]) < len(before[s.name()]) {
+			w.fatalf("%s pruned block %d, which a draw may still need", v.name, s.header.Block)
+		}
+	}
+}
+
+func (w *world) live() (stripes []*simStripe) {
+	for _, s := range w.stripes {
+		if s.needed > w.settled {
+			stripes = append(stripes, s)
+		}
+	}
+	return stripes
+}
+
+// send gives each home its shard, if the network allows, and returns how many have it on disk now.
+func (w *world) send(header shard.Shard, encoded [][]byte) (synced int) {
+	// The segment keeps the vaults that it began with, whatever the gateway has learnt since.
+	ring := w.history[slices.IndexFunc(w.history, func(r *shard.Rings) bool { return r.Current() == header.Placement.Ring })].Vaults()
+	for i, b := range encoded {
+		deliver := func() bool {
+			v := w.reach("gateway", ring[(int(header.Placement.First)+i)%len(ring)])
+			if v != nil {
+				w.put(v, b)
+			}
+			return v != nil
+		}
+		if w.chance(w.flaky) {
+			w.late = append(w.late, func() { deliver() })
+		} else if deliver() {
+			synced++
+		}
+	}
+	return synced
+}
+
+// write has the gateway retain one more block, as package retention does.
+func (w *world) write() {
+	track := shard.Track{Conn: link.ConnID{Lane: simLane, Conn: w.conn}}
+	if w.open == nil {
+		rings := w.history[w.gatewayKnows]
+		n := len(rings.Vaults())
+		w.open = &shard.Shard{
+			Segment: shard.Segment{Track: track, Start: w.block}, Limit: w.exchange + 6, Shape: shard.ShapeFor(n),
+			Placement: shard.Placement{Ring: rings.Current(), First: w.rand.Uint32N(uint32(n))},
+		}
+		w.openFrom = len(w.stripes)
+	}
+	w.open.Block = w.block
+	encoded := shard.NewCoder([]byte("key"), w.open.Segment).Split(*w.open, make([]byte, 1+w.rand.IntN(200)))
+	w.block, w.exchange = w.block+1, w.exchange+1
+	if w.send(*w.open, encoded) < w.open.Shape.Quorum() {
+		w.dropConnection()
+		return
+	}
+	w.stripes = append(w.stripes, &simStripe{header: *w.open, shards: encoded, confirmed: w.now})
+	for _, s := range w.stripes[w.openFrom:] {
+		s.needed = w.open.Limit // a later block cannot be read without it
+	}
+	if w.exchange == w.open.Limit || w.chance(0.3) {
+		w.endSegment()
+	}
+}
+
+func (w *world) endSegment() {
+	if w.open == nil {
+		return
+	}
+	mark := *w.open
+	mark.Limit = w.exchange
+	w.send(mark, shard.EndMarks(mark))
+	w.closeSegment()
+}
+
+func (w *world) closeSegment() {
+	for _, s := range w.stripes[w.openFrom:] {
+		s.needed = w.exchange
+	}
+	w.open = nil
+}
+
+// dropConnection leaves a segment torn, and sends the mark that the tap's word would cause.
+func (w *world) dropConnection() {
+	mark := shard.Shard{Segment: shard.Segment{Track: w.open.Segment.Track, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: w.exchange, Shape: w.open.Shape}
+	for _, v := range w.vaults {
+		if w.reach("gateway", v.name) != nil {
+			w.put(v, mark.Append(nil))
+		}
+	}
+	w.torn = w.open.Limit
+	w.closeSegment()
+	w.conn, w.block = w.conn+1, 0
+}
+
+// amend retires the vault at a position, if that is not negative, and adds so many at random positions.
+func (w *world) amend(retire, add int) (added []*simVault) {
+	if retire >= 0 {
+		w.stop(w.vaults[retire])
+		w.vaults = slices.Delete(w.vaults, retire, retire+1)
+	}
+	for i := range add {
+		name := fmt.Sprintf("vault-%d-%d", len(w.history), i)
+		added = append(added, &simVault{name: name, dir: filepath.Join(w.dir, name), knows: len(w.history)})
+		w.vaults = slices.Insert(w.vaults, w.rand.IntN(len(w.vaults)+1), added[i])
+	}
+	var names []string
+	for _, v := range w.vaults {
+		names = append(names, v.name)
+	}
+	previous := new(shard.Rings)
+	if len(w.history) > 0 {
+		previous = w.rings()
+	}
+	w.history = append(w.history, previous.Next(names))
+	w.logf("the ring is %v", names)
+	for _, v := range added {
+		w.start(v)
+	}
+	return added
+}

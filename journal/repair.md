@@ -1,0 +1,1 @@
+# Repair: recorded placement, and readiness that is earned

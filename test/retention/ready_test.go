@@ -1,0 +1,143 @@
+package retention
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+)
+
+// startUndrawn starts a cluster that keeps all that it serves, and serves only what the test asks.
+func startUndrawn(t *testing.T) (c *clustertest.Cluster, folders []string) {
+	c = clustertest.Start(t, "--policy=probe=1000h")
+	c.Stop("office-0")
+	for _, n := range c.Nodes("vault") {
+		folders = append(folders, n.Data)
+	}
+	return c, folders
+}
+
+// forgetBacklogs restarts the gateways, which would otherwise send a returning vault the last few megabytes that it missed.
+func forgetBacklogs(c *clustertest.Cluster) {
+	c.Stop("gateway-0", "gateway-1")
+	c.Restart("gateway-0", "gateway-1")
+	c.WaitReady("gateway-0", "gateway-1")
+}
+
+// storedData returns the line of "tapseal status" about the stored data, whether it shows every vault as well, and its exit status.
+func storedData(t *testing.T, c *clustertest.Cluster) (line string, vaultsWell bool, exit int) {
+	result := c.Run("status", "--json")
+	vaultsWell = true
+	for _, l := range clustertest.Lines[struct{ Name, State, Detail string }](t, result.Stdout) {
+		if l.Name == "stored-data" {
+			line = l.State + ": " + l.Detail
+		}
+		if l.State != "ok" && (l.Name == "stored-data" || strings.HasPrefix(l.Name, "vault-")) {
+			vaultsWell = false
+		}
+	}
+	return line, vaultsWell, result.Exit
+}
+
+func readyz(t *testing.T, c *clustertest.Cluster, name string) string {
+	response, err := http.Get(c.Node(name).Monitor + "/readyz")
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	check(t, err)
+	return fmt.Sprint(response.StatusCode, " ", string(body))
+}
+
+func TestWipingVaultsInTurnByReadinessAloneLosesNothing(t *testing.T) {
+	t.Parallel()
+	c, folders := startUndrawn(t)
+	answers := c.Chat(100)
+	for i := range 4 {
+		c.Wipe(vault(i))
+		c.Restart(vault(i))
+		c.WaitReady(vault(i))
+	}
+	clustertest.WantWholeStripes(t, "when the last vault is ready", folders...)
+	c.Restart("office-0")
+	c.WantClean()
+	c.WantSealed(answers...)
+}
+
+// What is written while two vaults are away is on seven, and bears one more loss, not three.
+func TestVaultsThatWereAwayAreNotGreenUntilTheyHaveWhatTheyMissed(t *testing.T) {
+	t.Parallel()
+	c, _ := startUndrawn(t)
+	c.Kill(vault(0), vault(1))
+	answers := c.Chat(100)
+	forgetBacklogs(c)
+	c.Restart(vault(0), vault(1))
+	clustertest.Eventually(t, "the vaults to be green", func() bool {
+		_, well, _ := storedData(t, c)
+		return well
+	})
+	c.Kill(vault(2), vault(3))
+	c.Restart("office-0")
+	c.WantClean()
+	c.WantSealed(answers...)
+}
+
+func TestStatusReadinessAndMetricsSayHowManyLossesTheDataCanBear(t *testing.T) {
+	t.Parallel()
+	c, _ := startUndrawn(t)
+	c.Chat(20)
+	forgetBacklogs(c)
+	await := func(status, ready string, margin float64) {
+		t.Helper()
+		clustertest.Eventually(t, fmt.Sprintf("status to say %q, and /readyz %q", status, ready), func() bool {
+			line, _, _ := storedData(t, c)
+			return strings.HasPrefix(line, status) && strings.HasPrefix(readyz(t, c, vault(8)), ready) &&
+				c.Metric(vault(8), "vault_loss_margin") == margin
+		})
+	}
+	await("ok: it can bear the loss of 3 more", "200 ready\nthe stored data can bear the loss of 3 more", 3)
+	c.Kill(vault(0), vault(1))
+	await("degraded: it can bear the loss of 1 more", "200 ready\nthe stored data can bear the loss of 1 more", 1)
+	c.Kill(vault(2))
+	await("degraded: it cannot bear the loss of another", "503 the stored data cannot bear the loss of another", 0)
+	c.Kill(vault(3))
+	await("degraded: some of it may be unreadable", "503 ", -1)
+
+	// Vaults that are away may come back with their shards, and these do.
+	c.Restart(vault(0), vault(1), vault(2), vault(3))
+	await("ok: it can bear the loss of 3 more", "200 ", 3)
+
+	c.Wipe(vault(0), vault(1), vault(2), vault(3))
+	c.Restart(vault(0), vault(1), vault(2), vault(3))
+	await("lost: ", "503 ", -1)
+	clustertest.Eventually(t, "a wiped vault to say that data is gone", func() bool {
+		return strings.HasPrefix(readyz(t, c, vault(0)), "503 confirmed data is lost") && c.Metric(vault(0), "vault_lost_blocks") > 0
+	})
+	if _, _, exit := storedData(t, c); exit != 1 {
+		t.Errorf("with data gone, status exits with %d", exit)
+	}
+}
+
+// Readiness waits for peers, so it must not wait for one that never comes, nor for peers to be ready first.
+func TestAllVaultsRestartWithOneDeadForGood(t *testing.T) {
+	t.Parallel()
+	c, _ := startUndrawn(t)
+	answers := c.Chat(20)
+	forgetBacklogs(c)
+	c.Wipe(vault(8), vault(0))
+	var living []string
+	for i := range 8 {
+		living = append(living, vault(i))
+	}
+	c.Kill(living...)
+	c.Restart(living...)
+	c.WaitReady(living...)
+	answers = append(answers, clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("still there?", 10, true)))
+	c.Restart("office-0")
+	c.WantClean()
+	c.WantSealed(answers...)
+}
