@@ -56,10 +56,11 @@ One that is dead or cut off does not, and a start waits up to 3 s to find that o
 | | 3 replicas | 5 replicas |
 |---|---|---|
 | One down | serves | serves |
-| One down, and another restarts | **stops** | serves, and the restarted one rejoins |
-| Two down, and another restarts | stopped already | **stops** |
+| One down, and another crashes | **stops** | serves, and the restarted one rejoins |
+| Two down, and another crashes | stopped already | **stops** |
 | All lose power, and all but one come back | **stops** | **stops** |
 
+A replica that [stops cleanly](clean-stop.md) instead of crashing resumes by itself.
 Plain Raft would serve in each bold case. The stop lasts until the missing replica answers, and the waiting replica's log and `/readyz`
 name it. If its host is gone for good, starting it elsewhere with an empty folder is enough. That is a person's decision on purpose: it
 declares a disk lost. Once a majority are, [the replicas refuse to go on](lost-majority.md).

@@ -27,7 +27,7 @@ those lives apart, since a replica that is starting has not chosen one, so each 
 
 ## What it costs
 
-- **With three replicas, one dead and one restarted stops service.** It resumes when the dead one runs again, even with an empty disk.
+- **With three replicas, one dead and one crashed stops service.** It resumes when the dead one runs again, even with an empty disk. A [clean stop](clean-stop.md) only pauses it.
   A store that trusted its disk would go on. With five, one dead and one restarted costs no request.
 - **A start reads every tile**, so that "caught up" means whole: 0.3 to 0.4 s for five million records in the page cache. An hour of
   the full load is 29 times that, and 12 GB to read if the cache is cold.

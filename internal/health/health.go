@@ -50,8 +50,8 @@ type Line struct {
 // docs/runbook.md has an entry for each.
 var advice = map[audit.Role]map[State]string{
 	audit.Replica: {
-		Down:     "start it, with an empty data folder if its disk is lost; another that restarts meanwhile needs a running majority",
-		NotReady: "its /readyz says why: it may need the other replicas to run, or room on its disk; never run genesis again",
+		Down:     "start it, with an empty data folder if its disk is lost; another that crashes meanwhile needs a running majority",
+		NotReady: "its /readyz says why: after a crash or a restore it needs the replicas that are down to run, or it may need room on its disk; never run genesis again",
 	},
 	audit.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",

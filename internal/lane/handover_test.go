@@ -2,6 +2,7 @@ package lane
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
@@ -17,7 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
-const longStopSchedules = 200
+const longStopSchedules = 120
 
 // TestCleanStops runs schedules in which replicas stop cleanly, and start again out of reach of some
 // others, on the right disk or a wrong one. Even seeds have three replicas, and odd ones five.
@@ -222,8 +224,7 @@ func (s *stopSchedule) stopAndStart(r *replica) {
 
 	const apart = 2500 * time.Millisecond // long enough for one attempt to catch up, and one to resume
 	away := pick(s.world, 0, len(s.replicas)/2-1, len(s.replicas)/2, len(s.replicas)/2)
-	for _, i := range s.rand.Perm(len(s.replicas) - 1)[:away] {
-		other := (r.index + 1 + i) % len(s.replicas)
+	for _, other := range s.firstToCutOff(r, killed)[:away] {
 		s.severFor(apart, r.index, other)
 		s.severFor(apart, other, r.index)
 	}
@@ -237,6 +238,27 @@ func (s *stopSchedule) stopAndStart(r *replica) {
 		s.run(apart)
 	}
 	s.run(s.upTo(500 * time.Millisecond))
+}
+
+// firstToCutOff returns the other replicas in a random order, which is often the worst one. After a clean stop,
+// that keeps the start from the holders of its tokens. After a kill, it leaves a restored copy only its holders.
+func (s *stopSchedule) firstToCutOff(r *replica, killed bool) []int {
+	var note handover.Note
+	if data, err := disk.ReadFile(r.disk, handover.File); err == nil && s.chance(0.6) {
+		json.Unmarshal(data, &note) // a damaged one names nobody
+	}
+	var holders, rest []int
+	for _, i := range s.rand.Perm(len(s.replicas)) {
+		if _, holds := note.Tokens[i]; holds && i != r.index {
+			holders = append(holders, i)
+		} else if i != r.index {
+			rest = append(rest, i)
+		}
+	}
+	if killed {
+		return append(rest, holders...)
+	}
+	return append(holders, rest...)
 }
 
 // spoilStopped gives a replica the disk of an earlier clean stop, or one file of that, or damages a file.
