@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/lane/disk"
 	"github.com/tapseal/tapseal/internal/lane/disk/disktest"
 	"github.com/tapseal/tapseal/internal/lane/shelf"
+	"github.com/tapseal/tapseal/internal/lane/tile"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
@@ -100,6 +101,7 @@ func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(
 	s.run(time.Second)
 	s.restartSurvivorsInTurn()
 	s.loss, s.dawdle = pick(s.world, 0, 0, 0.01), pick(s.world, 0, 0, 0.05)
+	s.tending = s.chance(0.3) // it soon tells a holder of a boot id that was registered elsewhere, which hides faults
 	for range 3 {
 		r := pick(s.world, s.replicas...)
 		for range 6 {
@@ -266,6 +268,13 @@ func (s *stopSchedule) spoilStopped(r *replica, killed bool) {
 	backups := s.backups[r.index]
 	old := pick(s.world, backups...)
 	files, _ := r.disk.List()
+	tiles := slices.DeleteFunc(slices.Clone(files), func(file string) bool {
+		_, _, isTiles := tile.Span(file)
+		return !isTiles
+	})
+	if len(tiles) > 0 && s.chance(0.4) { // most files are blobs
+		files = tiles
+	}
 	file := pick(s.world, files...)
 	switch how := s.rand.IntN(4); {
 	case killed:
