@@ -212,7 +212,7 @@ func TestCopiesAreKeptWhileTheyCanBeDrawnAndThenFreed(t *testing.T) {
 	t.Parallel()
 	const others = 32 << 10
 	l := newBusyLink(t, 1)
-	lifetimes := [][2]int{{0, 30}, {10, 150}, {20, 60}, {70, 130}, {140, 170}}
+	lifetimes := [][2]int{{0, 30}, {25, 150}, {28, 60}, {70, 130}, {140, 170}} // in frames, of which a file holds about ten
 	numbers := make([]uint64, len(lifetimes))
 	// A limit that is too low would stop the repair of a copy, even while frames keep its files.
 	var latest shard.Shard
