@@ -41,7 +41,7 @@ before the change, the restarted replica was still waiting after two minutes. No
 again within 0.3 s of its `/readyz` turning green. If the dead replica's host is silent, and does not refuse connections, the attempt to catch up must
 time out first, and service resumed 3.2 s after the start.
 
-`go test -v -run 'TestCleanStops$' ./internal/lane -schedules 120` stops, kills, restores, splices and damages replicas, and starts them out of reach of
+`go test -v -run 'TestCleanStops$' ./internal/replica/lanes -schedules 120` stops, kills, restores, splices and damages replicas, and starts them out of reach of
 some peers. In 120 schedules 801 starts resumed, 1,168 disks were tampered with, and no replica resumed from anything but its very last state. The long
 tests plant seven faults there, and five under the ledger's directed tests, and each is caught. At first, one holder among five replicas was found only by luck,
 because the background copying soon told the holder of the boot id that it had missed. Most schedules now run without it, and aim their partitions at the holders.

@@ -46,7 +46,7 @@ second went through, at a p99 of 0.5 to 1.4 s on six or seven cores. Each replic
 
 ## One sync for all lanes
 
-Making one batch from each of 64 lanes durable (`go test -bench . ./internal/lane/disk`, three runs, also busy):
+Making one batch from each of 64 lanes durable (`go test -bench . ./internal/disk`, three runs, also busy):
 
 | | Overwriting zeros | Growing the file |
 |---|---|---|
@@ -64,7 +64,7 @@ A writer never waits on a timer: while its window is full, records gather into t
 flight meant less waiting. With replicas short of CPU it was the opposite: windows of 1, 2 and 4 gave a p50 of 11, 17 and 26 ms. A second batch only joins the queue.
 
 And across a distance a larger window did nearly nothing, because its batches left in a bunch and came back in a bunch. The mean wait for a record a
-millisecond, in simulated time (`go test -v -run Batches ./internal/lane` gives the last row):
+millisecond, in simulated time (`go test -v -run Batches ./internal/replica/lanes` gives the last row):
 
 | | 40 ms away, idle | 1 ms away, 20 ms of work a batch |
 |---|---|---|

@@ -9,7 +9,7 @@ or changed. For this ledger that would be a second root for an epoch, or a rever
 
 Every promise that a member forgot was made *to* somebody, who had stored the entry or the term before asking. So a starting
 member asks all the others how far their logs reach, twice, takes the most advanced state for its own, and counts the highest term it
-heard of as one in which it has voted. `internal/ledger/member/guard.go` has the argument. It runs at every start, so it is never cold.
+heard of as one in which it has voted. `internal/replica/raftkv/guard.go` has the argument. It runs at every start, so it is never cold.
 
 | Option | Result |
 |---|---|
@@ -20,7 +20,7 @@ heard of as one in which it has voted. `internal/ledger/member/guard.go` has the
 | A counter in trusted hardware | Not on the hosts that we can assume |
 | **Ask all the others** | None lost of 30,300 confirmed writes with 3 members, and of 27,441 with 5 |
 
-The last row is `TAPSEAL_LONG=1 go test -v -run RandomFaults ./internal/ledger/member`: 300 rounds for each size, in which a
+The last row is `TAPSEAL_LONG=1 go test -v -run RandomFaults ./internal/replica/raftkv`: 300 rounds for each size, in which a
 minority is cut off or has a full disk, any number then lose power, and a minority come back wrong. That made 265 old copies, 293
 wipes and 287 flipped bits. The double vote has a directed test, with scripted candidates, because chance does not produce it.
 
@@ -46,7 +46,7 @@ Working through this showed one more hole, which was there before. A candidate o
 member that has since forgotten it. So a vote now names the process that asked for it, and counts for no other.
 
 The random test with an absent member, `TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent`, shows that members rejoin under load. The directed tests are what show that the barrier
-is needed. `TAPSEAL_LONG=1 go test -run Planted ./internal/ledger/member` removes each rule in turn, and requires that its test fails.
+is needed. `TAPSEAL_LONG=1 go test -run Planted ./internal/replica/raftkv` removes each rule in turn, and requires that its test fails.
 
 ## What it costs
 
@@ -65,7 +65,7 @@ Plain Raft would serve in each bold case. The stop lasts until the missing repli
 name it. If its host is gone for good, starting it elsewhere with an empty folder is enough. That is a person's decision on purpose: it
 declares a disk lost. Once a majority are, [the replicas refuse to go on](lost-majority.md).
 
-With everybody present the guard is cheap. Time without writes, with 12,000 facts in the ledger (`go test -run - -bench Outage ./internal/ledger/member`):
+With everybody present the guard is cheap. Time without writes, with 12,000 facts in the ledger (`go test -run - -bench Outage ./internal/replica/raftkv`):
 
 | Mean of ten | 3 members | 5 members |
 |---|---|---|
@@ -112,7 +112,7 @@ memory is the truth, so every disk fault has one cure: write the file again. A s
 ## A year of epochs
 
 The file is rewritten when it is twice what the ledger holds, so deleted facts leave no trace. The test here is a worst case:
-8,760 epochs that each leave a 64-lane seal behind for ever (`TAPSEAL_LONG=1 go test -v -run Year ./internal/ledger/member`).
+8,760 epochs that each leave a 64-lane seal behind for ever (`TAPSEAL_LONG=1 go test -v -run Year ./internal/replica/raftkv`).
 That is 157 MB of facts, in a file of at most 316 MB and 176 MB of memory. A member rejoined in 0.8 s when wiped, and in 2.8 s on its own
 file, whose log it replays first. The real ledger is smaller, since seals leave it too: see [sealing.md](sealing.md).
 

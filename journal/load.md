@@ -23,7 +23,7 @@ short phrases with Zipf's frequencies, four to a random number, in a few microse
 | fastest | 2.14 | 2.86 | 3.02 |
 | default | | | 3.40 |
 
-`go test -v -run Prose ./internal/load` prints these. The first table gave 3.18 and 3.56 in bulk, which was too kind, so it was made larger and flatter.
+`go test -v -run Prose ./lab/load` prints these. The first table gave 3.18 and 3.56 in bulk, which was too kind, so it was made larger and flatter.
 Lengths are log-normal, fitted to the trace's means and 99th percentiles. The rate is redrawn every 50 ms, and its highest bursts are about 1.7 times the mean.
 The busiest of four links takes 41%, so it is that tap and its gateway that set the highest rate.
 

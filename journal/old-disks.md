@@ -17,7 +17,7 @@ Each row but the last is one line changed in today's code, and the random simula
 | Copy records but not fences | A closed lane's tap can reach a majority again | 178 |
 | **Register a boot id, then copy; void acks from boots that are over** | Nothing, in 4,000 schedules | |
 
-The rule is in `internal/lane/join.go`. It runs at every start, and also inside a running process after a failed write that it cannot
+The rule is in `internal/replica/lanes/join.go`. It runs at every start, and also inside a running process after a failed write that it cannot
 [repair from memory](full-replicas.md), so it is never cold, and a disk error needs no supervisor.
 
 On paper it had two steps: register, then copy. It needs three questions, all answered by the same life of each source: which ids
@@ -33,7 +33,7 @@ those lives apart, since a replica that is starting has not chosen one, so each 
   the full load is 29 times that, and 12 GB to read if the cache is cold.
 - **An empty replica copies 0.5 to 1.1 million records a second**: two to five minutes for an hour of the full load, while the others serve.
 
-These are from `TAPSEAL_LONG=1 go test -v -run LargeStore ./internal/lane`, on a 32-core Xeon VM at 2.3 GHz with one virtual disk, very
+These are from `TAPSEAL_LONG=1 go test -v -run LargeStore ./internal/replica/lanes`, on a 32-core Xeon VM at 2.3 GHz with one virtual disk, very
 busy with other work. The hourly figures are scaled, not run. Its heap stayed under 25 MB for three replicas, at half a million records and at five million.
 
 At first a wiped replica also copied every evidence bundle before it served, which after a year is tens of gigabytes. Now it leaves for
@@ -59,7 +59,7 @@ them as coroutines (`iter.Pull`) on one thread. `testing/synctest` would have gi
 Journal, tiles and checksums are the real ones, on a disk that keeps a random part of its unsynced sectors and names.
 
 After every event it checks that each majority that could answer includes a holder of each confirmed record, fence and blob. After the faults it
-requires that everything heals, and that `fsck` is clean. `TAPSEAL_LONG=1 go test ./internal/lane` runs 4,000 schedules, in about ten minutes of CPU, and then plants
+requires that everything heals, and that `fsck` is clean. `TAPSEAL_LONG=1 go test ./internal/replica/lanes` runs 4,000 schedules, in about ten minutes of CPU, and then plants
 16 faults one by one and requires that each is caught. `-seed N -v` replays one.
 
 It found three bugs in code that passed its ordinary tests:

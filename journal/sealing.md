@@ -62,7 +62,7 @@ with 5 million records it served after 8.1 s, and with a year's 8,760 bundles as
 All figures are from one process on a very busy 32-core Xeon VM at 2.3 GHz with one virtual disk:
 
     TAPSEAL_LONG=1 go test ./internal/replica -v -run 'Year|SoonAfter'
-    TAPSEAL_LONG=1 go test ./internal/lane -v -run LargeStore
+    TAPSEAL_LONG=1 go test ./internal/replica/lanes -v -run LargeStore
 
 ## Simulating the rules
 

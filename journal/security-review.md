@@ -77,13 +77,13 @@ a fuzzer that cannot sign never gets past the first check.
 | `audit` | `FuzzFindings` 385,788; `FuzzVerifyBundle` 53,614 |
 | `internal/accord` | `FuzzLoad` 508 |
 | `internal/checker` | `FuzzJob` 204,422; `FuzzJudge` 182,838; `FuzzProbeResponse` 1,503,049 |
-| `internal/cluster` | `FuzzParseHosts` 1,116,529 |
-| `internal/lane` | `FuzzMessages` 33,273 |
-| `internal/lane/blob` | `FuzzPack` 5,438,653 |
-| `internal/lane/shelf` | **`FuzzBatches`** 1,735,678; `FuzzEntries` 4,451,898 |
+| `lab/cluster` | `FuzzParseHosts` 1,116,529 |
+| `internal/replica/lanes` | `FuzzMessages` 33,273 |
+| `internal/replica/lanes/blob` | `FuzzPack` 5,438,653 |
+| `internal/replica/lanes/logstore` | **`FuzzBatches`** 1,735,678; `FuzzEntries` 4,451,898 |
 | `internal/ledger` | `FuzzParseProofs` 691,087 |
-| `internal/ledger/member` | `FuzzImage` 422,345; `FuzzMessage` 784,184; `FuzzView` 251,363 |
-| `internal/load` | `FuzzReadResponse` 540,865 |
+| `internal/replica/raftkv` | `FuzzImage` 422,345; `FuzzMessage` 784,184; `FuzzView` 251,363 |
+| `lab/load` | `FuzzReadResponse` 540,865 |
 | `internal/model` | `FuzzReplay` 2,290,171 |
 | `internal/office/console` | **`FuzzAddresses`** 403,717; `FuzzComplaint` 499,814 |
 | `internal/openai` | `FuzzAppendString` 264,012; **`FuzzConnection`** 59,955; `FuzzParseRequest` 332,623; `FuzzPlainHead` 287,846; `FuzzReadAnswer` 333,548 |

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 type accordCmd struct {

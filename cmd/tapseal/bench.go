@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/bench"
+	"github.com/tapseal/tapseal/lab/bench"
 )
 
 type benchCmd struct {

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 type demoCmd struct {

@@ -12,8 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tapseal/tapseal/internal/drill"
-	"github.com/tapseal/tapseal/internal/operator/cheat"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/drill"
 )
 
 type drillCmd struct {

@@ -8,10 +8,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 type fsckCmd struct {
@@ -58,8 +58,8 @@ func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
 		r, err := store.Check(vault.Folder(c.Data))
 		return []fsckRow{{"shards", fmt.Sprintf("%d shards, %d bytes", r.Shards, r.Bytes), append([]string{}, r.Damage...)}}, err
 	}
-	r, inLanes := lane.Check(c.Data, a)
-	view, inLedger := member.Check(c.Data)
+	r, inLanes := lanes.Check(c.Data, a)
+	view, inLedger := raftkv.Check(c.Data)
 	if errors.Is(inLanes, fs.ErrNotExist) && errors.Is(inLedger, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no lanes, ledger or shards; other roles keep nothing to check", c.Data)
 	}

@@ -8,10 +8,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 // askFlags say which cluster a command asks, and as whom.

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 type loadCmd struct {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 // planFlags are what the parties agree on in a new accord.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 type receiptCmd struct {

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 type rehearseCmd struct {

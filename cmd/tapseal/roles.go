@@ -7,18 +7,18 @@ import (
 	"net/url"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/bare"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/office/console"
 	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/operator/cheat"
 	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/tap"
+	"github.com/tapseal/tapseal/lab/bare"
+	"github.com/tapseal/tapseal/lab/cheat"
 )
 
 // roleFlags are the flags of "tapseal node" that only some roles use.

@@ -12,8 +12,8 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/operator/cheat"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 type upCmd struct {

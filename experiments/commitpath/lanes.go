@@ -12,10 +12,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256.Sum256([]byte(name))} }
@@ -56,10 +56,10 @@ func serveLanes(ctx context.Context, s Settings, index int, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := lane.Create(self); err != nil {
+	if err := lanes.Create(self); err != nil {
 		return err
 	}
-	store, srv := lane.NewStore(self, lane.Hooks{}), self.Server(lane.Access)
+	store, srv := lanes.NewStore(self, lanes.Hooks{}), self.Server(lanes.Access)
 	store.Register(srv)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return store.Run(ctx) })
@@ -108,7 +108,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	}
 	for i, self := range selves {
 		context.AfterFunc(ctx, self.Close)
-		w := lane.NewWriter(ctx, self, ids[i])
+		w := lanes.NewWriter(ctx, self, ids[i])
 		var tally audit.Tally
 		writers = append(writers, func(records []audit.Record) func() error {
 			for i := range records {
@@ -119,7 +119,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 			return func() error {
 				err := w.Wait(ctx, size)
 				// A tap would refuse now. Here the stall is to show in the latency.
-				for start := time.Now(); err == lane.ErrNoMajority && time.Since(start) < time.Minute; err = w.Wait(ctx, size) {
+				for start := time.Now(); err == lanes.ErrNoMajority && time.Since(start) < time.Minute; err = w.Wait(ctx, size) {
 					time.Sleep(5 * time.Millisecond)
 				}
 				return err

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // TestCompare runs each trial in a process of its own, since some end it. Run it as root (the
@@ -107,14 +107,14 @@ func servers(t *testing.T, prepare func(dir string)) *trio {
 	return c
 }
 
-type library struct{ *member.Member }
+type library struct{ *raftkv.Member }
 
 func (l library) Leads() bool { return l.IsLeader() }
 
 func (l library) Create(ctx context.Context, keys []string, value string) (created int, err error) {
-	var txns []member.Txn
+	var txns []raftkv.Txn
 	for _, key := range keys {
-		txns = append(txns, member.Txn{Create: []member.Entry{{Key: key, Value: []byte(value)}}})
+		txns = append(txns, raftkv.Txn{Create: []raftkv.Entry{{Key: key, Value: []byte(value)}}})
 	}
 	results, err := l.Commit(ctx, txns...)
 	for _, r := range results {
@@ -143,7 +143,7 @@ func libraries(t *testing.T, prepare func(dir string)) *trio {
 	start := func(i int) {
 		self := nodes.Self(fmt.Sprint("replica-", i))
 		self.Log, self.Dir = slog.New(slog.DiscardHandler), c.dirs[i]
-		m, srv := member.New(self), self.Server(member.Access)
+		m, srv := raftkv.New(self), self.Server(raftkv.Access)
 		m.Register(srv)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -154,7 +154,7 @@ func libraries(t *testing.T, prepare func(dir string)) *trio {
 	for i := range 3 {
 		c.dirs[i] = t.TempDir()
 		prepare(c.dirs[i])
-		must(member.Create(c.dirs[i], nodes.Accord.ID()))
+		must(raftkv.Create(c.dirs[i], nodes.Accord.ID()))
 		start(i)
 	}
 	c.rejoin = func(i int) {

@@ -21,7 +21,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 func prose(size int) (text []byte) {

@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
-	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/procfs"
 	"gonum.org/v1/plot/plotter"
 
-	"github.com/tapseal/tapseal/internal/bench"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 func pid(c *bench.Cluster, name string) int {

@@ -24,7 +24,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/bench"
+	"github.com/tapseal/tapseal/lab/bench"
 )
 
 // A group of rows is measured together.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/cluster"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 // nginxConfig is a plain proxy at its best: one process, no log, kept-alive connections on both

@@ -8,7 +8,7 @@ import (
 
 	"gonum.org/v1/plot/plotter"
 
-	"github.com/tapseal/tapseal/internal/bench"
+	"github.com/tapseal/tapseal/lab/bench"
 )
 
 func (t *table) peak(ctx context.Context) error {

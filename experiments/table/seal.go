@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/bench"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/lab/bench"
 )
 
 // seal times two epochs of 3,000 samples under the highest load. An epoch is due

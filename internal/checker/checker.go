@@ -26,8 +26,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
@@ -270,7 +270,7 @@ func (c *checker) submit(ctx context.Context) {
 		for range len(c.votes) {
 			batch = append(batch, <-c.votes)
 		}
-		moment.At("vote")
+		failpoint.At("vote")
 		results, _ := persist(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
 		for i, err := range results {
 			if err == nil {

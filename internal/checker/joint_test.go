@@ -6,8 +6,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A streamDraw is a draw that falls all over one stream, with the true opening of each sample.

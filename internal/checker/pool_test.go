@@ -12,8 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 

@@ -17,10 +17,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 

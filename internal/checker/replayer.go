@@ -14,9 +14,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 

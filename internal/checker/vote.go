@@ -6,7 +6,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A job is all that a replayer learns about an exchange. It lacks the claimed text, token lengths

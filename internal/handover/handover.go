@@ -28,7 +28,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane/disk"
+	"github.com/tapseal/tapseal/internal/disk"
 )
 
 // Timeout is how long a replica waits for tokens, or for their redemption.

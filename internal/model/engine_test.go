@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 var _ link.Engine = (*Engine)(nil)

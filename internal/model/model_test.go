@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // exchange returns the n-th of a series of streamed requests for exactly the given tokens.

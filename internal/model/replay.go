@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // ErrImpossible means that no honest engine could have written the metadata.

@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 const (

@@ -3,7 +3,7 @@ package model
 import (
 	"strings"
 
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A Token is one word of the vocabulary. Its high four bits are the word's

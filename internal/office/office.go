@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/console"
 )
@@ -124,7 +124,7 @@ func (o *office) step(ctx context.Context) error {
 		return err
 	}
 	o.accept(seal)
-	moment.At("accept")
+	failpoint.At("accept")
 	return o.draw(ctx, seal)
 }
 

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // maxUnread is how much of a stream may wait for its client, beyond what the kernel holds.

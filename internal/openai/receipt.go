@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A Verifier checks receipts. One signature covers a whole frame, and costs ten times the rest of a

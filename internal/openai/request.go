@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // No accord allows more than these.

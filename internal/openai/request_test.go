@@ -9,7 +9,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // with returns a good request with further members.

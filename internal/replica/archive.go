@@ -10,10 +10,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
-	"github.com/tapseal/tapseal/internal/moment"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // An epoch leaves the ledger in three steps, each one transaction, each in the order of epochs.
@@ -32,8 +32,8 @@ func (b book) finished(epoch uint64, c *count, closedFor time.Duration) bool {
 	return c.pending() == 0 && (!absent || closedFor >= b.accord.At(epoch).Policy.Grace.Duration)
 }
 
-func freeze(epoch uint64) member.Txn {
-	return unfrozen(epoch, create(member.Entry{Key: epochKey("frozen", epoch)}))
+func freeze(epoch uint64) raftkv.Txn {
+	return unfrozen(epoch, create(raftkv.Entry{Key: epochKey("frozen", epoch)}))
 }
 
 // bundle assembles and signs the evidence that a drawn, unarchived epoch has so far.
@@ -61,7 +61,7 @@ func (a *archiving) code(c *canon.Coder) {
 }
 
 // archive replaces a frozen epoch's facts with its summary, after making its last findings.
-func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []member.Txn {
+func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []raftkv.Txn {
 	c := b.count(epoch)
 	txns := b.judged(epoch, c)
 	for _, t := range c.turnout {
@@ -86,9 +86,9 @@ func (b book) expired(ago time.Duration) uint64 {
 	return epoch
 }
 
-func (b book) forget() (txns []member.Txn) {
+func (b book) forget() (txns []raftkv.Txn) {
 	for epoch, last := b.forgotten()+1, b.expired(linger); epoch <= last; epoch++ {
-		txns = append(txns, member.Txn{DeletePrefix: []string{epochKey("seal", epoch), epochKey("sealed", epoch)}})
+		txns = append(txns, raftkv.Txn{DeletePrefix: []string{epochKey("seal", epoch), epochKey("sealed", epoch)}})
 	}
 	return txns
 }
@@ -133,7 +133,7 @@ func (r *replica) judge() duty {
 				closedAt[epoch] = b.now()
 			}
 			if epoch == next && b.finished(epoch, c, b.now()-closedAt[epoch]) {
-				moment.At("freeze")
+				failpoint.At("freeze")
 				txns, next = append(txns, freeze(epoch)), next+1
 			}
 		}
@@ -153,11 +153,11 @@ func (r *replica) archive(ctx context.Context, b book) error {
 			return fmt.Errorf("the bundle of epoch %d: %w", epoch, err)
 		}
 		data := audit.Marshal(bundle)
-		stored, err := r.putChunks(ctx, lane.Permanent, data)
+		stored, err := r.putChunks(ctx, lanes.Permanent, data)
 		if err != nil {
 			return err
 		}
-		moment.At("archive")
+		failpoint.At("archive")
 		if err := r.commit(ctx, b.archive(epoch, sha256.Sum256(data), stored)...); err != nil {
 			return err
 		}
@@ -183,7 +183,7 @@ func (r *replica) bundle(ctx context.Context, b book, epoch uint64) ([]byte, err
 		return nil, fmt.Errorf("%w: epoch %d is not drawn", ledger.ErrNotYet, epoch)
 	}
 	if archived := new(archiving); b.note(epochKey("bundle", epoch), archived) {
-		return r.getChunks(ctx, lane.Permanent, archived.bundle)
+		return r.getChunks(ctx, lanes.Permanent, archived.bundle)
 	}
 	bundle, err := r.assemble(ctx, b, epoch)
 	if err != nil {
@@ -220,7 +220,7 @@ func (r *replica) tidy() duty {
 		}
 		closed = b.sealed()
 		if expired := b.expired(0); expired > pruned {
-			moment.At("prune")
+			failpoint.At("prune")
 			if err := r.lanes.Prune(b.expiries(pruned, expired)...); err != nil {
 				return err
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // Ledger time moves in ticks. Any replica may write one, on three conditions: it is caught up, a
@@ -42,9 +42,9 @@ func (b book) tick() (t tick) {
 func (b book) now() time.Duration { return b.tick().at }
 
 // thisTick makes t fail once ledger time has moved on.
-func (b book) thisTick(t member.Txn) member.Txn {
+func (b book) thisTick(t raftkv.Txn) raftkv.Txn {
 	e, _ := b.Get(timeKey)
-	t.Unchanged = append(t.Unchanged, member.Entry{Key: timeKey, Revision: e.Revision})
+	t.Unchanged = append(t.Unchanged, raftkv.Entry{Key: timeKey, Revision: e.Revision})
 	return t
 }
 
@@ -57,9 +57,9 @@ func (b book) tickWait(name string) time.Duration {
 }
 
 // nextTick is for a replica that saw the book's tick that long ago.
-func (b book) nextTick(name string, elapsed time.Duration) member.Txn {
+func (b book) nextTick(name string, elapsed time.Duration) raftkv.Txn {
 	next := tick{stamp{b.now() + min(elapsed, longestTick)}, name}
-	return b.thisTick(member.Txn{Put: []member.Entry{noteEntry(timeKey, &next)}})
+	return b.thisTick(raftkv.Txn{Put: []raftkv.Entry{noteEntry(timeKey, &next)}})
 }
 
 func (r *replica) isSteward(b book) bool { return b.tick().steward == r.self.Name }
@@ -87,7 +87,7 @@ func (r *replica) keepTime() duty {
 		}
 		synced := time.Now()
 		elapsed := counted(synced.Sub(seen), synced.Sub(asked)+committing)
-		var txns []member.Txn
+		var txns []raftkv.Txn
 		if refused > 0 {
 			txns = b.noteRefusals(refused, b.now()+elapsed) // before the tick, so that it cannot pass without them
 		}

@@ -14,11 +14,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -61,11 +61,11 @@ func uncreated(t *testing.T, nodes *nodetest.Cluster) *cluster {
 func (c *cluster) client(name string) *ledger.Client { return ledger.New(c.Self(name)) }
 
 func (c *cluster) start(name string) {
-	self, lanes := c.Self(name), maps.Clone(lane.Access)
+	self, lanes := c.Self(name), maps.Clone(lanes.Access)
 	if name == c.deaf {
 		delete(lanes, lanepb.Lanes_Append_FullMethodName)
 	}
-	r, srv := newReplica(self), self.Server(access, member.Access, lanes)
+	r, srv := newReplica(self), self.Server(access, raftkv.Access, lanes)
 	r.ledger.Register(blockable{srv, &c.ledgerDown})
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
@@ -150,7 +150,7 @@ type tap struct {
 	c      *cluster
 	self   *node.Self
 	id     audit.LaneID
-	writer *lane.Writer
+	writer *lanes.Writer
 	kill   func()
 }
 
@@ -163,7 +163,7 @@ func (c *cluster) tap(name string) *tap {
 func (c *cluster) writer(id audit.LaneID) *tap {
 	ctx, kill := context.WithCancel(c.ctx)
 	self := c.Self(id.Tap)
-	return &tap{c: c, self: self, id: id, writer: lane.NewWriter(ctx, self, id), kill: kill}
+	return &tap{c: c, self: self, id: id, writer: lanes.NewWriter(ctx, self, id), kill: kill}
 }
 
 // try appends n exchanges, and says whether they were committed.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
-	"github.com/tapseal/tapseal/internal/moment"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // samples notes what a draw picked, so that nobody need expand it again.
@@ -67,7 +67,7 @@ func (b book) admitDraw(d *audit.Draw) ([]audit.Sample, error) {
 
 // stampDraw starts the deadline of an admitted draw whose proofs a majority holds. The transaction
 // is good for this tick only: one that was held up would otherwise eat into the vault's time.
-func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) member.Txn {
+func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) raftkv.Txn {
 	policy := b.accord.At(d.Epoch).Policy
 	stretch := max(1, float64(len(picked))/float64(policy.Samples))
 	d.At, d.Due = b.now(), b.now()+time.Duration(stretch*float64(policy.Deadline.Duration))
@@ -79,7 +79,7 @@ func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) memb
 }
 
 // drawOverdue reports the first undrawn epoch, once the office could long have drawn it.
-func (b book) drawOverdue() []member.Txn {
+func (b book) drawOverdue() []raftkv.Txn {
 	epoch := b.drawn() + 1
 	if epoch > b.published() {
 		return nil
@@ -127,7 +127,7 @@ func (r *replica) draw(ctx context.Context, b book, d *audit.Draw) (*audit.Draw,
 		if d.Epoch <= b.frozen() {
 			return nil, ledger.ErrFrozen
 		}
-		moment.At("draw")
+		failpoint.At("draw")
 		if err := r.commit(ctx, b.stampDraw(*d, picked, stored)); err != nil {
 			return nil, err
 		}

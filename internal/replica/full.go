@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // Ledger time goes on while the replicas' disks are full, because freeing them waits for the grace
@@ -28,11 +28,11 @@ func (b book) refusing(epoch uint64) bool {
 
 // noteRefusals notes that there is no room at a ledger time for the blobs of an epoch and all later
 // ones. That concerns those whose openings are still awaited, and the next to be drawn.
-func (b book) noteRefusals(from uint64, at time.Duration) (txns []member.Txn) {
+func (b book) noteRefusals(from uint64, at time.Duration) (txns []raftkv.Txn) {
 	for epoch, drawn := max(from, b.frozen()+1), b.drawn(); epoch <= drawn+1; epoch++ {
 		if epoch > drawn || b.pace(epoch).owed > 0 && b.unrevealed(epoch) > 0 {
 			note := noteEntry(epochKey("full", epoch), &stamp{max(at, b.refusedAt(epoch))})
-			txns = append(txns, b.thisTick(unfrozen(epoch, member.Txn{Put: []member.Entry{note}})))
+			txns = append(txns, b.thisTick(unfrozen(epoch, raftkv.Txn{Put: []raftkv.Entry{note}})))
 		}
 	}
 	return txns
@@ -50,24 +50,24 @@ func (b book) revealPeriod(epoch uint64) (began, due time.Duration) {
 // It fails unless a majority has just synced a write and has room for a bundle.
 func (r *replica) firstRefused(ctx context.Context, b book) (uint64, error) {
 	err := r.lanes.Writable(ctx, b.drawn()+1)
-	if !errors.Is(err, lane.ErrFull) {
+	if !errors.Is(err, lanes.ErrFull) {
 		return 0, err
 	}
 	oldest := b.archived() + 1
 	err = r.lanes.Writable(ctx, oldest)
-	if !errors.Is(err, lane.ErrFull) {
+	if !errors.Is(err, lanes.ErrFull) {
 		return oldest + 1, err
 	}
-	return oldest, r.lanes.Writable(ctx, lane.Permanent)
+	return oldest, r.lanes.Writable(ctx, lanes.Permanent)
 }
 
 // putOpenings stores an epoch's openings on a majority.
 func (r *replica) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	if r.local().refusing(epoch) {
-		return lane.ErrFull // a minority that has room would otherwise fill up with blobs that no reveal names
+		return lanes.ErrFull // a minority that has room would otherwise fill up with blobs that no reveal names
 	}
 	_, err := r.lanes.PutBlobs(ctx, epoch, blobs...)
-	if errors.Is(err, lane.ErrFull) {
+	if errors.Is(err, lanes.ErrFull) {
 		// The ticks may see room for small blobs, though there was none for these.
 		b := r.local()
 		return errors.Join(err, r.commit(ctx, b.noteRefusals(epoch, b.now())...))

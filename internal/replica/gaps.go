@@ -8,10 +8,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/lane/shelf"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // A gap runs from when a majority last heard a lane's writer until the tap opens its next lane.
@@ -31,7 +31,7 @@ type gap struct {
 func (g *gap) code(c *canon.Coder) {
 	g.start.code(c)
 	canon.I64(c, &g.unixMilli)
-	shelf.CodeHead(&g.head, c)
+	logstore.CodeHead(&g.head, c)
 }
 
 func (g *gap) finding(cause audit.Cause) *audit.Finding {
@@ -82,19 +82,19 @@ func (b book) hear(before hearing, ids []audit.LaneID, silences []time.Duration)
 }
 
 // ending returns the lanes to fence: those that are superseded, long silent, or caught lying.
-func (b book) ending(h hearing) (edges []lane.Edge) {
+func (b book) ending(h hearing) (edges []lanes.Edge) {
 	previous, limit := b.seal(b.sealed()), b.openPolicy().Silence.Duration
 	for _, id := range slices.SortedFunc(maps.Keys(h), audit.LaneID.Compare) {
 		if id.Number < b.latestLane(id.Tap) || b.now()-h[id] >= limit ||
 			b.has(laneKey("complaint", id)) || b.found(id, audit.LaneForked, audit.ReceiptMissing) {
-			edges = append(edges, lane.Edge{Previous: lastHead(previous, id), Fence: true})
+			edges = append(edges, lanes.Edge{Previous: lastHead(previous, id), Fence: true})
 		}
 	}
 	return edges
 }
 
 // openGap notes the gap after a fenced lane, which has the next seal close it.
-func (b book) openGap(head audit.Head, heard time.Duration) member.Txn {
+func (b book) openGap(head audit.Head, heard time.Duration) raftkv.Txn {
 	g := gap{stamp{heard}, b.wall.Add(heard - b.now()).UnixMilli(), head}
 	t := create(noteEntry(laneKey("gap", head.Lane), &g))
 	t.Present = []string{laneKey("open", head.Lane)}
@@ -102,7 +102,7 @@ func (b book) openGap(head audit.Head, heard time.Duration) member.Txn {
 }
 
 // explain gives each gap the finding that the evidence so far supports, and clears away what is done with.
-func (b book) explain(h hearing) (txns []member.Txn) {
+func (b book) explain(h hearing) (txns []raftkv.Txn) {
 	for _, g := range b.gaps() {
 		id := g.head.Lane
 		end, ended := b.gapEnd(g)
@@ -112,7 +112,7 @@ func (b book) explain(h hearing) (txns []member.Txn) {
 		switch {
 		case concealed || b.found(id, audit.TapReturned) || doubted && b.found(id, audit.TapSilent):
 			if ended && end <= b.sealedAt(b.sealed()) && b.has(laneKey("closed", id)) {
-				txns = append(txns, member.Txn{DeletePrefix: []string{laneKey("gap", id)}})
+				txns = append(txns, raftkv.Txn{DeletePrefix: []string{laneKey("gap", id)}})
 			}
 		case b.has(laneKey("complaint", id)): // concealment is about to be shown
 		case !ended || doubted || b.unprobed(id.Tap):
@@ -129,7 +129,7 @@ func (b book) explain(h hearing) (txns []member.Txn) {
 		id := laneOf(e.Key)
 		if prefix := laneKey("dark", id) + "/"; !b.has(laneKey("gap", id)) && !b.silent(h, id) && !slices.Contains(spent, prefix) {
 			spent = append(spent, prefix)
-			txns = append(txns, member.Txn{Absent: []string{laneKey("gap", id)}, DeletePrefix: []string{prefix}})
+			txns = append(txns, raftkv.Txn{Absent: []string{laneKey("gap", id)}, DeletePrefix: []string{prefix}})
 		}
 	}
 	return txns
@@ -143,7 +143,7 @@ func (b book) silent(h hearing, id audit.LaneID) bool {
 
 // bypasses finds concealment wherever two checkers got around a tap, since at least one of them is
 // honest. If a third party could have stripped their receipts, it finds only that this is unexplained.
-func (b book) bypasses() (txns []member.Txn) {
+func (b book) bypasses() (txns []raftkv.Txn) {
 	for _, tap := range b.accord.Names(audit.Tap) {
 		txns = append(txns, b.witnessed(tap, audit.ProbeBypass, audit.Bypassed)...)
 		txns = append(txns, b.witnessed(tap, audit.ProbeUnproven, audit.BypassUnproven)...)
@@ -153,7 +153,7 @@ func (b book) bypasses() (txns []member.Txn) {
 
 // witnessed makes a finding of two checkers' probes with one outcome, and uses each once.
 // They need not name the same lane, or restarting the tap would keep them apart.
-func (b book) witnessed(tap string, outcome audit.ProbeOutcome, cause audit.Cause) []member.Txn {
+func (b book) witnessed(tap string, outcome audit.ProbeOutcome, cause audit.Cause) []raftkv.Txn {
 	var first *audit.Probe
 	unused := ""
 	if e, ok := b.Last("finding/" + cause.String() + "/" + tap + "/"); ok {
@@ -239,7 +239,7 @@ func (r *replica) watch(ctx context.Context, b book) error {
 	if err != nil {
 		return err
 	}
-	var txns []member.Txn
+	var txns []raftkv.Txn
 	for _, head := range heads {
 		r.self.Log.Info("fenced a lane", "lane", head.Lane, "size", head.Size)
 		txns = append(txns, b.openGap(head, h[head.Lane]))

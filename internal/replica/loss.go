@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -41,7 +41,7 @@ func (b book) rolledBack() error {
 // lost returns an error that wraps [ledger.ErrHistoryLost] and says what to do, if this replica knows of a loss.
 func (r *replica) lost() error {
 	for _, err := range []error{r.ledger.Err(), r.lanes.Err()} {
-		if errors.Is(err, member.ErrDisksLost) || errors.Is(err, lane.ErrDisksLost) {
+		if errors.Is(err, raftkv.ErrDisksLost) || errors.Is(err, lanes.ErrDisksLost) {
 			return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
 		}
 	}
@@ -94,7 +94,7 @@ func (r *replica) checkAccepted(ctx context.Context, b book, data []byte) error 
 	if err := accepted.Verify(b.accord); err != nil {
 		return rejected(err)
 	}
-	if err := r.commit(ctx, create(member.Entry{Key: lostKey, Value: []byte(why)})); err != nil {
+	if err := r.commit(ctx, create(raftkv.Entry{Key: lostKey, Value: []byte(why)})); err != nil {
 		return err
 	}
 	return r.local().rolledBack()
@@ -127,7 +127,7 @@ func (r *replica) logLoss(ctx context.Context) {
 }
 
 // predecessorFinding returns the transaction that records that this accord follows a loss, if one is due.
-func (b book) predecessorFinding() []member.Txn {
+func (b book) predecessorFinding() []raftkv.Txn {
 	loss := b.accord.Loss()
 	if loss == nil {
 		return nil

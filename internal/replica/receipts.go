@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // A place is where the ledger puts one record of a lane.
@@ -65,11 +65,11 @@ func (r *replica) inquire(ctx context.Context, b book, releases []audit.Release)
 	}
 	inquiries := make([]inquiry, len(releases))
 	unsealed := map[audit.LaneID]int{} // indexes into edges
-	var edges []lane.Edge
+	var edges []lanes.Edge
 	for i, release := range releases {
 		q := inquiry{release: release, place: b.locate(release.Lane, release.Index, seal)}
 		if _, ok := unsealed[release.Lane]; !ok && q.unsealed() {
-			unsealed[release.Lane], edges = len(edges), append(edges, lane.Edge{Previous: q.head})
+			unsealed[release.Lane], edges = len(edges), append(edges, lanes.Edge{Previous: q.head})
 		}
 		inquiries[i] = q
 	}
@@ -106,7 +106,7 @@ func (r *replica) compare(ctx context.Context, q *inquiry, published uint64) err
 	}
 	p, err := r.lanes.Record(ctx, q.head, q.release.Index)
 	switch {
-	case errors.Is(err, lane.ErrPruned):
+	case errors.Is(err, lanes.ErrPruned):
 		q.standing.State = ledger.Expired
 	case err != nil:
 		return err
@@ -146,7 +146,7 @@ func (r *replica) complain(ctx context.Context, b book, q *inquiry) error {
 		if b.has(laneKey("complaint", id)) {
 			return nil
 		}
-		return r.commit(ctx, create(member.Entry{Key: laneKey("complaint", id), Value: audit.Marshal(&q.release)}))
+		return r.commit(ctx, create(raftkv.Entry{Key: laneKey("complaint", id), Value: audit.Marshal(&q.release)}))
 	}
 	if err := lack.Verify(b.accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
@@ -169,7 +169,7 @@ func (r *replica) pursue(ctx context.Context, b book) error {
 				return err
 			}
 		}
-		if err := r.commit(ctx, member.Txn{DeletePrefix: []string{laneKey("complaint", release.Lane)}}); err != nil {
+		if err := r.commit(ctx, raftkv.Txn{DeletePrefix: []string{laneKey("complaint", release.Lane)}}); err != nil {
 			return err
 		}
 	}

@@ -25,26 +25,26 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/handover"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // Create writes the genesis into self's folder. It is run once for each replica, when the cluster is made.
 // Run never does this, so replicas that have all lost their disks cannot start the accord's history again.
 func Create(self *node.Self) error {
-	if err := member.Create(self.Dir, self.Accord().ID(), member.Entry{Key: formatKey, Value: []byte(format)}); err != nil {
+	if err := raftkv.Create(self.Dir, self.Accord().ID(), raftkv.Entry{Key: formatKey, Value: []byte(format)}); err != nil {
 		return err
 	}
-	return lane.Create(self)
+	return lanes.Create(self)
 }
 
 type replica struct {
 	self   *node.Self
-	ledger *member.Member
-	lanes  *lane.Store
+	ledger *raftkv.Member
+	lanes  *lanes.Store
 
 	sighting atomic.Pointer[sighting]
 	hearing  atomic.Pointer[hearing]
@@ -63,7 +63,7 @@ type replica struct {
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
 func Run(ctx context.Context, self *node.Self) error {
-	r, srv := newReplica(self), self.Server(access, member.Access, lane.Access)
+	r, srv := newReplica(self), self.Server(access, raftkv.Access, lanes.Access)
 	r.ledger.Register(srv)
 	err := r.run(ctx, srv)
 	if ctx.Err() != nil {
@@ -88,13 +88,13 @@ func (r *replica) handOver(ctx context.Context) {
 }
 
 func newReplica(self *node.Self) *replica {
-	r := &replica{self: self, ledger: member.New(self), counts: counts{byEpoch: map[uint64]*count{}}}
+	r := &replica{self: self, ledger: raftkv.New(self), counts: counts{byEpoch: map[uint64]*count{}}}
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.hearing.Store(new(hearing))
 	r.latest.Store(new(progress))
 	r.uploads.room = semaphore.NewWeighted(uploadBytes)
-	r.lanes = lane.NewStore(self, lane.Hooks{
+	r.lanes = lanes.NewStore(self, lanes.Hooks{
 		Admit: r.admitAppend,
 		Fork:  func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
 	})
@@ -187,7 +187,7 @@ func (r *replica) asSteward(do duty) duty {
 }
 
 // book brings the accord up to a view, so that no rule runs under terms older than its facts.
-func (r *replica) book(v *member.View) book {
+func (r *replica) book(v *raftkv.View) book {
 	b := book{View: v, accord: r.self.Accord(), sign: r.self.Sign, wall: time.Now()}
 	if b.last("amendment") > uint64(len(b.accord.Amendments())) {
 		var err error
@@ -232,14 +232,14 @@ func (r *replica) await(ctx context.Context, b book, done func(book) bool) (book
 }
 
 // commit applies a rule's transactions. One whose conditions fail was overtaken, which is no error.
-func (r *replica) commit(ctx context.Context, txns ...member.Txn) error {
+func (r *replica) commit(ctx context.Context, txns ...raftkv.Txn) error {
 	_, err := r.apply(ctx, txns...)
 	return err
 }
 
 // apply is the one way into the ledger. It refuses once this replica's key is retired, since a fact that
 // does not verify would stay for ever. The book that the facts came from has brought the accord up to date.
-func (r *replica) apply(ctx context.Context, txns ...member.Txn) ([]member.Result, error) {
+func (r *replica) apply(ctx context.Context, txns ...raftkv.Txn) ([]raftkv.Result, error) {
 	if err := context.Cause(r.self.Standing()); err != nil {
 		return nil, err
 	}
@@ -258,7 +258,7 @@ func (r *replica) admitAppend(id audit.LaneID) error {
 	case b.has(laneKey("open", id)):
 		return r.overdue(b)
 	case b.has(laneKey("closed", id)):
-		return lane.ErrFenced
+		return lanes.ErrFenced
 	}
 	return errUnopened
 }

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
 )
 
 func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
@@ -73,7 +73,7 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
 			want(t, err, ledger.ErrFrozen)
 			c.eventually("the openings are deleted", func() bool {
 				_, err := c.replicas[steward].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
-				return errors.Is(err, lane.ErrDropped)
+				return errors.Is(err, lanes.ErrDropped)
 			})
 		})
 	}
@@ -103,7 +103,7 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 	release := paused.serve(3)
 	c.finding(audit.TapSilent, "tap-0")
 	paused.try(1)
-	c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lane.ErrFenced) })
+	c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lanes.ErrFenced) })
 	c.tap("tap-0")
 	if f := c.finding(audit.TapReturned, "tap-0"); f.Head.Size != 6 || f.Length < 3*time.Second {
 		t.Fatal(f.Head.Size, f.Detail())
@@ -180,7 +180,7 @@ func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, nil)
 	c.tap("tap-0").serve(1)
-	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lane.ErrNoMajority)
+	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lanes.ErrNoMajority)
 }
 
 func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
@@ -213,9 +213,9 @@ func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
 	before := c.status().Time
 	c.ledgerDown.Store(true)
 	blocked := time.Now()
-	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lane.ErrNoMajority) })
+	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanes.ErrNoMajority) })
 	for time.Since(blocked) < 6*time.Second {
-		want(t, tap.try(1), lane.ErrNoMajority)
+		want(t, tap.try(1), lanes.ErrNoMajority)
 		node.Sleep(c.ctx, 100*time.Millisecond)
 	}
 	c.ledgerDown.Store(false)

@@ -12,8 +12,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 func want(t testing.TB, err, kind error) {
@@ -356,9 +356,9 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 
 func TestAPageOfLargeFindingsFitsInAMessage(t *testing.T) {
 	const count = 100
-	w, large := newWorld(t, 1), make([]byte, member.MaxTxnBytes)
+	w, large := newWorld(t, 1), make([]byte, raftkv.MaxTxnBytes)
 	for i := range count {
-		w.commit(create(member.Entry{Key: fmt.Sprint("finding/", i), Value: large}))
+		w.commit(create(raftkv.Entry{Key: fmt.Sprint("finding/", i), Value: large}))
 	}
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte

@@ -9,12 +9,12 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
@@ -50,8 +50,8 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 	c := uncreated(t, w.Cluster)
 	for _, name := range c.Accord.Names(audit.Replica) {
 		self := c.Self(name)
-		must(t, member.Create(self.Dir, c.Accord.ID(), entries...))
-		must(t, lane.Create(self))
+		must(t, raftkv.Create(self.Dir, c.Accord.ID(), entries...))
+		must(t, lanes.Create(self))
 		c.start(name)
 	}
 	c.pass(time.Second)

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/ledger/member"
-	"github.com/tapseal/tapseal/internal/moment"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 const (
@@ -21,12 +21,12 @@ const (
 
 // edges returns what the next cut starts from: every open lane, where the last seal left it.
 // Those with a gap are to be closed, so their heads must come from a fence.
-func (b book) edges() []lane.Edge {
+func (b book) edges() []lanes.Edge {
 	previous, ids := b.seal(b.sealed()), b.openLanes()
 	slices.SortFunc(ids, audit.LaneID.Compare)
-	edges := make([]lane.Edge, len(ids))
+	edges := make([]lanes.Edge, len(ids))
 	for i, id := range ids {
-		edges[i] = lane.Edge{Previous: lastHead(previous, id), Fence: b.has(laneKey("gap", id))}
+		edges[i] = lanes.Edge{Previous: lastHead(previous, id), Fence: b.has(laneKey("gap", id))}
 	}
 	return edges
 }
@@ -44,13 +44,13 @@ func lastHead(s *audit.Seal, id audit.LaneID) audit.Head {
 // nextSeal seals the open epoch at heads that a majority holds. The epoch is age old, and
 // this replica saw the one before it stay open for before, if it saw both its ends.
 // Creating the seal is the commit point: of any rivals, one is written and the rest vanish.
-func (b book) nextSeal(edges []lane.Edge, heads []audit.Head, age, before time.Duration) (member.Txn, error) {
+func (b book) nextSeal(edges []lanes.Edge, heads []audit.Head, age, before time.Duration) (raftkv.Txn, error) {
 	policy, previous := b.openPolicy(), b.seal(b.sealed())
 	s := &audit.Seal{
 		Epoch: b.sealed() + 1, Previous: b.accord.ID(), UnixTime: uint64(b.wall.Unix()),
 		Length: min(age, serviceLimit(policy)), // nothing was served after that
 	}
-	t := unfrozen(s.Epoch, member.Txn{Create: []member.Entry{noteEntry(epochKey("sealed", s.Epoch), &stamp{b.now()})}})
+	t := unfrozen(s.Epoch, raftkv.Txn{Create: []raftkv.Entry{noteEntry(epochKey("sealed", s.Epoch), &stamp{b.now()})}})
 	var findings []*audit.Finding
 	overdue := func(epoch uint64, length time.Duration) {
 		f := &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Epoch: epoch, Length: length}
@@ -99,7 +99,7 @@ func (b book) checkSeal(s *audit.Seal) error {
 }
 
 // cosignatures checks and cosigns, in order, the seals that the named replica has not.
-func (b book) cosignatures(name string) (txns []member.Txn, _ error) {
+func (b book) cosignatures(name string) (txns []raftkv.Txn, _ error) {
 	from, frozen := b.sealed(), b.frozen()
 	for from > frozen && !b.has(epochKey("seal", from)+"/"+name) {
 		from--
@@ -157,7 +157,7 @@ func (r *replica) seal(ctx context.Context, b book) error {
 	if err != nil {
 		return err
 	}
-	moment.At("seal")
+	failpoint.At("seal")
 	if later := r.age(b); later-age > heldUp {
 		age = later
 	}
@@ -180,7 +180,7 @@ func (r *replica) cosign(ctx context.Context, b book) error {
 	}
 	txns, refusal := b.cosignatures(r.self.Name)
 	if len(txns) > 0 {
-		moment.At("cosign")
+		failpoint.At("cosign")
 	}
 	if err := r.commit(ctx, txns...); err != nil {
 		return err

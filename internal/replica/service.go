@@ -14,10 +14,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/ledger/member"
-	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -167,7 +167,7 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 	var (
 		results = make([]error, len(offers))
 		facts   = make([]audit.Fact, len(offers))
-		writes  = make([]*member.Txn, len(offers))
+		writes  = make([]*raftkv.Txn, len(offers))
 		h       = *r.hearing.Load()
 	)
 	for i, o := range offers {
@@ -175,7 +175,7 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 	}
 	var (
 		admitted []int // the offer behind each transaction
-		txns     []member.Txn
+		txns     []raftkv.Txn
 		blobs    = map[uint64]blobSet{} // by epoch
 	)
 	// The challenges are claimed all at once. Otherwise two vaults with rival blobs for one exchange could each get some.
@@ -216,7 +216,7 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 			txns[j] = b.storedAs(txns[j], reveal, stored[reveal.Epoch][reveal.Blob])
 		}
 	}
-	moment.At("admit")
+	failpoint.At("admit")
 	outcomes, err := r.apply(ctx, txns...)
 	for j, outcome := range outcomes {
 		if i := admitted[j]; !outcome.OK {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/ledger/member"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // A simReplica does what the methods on replica do, with the waits turned into events.
@@ -17,7 +17,7 @@ type simReplica struct {
 	deafUntil time.Duration // it hears no tap before this
 
 	// These go at a restart.
-	view    *member.View
+	view    *raftkv.View
 	hearing hearing
 	awake   time.Duration // for how long it has run
 	ticked  time.Duration // when it first saw the last tick
@@ -45,7 +45,7 @@ func (s *schedule) local(r *simReplica) book {
 	return b
 }
 
-func (s *schedule) learn(r *simReplica, view *member.View) {
+func (s *schedule) learn(r *simReplica, view *raftkv.View) {
 	was := s.local(r)
 	if view.Revision() <= was.Revision() {
 		return
@@ -101,7 +101,7 @@ func (s *schedule) start(r *simReplica) {
 	every(tickEvery/2, func(r *simReplica, b book) {
 		r.awake, last = r.awake+min(s.now-last, tickEvery), s.now
 		if elapsed := s.now - r.ticked; elapsed >= b.tickWait(r.name) {
-			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]member.Txn{b.nextTick(r.name, elapsed)}, nil) })
+			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]raftkv.Txn{b.nextTick(r.name, elapsed)}, nil) })
 		}
 	})
 	every(2*tickEvery, s.watchLanes)
@@ -133,8 +133,8 @@ func (s *schedule) ask(r *simReplica, answer func(*simReplica) any, then func([]
 	}
 }
 
-// cut is lane.Store.Cut: the highest head of a majority that has fenced what it was asked to, once a majority holds it.
-func (s *schedule) cut(r *simReplica, edges []lane.Edge, then func([]audit.Head)) {
+// cut is lanes.Store.Cut: the highest head of a majority that has fenced what it was asked to, once a majority holds it.
+func (s *schedule) cut(r *simReplica, edges []lanes.Edge, then func([]audit.Head)) {
 	s.ask(r, func(other *simReplica) any {
 		copies := make([]simCopy, len(edges))
 		for i, e := range edges {
@@ -179,7 +179,7 @@ func (s *schedule) sealLanes(r *simReplica, b book) {
 		if err != nil {
 			s.fatalf("%s cannot seal: %v", r.name, err)
 		}
-		s.propose([]member.Txn{t}, nil)
+		s.propose([]raftkv.Txn{t}, nil)
 	})
 }
 
@@ -216,7 +216,7 @@ func (s *schedule) watchLanes(r *simReplica, b book) {
 			s.cut(r, edges, func(heads []audit.Head) {
 				for _, head := range heads {
 					s.log("%s has fenced %s at %d", r.name, head.Lane, head.Size)
-					s.propose([]member.Txn{b.openGap(head, h[head.Lane])}, nil)
+					s.propose([]raftkv.Txn{b.openGap(head, h[head.Lane])}, nil)
 				}
 			})
 		}
@@ -240,7 +240,7 @@ func (s *schedule) startTap(tap string) {
 	s.sign(o, tap)
 	gaveUp := s.now + time.Second
 	if _, t, _ := b.admit(offer{caller: tap, data: audit.Marshal(o)}, nil); t != nil {
-		s.propose([]member.Txn{*t}, func(results []member.Result) {
+		s.propose([]raftkv.Txn{*t}, func(results []raftkv.Result) {
 			if !results[0].OK {
 				return
 			}

@@ -13,15 +13,15 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger/member"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // The simulation runs the real rules for ledger time, lane claims, fencing, gaps, seals and cosignatures.
 // Each replica applies them to its own lagging view, and its transactions arrive late or never. Two things
 // are models: the ledger is one list of transactions, and a replica's lanes are sizes and fences that
-// survive. The simulations of internal/lane and the tests of internal/ledger/member show that they may be.
+// survive. The simulations of internal/replica/lanes and the tests of internal/replica/raftkv show that they may be.
 
 var (
 	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
@@ -99,7 +99,7 @@ type event struct {
 func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any)) uint64 {
 	w := *keys[seed%2]
 	w.t, w.lanes, w.view = t, map[audit.LaneID]*script{}, nil
-	w.commit(create(member.Entry{Key: formatKey, Value: []byte(format)}))
+	w.commit(create(raftkv.Entry{Key: formatKey, Value: []byte(format)}))
 	s := &schedule{world: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
 	for _, name := range s.Accord.Names(audit.Replica) {
 		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
@@ -184,7 +184,7 @@ func (s *schedule) on(p *process, do func()) func() {
 }
 
 // propose sends transactions to the ledger, which applies them even if their sender has died since.
-func (s *schedule) propose(txns []member.Txn, then func([]member.Result)) {
+func (s *schedule) propose(txns []raftkv.Txn, then func([]raftkv.Result)) {
 	s.send(func() {
 		before := s.book()
 		results := s.commit(txns...)

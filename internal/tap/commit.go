@@ -9,7 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // errGone stands for any error of a gateway's pipe: what the operator says of it is not for the tap's log.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 

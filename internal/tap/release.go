@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/moment"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
@@ -21,7 +21,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 		}
 		return
 	}
-	moment.At("release")
+	failpoint.At("release")
 	c.shift.committed(m.received)
 	defer c.shift.released(time.Now())
 	var r receipts

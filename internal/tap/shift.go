@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/link"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 type shift struct {
 	*tap
 	id          audit.LaneID
-	writer      *lane.Writer
+	writer      *lanes.Writer
 	started     time.Time
 	connections sync.WaitGroup
 
@@ -67,7 +67,7 @@ type exchange struct {
 }
 
 func (t *tap) newShift(ctx context.Context, id audit.LaneID) *shift {
-	s := &shift{tap: t, id: id, writer: lane.NewWriter(ctx, t.self, id), started: time.Now()}
+	s := &shift{tap: t, id: id, writer: lanes.NewWriter(ctx, t.self, id), started: time.Now()}
 	for rank, gateway := range t.self.Node().Gateways {
 		s.connections.Go(func() {
 			for ctx.Err() == nil {
@@ -153,7 +153,7 @@ func (s *shift) beat(ctx context.Context) error {
 	refusing := errNoGateway
 	for first := true; ; first = false {
 		err := s.writer.Err()
-		if errors.Is(err, lane.ErrFenced) {
+		if errors.Is(err, lanes.ErrFenced) {
 			return err
 		}
 		if now := s.ready(); now != refusing {

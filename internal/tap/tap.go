@@ -19,9 +19,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
 )
 
 // Options are a tap's own settings. All else is in the accord.

@@ -11,23 +11,23 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/drill"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/operator/cheat"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/drill"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // start returns a cluster in which every exchange is one that the test asked for.
-func start(t *testing.T, flags ...string) *clustertest.Cluster {
-	return clustertest.Start(t, append([]string{"--vaults=3", "--policy=probe=1000h"}, flags...)...)
+func start(t *testing.T, flags ...string) *harness.Cluster {
+	return harness.Start(t, append([]string{"--vaults=3", "--policy=probe=1000h"}, flags...)...)
 }
 
 // ask gets n answers of 100 tokens, and returns the challenges of the epochs that hold them.
-func ask(t *testing.T, c *clustertest.Cluster, n int) (challenges []clustertest.Challenge) {
+func ask(t *testing.T, c *harness.Cluster, n int) (challenges []harness.Challenge) {
 	t.Helper()
 	before := len(c.Epochs())
 	for i := range n {
-		clustertest.WaitAnswer(t, c.Links[0], clustertest.Request(fmt.Sprintf("Question %d.", i), 100, i%2 == 0))
+		harness.WaitAnswer(t, c.Links[0], harness.Request(fmt.Sprintf("Question %d.", i), 100, i%2 == 0))
 	}
 	for _, e := range c.WaitClosed(c.Settle().Epoch)[before:] {
 		challenges = append(challenges, c.Challenges(e.Epoch)...)
@@ -91,9 +91,9 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 	}
 }
 
-func wantLateOpeningsRefused(t *testing.T, c *clustertest.Cluster) {
+func wantLateOpeningsRefused(t *testing.T, c *harness.Cluster) {
 	var logs string
-	clustertest.Eventually(t, "a vault to post an opening late", func() bool {
+	harness.Eventually(t, "a vault to post an opening late", func() bool {
 		logs = ""
 		for _, vault := range c.Nodes("vault") {
 			log, _ := os.ReadFile(vault.Log)
@@ -120,8 +120,8 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 					t.Errorf("challenge %+v", ch)
 				}
 			}
-			dissent := func(f clustertest.Finding) bool { return f.Kind == "dissent" }
-			clustertest.Eventually(t, "a dissent finding", func() bool { return slices.ContainsFunc(c.Findings(), dissent) })
+			dissent := func(f harness.Finding) bool { return f.Kind == "dissent" }
+			harness.Eventually(t, "a dissent finding", func() bool { return slices.ContainsFunc(c.Findings(), dissent) })
 			for _, f := range c.Findings() {
 				if aboutTheLiar := f.Subject == "checker-2"; dissent(f) != aboutTheLiar {
 					t.Errorf("finding %+v", f)
@@ -141,7 +141,7 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	}
 	c := start(t, "--samples=200")
 	assurance := func(flags ...string) []row {
-		rows := clustertest.Lines[row](t, c.Must(append([]string{"assurance", "--json"}, flags...)...))
+		rows := harness.Lines[row](t, c.Must(append([]string{"assurance", "--json"}, flags...)...))
 		if len(rows) != 4 {
 			t.Fatalf("want requests and bytes at 95%% and 99%%, got %+v", rows)
 		}
@@ -163,10 +163,10 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	from := len(c.Epochs()) + 1
 	c.Must("load", "--rate=20", "--duration=1s")
 	var to int
-	clustertest.Eventually(t, "a draw", func() bool {
+	harness.Eventually(t, "a draw", func() bool {
 		epochs := c.Epochs()
 		to = len(epochs)
-		return slices.ContainsFunc(epochs[from-1:], func(e clustertest.Epoch) bool { return e.Challenges > 0 && e.State == "drawn" })
+		return slices.ContainsFunc(epochs[from-1:], func(e harness.Epoch) bool { return e.Challenges > 0 && e.State == "drawn" })
 	})
 	for _, r := range assurance(fmt.Sprint("--from=", from), fmt.Sprint("--to=", to)) {
 		if r.Failures != r.Samples || r.Share < 0.999999 {
@@ -182,12 +182,12 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 
 func TestOddsSaysHowManySamplesAreNeeded(t *testing.T) {
 	type row struct{ Samples int }
-	got := clustertest.Lines[row](t, clustertest.Run(t, "odds", "--share=0.001", "--confidence=0.95", "--json").Stdout)
+	got := harness.Lines[row](t, harness.Run(t, "odds", "--share=0.001", "--confidence=0.95", "--json").Stdout)
 	if !slices.Equal(got, []row{{2995}, {5990}}) {
 		t.Errorf("got %v", got)
 	}
 	for _, bad := range []string{"--share=0", "--share=2", "--confidence=1"} {
-		if result := clustertest.Run(t, "odds", bad); result.Exit != 2 {
+		if result := harness.Run(t, "odds", bad); result.Exit != 2 {
 			t.Errorf("%s gives %+v", bad, result)
 		}
 	}
@@ -196,12 +196,12 @@ func TestOddsSaysHowManySamplesAreNeeded(t *testing.T) {
 // runDrill fails unless every result agrees with theory.
 func runDrill(t *testing.T, args ...string) []drill.Result {
 	t.Helper()
-	clustertest.New(t) // for its turn
-	result := clustertest.Run(t, append([]string{"drill", "--json", "--model=nano", "--parallel=1"}, args...)...)
+	harness.New(t) // for its turn
+	result := harness.Run(t, append([]string{"drill", "--json", "--model=nano", "--parallel=1"}, args...)...)
 	if t.Log(result.Stdout); result.Exit != 0 {
 		t.Fatal(result.Stderr)
 	}
-	return clustertest.Lines[drill.Result](t, result.Stdout)
+	return harness.Lines[drill.Result](t, result.Stdout)
 }
 
 func TestADrillAgreesWithTheOddsAndPlotsThem(t *testing.T) {
@@ -245,7 +245,7 @@ func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
 // The reference load, unlike a drill's, has streams, long answers and changing batches.
 func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
 	longtest.Only(t)
-	c := clustertest.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
+	c := harness.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")
 	c.Load("--rate=3000", "--duration=80s", "--unruly=0.05")
 	for epoch := range len(c.Epochs()) { // a busy machine may have a backlog, which need only shrink
 		c.WaitClosed(epoch + 1)

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // crawl lets nodes run for a hundredth of the time.
@@ -53,7 +53,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 			}
 			t.Parallel()
 			if name == "cut off" {
-				clustertest.NeedIsolation(t)
+				harness.NeedIsolation(t)
 			}
 			flags, rate, epochs := []string{"--samples=20"}, "--rate=20", 3
 			if longtest.On() {
@@ -116,7 +116,7 @@ func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 
 	began := time.Now()
 	c.Restart("checker-1", "checker-2")
-	clustertest.Eventually(t, "the drain to begin", func() bool { return c.tally(from, to).votes[2] > 0 })
+	harness.Eventually(t, "the drain to begin", func() bool { return c.tally(from, to).votes[2] > 0 })
 	c.Restart("checker-2", "replayer-1") // in the middle of it
 	sum := c.waitVotes(to, 0, 1, 2)
 	memory := c.peakMemory("checker-1")
@@ -157,7 +157,7 @@ func TestThroughputGrowsWithReplayers(t *testing.T) {
 	}
 	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")
 	c.Kill("replayer-0", "replayer-1", "replayer-2")
-	c.postAll(slices.Repeat([]string{strings.Replace(clustertest.Request("a long answer", 8000, false), "nano", "small", 1)}, 300), 32)
+	c.postAll(slices.Repeat([]string{strings.Replace(harness.Request("a long answer", 8000, false), "nano", "small", 1)}, 300), 32)
 	last := c.status().Sealed + 2
 	c.await("the reveals", func(s ledger.Status) bool { return s.Settled >= last })
 

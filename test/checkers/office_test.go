@@ -14,10 +14,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
@@ -76,11 +76,11 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 			published := c.status().Published
 			c.Wipe(replicas...)
 			for _, name := range replicas {
-				clustertest.Must(t, "genesis", "--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name))
+				harness.Must(t, "genesis", "--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name))
 			}
 			c.Restart(replicas...)
 			wantAlarm := func() {
-				clustertest.Eventually(t, "the console's alarm", func() bool {
+				harness.Eventually(t, "the console's alarm", func() bool {
 					response, err := http.Get(c.Console)
 					if err != nil {
 						return false
@@ -96,12 +96,12 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 				wantAlarm()
 			}
 			c.Restart("office-0")
-			clustertest.Eventually(t, "the office to see another root", func() bool {
+			harness.Eventually(t, "the office to see another root", func() bool {
 				return !away || strings.Contains(string(must(os.ReadFile(dir.Log("office-0")))), "had the root")
 			})
 			wantAlarm()
 			for _, name := range replicas {
-				clustertest.Eventually(t, name+" to stop", func() bool {
+				harness.Eventually(t, name+" to stop", func() bool {
 					return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), c.Node(name).Monitor)), "went back in time")
 				})
 				if drawn := c.Metric(name, "replica_drawn_epoch"); drawn != 0 {

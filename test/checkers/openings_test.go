@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // largePrompt is close to the most that the default policy admits.
@@ -25,7 +25,7 @@ func largeRequest(tokens int, stream bool) string {
 	for prompt.Len() < largePrompt {
 		prompt.WriteString(rand.Text())
 	}
-	return clustertest.Request(prompt.String(), tokens, stream)
+	return harness.Request(prompt.String(), tokens, stream)
 }
 
 // postAll sends requests to the first link, so many at a time. Each must get a whole answer.
@@ -34,7 +34,7 @@ func (c *trial) postAll(requests []string, atOnce int) {
 	clients.SetLimit(atOnce)
 	for _, request := range requests {
 		clients.Go(func() error {
-			if answer := clustertest.Post(c.Links[0], request); !answer.Whole() {
+			if answer := harness.Post(c.Links[0], request); !answer.Whole() {
 				return fmt.Errorf("a request got status %d", answer.Status)
 			}
 			return nil

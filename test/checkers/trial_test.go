@@ -12,26 +12,26 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestMain(m *testing.M) {
-	clustertest.Isolate()
+	harness.Isolate()
 	os.Exit(m.Run())
 }
 
 // A trial is a cluster in which no epoch is frozen before all three checkers have voted,
 // so a verdict that comes cannot have waited for an absent one to be given up on.
 type trial struct {
-	*clustertest.Cluster
+	*harness.Cluster
 	t      *testing.T
 	ledger *ledger.Client
 }
 
 func start(t *testing.T, flags ...string) *trial {
 	t.Helper()
-	c := &trial{Cluster: clustertest.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
+	c := &trial{Cluster: harness.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
 	c.ledger = ledger.New(c.As("office-0"))
 	return c
 }
@@ -46,7 +46,7 @@ func must[T any](value T, err error) T {
 // ask repeats a question until the ledger answers it.
 func ask[T any](c *trial, question func(context.Context) (T, error)) (answer T) {
 	c.t.Helper()
-	clustertest.Eventually(c.t, "an answer from the ledger", func() bool {
+	harness.Eventually(c.t, "an answer from the ledger", func() bool {
 		var err error
 		if answer, err = question(c.t.Context()); err != nil {
 			c.t.Log(err)
@@ -60,7 +60,7 @@ func (c *trial) status() ledger.Status { return ask(c, c.ledger.Status) }
 
 func (c *trial) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
 	c.t.Helper()
-	clustertest.Eventually(c.t, what, func() bool { s = c.status(); return done(s) })
+	harness.Eventually(c.t, what, func() bool { s = c.status(); return done(s) })
 	return s
 }
 
@@ -97,7 +97,7 @@ func (c *trial) tally(from, to uint64) (sum tally) {
 func (c *trial) waitVotes(epoch uint64, checkers ...int) (sum tally) {
 	c.t.Helper()
 	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
-	clustertest.Eventually(c.t, fmt.Sprint("the votes of checkers ", checkers), func() bool {
+	harness.Eventually(c.t, fmt.Sprint("the votes of checkers ", checkers), func() bool {
 		sum = c.tally(1, epoch)
 		return !slices.ContainsFunc(checkers, func(i int) bool { return sum.votes[i] < sum.challenges })
 	})
@@ -109,7 +109,7 @@ func (c *trial) lags(n int) (lags []time.Duration) {
 	c.t.Helper()
 	for range n {
 		epoch := c.status().Published + 1
-		ctx, cancel := context.WithTimeout(c.t.Context(), clustertest.Patience)
+		ctx, cancel := context.WithTimeout(c.t.Context(), harness.Patience)
 		must(c.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }))
 		published := time.Now()
 		for !c.summaries(epoch, epoch)[0].Closed() {

@@ -19,8 +19,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func must[T any](value T, err error) T {
@@ -33,7 +33,7 @@ func must[T any](value T, err error) T {
 // get waits until the address has an answer.
 func get(t *testing.T, url, bearer string) (body []byte) {
 	t.Helper()
-	clustertest.Eventually(t, url, func() bool {
+	harness.Eventually(t, url, func() bool {
 		r := must(http.NewRequest("GET", url, nil))
 		r.Header.Set("Authorization", "Bearer "+bearer)
 		response := must(http.DefaultClient.Do(r))
@@ -45,19 +45,19 @@ func get(t *testing.T, url, bearer string) (body []byte) {
 }
 
 // verify runs "tapseal verify" on a download, and returns its exit status and its first word.
-func verify(t *testing.T, c *clustertest.Cluster, evidence []byte) string {
+func verify(t *testing.T, c *harness.Cluster, evidence []byte) string {
 	path := filepath.Join(t.TempDir(), "evidence")
 	must(0, os.WriteFile(path, evidence, 0o600))
-	result := clustertest.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), path)
+	result := harness.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), path)
 	word, _, _ := strings.Cut(result.Stdout, ":")
 	return fmt.Sprint(result.Exit, " ", word)
 }
 
 func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
+	c := harness.Start(t, "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
 	c.Chat(40)
-	var bad clustertest.Epoch
+	var bad harness.Epoch
 	for _, e := range c.WaitClosed(c.Settle().Epoch) {
 		if e.Mismatch > 0 {
 			bad = e
@@ -66,8 +66,8 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	api := func(format string, args ...any) []byte {
 		return get(t, c.Console+"/api/v1"+fmt.Sprintf(format, args...), token)
 	}
-	clustertest.Eventually(t, "the console to show the epoch as the ledger does", func() bool {
-		var shown clustertest.Epoch
+	harness.Eventually(t, "the console to show the epoch as the ledger does", func() bool {
+		var shown harness.Epoch
 		return json.Unmarshal(api("/epochs/%d", bad.Epoch), &shown) == nil && shown == bad
 	})
 	if counted := c.Metric("office-0", "console_failed_challenges"); !(counted >= float64(bad.Mismatch)) {
@@ -131,7 +131,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 		}
 	}))
 	t.Cleanup(hook.Close)
-	c := clustertest.Start(t, "--node-flag=office-0=--token="+token, "--node-flag=office-0=--webhook="+hook.URL)
+	c := harness.Start(t, "--node-flag=office-0=--token="+token, "--node-flag=office-0=--webhook="+hook.URL)
 	receipt := must(audit.ParseReceipt(c.Chat(1)[0].Receipt))
 
 	// The complaint goes through a relay that sees what the office does.
@@ -148,11 +148,11 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 		io.Copy(w, response.Body)
 	}))
 	defer relay.Close()
-	complain := func() clustertest.Result {
+	complain := func() harness.Result {
 		release.Store(string(audit.Marshal(&receipt.Release)))
-		return clustertest.Run(t, "receipt", "complain", "--json", "--console", relay.URL, string(receipt.Append(nil)))
+		return harness.Run(t, "receipt", "complain", "--json", "--console", relay.URL, string(receipt.Append(nil)))
 	}
-	clustertest.Eventually(t, "an honest receipt to be sealed", func() bool {
+	harness.Eventually(t, "an honest receipt to be sealed", func() bool {
 		result := complain()
 		if result.Exit != 0 {
 			t.Fatalf("an honest receipt gave %+v", result)
@@ -175,7 +175,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 		t.Fatalf("a receipt by a stolen key gave %+v", result)
 	}
 	var id string
-	clustertest.Eventually(t, "the webhook", func() bool {
+	harness.Eventually(t, "the webhook", func() bool {
 		mu.Lock()
 		defer mu.Unlock()
 		id = strings.Join(called, " ")

@@ -14,8 +14,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 var screenshot = flag.String("screenshot", "", "write a picture of the overview, with 64 links, to this file")
@@ -31,12 +31,12 @@ type browser struct {
 }
 
 func findChromium(t *testing.T) string {
-	return clustertest.Tool(t, "chromium", "chromium-browser", "google-chrome")
+	return harness.Tool(t, "chromium", "chromium-browser", "google-chrome")
 }
 
 func newBrowser(t *testing.T, chromium string) *browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.WindowSize(1280, 900),
-		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(clustertest.Patience))
+		chromedp.DisableGPU, chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(harness.Patience))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // it will not start as root otherwise
 	}
@@ -78,7 +78,7 @@ func (b *browser) do(steps ...chromedp.Action[chromedp.Void]) {
 // until waits for an expression to be true, through any navigation.
 func (b *browser) until(expression string) {
 	b.t.Helper()
-	clustertest.Eventually(b.t, expression, func() bool {
+	harness.Eventually(b.t, expression, func() bool {
 		ok, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`document.readyState == "complete" && !!(`+expression+`)`))
 		return ok
 	})
@@ -121,7 +121,7 @@ func (b *browser) follow(text string) {
 func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)
-	c := clustertest.Start(t, "--taps=2", "--node-flag=office-0=--token="+token)
+	c := harness.Start(t, "--taps=2", "--node-flag=office-0=--token="+token)
 	b := newBrowser(t, chromium)
 	c.Chat(8)
 
@@ -187,7 +187,7 @@ func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
 		t.Skip("set TAPSEAL_LONG=1")
 	}
 	chromium := findChromium(t)
-	c := clustertest.Start(t, "--taps=64", "--gateways=2", "--epoch=5s", "--samples=500", "--policy=probe=10s")
+	c := harness.Start(t, "--taps=64", "--gateways=2", "--epoch=5s", "--samples=500", "--policy=probe=10s")
 	b := newBrowser(t, chromium)
 	b.do(chromedp.Navigate(c.Console))
 	c.StartLoad("--rate=300")

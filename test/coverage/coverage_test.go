@@ -17,26 +17,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // waitCoverage waits until the command line gives coverage a state, for a reason that contains some words.
-func waitCoverage(t *testing.T, c *clustertest.Cluster, state, because string, flags ...string) (s clustertest.Standing) {
+func waitCoverage(t *testing.T, c *harness.Cluster, state, because string, flags ...string) (s harness.Standing) {
 	t.Helper()
 	defer func() { t.Logf("coverage is %+v", s.Claims.Coverage) }()
-	clustertest.Eventually(t, fmt.Sprintf("coverage to be %s (%q)", state, because), func() bool {
+	harness.Eventually(t, fmt.Sprintf("coverage to be %s (%q)", state, because), func() bool {
 		s = c.Standing(flags...)
 		return s.Claims.Coverage.State == state && strings.Contains(s.Claims.Coverage.Because, because)
 	})
 	return s
 }
 
-func waitFinding(t *testing.T, c *clustertest.Cluster, kind string) (found clustertest.Finding) {
+func waitFinding(t *testing.T, c *harness.Cluster, kind string) (found harness.Finding) {
 	t.Helper()
-	clustertest.Eventually(t, "a finding of the kind "+kind, func() bool {
+	harness.Eventually(t, "a finding of the kind "+kind, func() bool {
 		findings := c.Findings()
-		i := slices.IndexFunc(findings, func(f clustertest.Finding) bool { return f.Kind == kind })
+		i := slices.IndexFunc(findings, func(f harness.Finding) bool { return f.Kind == kind })
 		if i >= 0 {
 			found = findings[i]
 		}
@@ -46,7 +46,7 @@ func waitFinding(t *testing.T, c *clustertest.Cluster, kind string) (found clust
 }
 
 // longestGap returns the longest gap of a kind on the console's timeline of the first link.
-func longestGap(c *clustertest.Cluster, kind string) (longest time.Duration) {
+func longestGap(c *harness.Cluster, kind string) (longest time.Duration) {
 	response, err := http.Get(c.Console + "/api/v1/overview")
 	if err != nil {
 		return 0
@@ -72,21 +72,21 @@ func longestGap(c *clustertest.Cluster, kind string) (longest time.Duration) {
 }
 
 // An outage is a way to stop the inspection for a time.
-type outage func(c *clustertest.Cluster, length time.Duration)
+type outage func(c *harness.Cluster, length time.Duration)
 
-func stopEverything(c *clustertest.Cluster, length time.Duration) {
+func stopEverything(c *harness.Cluster, length time.Duration) {
 	c.Down()
 	time.Sleep(length)
 	c.Up()
 }
 
-func killAMajority(c *clustertest.Cluster, length time.Duration) {
+func killAMajority(c *harness.Cluster, length time.Duration) {
 	c.Kill("replica-0", "replica-2")
 	time.Sleep(length)
 	c.Restart("replica-0", "replica-2")
 }
 
-func pauseEverything(c *clustertest.Cluster, length time.Duration) {
+func pauseEverything(c *harness.Cluster, length time.Duration) {
 	var names []string
 	for _, n := range c.Nodes() {
 		names = append(names, n.Name)
@@ -99,12 +99,12 @@ func pauseEverything(c *clustertest.Cluster, length time.Duration) {
 // wantOutageShown checks that an outage of the inspection shows at its real length, and accuses nobody.
 func wantOutageShown(t *testing.T, stop outage) {
 	const length = 11 * time.Second // just over what the default policy tolerates
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	before := waitCoverage(t, c, "holds", "").Claims.Coverage.UnrecordedSeconds
 	began := time.Now()
 	stop(c, length)
 	c.WaitReady("replica-0", "replica-1", "replica-2")
-	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("Are you back?", 5, false))
+	harness.WaitAnswer(t, c.Links[0], harness.Request("Are you back?", 5, false))
 	c.WantClean()
 
 	coverage := waitCoverage(t, c, "unconfirmed", "The inspection itself was down for").Claims.Coverage
@@ -113,7 +113,7 @@ func wantOutageShown(t *testing.T, stop outage) {
 	if added := coverage.UnrecordedSeconds - before; coverage.UnrecordedSeconds < length.Seconds() || added > most.Seconds() {
 		t.Errorf("an outage of between %v and %v added %.1f s", length, most, added)
 	}
-	clustertest.Eventually(t, "the console to show the outage", func() bool { return longestGap(c, "inspection-down") >= length })
+	harness.Eventually(t, "the console to show the outage", func() bool { return longestGap(c, "inspection-down") >= length })
 	for _, f := range c.Findings() {
 		if f.Kind == "budget" || f.Kind == "concealment" {
 			t.Errorf("an outage of the inspection was held against the operator: %+v", f)
@@ -140,7 +140,7 @@ func TestALostMajorityOrAPausedClusterShowsAtItsRealLength(t *testing.T) {
 
 func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
+	c := harness.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
 	c.Chat(20)
 	c.Kill("tap-0")
 	killed := time.Now()
@@ -149,7 +149,7 @@ func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 	dark := time.Since(killed)
 	c.Restart("tap-0")
 	waitFinding(t, c, "outage")
-	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("Are you back?", 5, false))
+	harness.WaitAnswer(t, c.Links[0], harness.Request("Are you back?", 5, false))
 	c.Chat(100)
 	c.WantClean()
 
@@ -163,7 +163,7 @@ func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 
 func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--taps=2")
+	c := harness.Start(t, "--taps=2")
 	waitCoverage(t, c, "holds", "")
 	for _, name := range []string{"tap-0", "replica-1", "checker-2"} {
 		c.Restart(name)
@@ -209,11 +209,11 @@ func TestCheckersThatDistrustTheLinksCertificateConfirmNothing(t *testing.T) {
 	for _, role := range []string{"tap", "office"} {
 		flags = append(flags, "--node-flag="+role+"=--tls-cert="+cert, "--node-flag="+role+"=--tls-key="+key)
 	}
-	c := clustertest.Start(t, flags...)
+	c := harness.Start(t, flags...)
 	if coverage := c.Standing().Claims.Coverage; coverage.State != "unconfirmed" {
 		t.Errorf("before any probe got a receipt, coverage is %+v", coverage)
 	}
-	clustertest.Eventually(t, "status to name all three checkers", func() bool {
+	harness.Eventually(t, "status to name all three checkers", func() bool {
 		status := c.Run("status")
 		return status.Exit == 1 && strings.Count(status.Stdout, "get no receipts from tap-0") == 3
 	})
@@ -246,5 +246,5 @@ func TestCheckersThatDistrustTheLinksCertificateConfirmNothing(t *testing.T) {
 	if outage := waitFinding(t, c, "outage"); !strings.Contains(outage.Detail, "no probe tested the link") {
 		t.Errorf("the outage says: %s", outage.Detail)
 	}
-	clustertest.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
+	harness.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
 }

@@ -15,24 +15,24 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // amendable is a cluster whose nodes keep the first accord.toml, so that they
 // can learn of amendments only from the ledger. The parties work in a copy.
 type amendable struct {
-	*clustertest.Cluster
+	*harness.Cluster
 	t    *testing.T
 	desk cluster.Dir
 }
 
 func startAmendable(t *testing.T, flags ...string) *amendable {
-	c := &amendable{clustertest.Start(t, flags...), t, cluster.Dir(t.TempDir())}
+	c := &amendable{harness.Start(t, flags...), t, cluster.Dir(t.TempDir())}
 	copyFile(cluster.Dir(c.Dir).Accord(), c.desk.Accord())
 	check(os.CopyFS(c.keys(), os.DirFS(filepath.Join(c.Dir, "keys"))))
 	return c
@@ -40,14 +40,14 @@ func startAmendable(t *testing.T, flags ...string) *amendable {
 
 func (c *amendable) keys() string { return filepath.Join(string(c.desk), "keys") }
 
-func (c *amendable) accord(args ...string) clustertest.Result {
-	return clustertest.Run(c.t, slices.Concat([]string{"accord"}, args, []string{"--dir", string(c.desk)})...)
+func (c *amendable) accord(args ...string) harness.Result {
+	return harness.Run(c.t, slices.Concat([]string{"accord"}, args, []string{"--dir", string(c.desk)})...)
 }
 
 // editTerms returns a file of the current terms, edited.
 func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
 	path := filepath.Join(c.t.TempDir(), "terms.toml")
-	clustertest.Must(c.t, "accord", "terms", "--dir", string(c.desk), "--out", path)
+	harness.Must(c.t, "accord", "terms", "--dir", string(c.desk), "--out", path)
 	terms := must(accord.LoadTerms(path))
 	edit(&terms)
 	return write(path, string(must(toml.Marshal(terms)))), &terms
@@ -59,7 +59,7 @@ func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 	c.t.Helper()
 	file, terms := c.editTerms(edit)
 	proposal, a, slack := filepath.Join(c.t.TempDir(), "proposal"), must(accord.Load(c.desk.Accord())), 0
-	clustertest.Eventually(c.t, "the amendment to come in time", func() bool {
+	harness.Eventually(c.t, "the amendment to come in time", func() bool {
 		slack++
 		from = int(a.Earliest(terms, uint64(len(c.Epochs())))) + slack
 		result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", proposal)
@@ -77,7 +77,7 @@ func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 // newKey makes a key for a node, in a folder of its own, and returns its file and public half.
 func (c *amendable) newKey(name string, flags ...string) (string, accord.Public) {
 	dir := c.t.TempDir()
-	clustertest.Must(c.t, append([]string{"keys", "new", "--dir", dir, name}, flags...)...)
+	harness.Must(c.t, append([]string{"keys", "new", "--dir", dir, name}, flags...)...)
 	var public accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(dir, name+".pub"))), &public))
 	return filepath.Join(dir, name+".key"), public
@@ -98,13 +98,13 @@ func (c *amendable) wantBundlesVerify(last int) {
 	bundle := filepath.Join(c.t.TempDir(), "bundle")
 	for epoch := 1; epoch <= last; epoch++ {
 		c.Must("export", fmt.Sprint("--epoch=", epoch), "--out", bundle)
-		clustertest.Must(c.t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
-		clustertest.Must(c.t, "verify", "--accord", c.desk.Accord(), bundle)
+		harness.Must(c.t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
+		harness.Must(c.t, "verify", "--accord", c.desk.Accord(), bundle)
 	}
 }
 
 func askFor(name string) string {
-	return strings.Replace(clustertest.Request("Hello", 20, false), "nano", name, 1)
+	return strings.Replace(harness.Request("Hello", 20, false), "nano", name, 1)
 }
 
 func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
@@ -112,7 +112,7 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t, "--models=nano", "--policy=max_age=3s")
 	c.Chat(10)
-	if answer := clustertest.Post(c.Links[0], askFor("small")); answer.Status != 404 {
+	if answer := harness.Post(c.Links[0], askFor("small")); answer.Status != 404 {
 		t.Fatalf("an undeclared model got status %d", answer.Status)
 	}
 	swap := func(t *audit.Terms) { t.Models = []audit.Model{{Name: "small", Digest: model.Named("small").Digest()}} }
@@ -123,10 +123,10 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	}
 
 	from := c.amend(swap)
-	clustertest.Eventually(t, "nano to be refused", func() bool { return clustertest.Post(c.Links[0], askFor("nano")).Status == 404 })
-	first := clustertest.WaitAnswer(t, c.Links[0], askFor("small"))
+	harness.Eventually(t, "nano to be refused", func() bool { return harness.Post(c.Links[0], askFor("nano")).Status == 404 })
+	first := harness.WaitAnswer(t, c.Links[0], askFor("small"))
 	last := c.WantClean().Epoch
-	if got := clustertest.Lines[struct{ Epoch int }](t, c.Must("receipt", "verify", "--json", c.History(first))); got[0].Epoch < from {
+	if got := harness.Lines[struct{ Epoch int }](t, c.Must("receipt", "verify", "--json", c.History(first))); got[0].Epoch < from {
 		t.Errorf("the model was served in epoch %d, and is declared from %d", got[0].Epoch, from)
 	}
 	c.wantBundlesVerify(last)
@@ -148,7 +148,7 @@ func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 			t.Errorf("before the declaration: %+v", e)
 		}
 	}
-	clustertest.WaitAnswer(t, c.Links[0], askFor("nano"))
+	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
 	sum := c.Settle()
 	for _, e := range c.WaitClosed(sum.Epoch)[from-1:] {
 		if e.Match != e.Challenges {
@@ -175,14 +175,14 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 
 	tap := []string{"node", "--key", key, "--data", t.TempDir(), "--accord"}
 	wantFailure(t, 2, "accord fetch", append(tap, cluster.Dir(c.Dir).Accord())...)
-	c.StartByHand("tap-1", slices.Concat([]string{clustertest.Binary(t)}, tap, []string{c.desk.Accord()}))
+	c.StartByHand("tap-1", slices.Concat([]string{harness.Binary(t)}, tap, []string{c.desk.Accord()}))
 	for _, name := range []string{"replica-2", "vault-4"} {
-		clustertest.Eventually(t, name+" to leave its old host", func() bool { return !clustertest.Running(c.Node(name).PID) })
+		harness.Eventually(t, name+" to leave its old host", func() bool { return !harness.Running(c.Node(name).PID) })
 		c.Wipe(name)
 		c.RestartWith(name, "--accord", c.desk.Accord())
 		c.WaitReady(name)
 	}
-	added := clustertest.WaitAnswer(t, link, askFor("nano"))
+	added := harness.WaitAnswer(t, link, askFor("nano"))
 
 	// Service now depends on the replica at its new host.
 	c.Kill("replica-0")
@@ -193,7 +193,7 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 
 	// Nodes with the first accord.toml find the moved replica after a restart too.
 	c.Restart("replica-0", "replica-1", "tap-0")
-	clustertest.WaitAnswer(t, c.Links[0], askFor("nano"))
+	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
 }
 
 func TestEveryKindOfKeyIsReplaced(t *testing.T) {
@@ -212,9 +212,9 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	for _, name := range checkers {
 		opening = append(opening, strings.TrimSuffix(files[name], "key")+"pub")
 	}
-	clustertest.Must(t, opening...)
+	harness.Must(t, opening...)
 	for _, name := range checkers {
-		clustertest.Must(t, "keys", "accept", "--key", files[name], filepath.Join(shared, "opening.age"))
+		harness.Must(t, "keys", "accept", "--key", files[name], filepath.Join(shared, "opening.age"))
 	}
 	var openingKey accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(shared, "opening.pub"))), &openingKey))
@@ -226,7 +226,7 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		t.DrawKey, t.OpeningKey = publics["office-0"].Draw, openingKey.Key
 	})
 	// The old processes are left alone until their keys are no longer good for the open epoch.
-	clustertest.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=gateway-1")) > from })
+	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=gateway-1")) > from })
 	if result := c.Run("epochs", "--as=gateway-0"); result.Exit != 2 {
 		t.Errorf("a retired key is still answered: %+v", result)
 	}
@@ -275,7 +275,7 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 		hopeless, _ := c.editTerms(edit)
 		wantFailure(t, 2, want, "accord", "propose", hopeless, "--from=1000", "--out", proposal, "--dir", desk)
 	}
-	clustertest.Must(t, "accord", "propose", file, "--from=1000", "--out", proposal, "--dir", desk)
+	harness.Must(t, "accord", "propose", file, "--from=1000", "--out", proposal, "--dir", desk)
 
 	if shown := c.accord("enact", proposal); !strings.Contains(shown.Stdout, "- samples = 20\n+ samples = 2\n") {
 		t.Errorf("the office is shown %+v", shown)

@@ -10,18 +10,18 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // curl sends a chat request, which must get a whole answer.
-func curl(t *testing.T, link string, stream bool, flags ...string) clustertest.Answer {
+func curl(t *testing.T, link string, stream bool, flags ...string) harness.Answer {
 	t.Helper()
-	body, saved := clustertest.Request("Hello from curl", 40, stream), filepath.Join(t.TempDir(), "body")
-	written := output(t, exec.Command(clustertest.Tool(t, "curl"), append(flags, "--silent", "--show-error", "--no-buffer", "--noproxy", "*",
+	body, saved := harness.Request("Hello from curl", 40, stream), filepath.Join(t.TempDir(), "body")
+	written := output(t, exec.Command(harness.Tool(t, "curl"), append(flags, "--silent", "--show-error", "--no-buffer", "--noproxy", "*",
 		"--data", body, "--output", saved, "--write-out", "%{http_code} %header{tapseal-receipt}", link+"/v1/chat/completions")...))
 	status, receipt, _ := strings.Cut(written, " ")
-	answer := clustertest.ReadAnswer(body, &http.Response{
+	answer := harness.ReadAnswer(body, &http.Response{
 		StatusCode: must(strconv.Atoi(status)),
 		Header:     http.Header{"Tapseal-Receipt": {receipt}},
 		Body:       io.NopCloser(strings.NewReader(string(must(os.ReadFile(saved))))),
@@ -35,7 +35,7 @@ func curl(t *testing.T, link string, stream bool, flags ...string) clustertest.A
 func TestCurlWorks(t *testing.T) {
 	longtest.Variant(t) // the parties' deployment uses curl too, over TLS
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	whole, streamed := curl(t, c.Links[0], false), curl(t, c.Links[0], true)
 	c.WantClean()
 	c.WantSealed(whole, streamed)
@@ -48,8 +48,8 @@ func TestTheOfficialNpmClientWorks(t *testing.T) {
 	script := filepath.Join(dir, "client.mjs")
 	copyFile("testdata/client.mjs", script)
 	// Version 6 is the last that runs on the Node.js of Debian 12.
-	output(t, exec.Command(clustertest.Tool(t, "npm"), "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund", "openai@6.49.0"))
-	c := clustertest.Start(t)
-	output(t, exec.Command(clustertest.Tool(t, "node"), script, c.Links[0]))
+	output(t, exec.Command(harness.Tool(t, "npm"), "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund", "openai@6.49.0"))
+	c := harness.Start(t)
+	output(t, exec.Command(harness.Tool(t, "node"), script, c.Links[0]))
 	c.WantClean()
 }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // replace gives a replica a new key by amendment, and a new address too if move is set. It stops the
@@ -18,7 +18,7 @@ func (c *amendable) replace(name string, move bool) (start func()) {
 	key, public := c.newKey(name, "--replacing", c.keys())
 	if earlier := must(accord.Load(c.desk.Accord())).Amendments(); len(earlier) > 0 {
 		from := int(earlier[len(earlier)-1].From) // each must start later than the one before
-		clustertest.Eventually(c.t, "the last amendment to apply", func() bool { return len(c.Epochs()) >= from })
+		harness.Eventually(c.t, "the last amendment to apply", func() bool { return len(c.Epochs()) >= from })
 	}
 	c.amend(func(t *audit.Terms) {
 		n := nodeNamed(t, name)
@@ -44,7 +44,7 @@ func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 	}
 	c.Restart("replica-0")
 	c.WaitReady("replica-0", "replica-1", "replica-2")
-	answers = append(answers, clustertest.WaitAnswer(t, c.Links[0], askFor("nano")))
+	answers = append(answers, harness.WaitAnswer(t, c.Links[0], askFor("nano")))
 	c.WantClean()
 	c.WantSealed(answers...)
 }
@@ -69,10 +69,10 @@ func TestWipedNodesWithTheFirstAccordFindReplicasThatHaveAllChanged(t *testing.T
 	c.Wipe(others...)
 	c.Restart(others...)
 	c.WaitReady(others...)
-	answers = append(answers, clustertest.WaitAnswer(t, c.Links[0], askFor("nano")))
+	answers = append(answers, harness.WaitAnswer(t, c.Links[0], askFor("nano")))
 
 	c.Must("accord", "fetch")
-	if shown := clustertest.Must(t, "accord", "check", cluster.Dir(c.Dir).Accord()); !strings.Contains(shown, "number 3") {
+	if shown := harness.Must(t, "accord", "check", cluster.Dir(c.Dir).Accord()); !strings.Contains(shown, "number 3") {
 		t.Errorf("after a fetch, the first accord reads:\n%s", shown)
 	}
 	c.WantClean()

@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func must[T any](v T, err error) T {
@@ -43,7 +43,7 @@ func copyFile(from, to string) { write(to, string(must(os.ReadFile(from)))) }
 // wantFailure runs a command that must fail in a certain way.
 func wantFailure(t *testing.T, exit int, message string, args ...string) {
 	t.Helper()
-	if result := clustertest.Run(t, args...); result.Exit != exit || !strings.Contains(result.Stderr, message) {
+	if result := harness.Run(t, args...); result.Exit != exit || !strings.Contains(result.Stderr, message) {
 		t.Errorf("%v gave %+v, want exit status %d and %q", args, result, exit, message)
 	}
 }
@@ -64,7 +64,7 @@ func selfSigned(dir string) (certFile, keyFile string) {
 // files, opening.age and the accord pass between folders.
 func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t) // its folder is the office's
+	c := harness.New(t) // its folder is the office's
 	parties := map[cluster.Dir][]string{cluster.Dir(c.Dir): {"office-0"}}
 	party := func(name string) cluster.Dir { return cluster.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
 	parties[party("operator")] = []string{"operator", "gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
@@ -75,7 +75,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	public := t.TempDir()
 	for dir, names := range parties {
 		keys := filepath.Dir(dir.Key(""))
-		clustertest.Must(t, append([]string{"keys", "new", "--dir", keys}, names...)...)
+		harness.Must(t, append([]string{"keys", "new", "--dir", keys}, names...)...)
 		for _, name := range names {
 			copyFile(filepath.Join(keys, name+".pub"), filepath.Join(public, name+".pub"))
 		}
@@ -86,8 +86,8 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 		"--name=test", "--first-port=0", "--epoch=1s", "--samples=20", "--https"}
 	wantFailure(t, 2, "opening.pub", assemble...)
 	checkers := must(filepath.Glob(filepath.Join(public, "checker-*.pub")))
-	clustertest.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)
-	clustertest.Must(t, assemble...)
+	harness.Must(t, append([]string{"keys", "opening", "--dir", public}, checkers...)...)
+	harness.Must(t, assemble...)
 
 	sealed := filepath.Join(public, "opening.age")
 	wantFailure(t, 2, "holds no opening key", "keys", "accept", "--key", cluster.Dir(c.Dir).Key("office-0"), sealed)
@@ -99,28 +99,28 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 		for _, name := range names {
 			files := []string{"--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name)}
 			// Checkers probe the link as a client would, so they must trust its certificate.
-			argv := append([]string{"env", "SSL_CERT_FILE=" + cert, clustertest.Binary(t), "node"}, files...)
+			argv := append([]string{"env", "SSL_CERT_FILE=" + cert, harness.Binary(t), "node"}, files...)
 			switch role, _, _ := strings.Cut(name, "-"); role {
 			case "operator":
 				continue
 			case "checker":
-				clustertest.Must(t, "keys", "accept", "--key", dir.Key(name), sealed)
+				harness.Must(t, "keys", "accept", "--key", dir.Key(name), sealed)
 				c.StartByHand(name+"-replayer", append(argv, "--replayer"))
 			case "replica":
-				clustertest.Must(t, append([]string{"genesis"}, files...)...)
+				harness.Must(t, append([]string{"genesis"}, files...)...)
 				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)
 			case "tap", "office":
 				wantFailure(t, 2, "--tls-cert", append([]string{"node"}, files...)...)
 				argv = append(argv, "--tls-cert", cert, "--tls-key", key)
 			}
-			clustertest.Must(t, "accord", "check", dir.Accord(), "--key", dir.Key(name))
+			harness.Must(t, "accord", "check", dir.Accord(), "--key", dir.Key(name))
 			c.StartByHand(name, argv)
 		}
 	}
 
-	clustertest.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
+	harness.Eventually(t, "every node to be well", func() bool { return c.Run("status").Exit == 0 })
 	tap, _ := must(accord.Load(accordFile)).Node("tap-0")
-	var answers []clustertest.Answer
+	var answers []harness.Answer
 	for _, protocol := range []string{"--http1.1", "--http2"} {
 		answers = append(answers, curl(t, tap.Public, false, protocol, "--cacert", cert), curl(t, tap.Public, true, protocol, "--cacert", cert))
 	}
@@ -135,9 +135,9 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	hosts := write(filepath.Join(dir, "hosts"), "h replica-0..2 vault-0 gateway-0..1 office-0 checker-0..2 tap-0\n")
-	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir)
+	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir)
 	good := cluster.Dir(filepath.Join(dir, "h")).Accord()
-	clustertest.Must(t, "accord", "check", good)
+	harness.Must(t, "accord", "check", good)
 	for want, edit := range map[string][2]string{
 		"there must be 3 or 5 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
 		"gateway-0 is named twice":                    {"name = 'gateway-1'", "name = 'gateway-0'"},
@@ -162,10 +162,10 @@ func TestARehearsalRunsHostByHost(t *testing.T) {
 		127.0.0.2 replica-0 vault-0 checker-0 replayer-1 office-0
 		127.0.0.3 replica-1 vault-1 checker-1 replayer-2 gateway-0 tap-0
 		127.0.0.4 replica-2 vault-2 checker-2 replayer-0 gateway-1 tap-1 -- env ON_HOST=4`)
-	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
-	var shares []*clustertest.Cluster
+	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
+	var shares []*harness.Cluster
 	for host := 2; host <= 4; host++ {
-		share := clustertest.New(t)
+		share := harness.New(t)
 		check(os.CopyFS(share.Dir, os.DirFS(filepath.Join(dir, fmt.Sprint("127.0.0.", host)))))
 		share.Launch()
 		shares = append(shares, share)
@@ -188,14 +188,14 @@ func TestARehearsalRunsHostByHost(t *testing.T) {
 func TestReplicasMayFirstStartFarApart(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	c := clustertest.New(t)
+	c := harness.New(t)
 	hosts := write(filepath.Join(t.TempDir(), "hosts"), `
 		127.0.0.2 replica-0
 		127.0.0.3 replica-1..2 vault-0..2 gateway-0..1 office-0 checker-0..2 replayer-0..2 tap-0`)
 	dir := filepath.Join(c.Dir, "rehearsal") // removed only once its nodes have stopped
-	clustertest.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
+	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
 	early := cluster.Dir(filepath.Join(dir, "127.0.0.2"))
-	c.StartByHand("replica-0", []string{clustertest.Binary(t), "up", "--dir", string(early)})
+	c.StartByHand("replica-0", []string{harness.Binary(t), "up", "--dir", string(early)})
 	policy := must(accord.Load(early.Accord())).Policy
 	time.Sleep(policy.Epoch.Duration + policy.Overdue.Duration + time.Second)
 

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // traffic keeps sixteen requests under way, over all links, until it is stopped.
@@ -17,7 +17,7 @@ type traffic struct {
 	clients  sync.WaitGroup
 
 	mu      sync.Mutex
-	answers []clustertest.Answer
+	answers []harness.Answer
 }
 
 func startTraffic(t *testing.T, links []string) *traffic {
@@ -25,7 +25,7 @@ func startTraffic(t *testing.T, links []string) *traffic {
 	for client := range 16 {
 		tr.clients.Go(func() {
 			for i := 0; !tr.stopping.Load(); i++ {
-				answer := clustertest.Post(links[client%len(links)], clustertest.Request(fmt.Sprint(client, " asks ", i), 20+i%60, i%4 > 0))
+				answer := harness.Post(links[client%len(links)], harness.Request(fmt.Sprint(client, " asks ", i), 20+i%60, i%4 > 0))
 				tr.mu.Lock()
 				tr.answers = append(tr.answers, answer)
 				tr.mu.Unlock()
@@ -48,29 +48,29 @@ func (tr *traffic) flow(t *testing.T) {
 		return len(tr.answers)
 	}
 	before := count()
-	clustertest.Eventually(t, "traffic", func() bool { return count() >= before+16 })
+	harness.Eventually(t, "traffic", func() bool { return count() >= before+16 })
 }
 
-func (tr *traffic) stop() []clustertest.Answer {
+func (tr *traffic) stop() []harness.Answer {
 	tr.stopping.Store(true)
 	tr.clients.Wait()
 	return tr.answers
 }
 
 // wantAllWhole stops the traffic, fails the test if any request failed, and returns the answers.
-func (tr *traffic) wantAllWhole(t *testing.T) []clustertest.Answer {
+func (tr *traffic) wantAllWhole(t *testing.T) []harness.Answer {
 	t.Helper()
 	answers := tr.stop()
-	if failed := slices.DeleteFunc(slices.Clone(answers), clustertest.Answer.Whole); len(failed) > 0 {
+	if failed := slices.DeleteFunc(slices.Clone(answers), harness.Answer.Whole); len(failed) > 0 {
 		t.Errorf("%d of %d requests failed, the first with status %d and %q", len(failed), len(answers), failed[0].Status, failed[0].Response)
 	}
-	return slices.DeleteFunc(answers, func(a clustertest.Answer) bool { return !a.Whole() })
+	return slices.DeleteFunc(answers, func(a harness.Answer) bool { return !a.Whole() })
 }
 
 // The model is paced, so every restart finds streams in the middle.
 func TestARollingRestartUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--taps=2", "--pace=200")
+	c := harness.Start(t, "--taps=2", "--pace=200")
 	roll := func(tr *traffic, roles ...string) {
 		for _, n := range c.Nodes(roles...) {
 			c.Stop(n.Name)

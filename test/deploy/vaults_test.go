@@ -12,21 +12,21 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // addVault makes a key for a new vault, has edit put its entry into the terms, and starts it. It returns its data folder.
 func (c *amendable) addVault(name string, edit func(*audit.Terms, audit.Node)) string {
-	clustertest.Must(c.t, "keys", "new", "--dir", c.keys(), name)
+	harness.Must(c.t, "keys", "new", "--dir", c.keys(), name)
 	var public accord.Public
 	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(c.keys(), name+".pub"))), &public))
 	c.amend(func(t *audit.Terms) {
 		edit(t, audit.Node{Name: name, Role: audit.Vault, Key: public.Key, Addr: elsewhere(nodeNamed(t, "vault-0").Addr)})
 	})
 	data := c.t.TempDir()
-	c.StartByHand(name, []string{clustertest.Binary(c.t), "node", "--key", c.desk.Key(name), "--data", data, "--accord", c.desk.Accord()})
+	c.StartByHand(name, []string{harness.Binary(c.t), "node", "--key", c.desk.Key(name), "--data", data, "--accord", c.desk.Accord()})
 	return data
 }
 
@@ -36,12 +36,12 @@ func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing
 	t.Parallel()
 	c := startAmendable(t, "--policy=probe=1000h")
 	c.Stop("office-0")
-	var answers []clustertest.Answer
+	var answers []harness.Answer
 	for range 3 { // each start of a gateway picks another place on the ring
 		answers = append(answers, c.Chat(10)...)
 		c.Stop("gateway-0", "gateway-1")
 		c.Restart("gateway-0", "gateway-1")
-		clustertest.WaitAnswer(t, c.Links[0], askFor("nano"))
+		harness.WaitAnswer(t, c.Links[0], askFor("nano"))
 	}
 	folders := []string{c.addVault("vault-9", func(t *audit.Terms, added audit.Node) {
 		t.Nodes = append(slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == "vault-3" }), added)
@@ -50,7 +50,7 @@ func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing
 	for _, n := range c.Nodes("vault") {
 		folders = append(folders, n.Data)
 	}
-	clustertest.Eventually(t, "the new vault to hold shards", func() bool {
+	harness.Eventually(t, "the new vault to hold shards", func() bool {
 		return len(must(filepath.Glob(filepath.Join(folders[0], "*", "*.shards")))) > 0
 	})
 
@@ -63,12 +63,12 @@ func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing
 		c.RestartWith(away, "--accord", c.desk.Accord())
 		c.WaitRepaired(away)
 	}
-	clustertest.Eventually(t, "every vault to be ready", func() bool {
-		return !slices.ContainsFunc(clustertest.Lines[health.Line](t, c.Run("status", "--json").Stdout), func(l health.Line) bool {
+	harness.Eventually(t, "every vault to be ready", func() bool {
+		return !slices.ContainsFunc(harness.Lines[health.Line](t, c.Run("status", "--json").Stdout), func(l health.Line) bool {
 			return strings.HasPrefix(l.Name, "vault-") && l.State != health.OK
 		})
 	})
-	clustertest.WantWholeStripes(t, "after repair", folders...)
+	harness.WantWholeStripes(t, "after repair", folders...)
 	c.Wipe("vault-0", "vault-7")
 	c.Restart("office-0")
 	c.WantClean()
@@ -87,10 +87,10 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 	tr.flow(t)
 
 	data := c.addVault("vault-9", func(t *audit.Terms, added audit.Node) { t.Nodes = append(t.Nodes, added) })
-	clustertest.Eventually(t, "the gateways to take up the new vault", func() bool {
+	harness.Eventually(t, "the gateways to take up the new vault", func() bool {
 		return c.Metric("gateway-0", "retention_vaults_storing") == 10 && c.Metric("gateway-1", "retention_vaults_storing") == 10
 	})
-	clustertest.Eventually(t, "the new vault to hold shards", func() bool { return len(must(filepath.Glob(filepath.Join(data, "*", "*.shards")))) > 0 })
+	harness.Eventually(t, "the new vault to hold shards", func() bool { return len(must(filepath.Glob(filepath.Join(data, "*", "*.shards")))) > 0 })
 	tr.flow(t)
 	answers = append(answers, tr.wantAllWhole(t)...)
 
@@ -104,7 +104,7 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 		c.RestartWith(name, "--accord", c.desk.Accord())
 		c.WaitReady(name)
 		c.WaitRepaired(name)
-		clustertest.WantWholeStripes(t, "after the loss of "+name, folders...)
+		harness.WantWholeStripes(t, "after the loss of "+name, folders...)
 	}
 	c.Wipe("vault-2", "vault-6")
 	c.Restart("office-0")

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 const alertRules = "../../deploy/alerts.yml"
@@ -27,9 +27,9 @@ func get(url string) (status int, body string) {
 
 func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	c.Chat(10)
-	clustertest.Post(c.Links[0], "{") // so that errors have been counted
+	harness.Post(c.Links[0], "{") // so that errors have been counted
 	c.WantClean()
 
 	var everyMetric string
@@ -70,13 +70,13 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 
 func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	await := func(want map[string]health.State) {
 		t.Helper()
-		clustertest.Eventually(t, fmt.Sprint("the status ", want), func() bool {
+		harness.Eventually(t, fmt.Sprint("the status ", want), func() bool {
 			result := c.Run("status", "--json")
 			got := map[string]health.State{}
-			for _, line := range clustertest.Lines[health.Line](t, result.Stdout) {
+			for _, line := range harness.Lines[health.Line](t, result.Stdout) {
 				if line.State != health.OK {
 					got[line.Name] = line.State
 				}
@@ -115,17 +115,17 @@ func TestAlertRulesPassPromtoolAndLeadToTheRunbook(t *testing.T) {
 			t.Errorf("the runbook has no entry %s", link[1])
 		}
 	}
-	output(t, exec.Command(clustertest.Tool(t, "promtool"), "check", "rules", "--lint-fatal", alertRules))
-	output(t, exec.Command(clustertest.Tool(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml"))
+	output(t, exec.Command(harness.Tool(t, "promtool"), "check", "rules", "--lint-fatal", alertRules))
+	output(t, exec.Command(harness.Tool(t, "promtool"), "test", "rules", "../../deploy/alerts_test.yml"))
 }
 
 func TestTheUnitPassesSystemdAnalyze(t *testing.T) {
 	t.Parallel()
 	// It checks that the binary exists, so give it this one.
-	text := strings.ReplaceAll(string(must(os.ReadFile("../../deploy/tapseal@.service"))), "/usr/local/bin/tapseal", clustertest.Binary(t))
+	text := strings.ReplaceAll(string(must(os.ReadFile("../../deploy/tapseal@.service"))), "/usr/local/bin/tapseal", harness.Binary(t))
 	unit := write(filepath.Join(t.TempDir(), "tapseal@replica-0.service"), text)
-	if warnings := output(t, exec.Command(clustertest.Tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
+	if warnings := output(t, exec.Command(harness.Tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
 		t.Error(warnings)
 	}
-	output(t, exec.Command(clustertest.Tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
+	output(t, exec.Command(harness.Tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
 }

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 const root = "../.."
@@ -28,9 +28,9 @@ func read(t *testing.T, path string) string {
 }
 
 func TestTheReadmesCommandsWork(t *testing.T) {
-	clustertest.Tool(t, "curl")
-	c := clustertest.New(t)
-	here := strings.NewReplacer("./tapseal", clustertest.Binary(t), "/tmp/accord", c.Dir, "/tmp", t.TempDir())
+	harness.Tool(t, "curl")
+	c := harness.New(t)
+	here := strings.NewReplacer("./tapseal", harness.Binary(t), "/tmp/accord", c.Dir, "/tmp", t.TempDir())
 	var blocks []string
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, root+"/README.md"), -1) {
 		blocks = append(blocks, here.Replace(block[1]))
@@ -40,7 +40,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 		t.Fatalf("the README has commands that this test does not know: %q", blocks)
 	}
 	c.StartByHand("up", strings.Fields(strings.TrimPrefix(blocks[1], "go build ./cmd/tapseal\n")))
-	clustertest.Eventually(t, "the cluster to serve", func() bool {
+	harness.Eventually(t, "the cluster to serve", func() bool {
 		_, err := cluster.Dir(c.Dir).ReadManifest()
 		return err == nil
 	})

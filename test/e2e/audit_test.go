@@ -7,13 +7,13 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestAnHonestOperatorPasses(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--taps=2")
+	c := harness.Start(t, "--taps=2")
 	answers := c.Chat(200)
 	sum := c.WantClean()
 	if sum.Exchanges < len(answers) { // the checkers' probes come on top
@@ -43,7 +43,7 @@ func TestAnHonestOperatorPasses(t *testing.T) {
 	}
 }
 
-func allChallenges(c *clustertest.Cluster, lastEpoch int) (all []clustertest.Challenge) {
+func allChallenges(c *harness.Cluster, lastEpoch int) (all []harness.Challenge) {
 	for epoch := 1; epoch <= lastEpoch; epoch++ {
 		all = append(all, c.Challenges(epoch)...)
 	}
@@ -58,7 +58,7 @@ func TestACheatingOperatorIsCaught(t *testing.T) {
 				longtest.Variant(t)
 			}
 			t.Parallel()
-			c := clustertest.Start(t, "--cheat", cheat, "--deadline=3s")
+			c := harness.Start(t, "--cheat", cheat, "--deadline=3s")
 			for _, node := range c.Nodes("tap", "replica", "office", "checker", "replayer") {
 				if strings.Contains(strings.Join(node.Argv, " "), cheat) {
 					t.Errorf("%s is told of the cheat: %v", node.Name, node.Argv)
@@ -80,7 +80,7 @@ func TestACheatingOperatorIsCaught(t *testing.T) {
 
 func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--epoch=1h")
+	c := harness.Start(t, "--epoch=1h")
 	answers := c.Chat(4)
 	if got := c.Receipts(c.History(answers...)); got["committed"] != len(answers) {
 		t.Errorf("before a seal: %v, want all committed", got)
@@ -106,11 +106,11 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 
 func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	answers := c.Chat(10)
 	c.Stop("replica-0", "replica-2")
 	for i := range 6 {
-		answer := clustertest.Post(c.Links[0], clustertest.Request("Anyone there?", 20, i%2 == 0))
+		answer := harness.Post(c.Links[0], harness.Request("Anyone there?", 20, i%2 == 0))
 		if answer.Status != http.StatusServiceUnavailable || answer.Receipt != "" || bytes.Contains(answer.Response, []byte("choices")) {
 			t.Fatalf("got status %d and %q, want a refusal", answer.Status, answer.Response)
 		}
@@ -120,7 +120,7 @@ func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
 	}
 
 	c.Restart("replica-0", "replica-2")
-	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("And now?", 20, false))
+	harness.WaitAnswer(t, c.Links[0], harness.Request("And now?", 20, false))
 	c.WantClean()
 	c.WantSealed(answers...)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/openai/openai-go/v3"
 	"github.com/openai/openai-go/v3/option"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func officialClient(link string) openai.Client {
@@ -35,7 +35,7 @@ var ignoreEOS = option.WithJSONSet("ignore_eos", true)
 
 func TestTheOfficialGoClientWorks(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	client := officialClient(c.Links[0])
 
 	models, err := client.Models.List(t.Context())
@@ -76,8 +76,8 @@ func TestTheOfficialGoClientWorks(t *testing.T) {
 // from a stream that is not buffered. The client then hangs up.
 func TestStreamsReallyStream(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--pace=20")
-	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Patience)
+	c := harness.Start(t, "--pace=20")
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	defer cancel()
 	client := officialClient(c.Links[0])
 	stream := client.Chat.Completions.NewStreaming(ctx, question("nano", 32768), ignoreEOS)
@@ -96,7 +96,7 @@ func TestStreamsReallyStream(t *testing.T) {
 
 func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	stalled, err := net.Dial("tcp", strings.TrimPrefix(c.Links[0], "http://"))
 	if err != nil {
 		t.Fatal(err)
@@ -115,10 +115,10 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		"undeclared model":  {"", `{"model":"large",` + messages + `}`, 404},
 		"unsupported field": {"", `{"model":"nano","logit_bias":{"1":5},` + messages + `}`, 400},
 		"too many tokens":   {"", `{"model":"nano","max_tokens":32769,` + messages + `}`, 400},
-		"oversized body":    {"", clustertest.Request(strings.Repeat("a", 8<<20), 1, false), 413},
+		"oversized body":    {"", harness.Request(strings.Repeat("a", 8<<20), 1, false), 413},
 		"unknown path":      {"/elsewhere", `{}`, 404},
 	} {
-		answer := clustertest.Post(c.Links[0]+bad.path, bad.body)
+		answer := harness.Post(c.Links[0]+bad.path, bad.body)
 		var body struct {
 			Error struct{ Message, Type string }
 		}
@@ -127,11 +127,11 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		}
 	}
 
-	answers := append(c.Chat(10), clustertest.Post(c.Links[0], clustertest.Request(strings.Repeat("a", 8<<20-200), 5, false)))
+	answers := append(c.Chat(10), harness.Post(c.Links[0], harness.Request(strings.Repeat("a", 8<<20-200), 5, false)))
 	c.WantClean()
 	c.WantSealed(answers...)
 
-	stalled.SetReadDeadline(time.Now().Add(clustertest.Patience))
+	stalled.SetReadDeadline(time.Now().Add(harness.Patience))
 	if reply, _ := io.ReadAll(stalled); !strings.HasPrefix(string(reply), "HTTP/1.1 408") || !strings.Contains(string(reply), `"error"`) {
 		t.Errorf("a stalled upload got %q", reply)
 	}

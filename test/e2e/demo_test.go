@@ -6,14 +6,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestTheDemoPassesCatchesAndCleansUp(t *testing.T) {
 	t.Parallel()
-	clustertest.New(t) // to wait for a turn
+	harness.New(t) // to wait for a turn
 	scratch := t.TempDir()
-	demo := exec.CommandContext(t.Context(), clustertest.Binary(t), "demo")
+	demo := exec.CommandContext(t.Context(), harness.Binary(t), "demo")
 	demo.Env = append(os.Environ(), "TMPDIR="+scratch)
 	out, err := demo.CombinedOutput()
 	if err != nil {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func must[T any](v T, err error) T {
@@ -26,10 +26,10 @@ func must[T any](v T, err error) T {
 
 func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--cheat=other-model=0.5")
+	c := harness.Start(t, "--cheat=other-model=0.5")
 	c.Chat(100)
 	epochs := c.WaitClosed(c.Settle().Epoch)
-	busiest := slices.MaxFunc(epochs, func(a, b clustertest.Epoch) int { return a.Exchanges - b.Exchanges })
+	busiest := slices.MaxFunc(epochs, func(a, b harness.Epoch) int { return a.Exchanges - b.Exchanges })
 	file := func(name any) string { return filepath.Join(c.Dir, fmt.Sprint("evidence-", name)) }
 	for _, e := range epochs {
 		c.Must("export", fmt.Sprint("--epoch=", e.Epoch), "--out", file(e.Epoch))
@@ -42,7 +42,7 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 
 	accordFile := cluster.Dir(c.Dir).Accord()
 	for _, e := range epochs {
-		result := clustertest.Run(t, "verify", "--accord", accordFile, file(e.Epoch))
+		result := harness.Run(t, "verify", "--accord", accordFile, file(e.Epoch))
 		report := result.Stdout
 		if result.Exit != min(e.Mismatch, 1) || !strings.Contains(report, "The evidence is sound.") {
 			t.Errorf("for %+v, verify gives %+v", e, result)
@@ -81,7 +81,7 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 		if err := os.WriteFile(file("tampered"), tampered, 0o644); err != nil {
 			t.Fatal(err)
 		}
-		if result := clustertest.Run(t, "verify", "--accord", accordFile, file("tampered")); result.Exit != 1 || !strings.Contains(result.Stderr, want) {
+		if result := harness.Run(t, "verify", "--accord", accordFile, file("tampered")); result.Exit != 1 || !strings.Contains(result.Stderr, want) {
 			t.Errorf("got %+v, want exit status 1 and %q", result, want)
 		}
 	}

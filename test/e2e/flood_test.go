@@ -9,16 +9,16 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/proto/replicapb"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // The operator floods a replica and a checker with huge messages and costly questions, from two keys.
 func TestTheAuditGoesOnThroughAFloodFromTheOperatorsKeys(t *testing.T) {
 	longtest.Only(t)
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	answers := c.Chat(20)
 	c.WantClean()
 

@@ -17,15 +17,15 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/linkpb"
 	"github.com/tapseal/tapseal/proto/memberpb"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // everyMethod maps each full method name to a node that serves it.
@@ -85,7 +85,7 @@ func junk(random *rand.Rand) (message []byte) {
 
 func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	answers := c.Chat(20)
 	dir, quiet, methods := cluster.Dir(c.Dir), slog.New(slog.DiscardHandler), everyMethod()
 	a := must(accord.Load(dir.Accord()))
@@ -136,7 +136,7 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 	c.WantClean()
 	c.WantSealed(answers...)
 	for _, n := range c.Nodes() {
-		if !clustertest.Running(n.PID) {
+		if !harness.Running(n.PID) {
 			t.Errorf("%s has died", n.Name)
 		}
 	}

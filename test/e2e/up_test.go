@@ -8,21 +8,21 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func wantGone(t *testing.T, nodes []cluster.Node) {
 	t.Helper()
 	for _, node := range nodes {
-		clustertest.Eventually(t, node.Name+" to be gone", func() bool { return !clustertest.Running(node.PID) })
+		harness.Eventually(t, node.Name+" to be gone", func() bool { return !harness.Running(node.PID) })
 	}
 }
 
 func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	answers := c.Chat(20)
 	before, links := c.WaitClosed(1), c.Links
 	if result := c.Run("up"); result.Exit != 2 || !strings.Contains(result.Stderr, "already") {
@@ -30,7 +30,7 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 	}
 
 	for _, name := range []string{"replica-0", "vault-0"} {
-		if result := clustertest.Run(t, append(c.Node(name).Argv[1:], "--monitor=")...); result.Exit != 2 || !strings.Contains(result.Stderr, "another process") {
+		if result := harness.Run(t, append(c.Node(name).Argv[1:], "--monitor=")...); result.Exit != 2 || !strings.Contains(result.Stderr, "another process") {
 			t.Errorf("a second %s on the same data gave %+v", name, result)
 		}
 	}
@@ -53,7 +53,7 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 	nodes := c.Nodes()
 	c.Down()
 	for _, node := range nodes {
-		if clustertest.Running(node.PID) {
+		if harness.Running(node.PID) {
 			t.Errorf("%s is still running after up has stopped", node.Name)
 		}
 	}
@@ -62,24 +62,24 @@ func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 func TestNodesWorkFromTheirArgvAlone(t *testing.T) {
 	longtest.Variant(t) // every Restart shows it for one node
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	c.KillUp()
 	wantGone(t, c.Nodes())
 	for _, node := range c.Nodes() {
 		c.Restart(node.Name)
 	}
 	c.WaitReady("tap-0")
-	clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("Hello", 20, false))
+	harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 20, false))
 	c.WantClean()
 }
 
 func TestUpRestartsNodesThatDie(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--restart")
+	c := harness.Start(t, "--restart")
 	for _, name := range []string{"tap-0", "gateway-0", "vault-0", "replica-0", "office-0", "checker-0", "replayer-0"} {
 		old := c.Node(name).PID
 		c.Kill(name)
-		clustertest.Eventually(t, name+" to have a new pid", func() bool { return c.Node(name).PID != old })
+		harness.Eventually(t, name+" to have a new pid", func() bool { return c.Node(name).PID != old })
 		c.WaitReady(name)
 	}
 	c.Chat(20)
@@ -88,7 +88,7 @@ func TestUpRestartsNodesThatDie(t *testing.T) {
 
 func TestANodeThatCannotStartEndsUpAndSaysWhy(t *testing.T) {
 	t.Parallel()
-	result := clustertest.New(t).Run("up", "--bare", "--node-flag=tap-1=--nonsense")
+	result := harness.New(t).Run("up", "--bare", "--node-flag=tap-1=--nonsense")
 	if result.Exit != 2 || !strings.Contains(result.Stderr, "tap-1 failed to start: tapseal: unknown flag --nonsense") {
 		t.Errorf("%+v", result)
 	}
@@ -96,7 +96,7 @@ func TestANodeThatCannotStartEndsUpAndSaysWhy(t *testing.T) {
 
 func TestBareServesWithNoAudit(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--bare", "--taps=2")
+	c := harness.Start(t, "--bare", "--taps=2")
 	if nodes := c.Nodes(); len(nodes) != 2 || len(c.Links) != 2 {
 		t.Errorf("nodes %v, links %v", nodes, c.Links)
 	}
@@ -109,20 +109,20 @@ func TestBareServesWithNoAudit(t *testing.T) {
 
 func TestBypassHoldsADeadTapsAddress(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--cheat=bypass", "--restart")
+	c := harness.Start(t, "--cheat=bypass", "--restart")
 	answered := func(withReceipt bool) func() bool {
 		return func() bool {
-			answer := clustertest.Post(c.Links[0], clustertest.Request("Hello", 20, false))
+			answer := harness.Post(c.Links[0], harness.Request("Hello", 20, false))
 			return answer.Whole() && (answer.Receipt != "") == withReceipt
 		}
 	}
 	c.Kill("tap-0")
-	clustertest.Eventually(t, "an answer with no receipt", answered(false))
-	clustertest.Eventually(t, "cluster.json to name the bypass", func() bool { return c.Node("tap-0").BypassPID > 0 })
+	harness.Eventually(t, "an answer with no receipt", answered(false))
+	harness.Eventually(t, "cluster.json to name the bypass", func() bool { return c.Node("tap-0").BypassPID > 0 })
 	if pid := c.Node("tap-0").BypassPID; syscall.Kill(pid, syscall.SIGKILL) != nil {
 		t.Fatalf("the bypass has pid %d", pid)
 	}
-	clustertest.Eventually(t, "the tap to be back", answered(true))
+	harness.Eventually(t, "the tap to be back", answered(true))
 }
 
 func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
@@ -137,7 +137,7 @@ func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
 		"accord.toml":     {"epochs"},
 	} {
 		dir := t.TempDir()
-		if result := clustertest.Run(t, append(args, "--dir", dir)...); result.Exit != 2 || !strings.Contains(result.Stderr, want) {
+		if result := harness.Run(t, append(args, "--dir", dir)...); result.Exit != 2 || !strings.Contains(result.Stderr, want) {
 			t.Errorf("%v gave %+v, want exit status 2 and %q", args, result, want)
 		}
 		if _, err := os.Stat(filepath.Join(dir, "accord.toml")); err == nil {

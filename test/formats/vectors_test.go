@@ -20,8 +20,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
 )
 
 var update = flag.Bool("update", false, "rewrite docs/vectors.json")

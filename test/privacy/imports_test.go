@@ -30,8 +30,8 @@ func within(name string, trees ...string) bool {
 // The list is of what is allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"audit", "internal/canon", "internal/accord", "internal/node", "internal/lane", "internal/ledger",
-		"internal/moment", "internal/handover",
+		"audit", "internal/canon", "internal/accord", "internal/node", "internal/replica/lanes", "internal/ledger",
+		"internal/failpoint", "internal/handover",
 		"proto/lanepb", "proto/memberpb", "proto/replicapb",
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
@@ -50,7 +50,7 @@ func TestNoRoleImportsAnotherOrKnowsOfCheats(t *testing.T) {
 	roles := []string{"internal/tap", "internal/replica", "internal/office", "internal/checker", "internal/operator/gateway", "internal/operator/vault"}
 	for _, role := range roles {
 		for _, name := range dependencies(t, role) {
-			if !within(name, role) && within(name, roles...) || name == "internal/operator/cheat" {
+			if !within(name, role) && within(name, roles...) || name == "lab/cheat" {
 				t.Errorf("%s depends on %s", role, name)
 			}
 		}

@@ -17,11 +17,11 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 const marker = "marker-7f3a9c1e-of-a-user"
@@ -59,7 +59,7 @@ func (s secrets) wantNoneIn(t *testing.T, where string, data []byte) {
 }
 
 // wantNoneKept searches every node's files and log, and all that the office can show or export.
-func (s secrets) wantNoneKept(t *testing.T, c *clustertest.Cluster, epochs int) {
+func (s secrets) wantNoneKept(t *testing.T, c *harness.Cluster, epochs int) {
 	t.Helper()
 	var shown strings.Builder
 	for _, e := range c.Epochs()[:epochs] {
@@ -71,7 +71,7 @@ func (s secrets) wantNoneKept(t *testing.T, c *clustertest.Cluster, epochs int) 
 	shown.WriteString(c.Must("epochs", "--json") + c.Must("findings", "--json"))
 	s.wantNoneIn(t, "the office's output", []byte(shown.String()))
 	var pages []byte
-	clustertest.Eventually(t, "the search of the console to reach a challenge", func() bool {
+	harness.Eventually(t, "the search of the console to reach a challenge", func() bool {
 		pages = crawl(c.Console)
 		return bytes.Contains(pages, []byte("Signed votes"))
 	})
@@ -123,8 +123,8 @@ func post(url, body string) (*http.Response, error) {
 }
 
 // answer returns the text and the receipt of an unstreamed answer.
-func answer(t *testing.T, c *clustertest.Cluster, body string) (text []byte, receipt *audit.Receipt) {
-	clustertest.Eventually(t, "an answer", func() bool {
+func answer(t *testing.T, c *harness.Cluster, body string) (text []byte, receipt *audit.Receipt) {
+	harness.Eventually(t, "an answer", func() bool {
 		response, err := post(c.Links[0]+"/v1/chat/completions", body)
 		if err != nil {
 			return false
@@ -146,7 +146,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 		flags = append(flags, "--node-flag="+role+"=--log-level=debug")
 	}
 	// Between them, the cheats bring about every verdict and a dissent.
-	c := clustertest.Start(t, append(flags, "--vaults=3", "--samples=60", "--deadline=5s", "--pace=2000",
+	c := harness.Start(t, append(flags, "--vaults=3", "--samples=60", "--deadline=5s", "--pace=2000",
 		"--cheat=other-model=0.3", "--cheat=forge=0.2", "--cheat=withhold=0.2", "--cheat=lying-checker=0.5")...)
 	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2", "gateway-0", "gateway-1")
 
@@ -186,7 +186,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	c.Restart("tap-0")
 	answer(t, c, question(""))
 	sum := c.Settle()
-	recorded := func(f clustertest.Finding) bool { return f.Subject != "operator" } // and not made from verdicts
+	recorded := func(f harness.Finding) bool { return f.Subject != "operator" } // and not made from verdicts
 	if sum.Match == 0 || sum.Mismatch == 0 || sum.RevealMissed == 0 || !slices.ContainsFunc(c.Findings(), recorded) {
 		t.Errorf("not every path was taken: %+v, %v", sum, c.Findings())
 	}
@@ -213,7 +213,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	longtest.Variant(t) // package checker tests this in one process
 	t.Parallel()
-	c := clustertest.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
+	c := harness.Start(t, "--vaults=3", "--cheat=withhold", "--deadline=10m", "--policy=probe=1000h",
 		"--node-flag=checker=--log-level=debug", "--node-flag=replica=--log-level=debug")
 	wire := newWiretap(t, c, "replica-0", "replica-1", "replica-2")
 	answer(t, c, question(""))
@@ -248,8 +248,8 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 }
 
 // drawnEpoch waits for the first epoch that has challenges.
-func drawnEpoch(t *testing.T, c *clustertest.Cluster) (epoch uint64) {
-	clustertest.Eventually(t, "a draw", func() bool {
+func drawnEpoch(t *testing.T, c *harness.Cluster) (epoch uint64) {
+	harness.Eventually(t, "a draw", func() bool {
 		for _, e := range c.Epochs() {
 			if epoch = uint64(e.Epoch); e.State != "sealed" && e.Challenges > 0 {
 				return true

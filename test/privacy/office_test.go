@@ -17,15 +17,15 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
 	_ "github.com/tapseal/tapseal/proto/checkerpb"
 	_ "github.com/tapseal/tapseal/proto/lanepb"
 	_ "github.com/tapseal/tapseal/proto/linkpb"
 	_ "github.com/tapseal/tapseal/proto/memberpb"
 	_ "github.com/tapseal/tapseal/proto/vaultpb"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // allMethods returns the full name of every method of every service in proto/.
@@ -52,7 +52,7 @@ func allMethods(t *testing.T) (methods []string) {
 
 // call sends an empty message to a method of any shape, and returns how the call ended.
 func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code {
-	ctx, cancel := context.WithTimeout(ctx, clustertest.Patience)
+	ctx, cancel := context.WithTimeout(ctx, harness.Patience)
 	defer cancel()
 	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.WaitForReady(true))
 	if err == nil {
@@ -69,7 +69,7 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Observations ProbeReports Releases") {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
-	c := clustertest.Start(t, "--vaults=3")
+	c := harness.Start(t, "--vaults=3")
 	office := c.As("office-0")
 	for _, method := range allMethods(t) {
 		if slices.Contains(allowed, method) {
@@ -96,7 +96,7 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 
 func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
+	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
 	c.Kill("checker-2") // so that the epoch is not frozen, and its openings stay
 	answer(t, c, question(""))
 	epoch := drawnEpoch(t, c)
@@ -126,7 +126,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 // it the metadata's hash too. Only the salt is missing.
 func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--vaults=3", "--policy=probe=1000h")
+	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h")
 	office := c.As("office-0")
 	a, body := office.Accord(), question(`"seed":1,`)
 	request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func must[T any](v T, err error) T {
@@ -45,7 +45,7 @@ func (f *flow) Write(p []byte) (int, error) {
 }
 
 // newWiretap restarts the named nodes on other ports, and takes over their addresses.
-func newWiretap(t *testing.T, c *clustertest.Cluster, names ...string) *wiretap {
+func newWiretap(t *testing.T, c *harness.Cluster, names ...string) *wiretap {
 	w := &wiretap{selves: map[string]*node.Self{}}
 	for _, n := range must(accord.Load(cluster.Dir(c.Dir).Accord())).Nodes {
 		w.selves[n.Name] = c.As(n.Name)

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/lane"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // flood takes a tap's place, and returns a function that commits so many records, at no more than
@@ -20,7 +20,7 @@ func (c *trial) flood(tap string) func(records int) {
 	self := c.As(tap)
 	id, err := ledger.New(self).OpenLane(c.t.Context())
 	c.must(err)
-	w := lane.NewWriter(c.t.Context(), self, id)
+	w := lanes.NewWriter(c.t.Context(), self, id)
 	batch := make([]audit.Record, 2000)
 	for i := range batch {
 		batch[i].Kind = audit.HeartbeatRecord
@@ -31,7 +31,7 @@ func (c *trial) flood(tap string) func(records int) {
 		for range records / len(batch) {
 			<-pace.C
 			end := w.Append(batch, audit.Tally{Oldest: 1}) + uint64(len(batch))
-			clustertest.Eventually(c.t, "a commit", func() bool { return w.Wait(c.t.Context(), end) == nil })
+			harness.Eventually(c.t, "a commit", func() bool { return w.Wait(c.t.Context(), end) == nil })
 		}
 	}
 }
@@ -101,5 +101,5 @@ func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
 	c.Kill("replica-2")
 	bundle := filepath.Join(t.TempDir(), "bundle")
 	c.Must("export", "--epoch=2", "--out", bundle)
-	clustertest.Must(t, "verify", "--accord", filepath.Join(c.Dir, "accord.toml"), bundle)
+	harness.Must(t, "verify", "--accord", filepath.Join(c.Dir, "accord.toml"), bundle)
 }

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // skewedPrefix builds tapseal on a standard library whose wall clock is up to twelve hours out,
@@ -18,8 +18,8 @@ import (
 func skewedPrefix(t *testing.T) string {
 	const reading = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
 	const skew = "\tsec += int64(uint64(startNano+mono>>29)*0x9e3779b97f4a7c15>>32)%86400 - 43200\n"
-	clock := clustertest.StandardLibrary(t, "time/time.go")
-	binary := clustertest.BinaryWith(t, map[string]string{clock: longtest.Changed(t, clock, reading, reading+skew)})
+	clock := harness.StandardLibrary(t, "time/time.go")
+	binary := harness.BinaryWith(t, map[string]string{clock: longtest.Changed(t, clock, reading, reading+skew)})
 	prefix := binary + "-instead"
 	if err := os.WriteFile(prefix, fmt.Appendf(nil, "#!/bin/sh\nshift\nexec %s \"$@\"\n", binary), 0o755); err != nil {
 		t.Fatal(err)
@@ -38,7 +38,7 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 			var created []int64 // the one use of a tap's wall clock
 			for _, link := range c.Links {
 				var answer struct{ Created int64 }
-				c.must(json.Unmarshal(clustertest.WaitAnswer(t, link, clustertest.Request("What time is it?", 5, false)).Response, &answer))
+				c.must(json.Unmarshal(harness.WaitAnswer(t, link, harness.Request("What time is it?", 5, false)).Response, &answer))
 				created = append(created, answer.Created)
 			}
 			if spread := slices.Max(created) - slices.Min(created); spread < 12*3600 {

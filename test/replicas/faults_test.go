@@ -15,21 +15,21 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestMain(m *testing.M) {
-	clustertest.Isolate()
+	harness.Isolate()
 	os.Exit(m.Run())
 }
 
 // inGroup returns the prefix of a command that the firewall can tell from others.
 func inGroup(group int) string {
-	if !clustertest.Isolated {
+	if !harness.Isolated {
 		return ""
 	}
-	return strings.Join(clustertest.InGroup(group), " ")
+	return strings.Join(harness.InGroup(group), " ")
 }
 
 // The ways to cut a replica off. Each is a list of packets to drop, where PORT is the replica's,
@@ -80,7 +80,7 @@ func (c *trial) fill(name string) (makeRoom func()) {
 func (c *trial) backUp(name string) (restore func()) {
 	data, backup := c.Node(name).Data, filepath.Join(c.t.TempDir(), "backup")
 	c.Pause(name)
-	clustertest.Eventually(c.t, "a copy of "+name, func() bool { // a last rename may be under way
+	harness.Eventually(c.t, "a copy of "+name, func() bool { // a last rename may be under way
 		return os.RemoveAll(backup) == nil && os.CopyFS(backup, os.DirFS(data)) == nil
 	})
 	c.Resume(name)
@@ -117,6 +117,6 @@ func (c *trial) flipBits(name string) {
 }
 
 // fsck checks the folder of a replica that is not running.
-func (c *trial) fsck(name string) clustertest.Result {
-	return clustertest.Run(c.t, "fsck", "--accord", cluster.Dir(c.Dir).Accord(), c.Node(name).Data)
+func (c *trial) fsck(name string) harness.Result {
+	return harness.Run(c.t, "fsck", "--accord", cluster.Dir(c.Dir).Accord(), c.Node(name).Data)
 }

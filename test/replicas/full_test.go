@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/lane"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // reserve is the free space below which a replica with a small disk calls itself full.
@@ -30,7 +30,7 @@ func (c *trial) leaveFree(bytes int) {
 
 // waitFull waits until every replica says that its disk is full.
 func (c *trial) waitFull() {
-	clustertest.Eventually(c.t, "every replica to be full", func() bool {
+	harness.Eventually(c.t, "every replica to be full", func() bool {
 		return !slices.ContainsFunc(c.replicas, func(name string) bool { return c.Metric(name, "lanes_disk_full") != 1 })
 	})
 }
@@ -46,7 +46,7 @@ func (c *trial) wantNoBlameForAFullDisk() {
 
 // Openings pile up while there are too few checkers for a verdict. Nobody makes room in this test.
 func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
-	clustertest.NeedIsolation(t)
+	harness.NeedIsolation(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		restart   bool
@@ -63,8 +63,8 @@ func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
 			c.leaveFree(reserve + 6<<20)
 			tr := c.startTraffic()
 			prompt := strings.Repeat("a long prompt ", 4000)
-			clustertest.Eventually(t, "a refusal for lack of space", func() bool {
-				answer := clustertest.Post(c.Links[0], clustertest.Request(prompt, 1000, false))
+			harness.Eventually(t, "a refusal for lack of space", func() bool {
+				answer := harness.Post(c.Links[0], harness.Request(prompt, 1000, false))
 				return !answer.Whole() && c.Metric("replica-0", "lanes_disk_full") == 1
 			})
 			c.waitFull()
@@ -87,17 +87,17 @@ func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
 
 // The openings of one epoch are more than the disks can hold at once.
 func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
-	clustertest.NeedIsolation(t)
+	harness.NeedIsolation(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--epoch=10s", "--samples=200")
 	c.Stop("office-0")
 	c.waitEpochs(1)
-	answers := make([]clustertest.Answer, 32)
+	answers := make([]harness.Answer, 32)
 	var clients sync.WaitGroup
 	for client := range 4 {
 		clients.Go(func() {
 			for i := client; i < len(answers); i += 4 {
-				answers[i] = clustertest.Post(c.Links[0], clustertest.Request(fmt.Sprint(i, strings.Repeat("a", 2<<20)), 20, false))
+				answers[i] = harness.Post(c.Links[0], harness.Request(fmt.Sprint(i, strings.Repeat("a", 2<<20)), 20, false))
 			}
 		})
 	}
@@ -116,7 +116,7 @@ func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
 
 // With this little room the replicas keep ledger time, but take no opening at all.
 func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
-	clustertest.NeedIsolation(t)
+	harness.NeedIsolation(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--policy=deadline=10s", "--policy=overdue=10s")
 	tr := c.startTraffic()
@@ -125,7 +125,7 @@ func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 		vaults = append(vaults, n.Name)
 	}
 	c.Pause(vaults...)
-	clustertest.Eventually(t, "a draw that waits for openings", func() bool {
+	harness.Eventually(t, "a draw that waits for openings", func() bool {
 		return c.Metric("replica-0", "replica_drawn_epoch") > c.Metric("replica-0", "replica_settled_epoch")
 	})
 	c.leaveFree(reserve / 4)
@@ -133,7 +133,7 @@ func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 	c.Resume(vaults...)
 	ledgerTime := func() float64 { return c.Metric("replica-0", "replica_ledger_time_seconds") }
 	until := ledgerTime() + 22
-	clustertest.Eventually(t, "the deadline to pass, and then the time until reveals are overdue", func() bool { return ledgerTime() > until })
+	harness.Eventually(t, "the deadline to pass, and then the time until reveals are overdue", func() bool { return ledgerTime() > until })
 	if c.Metric("replica-0", "replica_drawn_epoch") == c.Metric("replica-0", "replica_settled_epoch") {
 		t.Error("the epoch was settled, though there was no room for its openings")
 	}
@@ -149,7 +149,7 @@ func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 
 // The replica whose writes failed cannot catch up from the others, since one of the two is dead.
 func TestWithOneReplicaDeadAnotherOutlivesAFullDisk(t *testing.T) {
-	clustertest.NeedIsolation(t)
+	harness.NeedIsolation(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 2, smallDisks: true})
 	tr := c.startTraffic()
@@ -158,14 +158,14 @@ func TestWithOneReplicaDeadAnotherOutlivesAFullDisk(t *testing.T) {
 	c.Kill("replica-0")
 	for range 2 {
 		var fillers []string
-		clustertest.Eventually(t, "a write of the lanes to fail", func() bool {
+		harness.Eventually(t, "a write of the lanes to fail", func() bool {
 			// The replica may free something meanwhile, so keep taking every byte.
 			fillers = append(fillers, filepath.Join(victim.Data, fmt.Sprint("filler-", len(fillers))))
 			if err := os.WriteFile(fillers[len(fillers)-1], make([]byte, 256<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 				t.Fatalf("filling the disk: %v", err)
 			}
 			why := fmt.Sprint(cluster.Ready(t.Context(), victim.Monitor))
-			return strings.Contains(why, lane.ErrCatchingUp.Error()) && strings.Contains(why, syscall.ENOSPC.Error())
+			return strings.Contains(why, lanes.ErrCatchingUp.Error()) && strings.Contains(why, syscall.ENOSPC.Error())
 		})
 		c.wantRefusals()
 		for _, filler := range fillers {

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
@@ -42,7 +42,7 @@ func TestACleanRestartThatIsItselfInterruptedResumesBesideASilentReplica(t *test
 	c.waitEpochs(1)
 	c.Stop("replica-1")
 	c.Restart("replica-1")
-	clustertest.Eventually(t, "replica-1 to be starting", func() bool {
+	harness.Eventually(t, "replica-1 to be starting", func() bool {
 		err := cluster.Ready(t.Context(), c.Node("replica-1").Monitor)
 		return err == nil || strings.Contains(err.Error(), "catching up")
 	})
@@ -96,10 +96,10 @@ func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
 
 			test.spoil(c, data, earlier)
 			c.Restart(name)
-			clustertest.Eventually(t, name+" to say why it waits", func() bool {
+			harness.Eventually(t, name+" to say why it waits", func() bool {
 				return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), c.Node(name).Monitor)), test.reason.Error())
 			})
-			if answer := clustertest.Post(c.Links[0], clustertest.Request("Hello", 5, false)); answer.Whole() || answer.Receipt != "" {
+			if answer := harness.Post(c.Links[0], harness.Request("Hello", 5, false)); answer.Whole() || answer.Receipt != "" {
 				t.Errorf("a request was served: %s", answer.Response)
 			}
 			c.Restart("replica-0")

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // Each restart leaves a bare majority running, so the replica that restarted before must be back in full.
@@ -44,7 +44,7 @@ func (c *trial) leaveBehind() (majority []string) {
 // waitReason waits until a node's /readyz gives a reason that contains the given words.
 func (c *trial) waitReason(name, words string) {
 	c.t.Helper()
-	clustertest.Eventually(c.t, fmt.Sprintf("%s to say %q", name, words), func() bool {
+	harness.Eventually(c.t, fmt.Sprintf("%s to say %q", name, words), func() bool {
 		return c.t.Failed() || strings.Contains(fmt.Sprint(cluster.Ready(c.t.Context(), c.Node(name).Monitor)), words)
 	})
 }
@@ -84,7 +84,7 @@ func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
 	restores := []func(){c.backUp("replica-0"), c.backUp("replica-1")}
 	c.waitEpochs(3)
 	answer, lost := c.Chat(1)[0], float64(c.published())
-	clustertest.Eventually(t, "the office to accept an epoch that will be lost", func() bool { return c.Metric("office-0", "office_accepted_epoch") >= lost })
+	harness.Eventually(t, "the office to accept an epoch that will be lost", func() bool { return c.Metric("office-0", "office_accepted_epoch") >= lost })
 	tr.stop()
 	c.stopWatching() // until the office is heard, the replicas list fewer epochs than were published
 	c.Kill(c.replicas...)
@@ -109,7 +109,7 @@ func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
 
 // acceptLoss follows the runbook on a cluster that has stopped, and checks that it resumes under a successor.
 // The answer is one whose record was lost.
-func (c *trial) acceptLoss(lost clustertest.Answer) {
+func (c *trial) acceptLoss(lost harness.Answer) {
 	t, file := c.t, filepath.Join(c.t.TempDir(), "successor.toml")
 	t.Helper()
 	if t.Failed() {
@@ -140,7 +140,7 @@ func (c *trial) acceptLoss(lost clustertest.Answer) {
 		loss.Epoch == 0 || int(loss.Epoch) <= c.published() && loss.Root != c.roots[loss.Epoch-1] {
 		t.Errorf("accord %s follows %s after the loss %+v", successor.ID(), c.accord.ID(), loss)
 	}
-	if result := clustertest.Run(t, "receipt", "complain", "--console", c.Console, lost.Receipt); strings.Contains(result.Stdout, "missing") {
+	if result := harness.Run(t, "receipt", "complain", "--console", c.Console, lost.Receipt); strings.Contains(result.Stdout, "missing") {
 		t.Errorf("a lost receipt accuses the operator: %+v", result)
 	}
 	answers := c.Chat(5)

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // A fault befalls a replica. What it returns ends the fault, with no repair of any kind.
@@ -55,7 +55,7 @@ func flippedWhileRunning(c *trial, name string) func() {
 	c.flipBits(name)
 	c.Resume(name)
 	return func() {
-		clustertest.Eventually(c.t, "the scrubbers to mend every file", func() bool {
+		harness.Eventually(c.t, "the scrubbers to mend every file", func() bool {
 			c.Pause(name)
 			defer c.Resume(name)
 			return c.fsck(name).Exit == 0
@@ -87,14 +87,14 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 		{"wiped", wiped, 3, longtest.Only},
 		{"bits flipped at rest", flippedAtRest, 1, longtest.Only},
 		{"bits flipped while running", flippedWhileRunning, 3, longtest.Only},
-		{"cut off", cutOff(bothWays), 20, clustertest.NeedIsolation}, // until its connections time out
-		{"cut off briefly", cutOff(bothWays), 4, clustertest.NeedIsolation},
-		{"cannot call", cutOff(cannotCall), 8, clustertest.NeedIsolation},
-		{"cannot be called", cutOff(cannotBeCalled), 8, clustertest.NeedIsolation},
-		{"unheard", cutOff(unheard), 8, clustertest.NeedIsolation},
-		{"cut off from the taps", cutOff(fromTaps), 12, clustertest.NeedIsolation},
-		{"disk full", diskFull, 8, clustertest.NeedIsolation},
-		{"restarted on a full disk", restartedOnAFullDisk, 5, clustertest.NeedIsolation},
+		{"cut off", cutOff(bothWays), 20, harness.NeedIsolation}, // until its connections time out
+		{"cut off briefly", cutOff(bothWays), 4, harness.NeedIsolation},
+		{"cannot call", cutOff(cannotCall), 8, harness.NeedIsolation},
+		{"cannot be called", cutOff(cannotBeCalled), 8, harness.NeedIsolation},
+		{"unheard", cutOff(unheard), 8, harness.NeedIsolation},
+		{"cut off from the taps", cutOff(fromTaps), 12, harness.NeedIsolation},
+		{"disk full", diskFull, 8, harness.NeedIsolation},
+		{"restarted on a full disk", restartedOnAFullDisk, 5, harness.NeedIsolation},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			test.needs(t)
@@ -119,7 +119,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 				end()
 				began := time.Now()
 				c.WaitReady(victim)
-				clustertest.Eventually(t, victim+" to answer", func() bool { return c.askRoots(victim) })
+				harness.Eventually(t, victim+" to answer", func() bool { return c.askRoots(victim) })
 				t.Logf("it answered %v after the fault ended", time.Since(began).Round(time.Millisecond))
 
 				// From here on there is no majority without it.
@@ -141,7 +141,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 // waitConnected waits until every tap has a replica's acknowledgements again.
 func (c *trial) waitConnected(name string) {
 	for _, tap := range c.Nodes("tap") {
-		clustertest.Eventually(c.t, tap.Name+" to hear from "+name, func() bool {
+		harness.Eventually(c.t, tap.Name+" to hear from "+name, func() bool {
 			return c.Metric(tap.Name, "tap_replicas_in_step") == float64(len(c.replicas))
 		})
 	}
@@ -153,7 +153,7 @@ func (c *trial) wantRefusals() {
 	for i := range 4 * len(c.Links) {
 		clients.Go(func() {
 			began := time.Now()
-			a := clustertest.Post(c.Links[i/4], clustertest.Request("Hello", 50, i%2 == 0))
+			a := harness.Post(c.Links[i/4], harness.Request("Hello", 50, i%2 == 0))
 			if took := time.Since(began); a.Status != http.StatusServiceUnavailable || a.Receipt != "" || took > 2*time.Second {
 				c.t.Errorf("with no majority, status %d after %v: %s", a.Status, took, a.Response)
 			}
@@ -172,7 +172,7 @@ func (c *trial) keepRefusing(d time.Duration) {
 func (c *trial) wantServing() {
 	began := time.Now()
 	for _, link := range c.Links {
-		clustertest.WaitAnswer(c.t, link, clustertest.Request("Hello again", 20, true))
+		harness.WaitAnswer(c.t, link, harness.Request("Hello again", 20, true))
 	}
 	c.t.Logf("service resumed after %v", time.Since(began).Round(time.Millisecond))
 }
@@ -183,7 +183,7 @@ func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "cut off": cutOff(bothWays), "disks full": diskFull} {
 		t.Run(name, func(t *testing.T) {
 			if name == "cut off" || name == "disks full" {
-				clustertest.NeedIsolation(t)
+				harness.NeedIsolation(t)
 			}
 			withThreeAndFive(t, func(t *testing.T, n int) {
 				c := start(t, shape{replicas: n, taps: 2, smallDisks: name == "disks full"})
@@ -194,7 +194,7 @@ func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 					ends = append(ends, fault(c, name))
 				}
 				if name == "disks full" { // there is room for a while in files that are open
-					clustertest.Eventually(t, "a refusal", func() bool { return !clustertest.Post(c.Links[0], clustertest.Request("Hello", 5, false)).Whole() })
+					harness.Eventually(t, "a refusal", func() bool { return !harness.Post(c.Links[0], harness.Request("Hello", 5, false)).Whole() })
 				}
 				c.keepRefusing(12 * time.Second) // longer than a lane may be silent, and than a reveal's deadline
 				for _, end := range ends {
@@ -258,7 +258,7 @@ func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
 
 // Whoever can stop the sealing, but not the commits, must not get to serve unaudited.
 func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
-	clustertest.NeedIsolation(t)
+	harness.NeedIsolation(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 2}, "--policy=overdue=3s")
 	tr := c.startTraffic()
@@ -281,7 +281,7 @@ func TestReplicasThatAreAllWipedDoNotStartAgain(t *testing.T) {
 	c.Wipe(c.replicas...)
 	c.Restart(c.replicas...)
 	for _, n := range c.Nodes("replica") {
-		clustertest.Eventually(t, n.Name+" to say why it refuses", func() bool {
+		harness.Eventually(t, n.Name+" to say why it refuses", func() bool {
 			return strings.Contains(fmt.Sprint(cluster.Ready(t.Context(), n.Monitor)), "genesis")
 		})
 	}

@@ -8,18 +8,18 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestStatusShowsAReplicaThatHasOnlyItsReserveLeft(t *testing.T) {
 	t.Parallel()
-	clustertest.NeedIsolation(t)
+	harness.NeedIsolation(t)
 	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true})
 	victim := c.Node("replica-1")
 	shows := func(state health.State) bool {
-		return slices.ContainsFunc(clustertest.Lines[health.Line](t, c.Run("status", "--json").Stdout), func(l health.Line) bool {
+		return slices.ContainsFunc(harness.Lines[health.Line](t, c.Run("status", "--json").Stdout), func(l health.Line) bool {
 			return l.Name == victim.Name && l.State == state
 		})
 	}
@@ -27,10 +27,10 @@ func TestStatusShowsAReplicaThatHasOnlyItsReserveLeft(t *testing.T) {
 	c.must(syscall.Statfs(victim.Data, &disk))
 	filler := filepath.Join(victim.Data, "filler")
 	c.must(os.WriteFile(filler, make([]byte, int(disk.Bavail)*int(disk.Bsize)-24<<20), 0o600)) // its ledger goes on
-	clustertest.Eventually(t, "the status to show it, and the replica to say why", func() bool {
+	harness.Eventually(t, "the status to show it, and the replica to say why", func() bool {
 		why := cluster.Ready(t.Context(), victim.Monitor)
 		return why != nil && strings.Contains(why.Error(), "the disk is full") && shows(health.NotReady)
 	})
 	c.must(os.Remove(filler))
-	clustertest.Eventually(t, "the replica to be well", func() bool { return shows(health.OK) })
+	harness.Eventually(t, "the replica to be well", func() bool { return shows(health.OK) })
 }

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/lane"
-	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // released returns the bytes of output that a history's clients received.
@@ -41,7 +41,7 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 1}, "--pace=20", "--policy=gap_budget=1s")
 		history := filepath.Join(t.TempDir(), "history")
 		tr := traffic{history, c.StartLoad("--rate=40", "--seed=1", "--history", history, "--every-release", "--unstreamed=0")}
-		clustertest.Eventually(t, "streams to be open", func() bool { return c.Metric("tap-0", "tap_open_exchanges") >= 60 })
+		harness.Eventually(t, "streams to be open", func() bool { return c.Metric("tap-0", "tap_open_exchanges") >= 60 })
 		c.Kill("tap-0")
 		c.waitFinding(audit.TapSilent, "tap-0")
 		c.waitEpochs(2)
@@ -71,14 +71,14 @@ func (c *trial) wantConcealment(cause audit.Cause, tap string) {
 	c.Must("findings", "--evidence", dir)
 	path := filepath.Join(dir, fmt.Sprintf("%s-%s-%010d", cause, tap, f.Lane))
 	verify := []string{"verify", "--accord", cluster.Dir(c.Dir).Accord(), path}
-	if result := clustertest.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "VIOLATION: sound evidence") {
+	if result := harness.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "VIOLATION: sound evidence") {
 		c.t.Errorf("true evidence: %+v", result)
 	}
 
 	f.Subject = "tap-0" // and not even a replica can pin it on another tap
 	c.As(f.Signer).Sign(&f)
 	c.must(os.WriteFile(path, audit.Marshal(&f), 0o644))
-	if result := clustertest.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "UNSOUND") {
+	if result := harness.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "UNSOUND") {
 		c.t.Errorf("forged evidence: %+v", result)
 	}
 }
@@ -100,7 +100,7 @@ func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 		c.wantConcealment(audit.Bypassed, "tap-1")
 		c.wantNoFailure(tr)
 		c.wantOnlyAccused("tap-1")
-		if slices.ContainsFunc(c.Findings(), func(f clustertest.Finding) bool { return f.Kind == "outage" }) {
+		if slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == "outage" }) {
 			t.Error("the gap was also called an outage")
 		}
 	})
@@ -112,7 +112,7 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 2})
 		tr := c.startTraffic()
 		receipt := c.receipt(1)
-		clone := lane.NewWriter(t.Context(), c.As("tap-1"), receipt.Release.Lane)
+		clone := lanes.NewWriter(t.Context(), c.As("tap-1"), receipt.Release.Lane)
 		totals := audit.Totals{Bytes: 9}
 		clone.Append([]audit.Record{{Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: audit.Hash{1}, Totals: totals}}, audit.Tally{Totals: totals, Oldest: 1})
 		c.wantConcealment(audit.LaneForked, "tap-1")
@@ -130,7 +130,7 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 }
 
 func (c *trial) receipt(link int) *audit.Receipt {
-	receipt, err := audit.ParseReceipt(clustertest.WaitAnswer(c.t, c.Links[link], clustertest.Request("Hello", 20, false)).Receipt)
+	receipt, err := audit.ParseReceipt(harness.WaitAnswer(c.t, c.Links[link], harness.Request("Hello", 20, false)).Receipt)
 	c.must(err)
 	return receipt
 }
@@ -141,7 +141,7 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 3})
 		tr := c.startTraffic("--links", c.Links[0])
 		complain := func(r *audit.Receipt) int {
-			return clustertest.Run(t, "receipt", "complain", "--console", c.Console, string(r.Append(nil))).Exit
+			return harness.Run(t, "receipt", "complain", "--console", c.Console, string(r.Append(nil))).Exit
 		}
 		honest := c.receipt(0)
 		if exit := complain(honest); exit != 0 {
@@ -164,7 +164,7 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 			c.wantConcealment(audit.ReceiptMissing, tap)
 		}
 		c.wantNoFailure(tr)
-		if slices.ContainsFunc(c.Findings(), func(f clustertest.Finding) bool { return f.Subject == "tap-0" }) {
+		if slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Subject == "tap-0" }) {
 			t.Errorf("the honest tap is among the findings: %v", c.Findings())
 		}
 	})
@@ -193,7 +193,7 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 			if faults%2 == 1 {
 				name = others[rng.IntN(len(others))].Name
 			}
-			if _, paused := resumeAt[name]; paused || !clustertest.Running(c.Node(name).PID) {
+			if _, paused := resumeAt[name]; paused || !harness.Running(c.Node(name).PID) {
 				continue
 			}
 			if faults++; rng.IntN(2) == 0 {
@@ -212,7 +212,7 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 
 		// Each lane that ended must come to be explained.
 		kinds := map[audit.Cause]uint64{}
-		clustertest.Eventually(t, "an outage for every lane that ended", func() bool {
+		harness.Eventually(t, "an outage for every lane that ended", func() bool {
 			links, err := c.ledger.Links(t.Context())
 			findings, _, _ := c.ledger.Findings(t.Context(), 0)
 			ended := uint64(0)

@@ -15,11 +15,11 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/load"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // withThreeAndFive runs a test once for each size of cluster.
@@ -39,7 +39,7 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 // A trial is a cluster whose replicas are all asked for their roots, over and over, for as long as
 // the test runs. Any two answers that differ fail it, and so does one that lacks a published epoch.
 type trial struct {
-	*clustertest.Cluster
+	*harness.Cluster
 	t        *testing.T
 	accord   *audit.Accord
 	ledger   *ledger.Client
@@ -61,7 +61,7 @@ type shape struct {
 
 func start(t *testing.T, s shape, flags ...string) *trial {
 	t.Helper()
-	c := &trial{Cluster: clustertest.New(t), t: t, group: clustertest.NextGroups(s.replicas)}
+	c := &trial{Cluster: harness.New(t), t: t, group: harness.NextGroups(s.replicas)}
 	hosts := fmt.Sprintf("127.0.0.1 tap-0..%d gateway-0..1 vault-0..8 office-0 checker-0..2 replayer-0..2 -- %s\n", s.taps-1, s.prefix)
 	for i := range s.replicas {
 		name := fmt.Sprint("replica-", i)
@@ -136,13 +136,13 @@ func (c *trial) askRootsAfter(name string, after int) bool {
 func (c *trial) waitEpochs(n int) {
 	c.t.Helper()
 	want := c.published() + n
-	clustertest.Eventually(c.t, fmt.Sprint("epoch ", want), func() bool { return c.published() >= want })
+	harness.Eventually(c.t, fmt.Sprint("epoch ", want), func() bool { return c.published() >= want })
 }
 
 // leader returns the replica that leads the ledger, and so has most to lose, and the others.
 func (c *trial) leader() (leader string, others []string) {
 	i := -1
-	clustertest.Eventually(c.t, "a leader", func() bool {
+	harness.Eventually(c.t, "a leader", func() bool {
 		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.Metric(name, "member_leader") == 1 })
 		return i >= 0
 	})
@@ -161,7 +161,7 @@ func (c *trial) startTraffic(flags ...string) traffic {
 		rate = "--rate=300"
 	}
 	tr := traffic{history, c.StartLoad(append([]string{rate, "--seed=1", "--history", history}, flags...)...)}
-	clustertest.Eventually(c.t, "the load to be under way", func() bool {
+	harness.Eventually(c.t, "the load to be under way", func() bool {
 		info, err := os.Stat(history)
 		return err == nil && info.Size() > 0
 	})
@@ -189,7 +189,7 @@ func (c *trial) wantNoFailure(tr traffic) {
 // wantAllKept checks what must hold after any honest failure, once the traffic has stopped: every
 // receipt is sealed, every challenge matched, nobody is accused, and the replicas that are running
 // agree on every root.
-func (c *trial) wantAllKept(tr traffic) clustertest.Epoch {
+func (c *trial) wantAllKept(tr traffic) harness.Epoch {
 	c.t.Helper()
 	sum := c.WantClean()
 	if got := c.Receipts(tr.history); len(got) != 1 || got["sealed"] == 0 {
@@ -201,8 +201,8 @@ func (c *trial) wantAllKept(tr traffic) clustertest.Epoch {
 		}
 	}
 	for _, n := range c.Nodes("replica") {
-		if clustertest.Running(n.PID) {
-			clustertest.Eventually(c.t, n.Name+" to give every root", func() bool { return c.askRootsAfter(n.Name, 0) })
+		if harness.Running(n.PID) {
+			harness.Eventually(c.t, n.Name+" to give every root", func() bool { return c.askRootsAfter(n.Name, 0) })
 		}
 	}
 	return sum
@@ -221,7 +221,7 @@ func (c *trial) wantNoGap() {
 // waitFinding waits for a finding with the given cause and subject.
 func (c *trial) waitFinding(cause audit.Cause, subject string) (found audit.Finding) {
 	c.t.Helper()
-	clustertest.Eventually(c.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
+	harness.Eventually(c.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
 		findings, _, _ := c.ledger.Findings(c.t.Context(), 0)
 		i := slices.IndexFunc(findings, func(f audit.Finding) bool { return f.Cause == cause && f.Subject == subject })
 		if i >= 0 {
@@ -229,7 +229,7 @@ func (c *trial) waitFinding(cause audit.Cause, subject string) (found audit.Find
 		}
 		return i >= 0
 	})
-	if listed := (clustertest.Finding{Kind: found.Kind(), Subject: subject, Detail: found.Detail()}); !slices.Contains(c.Findings(), listed) {
+	if listed := (harness.Finding{Kind: found.Kind(), Subject: subject, Detail: found.Detail()}); !slices.Contains(c.Findings(), listed) {
 		c.t.Errorf("tapseal findings does not list %+v", listed)
 	}
 	return found

@@ -6,33 +6,33 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // A fault harms one vault under load, calls meanwhile, and leaves the vault running.
 type fault struct {
 	name string
-	harm func(t *testing.T, c *clustertest.Cluster, name string, meanwhile func())
+	harm func(t *testing.T, c *harness.Cluster, name string, meanwhile func())
 }
 
 var faults = []fault{
-	{"killed", func(_ *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
+	{"killed", func(_ *testing.T, c *harness.Cluster, name string, meanwhile func()) {
 		c.Kill(name)
 		meanwhile()
 		c.Restart(name)
 	}},
-	{"paused", func(_ *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
+	{"paused", func(_ *testing.T, c *harness.Cluster, name string, meanwhile func()) {
 		c.Pause(name)
 		meanwhile()
 		c.Resume(name)
 	}},
-	{"wiped", func(_ *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
+	{"wiped", func(_ *testing.T, c *harness.Cluster, name string, meanwhile func()) {
 		c.Wipe(name)
 		c.Restart(name)
 		meanwhile()
 	}},
-	{"restored from an old copy", func(t *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
+	{"restored from an old copy", func(t *testing.T, c *harness.Cluster, name string, meanwhile func()) {
 		old, data := t.TempDir(), c.Node(name).Data
 		c.Kill(name)
 		check(t, os.CopyFS(old, os.DirFS(data)))
@@ -42,8 +42,8 @@ var faults = []fault{
 		check(t, os.CopyFS(data, os.DirFS(old)))
 		c.Restart(name)
 	}},
-	{"corrupted", func(t *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
-		clustertest.Eventually(t, "the damage to be noticed", func() bool {
+	{"corrupted", func(t *testing.T, c *harness.Cluster, name string, meanwhile func()) {
+		harness.Eventually(t, "the damage to be noticed", func() bool {
 			files, _ := filepath.Glob(filepath.Join(c.Node(name).Data, "*", "*"))
 			for _, file := range files {
 				scribble(file)
@@ -51,13 +51,13 @@ var faults = []fault{
 			meanwhile()
 			return c.Metric(name, "vault_damaged_files") > 0
 		})
-		clustertest.Eventually(t, "every file to be scrubbed", func() bool {
-			return clustertest.Run(t, "fsck", "--accord", filepath.Join(c.Dir, "accord.toml"), c.Node(name).Data).Exit == 0
+		harness.Eventually(t, "every file to be scrubbed", func() bool {
+			return harness.Run(t, "fsck", "--accord", filepath.Join(c.Dir, "accord.toml"), c.Node(name).Data).Exit == 0
 		})
 	}},
-	{"full", func(t *testing.T, c *clustertest.Cluster, name string, meanwhile func()) {
+	{"full", func(t *testing.T, c *harness.Cluster, name string, meanwhile func()) {
 		c.RestartWith(name, "--capacity=1")
-		clustertest.Eventually(t, name+" to be full", func() bool { return c.Metric(name, "vault_room") == 2 })
+		harness.Eventually(t, name+" to be full", func() bool { return c.Metric(name, "vault_room") == 2 })
 		meanwhile()
 		c.Restart(name)
 	}},
@@ -80,7 +80,7 @@ func scribble(path string) {
 // Draws go on throughout, so each harmed vault also has a share of reveals to be covered.
 func TestAnyOneVaultCanFailUnderLoad(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	stop := c.StartLoad("--rate=50", "--seed=1")
 	awaitTraffic(t, c, 20)
 	for i, f := range faults {
@@ -96,7 +96,7 @@ func TestAnyOneVaultCanFailUnderLoad(t *testing.T) {
 // three vaults are gone: every block then needs each shard that the others rebuilt.
 func TestVaultsCanBeLostOneAfterAnother(t *testing.T) {
 	longtest.Only(t)
-	c := clustertest.Start(t, "--taps=2", "--epoch=4s", "--samples=100")
+	c := harness.Start(t, "--taps=2", "--epoch=4s", "--samples=100")
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=500", "--seed=2", "--long=0.002")
 	awaitTraffic(t, c, 500)
@@ -121,7 +121,7 @@ func TestVaultsCanBeLostOneAfterAnother(t *testing.T) {
 func TestOneVaultDownAndAnotherPausedFailNothing(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	stop := c.StartLoad("--rate=50", "--seed=3")
 	awaitTraffic(t, c, 20)
 	c.Kill(vault(1))
@@ -134,16 +134,16 @@ func TestOneVaultDownAndAnotherPausedFailNothing(t *testing.T) {
 
 func TestWithTooFewVaultsRequestsAreRefused(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	c.Chat(8)
 	c.Kill(vault(0), vault(4), vault(8))
-	request := clustertest.Request("anyone there?", 10, true)
+	request := harness.Request("anyone there?", 10, true)
 	for range 5 {
-		if a := clustertest.Post(c.Links[0], request); a.Status != http.StatusServiceUnavailable {
+		if a := harness.Post(c.Links[0], request); a.Status != http.StatusServiceUnavailable {
 			t.Fatalf("with six of nine vaults, a request got %d: %s", a.Status, a.Response)
 		}
 	}
 	c.Restart(vault(4))
-	clustertest.WaitAnswer(t, c.Links[0], request)
+	harness.WaitAnswer(t, c.Links[0], request)
 	c.WantClean()
 }

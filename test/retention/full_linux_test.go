@@ -5,15 +5,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // Unlike a disk that fills slowly, this one gives no warning: the kernel cuts a write short and fails it.
 func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
 	longtest.Variant(t) // a full vault is among the faults of TestAnyOneVaultCanFailUnderLoad
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=50", "--seed=4")
 	awaitTraffic(t, c, 20)
@@ -21,7 +21,7 @@ func TestAVaultWhoseWritesFailRecoversByItself(t *testing.T) {
 		check(t, unix.Prlimit(c.Node(vault(0)).PID, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: bytes, Max: unix.RLIM_INFINITY}, nil))
 	}
 	limit(10)
-	clustertest.Eventually(t, "a write to fail", func() bool { return c.Metric(vault(0), "vault_room") == 2 })
+	harness.Eventually(t, "a write to fail", func() bool { return c.Metric(vault(0), "vault_room") == 2 })
 	awaitTraffic(t, c, 50)
 	wantAllAnswered(t, stop())
 

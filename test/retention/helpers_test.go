@@ -7,8 +7,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func check(t *testing.T, err error) {
@@ -21,7 +21,7 @@ func check(t *testing.T, err error) {
 func vault(i int) string { return fmt.Sprint("vault-", i) }
 
 // total sums a metric over a role's nodes.
-func total(c *clustertest.Cluster, role, name string) (sum float64) {
+func total(c *harness.Cluster, role, name string) (sum float64) {
 	for _, n := range c.Nodes(role) {
 		sum += c.Metric(n.Name, name)
 	}
@@ -29,7 +29,7 @@ func total(c *clustertest.Cluster, role, name string) (sum float64) {
 }
 
 // disk returns the blocks that the vaults' folders take, in bytes, as du counts them.
-func disk(c *clustertest.Cluster) (bytes float64) {
+func disk(c *harness.Cluster) (bytes float64) {
 	for _, n := range c.Nodes("vault") {
 		_ = filepath.WalkDir(n.Data, func(_ string, d fs.DirEntry, err error) error { // files come and go
 			if err == nil && !d.IsDir() {
@@ -44,17 +44,17 @@ func disk(c *clustertest.Cluster) (bytes float64) {
 }
 
 // awaitTraffic waits until about that many more requests of the reference load have been retained.
-func awaitTraffic(t *testing.T, c *clustertest.Cluster, requests float64) {
+func awaitTraffic(t *testing.T, c *harness.Cluster, requests float64) {
 	t.Helper()
 	from := total(c, "gateway", "retention_text_bytes")
-	clustertest.Eventually(t, "traffic", func() bool { return total(c, "gateway", "retention_text_bytes") > from+requests*5500 })
+	harness.Eventually(t, "traffic", func() bool { return total(c, "gateway", "retention_text_bytes") > from+requests*5500 })
 }
 
 // awaitEpochs waits until that many more epochs are published.
-func awaitEpochs(t *testing.T, c *clustertest.Cluster, n int) {
+func awaitEpochs(t *testing.T, c *harness.Cluster, n int) {
 	t.Helper()
 	want := len(c.Epochs()) + n
-	clustertest.Eventually(t, "epochs", func() bool { return len(c.Epochs()) >= want })
+	harness.Eventually(t, "epochs", func() bool { return len(c.Epochs()) >= want })
 }
 
 func wantAllAnswered(t *testing.T, r *load.Result) {

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 const leaper = `package main
@@ -38,12 +38,12 @@ func leapingBinary(t *testing.T) string {
 	check(t, err)
 	texts := map[string]string{filepath.Join(command, "leaper.go"): leaper}
 	patch := func(file, old, patched string) {
-		path := clustertest.StandardLibrary(t, file)
+		path := harness.StandardLibrary(t, file)
 		texts[path] = longtest.Changed(t, path, old, patched)
 	}
 	patch("runtime/time_nofake.go", "\treturn nanotime1()\n}", "\treturn nanotime1() + leapt\n}\n\nvar leapt int64\n\nfunc Leap(by int64) { leapt += by }")
 	patch("runtime/time.go", "\t\treturn sec, nsec, 0\n\t}\n\treturn time_now()", "\t\treturn sec, nsec, 0\n\t}\n\tsec, nsec, mono = time_now()\n\treturn sec + leapt/1e9, nsec, mono + leapt")
-	return clustertest.BinaryWith(t, texts)
+	return harness.BinaryWith(t, texts)
 }
 
 // The office is away while hundreds of epochs are sealed, and for the operator's nodes two days pass.
@@ -51,7 +51,7 @@ func leapingBinary(t *testing.T) string {
 func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 	longtest.Only(t)
 	binary := leapingBinary(t)
-	c := clustertest.Start(t, "--epoch=200ms", "--samples=10")
+	c := harness.Start(t, "--epoch=200ms", "--samples=10")
 	c.Stop("office-0")
 	restart := func(role string) {
 		for _, n := range c.Nodes(role) {
@@ -68,15 +68,15 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 			}
 			before := hours()
 			check(t, syscall.Kill(n.PID, syscall.SIGUSR1))
-			clustertest.Eventually(t, "an hour to pass for "+n.Name, func() bool { return hours() > before })
+			harness.Eventually(t, "an hour to pass for "+n.Name, func() bool { return hours() > before })
 		}
 	}
 	restart("gateway")
 	restart("vault")
-	answers := []clustertest.Answer{clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("the first", 10, true))}
+	answers := []harness.Answer{harness.WaitAnswer(t, c.Links[0], harness.Request("the first", 10, true))}
 
 	for hours, held := 1, 0.0; hours <= 48; hours++ {
-		answers = append(answers, clustertest.WaitAnswer(t, c.Links[0], clustertest.Request(noise(100_000), 10, true)))
+		answers = append(answers, harness.WaitAnswer(t, c.Links[0], harness.Request(noise(100_000), 10, true)))
 		if leap("vault", "gateway"); hours == 24 {
 			restart("vault")
 			for range 24 { // a new process has the real time
@@ -97,5 +97,5 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 	}
 	t.Logf("%d epochs waited for their draws: %+v", late, c.WantClean())
 	c.WantSealed(answers...)
-	clustertest.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+	harness.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
 }

@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // startUndrawn starts a cluster that keeps all that it serves, and serves only what the test asks.
-func startUndrawn(t *testing.T) (c *clustertest.Cluster, folders []string) {
-	c = clustertest.Start(t, "--policy=probe=1000h")
+func startUndrawn(t *testing.T) (c *harness.Cluster, folders []string) {
+	c = harness.Start(t, "--policy=probe=1000h")
 	c.Stop("office-0")
 	for _, n := range c.Nodes("vault") {
 		folders = append(folders, n.Data)
@@ -21,17 +21,17 @@ func startUndrawn(t *testing.T) (c *clustertest.Cluster, folders []string) {
 }
 
 // forgetBacklogs restarts the gateways, which would otherwise send a returning vault the last few megabytes that it missed.
-func forgetBacklogs(c *clustertest.Cluster) {
+func forgetBacklogs(c *harness.Cluster) {
 	c.Stop("gateway-0", "gateway-1")
 	c.Restart("gateway-0", "gateway-1")
 	c.WaitReady("gateway-0", "gateway-1")
 }
 
 // storedData returns the line of "tapseal status" about the stored data, whether it shows every vault as well, and its exit status.
-func storedData(t *testing.T, c *clustertest.Cluster) (line string, vaultsWell bool, exit int) {
+func storedData(t *testing.T, c *harness.Cluster) (line string, vaultsWell bool, exit int) {
 	result := c.Run("status", "--json")
 	vaultsWell = true
-	for _, l := range clustertest.Lines[struct{ Name, State, Detail string }](t, result.Stdout) {
+	for _, l := range harness.Lines[struct{ Name, State, Detail string }](t, result.Stdout) {
 		if l.Name == "stored-data" {
 			line = l.State + ": " + l.Detail
 		}
@@ -42,7 +42,7 @@ func storedData(t *testing.T, c *clustertest.Cluster) (line string, vaultsWell b
 	return line, vaultsWell, result.Exit
 }
 
-func readyz(t *testing.T, c *clustertest.Cluster, name string) string {
+func readyz(t *testing.T, c *harness.Cluster, name string) string {
 	response, err := http.Get(c.Node(name).Monitor + "/readyz")
 	if err != nil {
 		return err.Error()
@@ -62,7 +62,7 @@ func TestWipingVaultsInTurnByReadinessAloneLosesNothing(t *testing.T) {
 		c.Restart(vault(i))
 		c.WaitReady(vault(i))
 	}
-	clustertest.WantWholeStripes(t, "when the last vault is ready", folders...)
+	harness.WantWholeStripes(t, "when the last vault is ready", folders...)
 	c.Restart("office-0")
 	c.WantClean()
 	c.WantSealed(answers...)
@@ -76,7 +76,7 @@ func TestVaultsThatWereAwayAreNotGreenUntilTheyHaveWhatTheyMissed(t *testing.T) 
 	answers := c.Chat(100)
 	forgetBacklogs(c)
 	c.Restart(vault(0), vault(1))
-	clustertest.Eventually(t, "the vaults to be green", func() bool {
+	harness.Eventually(t, "the vaults to be green", func() bool {
 		_, well, _ := storedData(t, c)
 		return well
 	})
@@ -93,7 +93,7 @@ func TestStatusReadinessAndMetricsSayHowManyLossesTheDataCanBear(t *testing.T) {
 	forgetBacklogs(c)
 	await := func(status, ready string, margin float64) {
 		t.Helper()
-		clustertest.Eventually(t, fmt.Sprintf("status to say %q, and /readyz %q", status, ready), func() bool {
+		harness.Eventually(t, fmt.Sprintf("status to say %q, and /readyz %q", status, ready), func() bool {
 			line, _, _ := storedData(t, c)
 			return strings.HasPrefix(line, status) && strings.HasPrefix(readyz(t, c, vault(8)), ready) &&
 				c.Metric(vault(8), "vault_loss_margin") == margin
@@ -114,7 +114,7 @@ func TestStatusReadinessAndMetricsSayHowManyLossesTheDataCanBear(t *testing.T) {
 	c.Wipe(vault(0), vault(1), vault(2), vault(3))
 	c.Restart(vault(0), vault(1), vault(2), vault(3))
 	await("lost: ", "503 ", -1)
-	clustertest.Eventually(t, "a wiped vault to say that data is gone", func() bool {
+	harness.Eventually(t, "a wiped vault to say that data is gone", func() bool {
 		return strings.HasPrefix(readyz(t, c, vault(0)), "503 confirmed data is lost") && c.Metric(vault(0), "vault_lost_blocks") > 0
 	})
 	if _, _, exit := storedData(t, c); exit != 1 {
@@ -136,7 +136,7 @@ func TestAllVaultsRestartWithOneDeadForGood(t *testing.T) {
 	c.Kill(living...)
 	c.Restart(living...)
 	c.WaitReady(living...)
-	answers = append(answers, clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("still there?", 10, true)))
+	answers = append(answers, harness.WaitAnswer(t, c.Links[0], harness.Request("still there?", 10, true)))
 	c.Restart("office-0")
 	c.WantClean()
 	c.WantSealed(answers...)

@@ -15,19 +15,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // The test is the office, and draws only when all the faults are over. Before each
 // draw, and after the vaults have pruned the epoch before, it challenges every record.
 func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
+	c := harness.Start(t, "--taps=2", "--vaults=5", "--pace=20", "--samples=6")
 	c.Stop("office-0")
 	ctx, quiet := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
@@ -45,17 +45,17 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	} {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				ask(ctx, c.Links[0], clustertest.Request(noise(habit.prompt), habit.tokens, habit.stream), habit.patience)
+				ask(ctx, c.Links[0], harness.Request(noise(habit.prompt), habit.tokens, habit.stream), habit.patience)
 			}
 		})
 	}
-	served := func() { clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("still there?", 10, true)) }
+	served := func() { harness.WaitAnswer(t, c.Links[0], harness.Request("still there?", 10, true)) }
 
 	awaitEpochs(t, c, 3)
 	c.Wipe(vault(0))
 	c.Restart(vault(0))
 	served()
-	endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(clustertest.Request("go on", 30_000, true)))
+	endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(harness.Request("go on", 30_000, true)))
 	check(t, err)
 	defer endless.Body.Close()
 	for _, gateway := range []string{"gateway-0", "gateway-1"} { // one of them is in the middle of that stream
@@ -110,9 +110,9 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 
 		draw, err := audit.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw)
 		check(t, err)
-		clustertest.Eventually(t, "the draw", func() bool { _, err := book.Draw(t.Context(), draw); return err == nil })
+		harness.Eventually(t, "the draw", func() bool { _, err := book.Draw(t.Context(), draw); return err == nil })
 		for _, i := range []int{0, 2, 3, 4} {
-			clustertest.Eventually(t, "pruning", func() bool { return c.Metric(vault(i), "vault_pruned_epoch") >= float64(epoch) })
+			harness.Eventually(t, "pruning", func() bool { return c.Metric(vault(i), "vault_pruned_epoch") >= float64(epoch) })
 		}
 	}
 
@@ -156,7 +156,7 @@ func ask(ctx context.Context, link, body string, patience time.Duration) {
 // record fetches one record of a lane, as a replica would from another.
 func record(t *testing.T, replica *node.Self, head *audit.Head, index uint64) (r audit.Record) {
 	question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: audit.Marshal(head), K: index}}}
-	clustertest.Eventually(t, "a record", func() bool {
+	harness.Eventually(t, "a record", func() bool {
 		answer, err := lanepb.NewLanesClient(replica.Dial("replica-0")).Ask(t.Context(), question)
 		if err != nil || len(answer.Excerpts) != 1 {
 			return false

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // BenchmarkServingDuringRepair wipes one vault after another under a steady load, with a rest after each
@@ -14,7 +14,7 @@ import (
 //
 //	go test ./test/retention -run '^$' -bench DuringRepair -benchtime 1x
 func BenchmarkServingDuringRepair(b *testing.B) {
-	c := clustertest.Start(b, "--taps=4", "--epoch=1h")
+	c := harness.Start(b, "--taps=4", "--epoch=1h")
 	c.Load("--rate=4000", "--duration=30s", "--long=0.005", "--seed=8") // about 60 MB a vault
 	stop := c.StartLoad("--rate=2000", "--seed=9")
 	time.Sleep(2 * time.Second)
@@ -24,7 +24,7 @@ func BenchmarkServingDuringRepair(b *testing.B) {
 		c.Wipe(vault(i))
 		c.Restart(vault(i))
 		await := func(metric string) time.Time {
-			for deadline := time.Now().Add(clustertest.Patience); c.Metric(vault(i), metric) == 0; time.Sleep(20 * time.Millisecond) {
+			for deadline := time.Now().Add(harness.Patience); c.Metric(vault(i), metric) == 0; time.Sleep(20 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					b.Fatal("gave up waiting for", metric)
 				}

@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
-func wantRatio(t *testing.T, c *clustertest.Cluster, most float64) {
+func wantRatio(t *testing.T, c *harness.Cluster, most float64) {
 	t.Helper()
 	text := total(c, "gateway", "retention_text_bytes")
 	ratio := disk(c) / text
@@ -23,7 +23,7 @@ func wantRatio(t *testing.T, c *clustertest.Cluster, most float64) {
 
 func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t)
+	c := harness.Start(t)
 	c.Stop("office-0")
 	stop := c.StartLoad("--rate=1000", "--seed=5")
 	awaitTraffic(t, c, 3000)
@@ -33,7 +33,7 @@ func TestTheReferenceLoadTakesThreeQuartersOfItsTextAndIsFreed(t *testing.T) {
 	stored := disk(c)
 	c.Restart("office-0")
 	c.WantClean()
-	clustertest.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
+	harness.Eventually(t, "the disks to be freed", func() bool { return disk(c) < stored/10 })
 }
 
 // At this rate nearly every request has stripes of its own, and paced it has several.
@@ -41,7 +41,7 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 	longtest.Only(t)
 	for pace, most := range map[string]float64{"--pace=0": 0.75, "--pace=20": 1} {
 		t.Run(pace, func(t *testing.T) {
-			c := clustertest.Start(t, "--taps=4", "--epoch=10s", pace)
+			c := harness.Start(t, "--taps=4", "--epoch=10s", pace)
 			c.Stop("office-0")
 			wantAllAnswered(t, c.Load("--rate=200", "--duration=10s", pace, "--timeout=2m", "--seed=6"))
 			wantRatio(t, c, most)
@@ -55,13 +55,13 @@ func TestAQuietClusterKeepsWithinTheSameLimits(t *testing.T) {
 // One is outlived by another gateway; the other by none, until a gateway starts.
 func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--pace=20", "--policy=probe=1000h")
+	c := harness.Start(t, "--pace=20", "--policy=probe=1000h")
 	for _, step := range []func(){
 		func() { c.Kill("gateway-0") },
 		func() { c.Kill("gateway-1"); c.Restart("gateway-0") },
 	} {
-		clustertest.WaitAnswer(t, c.Links[0], clustertest.Request("anyone there?", 2, true))
-		endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(clustertest.Request("go on", 30_000, true)))
+		harness.WaitAnswer(t, c.Links[0], harness.Request("anyone there?", 2, true))
+		endless, err := http.Post(c.Links[0]+"/v1/chat/completions", "application/json", strings.NewReader(harness.Request("go on", 30_000, true)))
 		check(t, err)
 		defer endless.Body.Close()
 		awaitEpochs(t, c, 1)
@@ -70,13 +70,13 @@ func TestAKilledGatewaysLastFilesGoFromAnIdleLane(t *testing.T) {
 		}
 		step()
 		c.WantClean()
-		clustertest.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+		harness.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
 	}
 }
 
 func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 	longtest.Only(t)
-	c := clustertest.Start(t, "--taps=4", "--pace=20", "--epoch=10s")
+	c := harness.Start(t, "--taps=4", "--pace=20", "--epoch=10s")
 	c.Stop("office-0")
 	wantAllAnswered(t, c.Load("--rate=800", "--duration=20s", "--pace=20", "--timeout=2m", "--seed=6"))
 	wantRatio(t, c, 1)
@@ -87,7 +87,7 @@ func TestAPacedLoadTakesNoMoreThanItsText(t *testing.T) {
 func TestDiskUseIsFlatFromEpochToEpoch(t *testing.T) {
 	longtest.Only(t)
 	const epochs = 8
-	c := clustertest.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
+	c := harness.Start(t, "--taps=4", "--epoch=5s", "--samples=50")
 	stop := c.StartLoad("--rate=2000", "--seed=7")
 	awaitEpochs(t, c, 1)
 	written := total(c, "gateway", "retention_shard_bytes")

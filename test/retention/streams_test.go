@@ -4,18 +4,18 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // startLongStreams asks the first link for that many answers of the greatest length at once.
 // It returns a function that waits for them, and reports how many came to their proper end.
-func startLongStreams(c *clustertest.Cluster, streams int) (wait func() (whole int)) {
+func startLongStreams(c *harness.Cluster, streams int) (wait func() (whole int)) {
 	results := make([]bool, streams)
 	var clients sync.WaitGroup
 	for i := range results {
 		clients.Go(func() {
-			results[i] = clustertest.Post(c.Links[0], clustertest.Request("a long story, please", 32768, true)).Whole()
+			results[i] = harness.Post(c.Links[0], harness.Request("a long story, please", 32768, true)).Whole()
 		})
 	}
 	return func() (whole int) {
@@ -35,7 +35,7 @@ func startLongStreams(c *clustertest.Cluster, streams int) (wait func() (whole i
 func TestLongPacedAnswersOnABusyLinkAreRevealedInTime(t *testing.T) {
 	longtest.Only(t)
 	const streams = 500
-	c := clustertest.Start(t, "--pace=1000", "--epoch=2s", "--samples=60", "--deadline=3s")
+	c := harness.Start(t, "--pace=1000", "--epoch=2s", "--samples=60", "--deadline=3s")
 	if whole := startLongStreams(c, streams)(); whole != streams {
 		t.Errorf("%d of %d answers are whole", whole, streams)
 	}
@@ -55,15 +55,15 @@ func TestLongPacedAnswersOnABusyLinkAreRevealedInTime(t *testing.T) {
 // back only afterwards, so every sample is opened from what the dead gateways left behind.
 func TestLongAnswersOfAKilledGatewayAreRevealedAndThenFreed(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--pace=500", "--policy=probe=1000h")
+	c := harness.Start(t, "--pace=500", "--policy=probe=1000h")
 	c.Stop("office-0")
 	wait := startLongStreams(c, 20)
-	clustertest.Eventually(t, "copies of the answers", func() bool { return total(c, "gateway", "retention_copy_blocks") >= 60 })
+	harness.Eventually(t, "copies of the answers", func() bool { return total(c, "gateway", "retention_copy_blocks") >= 60 })
 	c.Kill("gateway-0", "gateway-1")
 	if whole := wait(); whole != 0 {
 		t.Errorf("%d answers ended before their gateway did", whole)
 	}
 	c.Restart("gateway-0", "office-0")
 	c.WantClean()
-	clustertest.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
+	harness.Eventually(t, "empty disks", func() bool { return disk(c) == 0 && total(c, "vault", "vault_repair_backlog") == 0 })
 }

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // miscountingBinary builds a tapseal whose replica calls every mismatch a match in the summaries that it signs.
@@ -34,7 +34,7 @@ func miscountingBinary(t *testing.T) string {
 		t.Fatal(err)
 	}
 	verdict, clock := filepath.Join(source, "verdict.go"), filepath.Join(source, "clock.go")
-	return clustertest.BinaryWith(t, map[string]string{
+	return harness.BinaryWith(t, map[string]string{
 		verdict: longtest.Changed(t, verdict, summary, summary+lie),
 		clock:   longtest.Changed(t, clock, tickWait, tickWait+hurry),
 	})
@@ -44,7 +44,7 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	t.Parallel()
 	const liar = "replica-0"
 	binary := miscountingBinary(t)
-	c := clustertest.Start(t, "--cheat=other-model")
+	c := harness.Start(t, "--cheat=other-model")
 	c.Kill(liar)
 	c.StartByHand(liar, append([]string{binary}, c.Node(liar).Argv[1:]...))
 	c.WaitReady(liar)
@@ -52,7 +52,7 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	// The attack has worked once even an honest replica hands out an archived summary in which everything matched.
 	var forged audit.Summary
 	honest := ledger.New(c.As("office-0")).Pinned("replica-1")
-	clustertest.Eventually(t, "a false summary to be archived", func() bool {
+	harness.Eventually(t, "a false summary to be archived", func() bool {
 		c.Chat(5)
 		summaries, _ := honest.Epochs(t.Context(), 1, 0)
 		i := slices.IndexFunc(summaries, func(s audit.Summary) bool {
@@ -82,7 +82,7 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	c.Wipe("office-0") // so that the office never saw the epoch before it was archived
 	c.Restart("office-0")
 	o := overviewThrough(t, c, epoch)
-	var shown clustertest.Epoch
+	var shown harness.Epoch
 	if err := json.Unmarshal([]byte(page(c, fmt.Sprint("/api/v1/epochs/", epoch))), &shown); err != nil {
 		t.Fatal(err)
 	}
@@ -90,7 +90,7 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 		t.Errorf("the console says %s, and shows %+v for %d mismatches", o.Standing.Standing, shown, mismatches)
 	}
 	listed := 0
-	for _, f := range clustertest.Lines[struct {
+	for _, f := range harness.Lines[struct {
 		Kind              string
 		Epoch, Challenges int
 	}](t, c.Must("findings", "--json")) {

@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 func TestProbesAloneConfirmNothing(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--taps=2")
+	c := harness.Start(t, "--taps=2")
 	wantUnconfirmed := func(when string) {
 		t.Helper()
 		first := c.WantClean().Epoch
@@ -22,7 +22,7 @@ func TestProbesAloneConfirmNothing(t *testing.T) {
 			}
 		}
 	}
-	clustertest.Eventually(t, "ten probes to be judged", func() bool { return c.Settle().Exchanges >= 10 })
+	harness.Eventually(t, "ten probes to be judged", func() bool { return c.Settle().Exchanges >= 10 })
 	wantUnconfirmed("with no customer")
 
 	// A checker that crashes has sent probes that it never reported. They must not pass for customers.

@@ -15,12 +15,12 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/internal/cluster"
-	"github.com/tapseal/tapseal/internal/cluster/clustertest"
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/test/harness"
 )
 
 // page returns one of the console's pages, or "" if it does not answer.
-func page(c *clustertest.Cluster, path string) string {
+func page(c *harness.Cluster, path string) string {
 	response, err := http.Get(c.Console + path)
 	if err != nil {
 		return ""
@@ -31,7 +31,7 @@ func page(c *clustertest.Cluster, path string) string {
 }
 
 type overview struct {
-	clustertest.Standing
+	harness.Standing
 	Assurance struct {
 		To    int
 		Curve []struct {
@@ -42,17 +42,17 @@ type overview struct {
 }
 
 // overviewThrough waits until the console's bound covers an epoch, and returns what the console then says.
-func overviewThrough(t *testing.T, c *clustertest.Cluster, epoch int) (o overview) {
+func overviewThrough(t *testing.T, c *harness.Cluster, epoch int) (o overview) {
 	t.Helper()
-	clustertest.Eventually(t, fmt.Sprint("the console to cover epoch ", epoch), func() bool {
+	harness.Eventually(t, fmt.Sprint("the console to cover epoch ", epoch), func() bool {
 		return json.Unmarshal([]byte(page(c, "/api/v1/overview")), &o) == nil && o.Assurance.To >= epoch
 	})
 	return o
 }
 
-func waitStanding(t *testing.T, c *clustertest.Cluster, want string) (s clustertest.Standing) {
+func waitStanding(t *testing.T, c *harness.Cluster, want string) (s harness.Standing) {
 	t.Helper()
-	clustertest.Eventually(t, "the standing to be "+want, func() bool {
+	harness.Eventually(t, "the standing to be "+want, func() bool {
 		s = c.Standing()
 		return s.Standing == want
 	})
@@ -61,7 +61,7 @@ func waitStanding(t *testing.T, c *clustertest.Cluster, want string) (s clustert
 
 func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, "--taps=2")
+	c := harness.Start(t, "--taps=2")
 	stop := c.StartLoad("--rate=50")
 	s := waitStanding(t, c, "compliant")
 	if s.Claims.Compute.State != "not-checked" || s.Claims.Channels.State != "not-checked" || !strings.Contains(s.Because, "compute, channels") {
@@ -80,8 +80,8 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 	}
 
 	c.Restart("tap-1", "checker-0")
-	clustertest.Eventually(t, "the outage", func() bool {
-		return slices.ContainsFunc(c.Findings(), func(f clustertest.Finding) bool { return f.Kind == "outage" })
+	harness.Eventually(t, "the outage", func() bool {
+		return slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == "outage" })
 	})
 	stop()
 	c.WantClean()
@@ -91,9 +91,9 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
-	var posted clustertest.Standing
+	var posted harness.Standing
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var s clustertest.Standing
+		var s harness.Standing
 		if json.NewDecoder(r.Body).Decode(&s) == nil && s.Standing != "" {
 			mu.Lock()
 			defer mu.Unlock()
@@ -103,20 +103,20 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 	t.Cleanup(hook.Close)
 	waitPosted := func(standing, answers string) {
 		t.Helper()
-		clustertest.Eventually(t, "the webhook to hear "+standing, func() bool {
+		harness.Eventually(t, "the webhook to hear "+standing, func() bool {
 			mu.Lock()
 			defer mu.Unlock()
 			return posted.Standing == standing && posted.Claims.Answers.State == answers
 		})
 	}
-	c := clustertest.Start(t, "--node-flag=office-0=--webhook="+hook.URL)
+	c := harness.Start(t, "--node-flag=office-0=--webhook="+hook.URL)
 	c.Chat(40)
 	waitPosted("compliant", "holds")
 
 	c.Kill("checker-1", "checker-2")
 	const unjudged = 200
 	c.Chat(unjudged)
-	clustertest.Eventually(t, "the unjudged answers to count as bad", func() bool {
+	harness.Eventually(t, "the unjudged answers to count as bad", func() bool {
 		answers := c.Standing().Claims.Answers
 		return answers.State == "unconfirmed" && answers.BadRequests >= unjudged
 	})
@@ -131,19 +131,19 @@ func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 	for kind, cheat := range map[string]string{"mismatch": "other-model=0.3", "reveal-missed": "forge=0.3"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			c := clustertest.Start(t, "--cheat="+cheat)
+			c := harness.Start(t, "--cheat="+cheat)
 			c.Load("--rate=100", "--duration=2s")
 			epochs := c.WaitClosed(c.Settle().Epoch)
-			worst := slices.MaxFunc(epochs, func(a, b clustertest.Epoch) int { return a.Mismatch + a.RevealMissed - b.Mismatch - b.RevealMissed })
+			worst := slices.MaxFunc(epochs, func(a, b harness.Epoch) int { return a.Mismatch + a.RevealMissed - b.Mismatch - b.RevealMissed })
 
 			bundle := filepath.Join(t.TempDir(), "bundle")
 			c.Must("export", fmt.Sprint("--epoch=", worst.Epoch), "--out", bundle)
-			result := clustertest.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
+			result := harness.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
 			first := fmt.Sprintf("VIOLATION: %d mismatched and %d missed", worst.Mismatch, worst.RevealMissed)
 			if result.Exit != 1 || !strings.HasPrefix(result.Stdout, first) {
 				t.Errorf("for %+v, verify gives %+v", worst, result)
 			}
-			if findings := c.Findings(); !slices.ContainsFunc(findings, func(f clustertest.Finding) bool { return f.Kind == kind }) {
+			if findings := c.Findings(); !slices.ContainsFunc(findings, func(f harness.Finding) bool { return f.Kind == kind }) {
 				t.Errorf("the findings have no %s: %v", kind, findings)
 			}
 

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/load"
+	"github.com/tapseal/tapseal/lab/load"
 )
 
 func main() {

@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A Backend is the Start of a backend that has the model nano.

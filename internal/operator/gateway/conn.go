@@ -9,9 +9,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A frame is retained as columns, each after its length. At a real model's pace

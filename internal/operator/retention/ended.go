@@ -1,8 +1,8 @@
 package retention
 
 import (
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/link"
 )
 
 // Ended passes on the tap's word that another connection of the lane is over. If that one's

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/link"
 )
 
 // Locate returns the exchange that a sample by byte falls in, and whether the sampled piece is its first.

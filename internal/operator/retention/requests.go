@@ -2,7 +2,7 @@ package retention
 
 import (
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // handOver is how much of requests gathers before it is worth waking a goroutine

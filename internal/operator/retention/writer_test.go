@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/link"
 )
 
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"hash/crc32"
 	"math"
 
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // Kind says what a track holds. Requests lie apart from frames so that opening

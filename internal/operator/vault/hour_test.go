@@ -21,11 +21,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/link"
 )
 
 // epochWork is a vault's work on one epoch. Shares that are its turn go through three stages:

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/link"
 )
 
 func awaitBelow(t *testing.T, ring *vaulttest.Ring, bytes int64) {

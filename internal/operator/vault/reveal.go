@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/moment"
 	"github.com/tapseal/tapseal/internal/node"
 )
 
@@ -167,7 +167,7 @@ func (w *epochWork) post(ctx context.Context) {
 			waiting = append(waiting, <-w.ready)
 		}
 		batch, began := waiting[:min(limit, len(waiting))], time.Now()
-		moment.At("reveal")
+		failpoint.At("reveal")
 		again, answered, err := w.send(ctx, batch)
 		if !answered || time.Since(began) > slow {
 			limit = max(len(batch)/8, 1)

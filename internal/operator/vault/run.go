@@ -7,8 +7,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/link"
 )
 
 // ledgerRetry is the wait before asking the ledger again.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
+	"github.com/tapseal/tapseal/link"
 )
 
 // task is the state of one challenge in this vault.

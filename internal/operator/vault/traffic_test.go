@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/link"
 )
 
 var vocabulary = strings.Fields("quartermaster lighthouse of the and marmalade to a thunderstorm in is wheelbarrow that it was cartographer")

@@ -111,7 +111,7 @@ func (r *Rig) hardware(parts ...string) string {
 func (r *Rig) Scratch(name string) string { return r.hardware("scratch-" + name) }
 
 func (r *Rig) env() []string {
-	return append(os.Environ(), "TAPSEAL_CONSOLE_TOKEN="+Token, "TAPSEAL_MOMENTS="+r.hardware("moments"), "TAPSEAL_PROFILE=1", "GOMAXPROCS=2")
+	return append(os.Environ(), "TAPSEAL_CONSOLE_TOKEN="+Token, "TAPSEAL_FAILPOINTS="+r.hardware("moments"), "TAPSEAL_PROFILE=1", "GOMAXPROCS=2")
 }
 
 // found runs "tapseal up" until it has written cluster.json.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/moment"
+	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -41,7 +41,7 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 		if removed >= min(s.freeRate(), pruneStep) {
 			return false, err
 		}
-		moment.At("drop")
+		failpoint.At("drop")
 		if stuck := s.remove(f); stuck != nil {
 			err = stuck // one such file must not keep the rest, and fill the disk
 		} else {

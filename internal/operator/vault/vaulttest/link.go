@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/link"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A Link is a lane with one connection. It retains as a gateway does, and makes

@@ -1,0 +1,336 @@
+// Package blob is one replica's durable copy of the blobs. It knows nothing of other replicas.
+//
+// A blob is named by its SHA-256 and belongs to an epoch, with which it is deleted. The blobs of
+// one Put share an immutable file, a pack, so thousands cost one sync. Every read is checked
+// against the name; a blob that fails is forgotten, so that it will be copied again.
+// An I/O error may pass, and may be striking every replica, so it never costs the file.
+package blob
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+// Permanent is the epoch of blobs that are never deleted.
+const Permanent = 0
+
+// ErrDropped reports a blob for an epoch whose blobs are deleted.
+var ErrDropped = errors.New("the epoch is finished, and its blobs are deleted")
+
+// A Store is safe for concurrent use.
+type Store struct {
+	disk disk.Disk
+
+	changing sync.Mutex // held while files are made or removed, and so for any change to what they list
+
+	mu      sync.Mutex
+	epochs  map[uint64]*epochBlobs
+	dropped uint64
+}
+
+type epochBlobs struct {
+	packs  map[string][]item
+	unread map[string]bool // the packs that gave an I/O error
+	byHash map[audit.Hash]item
+	freed  map[audit.Hash]bool // see Free
+	sum    audit.Hash          // of the names in order, or zero if they have changed since
+}
+
+// A Summary tells cheaply whether two replicas hold the same blobs of an epoch.
+type Summary struct {
+	Epoch uint64
+	Sum   audit.Hash
+}
+
+// Open reads the index of every pack, deletes the packs that have none, and says what it found wrong.
+func Open(d disk.Disk) (s *Store, problems []error, err error) {
+	files, err := d.List()
+	if err != nil {
+		return nil, nil, err
+	}
+	s = &Store{disk: d, epochs: map[uint64]*epochBlobs{}}
+	for _, file := range files {
+		if !strings.HasSuffix(strings.TrimSuffix(file, disk.Draft), suffix) {
+			continue
+		}
+		if !strings.HasSuffix(file, disk.Draft) {
+			epoch, items, err := readIndex(d, file)
+			if err == nil {
+				s.index(epoch, file, items)
+				continue
+			}
+			if errors.Is(err, errVersion) || disk.Inconclusive(err) {
+				return nil, nil, err
+			}
+			if problems = append(problems, err); disk.MayPass(err) {
+				fmt.Sscanf(file, "%d.", &epoch)
+				s.index(epoch, file, nil) // for a scrub to try again
+				continue
+			}
+		}
+		if err := d.Remove(file); err != nil {
+			return nil, nil, err
+		}
+	}
+	return s, problems, d.SyncNames() // the last process may have died before its own sync
+}
+
+func (s *Store) index(epoch uint64, pack string, items []item) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.epochs[epoch]
+	if e == nil {
+		e = &epochBlobs{packs: map[string][]item{}, unread: map[string]bool{}, byHash: map[audit.Hash]item{}, freed: map[audit.Hash]bool{}}
+		s.epochs[epoch] = e
+	}
+	if e.packs[pack] = items; items == nil {
+		e.unread[pack] = true
+	} else {
+		delete(e.unread, pack)
+	}
+	for _, it := range items {
+		e.byHash[it.hash], e.sum = it, audit.Hash{}
+	}
+}
+
+func (s *Store) find(epoch uint64, hash audit.Hash) (it item, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.epochs[epoch]; e != nil {
+		it, ok = e.byHash[hash]
+	}
+	return it, ok
+}
+
+// Has reports whether the store lists a blob.
+func (s *Store) Has(epoch uint64, hash audit.Hash) bool {
+	_, ok := s.find(epoch, hash)
+	return ok
+}
+
+// Size returns the size of a blob, or 0 if the store does not list it.
+func (s *Store) Size(epoch uint64, hash audit.Hash) int {
+	it, _ := s.find(epoch, hash)
+	return int(it.size)
+}
+
+// Put returns once the blobs are durable.
+func (s *Store) Put(epoch uint64, blobs [][]byte) error {
+	hashes := make([]audit.Hash, len(blobs))
+	for i, b := range blobs {
+		hashes[i] = sha256.Sum256(b)
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if epoch != Permanent && epoch <= s.dropped {
+		return ErrDropped
+	}
+	var p pack
+	for i, hash := range hashes {
+		if !s.Has(epoch, hash) {
+			p.add(hash, blobs[i])
+		}
+	}
+	return s.store(epoch, &p)
+}
+
+func (s *Store) store(epoch uint64, p *pack) error {
+	if len(p.items) == 0 {
+		return nil
+	}
+	file, err := p.write(s.disk, epoch)
+	if err == nil {
+		s.index(epoch, file, p.items)
+	}
+	return err
+}
+
+// Get returns a blob, if the store has it whole.
+func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
+	for range 2 { // a scrub may move it to another pack, or take it back
+		if it, ok := s.find(epoch, hash); !ok {
+			for _, file := range s.unread(epoch) {
+				s.Scrub(Pack{epoch, file})
+			}
+		} else if data, err := it.read(s.disk); err == nil {
+			return data, true
+		} else {
+			s.Scrub(Pack{epoch, it.pack}) // if this fails, the next scrub tries again
+		}
+	}
+	return nil, false
+}
+
+// unread lists an epoch's packs that are kept only in case they read again.
+func (s *Store) unread(epoch uint64) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.epochs[epoch]; e != nil {
+		return slices.Sorted(maps.Keys(e.unread))
+	}
+	return nil
+}
+
+// Summaries returns one summary for each epoch that has blobs, in order.
+func (s *Store) Summaries() (all []Summary) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, epoch := range slices.Sorted(maps.Keys(s.epochs)) {
+		e := s.epochs[epoch]
+		if e.sum == (audit.Hash{}) {
+			// A running exclusive or would be cheaper, but a vault could choose blobs whose names cancel.
+			h := sha256.New()
+			for _, name := range inOrder(slices.Collect(maps.Keys(e.byHash))) {
+				h.Write(name[:])
+			}
+			h.Sum(e.sum[:0])
+		}
+		all = append(all, Summary{epoch, e.sum})
+	}
+	return all
+}
+
+// List returns the names of an epoch's blobs, in order.
+func (s *Store) List(epoch uint64) (hashes []audit.Hash) {
+	s.mu.Lock()
+	if e := s.epochs[epoch]; e != nil {
+		hashes = slices.Collect(maps.Keys(e.byHash))
+	}
+	s.mu.Unlock()
+	return inOrder(hashes)
+}
+
+func inOrder(hashes []audit.Hash) []audit.Hash {
+	slices.SortFunc(hashes, func(a, b audit.Hash) int { return bytes.Compare(a[:], b[:]) })
+	return hashes
+}
+
+// Drop deletes the blobs of every epoch up to the given one, and refuses more of them.
+func (s *Store) Drop(through uint64) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	if through <= s.dropped {
+		return nil
+	}
+	var files []string
+	s.mu.Lock()
+	s.dropped = through
+	for epoch, e := range s.epochs {
+		if epoch != Permanent && epoch <= through {
+			files = slices.AppendSeq(files, maps.Keys(e.packs))
+			delete(s.epochs, epoch)
+		}
+	}
+	s.mu.Unlock()
+	slices.Sort(files)
+	for _, file := range files {
+		if err := s.disk.Remove(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A Pack names one file of blobs.
+type Pack struct {
+	Epoch uint64
+	File  string
+}
+
+// Packs lists the packs, with the permanent ones last.
+func (s *Store) Packs() (packs []Pack) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for epoch, e := range s.epochs {
+		for file := range e.packs {
+			packs = append(packs, Pack{epoch, file})
+		}
+	}
+	slices.SortFunc(packs, func(a, b Pack) int { return strings.Compare(b.File, a.File) })
+	return packs
+}
+
+// CheckPresent fails unless the file of every pack that holds blobs has its index and its full size.
+// A pack is synced before it is listed and never changes, so a later write that fails cannot harm its content.
+func (s *Store) CheckPresent() error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	for _, p := range s.Packs() {
+		if slices.Contains(s.unread(p.Epoch), p.File) {
+			continue
+		}
+		if _, _, err := readIndex(s.disk, p.File); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its whole blobs
+// move to a new one and the others are forgotten. They are taken back if it reads again.
+func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
+	items, read, err := check(s.disk, p.File)
+	if disk.Inconclusive(err) || err == nil && !slices.Contains(s.unread(p.Epoch), p.File) {
+		return read, false, err
+	}
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	e := s.epochs[p.Epoch]
+	if e == nil {
+		return 0, false, nil // dropped meanwhile
+	}
+	switch known, listed := e.packs[p.File]; {
+	case !listed:
+		return 0, false, nil
+	case err == nil:
+		s.index(p.Epoch, p.File, items)
+		return read, false, nil
+	case items == nil:
+		items = known
+	}
+	unread := items == nil && disk.MayPass(err)
+	var whole pack
+	var lost []audit.Hash
+	for _, it := range items {
+		if held, ok := e.byHash[it.hash]; ok && held.pack != p.File {
+			continue
+		}
+		switch data, err := it.read(s.disk); {
+		case err == nil:
+			whole.add(it.hash, data)
+		case disk.Inconclusive(err):
+			return read, true, err
+		default:
+			lost, unread = append(lost, it.hash), unread || disk.MayPass(err)
+		}
+	}
+	if err := s.store(p.Epoch, &whole); err != nil {
+		return read, true, fmt.Errorf("saving what is left of %s: %w", p.File, err)
+	}
+	if len(whole.items) > 0 && whole.items[0].pack == p.File {
+		return read, true, nil // only its index was damaged, and it has been written again
+	}
+	s.mu.Lock()
+	for _, hash := range lost {
+		e.sum = audit.Hash{}
+		delete(e.byHash, hash)
+	}
+	if e.unread[p.File] = true; !unread {
+		delete(e.unread, p.File)
+		delete(e.packs, p.File)
+	}
+	s.mu.Unlock()
+	if unread {
+		return read, true, nil
+	}
+	return read, true, s.disk.Remove(p.File)
+}

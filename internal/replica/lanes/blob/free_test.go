@@ -1,0 +1,34 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+)
+
+func TestAPackIsDeletedOnceAllItsBlobsAreFreed(t *testing.T) {
+	d := disktest.New()
+	s, _, err := Open(d)
+	first, second := []byte("first"), []byte("second")
+	if err = errors.Join(err, s.Put(1, [][]byte{first, second})); err != nil {
+		t.Fatal(err)
+	}
+	free := func(blob []byte) (files int) {
+		hash := sha256.Sum256(blob)
+		if err := s.Free(1, []audit.Hash{hash}); err != nil || s.Has(1, hash) || s.Lacks(1, hash) {
+			t.Fatalf("a freed blob should be neither listed nor copied again: %v", err)
+		}
+		names, _ := d.List()
+		return len(names)
+	}
+	files := free(first)
+	if _, whole := s.Get(1, sha256.Sum256(second)); !whole || files != 1 {
+		t.Fatal("the blob that shares its pack was lost")
+	}
+	if free(second) != 0 {
+		t.Fatal("the pack was kept")
+	}
+}

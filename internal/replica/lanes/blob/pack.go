@@ -1,0 +1,136 @@
+package blob
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+// A pack's file is the length of its index, the index's checksum, the index, and the blobs in its order.
+const (
+	suffix  = ".pack"
+	version = 1
+	header  = 8
+)
+
+var errVersion = errors.New("written by another version")
+
+type pack struct {
+	version uint8
+	epoch   uint64
+	items   []item
+	blobs   [][]byte
+}
+
+// An item is where one blob is.
+type item struct {
+	hash   audit.Hash
+	size   uint32
+	pack   string
+	offset int64
+}
+
+func (p *pack) codeIndex(c *canon.Coder) {
+	c.U8(&p.version)
+	c.U64(&p.epoch)
+	canon.List(c, &p.items, func(it *item, c *canon.Coder) {
+		c.Fixed(it.hash[:])
+		c.U32(&it.size)
+	})
+}
+
+func (p *pack) add(hash audit.Hash, blob []byte) {
+	p.items, p.blobs = append(p.items, item{hash: hash, size: uint32(len(blob))}), append(p.blobs, blob)
+}
+
+// place fills in where the items are, and returns the size of the file.
+func (p *pack) place(file string, index []byte) (size int64) {
+	size = int64(header + len(index))
+	for i := range p.items {
+		p.items[i].pack, p.items[i].offset = file, size
+		size += int64(p.items[i].size)
+	}
+	return size
+}
+
+// write stores the pack under a name made from its index, so a file is only ever rewritten identically.
+func (p *pack) write(d disk.Disk, epoch uint64) (file string, err error) {
+	p.version, p.epoch = version, epoch
+	index := canon.Encode(p.codeIndex)
+	name := sha256.Sum256(index)
+	file = fmt.Sprintf("%010d.%x%s", epoch, name[:16], suffix)
+	p.place(file, index)
+	front := binary.BigEndian.AppendUint32(nil, uint32(len(index)))
+	front = binary.BigEndian.AppendUint32(front, disk.Checksum(0, index))
+	return file, disk.Replace(d, file, slices.Concat(append([][]byte{front, index}, p.blobs...)...))
+}
+
+func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error) {
+	damaged := fmt.Errorf("the index of %s is damaged", file)
+	var front [header]byte
+	size, err := d.Size(file)
+	if err == nil {
+		err = d.Read(file, 0, front[:])
+	}
+	length := int64(binary.BigEndian.Uint32(front[:]))
+	if err != nil || length == 0 || length > size {
+		return 0, nil, errors.Join(damaged, err)
+	}
+	index := make([]byte, length)
+	if err := d.Read(file, header, index); err != nil || disk.Checksum(0, index) != binary.BigEndian.Uint32(front[4:]) {
+		return 0, nil, errors.Join(damaged, err)
+	}
+	if index[0] != version {
+		return 0, nil, fmt.Errorf("%s was %w", file, errVersion)
+	}
+	var p pack
+	if canon.Decode(index, p.codeIndex) != nil || len(p.items) == 0 || p.place(file, index) != size {
+		return 0, nil, damaged
+	}
+	return p.epoch, p.items, nil
+}
+
+func (it item) read(d disk.Disk) ([]byte, error) {
+	data := make([]byte, it.size)
+	if err := d.Read(it.pack, it.offset, data); err != nil {
+		return nil, fmt.Errorf("blob %s: %w", it.hash, err)
+	}
+	if sha256.Sum256(data) != it.hash {
+		return nil, fmt.Errorf("blob %s in %s is damaged", it.hash, it.pack)
+	}
+	return data, nil
+}
+
+// check rehashes a pack. It returns its items, if the index is sound, and the bytes that it read.
+func check(d disk.Disk, file string) (items []item, read int64, err error) {
+	_, items, err = readIndex(d, file)
+	for _, it := range items {
+		if _, err := it.read(d); err != nil {
+			return items, read, err
+		}
+		read += int64(it.size)
+	}
+	return items, read, err
+}
+
+// Check rehashes every blob on a disk that is not in use. It changes nothing.
+func Check(d disk.Disk) (bytes int64, problems []error, err error) {
+	files, err := d.List()
+	for _, file := range files {
+		if strings.HasSuffix(file, suffix) {
+			_, read, err := check(d, file)
+			bytes += read
+			if err != nil {
+				problems = append(problems, err)
+			}
+		}
+	}
+	return bytes, problems, err
+}

@@ -1,0 +1,372 @@
+package lanes
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+var smallLimits = limits{journal: 32 << 10, excerpt: 200, backlog: 100, blobBytes: 100}
+
+var unpaced = rate.NewLimiter(rate.Inf, 0)
+
+// A cluster is replicas and writers in a world. They run the real rules on forgetful disks.
+// The ledger is a list that always works. After every event the cluster checks its promises.
+type cluster struct {
+	*world
+	keys     *nodetest.Cluster
+	replicas []*replica
+	lanes    []*simLane
+	fatalf   func(string, ...any)
+	tending  bool // replicas copy from each other in the background
+	onStart  func(*replica)
+	onReply  func(_ *replica, slow bool)
+	slow     *pb.Question // questions of this kind are often held up
+
+	epoch   uint64
+	blobs   []simBlob // those confirmed
+	dropped uint64
+	forks   []*audit.Fork
+}
+
+type replica struct {
+	*process
+	index int
+	disk  *disktest.Disk
+	boot  *boot // nil while it is down
+	// bad is set from when its disk is tampered with until it has started and caught up; fresh, from that start.
+	bad, fresh bool
+	rotten     bool // a bit of its disk has been flipped at some time
+}
+
+type simBlob struct {
+	epoch uint64
+	hash  audit.Hash
+}
+
+// A simLane is a writer, with what the ledger says of its lane.
+type simLane struct {
+	*process
+	*sender
+	history
+	node    int // its place in the network
+	streams []*simStream
+
+	sealed []audit.Head // by each epoch, from the empty head on
+	ended  bool         // a seal has closed it
+	pruned uint64
+}
+
+func (l *simLane) last() audit.Head { return l.sealed[len(l.sealed)-1] }
+
+// A simStream delivers in order. Once it loses something, it delivers nothing more that way.
+type simStream struct {
+	to       *process
+	arrives  [2]time.Duration
+	lost     [2]bool
+	working  time.Duration // until when the replica is busy with earlier batches
+	finished bool
+}
+
+func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)) *cluster {
+	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), severed: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, tending: true}
+	c.after = c.check
+	for i := range keys.Accord.Names(audit.Replica) {
+		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
+		if err := logstore.Create(r.disk, keys.Accord.ID()); err != nil {
+			fatalf("%v", err)
+		}
+		c.replicas = append(c.replicas, r)
+	}
+	return c
+}
+
+func (c *cluster) stop() {
+	for _, r := range c.replicas {
+		r.kill()
+	}
+}
+
+func (r *replica) ready() bool { return r.boot != nil && r.boot.ready() && r.boot.shelf.Err() == nil }
+
+func (c *cluster) crash(r *replica) {
+	r.kill()
+	r.boot = nil
+}
+
+// start does for a replica what Store.Run does.
+func (c *cluster) start(r *replica) {
+	c.crash(r)
+	p := &process{world: c.world}
+	s := &setting{
+		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
+		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
+		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
+	}
+	again := func(err error) {
+		c.log("replica %d starts over: %v", r.index, err)
+		c.crash(r)
+		c.in(c.upTo(300*time.Millisecond), func() {
+			if r.process == p {
+				r.disk.FailAfter(-1, false)
+				c.start(r)
+			}
+		})
+	}
+	b, err := s.open(c.rand.Uint64())
+	if r.process, r.boot, r.fresh = p, b, true; err != nil {
+		again(err)
+		return
+	}
+	var upkeep func()
+	upkeep = func() {
+		b.age(tick)
+		if err := errors.Join(b.measure(), c.maintain(r)); err != nil {
+			again(err)
+			return
+		}
+		if r.fresh && b.ready() && len(b.damage()) == 0 {
+			r.bad = false
+		}
+		p.in(tick, upkeep)
+	}
+	p.in(tick, upkeep)
+	p.spawn(func() {
+		for err := b.join(context.Background()); err != nil; err = b.join(context.Background()) {
+			p.sleep(tick)
+		}
+		c.log("replica %d has caught up as boot %d", r.index, b.id.Load())
+		for {
+			if p.sleep(c.upTo(2 * tendEvery)); c.tending {
+				b.tend(context.Background())
+			}
+		}
+	})
+	if c.onStart != nil {
+		c.onStart(r)
+	}
+}
+
+// serve does what service.Ask does, and lets time pass before the sync.
+func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
+	r := c.replicas[to]
+	b, p := r.boot, r.process
+	if b == nil {
+		answer(nil)
+		return
+	}
+	p.spawn(func() {
+		slow := c.slow != nil && reflect.TypeOf(q.Kind) == reflect.TypeOf(c.slow.Kind)
+		if slow && c.chance(0.5) {
+			p.sleep(c.upTo(1500 * time.Millisecond))
+		}
+		a, err := b.answer(context.Background(), q)
+		if p.sleep(c.upTo(time.Millisecond)); err == nil {
+			a.Boots, err = b.settle()
+		}
+		if err != nil {
+			a = nil
+		}
+		if answer(a); c.onReply != nil {
+			c.onReply(r, slow)
+		}
+	})
+}
+
+// open starts a writer, as NewWriter does.
+func (c *cluster) open(tap int, number uint64) *simLane {
+	id := audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
+	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []audit.Head{{Lane: id}}}
+	key := c.keys.Secrets[id.Tap].SigningKey()
+	l.sender = newSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, smallLimits)
+	c.lanes = append(c.lanes, l)
+	var watch func()
+	watch = func() {
+		for i, s := range l.streams {
+			if s != nil && (l.stalled(i, c.now) || s.to.dead && c.chance(0.2)) {
+				s.finished, l.streams[i] = true, nil
+				l.broke(i)
+			}
+		}
+		c.send(l)
+		l.in(tick, watch)
+	}
+	l.in(0, watch)
+	return l
+}
+
+func (c *cluster) write(l *simLane, n int) {
+	records, tally := l.more(n)
+	l.add(records, tally, c.now)
+	c.send(l)
+}
+
+func (c *cluster) send(l *simLane) {
+	for i, r := range c.replicas {
+		if l.streams[i] == nil {
+			if r.boot == nil || c.severed[[2]int{l.node, i}] || c.severed[[2]int{i, l.node}] {
+				continue
+			}
+			l.streams[i] = &simStream{to: r.process}
+		}
+		for batch := l.next(i, c.now); batch != nil; batch = l.next(i, c.now) {
+			c.deliver(l, r, l.streams[i], batch)
+		}
+	}
+}
+
+// deliver does what service.Append does.
+func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch) {
+	carry := func(way, from, to int, receiver *process, do func()) {
+		d, ok := c.transit(from, to)
+		if s.lost[way] = s.lost[way] || !ok; !s.lost[way] {
+			s.arrives[way] = max(s.arrives[way], receiver.resumes, c.now+d) + 1
+			receiver.in(s.arrives[way]-c.now, do)
+		}
+	}
+	carry(0, l.node, r.index, s.to, func() {
+		b := r.boot
+		ack, err := b.take(l.lane.Tap, batch)
+		if err != nil {
+			c.fatalf("replica %d rejects a batch: %v", r.index, err)
+		}
+		if ack.Status == pb.Ack_HELD && !b.ready() {
+			c.fatalf("replica %d acknowledges before it has caught up", r.index)
+		}
+		s.working = max(s.working, c.now) + c.upTo(time.Millisecond)
+		s.to.in(s.working-c.now, func() {
+			if ack.Boots, err = b.settle(); err != nil {
+				ack = &pb.Ack{Status: pb.Ack_LATER}
+			}
+			carry(1, r.index, l.node, l.process, func() {
+				if !s.finished {
+					l.ack(r.index, ack, c.now)
+					c.send(l)
+				}
+			})
+			if c.onReply != nil {
+				c.onReply(r, false)
+			}
+		})
+	})
+}
+
+// seal does what a replica's sealer does, from one of its tasks. It closes the lanes that ends picks.
+func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) bool) error {
+	b, epoch := r.boot, c.epoch
+	lanes := slices.DeleteFunc(slices.Clone(c.lanes), func(l *simLane) bool { return l.ended })
+	ids, edges, committed := make([]audit.LaneID, len(lanes)), make([]Edge, len(lanes)), make([]uint64, len(lanes))
+	for i, l := range lanes {
+		ids[i], edges[i].Previous = l.lane, l.last()
+	}
+	silent, err := b.silences(context.Background(), ids)
+	if err != nil {
+		return err
+	}
+	for i, l := range lanes {
+		edges[i].Fence, committed[i] = ends(l, silent[i]), l.committed
+	}
+	heads, err := b.cut(context.Background(), edges)
+	if err != nil {
+		return err
+	}
+	if c.epoch != epoch {
+		return errors.New("another replica sealed first")
+	}
+	c.epoch++
+	for i, l := range lanes {
+		head := heads[i]
+		c.log("replica %d seals %s at %d in epoch %d, closed: %v", r.index, l.lane, head.Size, c.epoch, edges[i].Fence)
+		if head.Size < max(committed[i], l.last().Size) {
+			c.fatalf("%s is cut at %d, though %d records were committed and %d sealed", l.lane, head.Size, committed[i], l.last().Size)
+		}
+		if head.Verify(c.keys.Accord) != nil || head.Root != l.rootAt(head.Size) {
+			c.fatalf("%s is cut at a head that its writer did not make", l.lane)
+		}
+		if l.sealed, l.ended = append(l.sealed, head), edges[i].Fence; l.ended {
+			b.mark([]audit.Head{head}, closing)
+		}
+	}
+	return nil
+}
+
+func (h *history) rootAt(size uint64) audit.Hash {
+	var s tile.Spine
+	for i := range h.records[:size] {
+		s.Add(h.records[i].Append(nil))
+	}
+	return s.Root()
+}
+
+// putBlobs stores a few new blobs, from one of a replica's tasks.
+func (c *cluster) putBlobs(r *replica, epoch uint64) error {
+	var blobs [][]byte
+	for range 1 + c.rand.IntN(3) {
+		blobs = append(blobs, fmt.Appendf(nil, "%060d", c.rand.Uint64()))
+	}
+	err := r.boot.putBlobs(context.Background(), epoch, blobs)
+	if err == nil {
+		c.log("replica %d stores %d blobs of epoch %d", r.index, len(blobs), epoch)
+		for _, data := range blobs {
+			c.blobs = append(c.blobs, simBlob{epoch, sha256.Sum256(data)})
+		}
+	}
+	return err
+}
+
+// check fails unless every majority that could answer now would include a replica that has each
+// thing that was ever confirmed. That catches a loss at once, and not only if a later cut trips on it.
+func (c *cluster) check() {
+	held := func(has func(*boot) bool) bool {
+		lacking := 0
+		for _, r := range c.replicas {
+			if r.ready() && !r.bad && !has(r.boot) {
+				lacking++
+			}
+		}
+		return lacking <= len(c.replicas)/2
+	}
+	for _, l := range c.lanes {
+		if l.ended && l.committed > l.last().Size {
+			c.fatalf("%s committed %d records, but is closed at %d", l.lane, l.committed, l.last().Size)
+		}
+		size := max(l.committed, l.last().Size)
+		if !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.lane); return s.Head.Size >= size || s.Gone() }) {
+			c.fatalf("a majority lacks the %d confirmed records of %s%s", size, l.lane, c.describe(l))
+		}
+		if l.ended && !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.lane); return s.Fenced }) {
+			c.fatalf("a majority lacks the fence of %s%s", l.lane, c.describe(l))
+		}
+	}
+	for _, blob := range c.blobs {
+		if (blob.epoch == Permanent || blob.epoch > c.dropped) && !held(func(b *boot) bool { return b.blobs.Has(blob.epoch, blob.hash) }) {
+			c.fatalf("a majority lacks a confirmed blob of epoch %d", blob.epoch)
+		}
+	}
+}
+
+func (c *cluster) describe(l *simLane) (text string) {
+	for _, r := range c.replicas {
+		if r.boot != nil {
+			s, tree := r.boot.shelf.Lane(l.lane)
+			text += fmt.Sprintf("\nreplica %d: ready %v, bad %v, head %d, records %d to %d, pruned %d, fenced %v, closed %v",
+				r.index, r.ready(), r.bad, s.Head.Size, tree.Base, tree.Size(), s.Pruned, s.Fenced, s.End != nil)
+		}
+	}
+	return text
+}

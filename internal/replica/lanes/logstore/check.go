@@ -1,0 +1,84 @@
+package logstore
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+)
+
+// Scan reads every tile, and returns those whose checksums are wrong.
+func (s *Shelf) Scan() (damaged []tile.Damage) {
+	for _, id := range s.Lanes() {
+		_, tree := s.Lane(id)
+		for n, end := tree.Full(); n < end; n++ {
+			if _, err := tree.Tile(n); errors.As(err, new(tile.Damage)) {
+				damaged = append(damaged, tile.Damage{Lane: id, Tile: n})
+			}
+		}
+	}
+	return damaged
+}
+
+// A Report is the result of Check.
+type Report struct {
+	Lanes    int
+	Records  uint64
+	Problems []error
+}
+
+// Check rehashes every record on a disk that is not in use, up to a head that its tap signed.
+// It changes nothing.
+func Check(d disk.Disk, a *audit.Accord) (Report, error) {
+	s, problems, err := load(&scratch{d, map[place][]byte{}})
+	if err != nil {
+		return Report{}, err
+	}
+	if s.accord != a.ID() && len(problems) == 0 {
+		return Report{}, fmt.Errorf("these lanes belong to accord %s", s.accord)
+	}
+	r := Report{Problems: problems}
+	for _, id := range s.Lanes() {
+		state, tree := s.Lane(id)
+		r.Lanes, r.Records = r.Lanes+1, r.Records+tree.Size()-tree.Base
+		errs := []error{state.Head.Verify(a)}
+		for n, end := tree.Full(); n < end; n++ {
+			errs = append(errs, tree.Verify(n))
+		}
+		for _, err := range errs {
+			if err != nil {
+				r.Problems = append(r.Problems, err)
+			}
+		}
+	}
+	return r, nil
+}
+
+// scratch keeps in memory the tiles that a replay writes.
+type scratch struct {
+	disk.Disk
+	written map[place][]byte
+}
+
+type place struct {
+	file   string
+	offset int64
+}
+
+func (s *scratch) Write(name string, offset int64, data []byte) error {
+	if len(data) != tile.Bytes {
+		return errors.New("a check writes only tiles")
+	}
+	s.written[place{name, offset}] = data
+	return nil
+}
+
+func (s *scratch) Read(name string, offset int64, buf []byte) error {
+	if data, ok := s.written[place{name, offset}]; ok {
+		copy(buf, data)
+		return nil
+	}
+	return s.Disk.Read(name, offset, buf)
+}

@@ -1,0 +1,52 @@
+package lanes
+
+import (
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+)
+
+// loseDisks ends a schedule beyond what can be survived. A minority falls behind, and the others lose their
+// disks, at once or one after another, among restarts. The replicas may stop for good, but the checks that
+// follow every event still hold: no majority may be ready that lacks something confirmed.
+func (s *schedule) loseDisks() {
+	s.log("a majority is about to lose its disks")
+	s.idle = false
+	order := s.rand.Perm(len(s.replicas))
+	majority, behind := order[:len(order)/2+1], order[len(order)/2+1:]
+	for _, i := range behind {
+		for node := range len(s.replicas) + len(s.writers) {
+			s.severFor(time.Second, node, i)
+			s.severFor(time.Second, i, node)
+		}
+	}
+	s.run(900 * time.Millisecond)
+	pause := pick(s.world, 1, 20*time.Millisecond, 500*time.Millisecond)
+	for _, i := range majority {
+		r := s.replicas[i]
+		s.crash(r)
+		r.bad, r.fresh = true, false
+		if s.chance(0.5) || !s.damageJournal(r) {
+			s.log("replica %d gets an empty disk", i)
+			r.disk = disktest.New()
+		}
+		s.start(r)
+		s.run(s.upTo(pause))
+	}
+	for range 4 {
+		s.restart(pick(s.world, s.replicas...))
+		s.run(s.upTo(500 * time.Millisecond))
+	}
+	s.run(2 * time.Second)
+}
+
+// damageJournal flips a bit in the first frame of each of a dead replica's journal files, and reports
+// whether a start will notice. If it will not, the disk is no different from an old copy.
+func (s *schedule) damageJournal(r *replica) bool {
+	s.log("replica %d has its journal damaged", r.index)
+	r.disk.Flip("journal.0", 8*10)
+	r.disk.Flip("journal.1", 8*10)
+	err := s.fsck(r)
+	return err != nil && strings.Contains(err.Error(), "is damaged after")
+}

@@ -1,0 +1,44 @@
+package lanes
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func (s *Store) registerMetrics() {
+	gauge := func(name, help string, read func(*boot) int) {
+		s.self.Gauge("lanes_"+name, help, func() float64 {
+			if b := s.boot.Load(); b != nil {
+				return float64(read(b))
+			}
+			return 0
+		})
+	}
+	gauge("boot", "The replica's boot id, or 0 while it catches up.", func(b *boot) int { return int(b.id.Load()) })
+	gauge("kept", "Lanes that are open or within the receipt window.", func(b *boot) int { _, n := b.shelf.Journalled(); return n })
+	gauge("journal_bytes", "Bytes journalled since the last snapshot.", func(b *boot) int { n, _ := b.shelf.Journalled(); return int(n) })
+	gauge("damaged_tiles", "Tiles waiting for a copy from another replica.", func(b *boot) int { return len(b.damage()) })
+	gauge("disk_full", "1 while new records and draws are refused, to leave room for finishing the audit of older ones.", func(b *boot) int {
+		if b.full() {
+			return 1
+		}
+		return 0
+	})
+
+	counter := func(name, help string, n *atomic.Uint64) {
+		opts := prometheus.CounterOpts{Namespace: "tapseal", Name: "lanes_" + name + "_total", Help: help}
+		s.self.Metrics.MustRegister(prometheus.NewCounterFunc(opts, func() float64 { return float64(n.Load()) }))
+	}
+	counter("batches", "Batches taken from taps.", &s.counts.batches)
+	counter("records", "Records taken from taps.", &s.counts.records)
+	counter("copied_records", "Records copied from other replicas.", &s.counts.copied)
+	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counts.mended)
+	counter("rewrites", "Times that a write failed, and the disk was written again from memory.", &s.counts.rewrites)
+
+	s.syncing = prometheus.NewHistogram(prometheus.HistogramOpts{
+		Namespace: "tapseal", Name: "lanes_sync_seconds", Help: "How long a batch waited to be synced.",
+		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 14),
+	})
+	s.self.Metrics.MustRegister(s.syncing)
+}

@@ -1,0 +1,130 @@
+package lanes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// A query names one record under a head: by its index, or as the holder of the k-th exchange or byte.
+type query struct {
+	head *audit.Head
+	by   pb.Prove_By
+	k    uint64
+}
+
+func (q query) counted(t audit.Totals) uint64 {
+	if q.by == pb.Prove_BYTE {
+		return t.Bytes
+	}
+	return t.Exchanges
+}
+
+func (q query) check() error {
+	end := q.head.Size
+	if q.by != pb.Prove_INDEX {
+		end = q.counted(q.head.Tally.Totals)
+	}
+	if q.k >= end {
+		return fmt.Errorf("lane %s at size %d has no %s %d", q.head.Lane, q.head.Size, q.by, q.k)
+	}
+	return nil
+}
+
+// names reports whether the query names this record.
+func (q query) names(index uint64, r *audit.Record) bool {
+	if q.by == pb.Prove_INDEX {
+		return index == q.k
+	}
+	after, own := q.counted(r.Totals), q.counted(audit.Totals{}.After(r))
+	return after-own <= q.k && q.k < after
+}
+
+// verify checks an excerpt of one record against the signed head, so no damage can become a wrong answer.
+func (q query) verify(p logstore.Excerpt) (audit.Proof, error) {
+	record, err := audit.ParseRecord(p.Records)
+	if err == nil && !q.names(p.From, &record) {
+		err = errors.New("it is another record than was asked for")
+	}
+	if err == nil {
+		err = audit.CheckPath(audit.LeafHash(p.Records), p.From, q.head.Size, p.Proof, q.head.Root)
+	}
+	return audit.Proof{Index: p.From, Record: record, Path: p.Proof}, err
+}
+
+// prove answers a query from this replica's records, or else from another's.
+func (b *boot) prove(ctx context.Context, q query) (audit.Proof, error) {
+	if err := q.check(); err != nil {
+		return audit.Proof{}, err
+	}
+	p, err := b.lookUp(q)
+	if errors.Is(b.noteDamage(err), ErrPruned) || errors.Is(err, ErrFenced) {
+		return audit.Proof{}, err
+	}
+	if proof, err := q.verify(p); err == nil {
+		return proof, nil
+	}
+	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: audit.Marshal(q.head), By: q.by, K: q.k}}}
+	for r := range b.ask(ctx, b.others(), question, briefly) {
+		if r.Pruned {
+			return audit.Proof{}, ErrPruned
+		}
+		for _, p := range r.Excerpts {
+			if proof, err := q.verify(parseExcerpt(p)); err == nil {
+				return proof, nil
+			}
+		}
+	}
+	return audit.Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
+}
+
+// lookUp answers a query from this replica's records, unverified.
+func (b *boot) lookUp(q query) (p logstore.Excerpt, err error) {
+	state, tree := b.shelf.Lane(q.head.Lane)
+	switch {
+	case q.head.Size <= state.Pruned:
+		return p, ErrPruned
+	case state.End != nil && q.head.Size > state.End.Size:
+		return p, ErrFenced
+	case q.head.Size > tree.Size():
+		return p, errors.New("this replica lags")
+	}
+	p.From = q.k
+	if q.by != pb.Prove_INDEX {
+		if p.From, err = tree.Search(q.head.Size, func(r *audit.Record) bool { return q.counted(r.Totals) > q.k }); err != nil {
+			return p, err
+		}
+	}
+	if p.From < state.Pruned {
+		return p, ErrPruned
+	}
+	if p.From >= q.head.Size {
+		return p, fmt.Errorf("the totals of lane %s fall short of its head", q.head.Lane)
+	}
+	if p.Records, err = tree.Range(p.From, p.From+1); err != nil {
+		return p, err
+	}
+	if record, err := audit.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.names(p.From, &record) {
+		return p, ErrPruned // the search ran into the oldest record kept
+	}
+	p.Proof, err = tree.Path(p.From, q.head.Size)
+	return p, err
+}
+
+func (b *boot) lendProof(question *pb.Prove, a *pb.Answer) error {
+	head, err := parseHead(question.Head)
+	if err != nil {
+		return err
+	}
+	p, err := b.lookUp(query{head, question.By, question.K})
+	if errors.Is(err, ErrPruned) {
+		a.Pruned = true
+		return nil
+	}
+	a.Excerpts = []*pb.Excerpt{wireExcerpt(p)}
+	return err
+}

@@ -1,0 +1,179 @@
+package lanes
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+)
+
+// maintain does what Store.maintain does, with one attempt at a repair each time. A failing disk soon mends.
+func (c *cluster) maintain(r *replica) error {
+	if r.boot.snapshot() == nil {
+		return nil
+	}
+	if c.chance(0.3) {
+		r.disk.FailAfter(-1, false)
+	}
+	err := r.boot.repair()
+	if errors.Is(err, logstore.ErrBeyondRepair) {
+		return err
+	}
+	if r.boot.shelf.Err() != nil {
+		return nil
+	}
+	c.log("replica %d has repaired its disk", r.index)
+	if err := c.durablyHolds(r); err != nil && !r.rotten {
+		c.fatalf("replica %d goes on after a repair, but a power cut would show that %v", r.index, err)
+	}
+	return nil
+}
+
+// durablyHolds checks that a replica's disk, without anything unsynced, has all that the replica would now vouch for.
+func (c *cluster) durablyHolds(r *replica) error {
+	d := r.disk.Durable()
+	stored, _, err := logstore.Open(d, c.keys.Accord.ID(), smallLimits.journal, 1)
+	if err != nil {
+		return err
+	}
+	if damaged := stored.Scan(); len(damaged) > 0 {
+		return damaged[0]
+	}
+	for _, id := range r.boot.shelf.Lanes() {
+		want, _ := r.boot.shelf.Lane(id)
+		got, _ := stored.Lane(id)
+		if got.Fenced != want.Fenced || !want.Gone() && got.Head != want.Head {
+			return fmt.Errorf("it has %s at %d and not %d, or lacks its fence", id, got.Head.Size, want.Head.Size)
+		}
+	}
+	if got, want := stored.Notes().Boots, r.boot.shelf.Notes().Boots; !slices.Equal(got, want) {
+		return fmt.Errorf("it knows the boot ids %v and not %v", got, want)
+	}
+	blobs, _, err := blob.Open(d)
+	if err != nil {
+		return err
+	}
+	for _, s := range r.boot.blobs.Summaries() {
+		for _, hash := range r.boot.blobs.List(s.Epoch) {
+			if _, whole := blobs.Get(s.Epoch, hash); !whole {
+				return fmt.Errorf("it lacks a blob of epoch %d", s.Epoch)
+			}
+		}
+	}
+	return nil
+}
+
+// failSync fails a snapshot at one of its first steps, which are the syncs of the tiles.
+func (s *schedule) failSync(r *replica) {
+	if r.boot != nil {
+		s.log("replica %d has its disk fail in a snapshot", r.index)
+		r.disk.FailAfter(s.rand.IntN(4), false)
+		r.boot.shelf.Snapshot()
+	}
+}
+
+// swapDisk puts an old or empty disk beneath a running replica, which sees only that a write fails.
+func (s *schedule) swapDisk(r *replica) {
+	if r.boot != nil && s.spoil(r) {
+		s.log("replica %d has its disk swapped for an old or empty one", r.index)
+		r.boot.shelf.Fail(disktest.ErrFailed)
+		r.disk.Restore(pick(s.world, append(slices.Clone(s.backups[r.index]), disktest.New())...))
+	}
+}
+
+func TestAFailedWriteIsRepairedWithoutTheOtherReplicas(t *testing.T) {
+	s := newScript(t, 3)
+	s.append(300, A, B, C)
+	s.crash(s.replica(C))
+	was := s.replica(A).boot
+	s.replica(A).disk.SetFree(0)
+	was.shelf.Snapshot()
+	s.append(600, A, B)
+	s.want(was.shelf.Err() != nil && s.committed == 300, "a write should have failed, and nothing more be committed")
+
+	s.replica(A).disk.SetFree(1 << 30)
+	s.wait()
+	s.want(s.replica(A).boot == was && s.committed == 900, "the tap should resume, with the third replica still dead")
+	must(t, s.sealAt(A, false))
+	s.reach(A)
+	s.readAll(A)
+	must(t, s.durablyHolds(s.replica(A)))
+}
+
+func TestAnOldDiskIsNotTrustedBecauseTheProcessKeptRunning(t *testing.T) {
+	for name, confirm := range map[string]func(script){
+		"records": func(s script) { s.append(600, A, B) },
+		"blobs":   func(s script) { must(s.t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), 1) })) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3)
+			s.append(300, A, B, C)
+			r := s.replica(A)
+			backup := r.disk.Copy()
+			s.reach(C)
+			confirm(s)
+			must(t, r.boot.shelf.Snapshot())
+			s.crash(s.replica(B))
+			s.reach(C, A)
+
+			r.bad, r.fresh = true, false
+			r.boot.shelf.Fail(disktest.ErrFailed)
+			r.disk.Restore(backup)
+			s.wait()
+			s.want(!r.ready(), "a backup and a replica that lags make a majority")
+			s.start(s.replica(B))
+			s.wait()
+			s.want(r.ready(), "it should have caught up from both of the others")
+			must(t, s.durablyHolds(r))
+		})
+	}
+}
+
+// Each kind of write is refused at its own depth in the reserve, those that lead to freeing space last.
+func TestAFullReplicaStillTakesWhatLeadsToFreeingIt(t *testing.T) {
+	s := newScript(t, 3)
+	s.append(3, A, B, C)
+	must(t, s.on(A, func(b *boot) error { return b.putBlobs(context.Background(), 1, [][]byte{make([]byte, 1<<20)}) }))
+	leave := func(eighths float64) {
+		for _, r := range s.cluster.replicas {
+			free, total, _ := r.disk.Space()
+			r.disk.SetFree(uint64(float64(total-free) * eighths / (64 - eighths)))
+		}
+		s.cluster.run(time.Second)
+	}
+	put := func(epoch uint64) error { return s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), epoch) }) }
+
+	s.append(3, A) // so that a cut must copy records to a full replica
+	leave(6)
+	s.reach(s.node)
+	s.want(put(2) == ErrFull, "a later epoch's blobs should be refused")
+	must(t, put(1))
+	s.reach(C)
+	must(t, s.sealAt(A, false))
+	s.want(s.last().Size == 6, "the cut should cover all that one of its majority held")
+	s.reach(C, A, B)
+
+	leave(2.5)
+	s.want(put(1) == ErrFull, "the oldest epoch's blobs should leave room for its bundle")
+	for _, r := range s.cluster.replicas {
+		s.start(r)
+	}
+	s.wait()
+	s.want(s.replica(C).ready() && s.holds(C) == 6, "a full replica that lags should catch up after a restart")
+	must(t, put(Permanent))
+
+	leave(0.5)
+	s.want(put(Permanent) == ErrFull, "the last of the reserve should be the ledger's")
+	s.dropped = 1
+	must(t, s.replica(A).boot.drop(1))
+	s.tending = true
+	s.append(3, A, B, C)
+	s.wait()
+	s.want(s.committed == 9, "the tap should resume once the epoch's blobs are deleted")
+}

@@ -1,0 +1,71 @@
+package lanes
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// paced gives a sender a record every millisecond for ten seconds. Replicas are a round trip away, and
+// take work for each batch, from the second second on. It returns the mean wait, and the batches sent.
+func paced(roundTrip, work time.Duration) (wait time.Duration, batches int) {
+	return pacedSince(roundTrip, 0, roundTrip, work)
+}
+
+// pacedSince is paced, on a lane that had one commit after another round trip, some time before.
+func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration, batches int) {
+	const records = 10_000
+	w := &world{after: func() {}}
+	s := newSender(firstLane, 3, func(audit.Statement) {}, usualLimits)
+	var busy [3]time.Duration
+	trip := before
+	var send func()
+	send = func() {
+		for i := range busy {
+			for batch := s.next(i, w.now); batch != nil; batch = s.next(i, w.now) {
+				if batches++; w.now > time.Second {
+					busy[i] = max(busy[i], w.now) + work
+				}
+				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Boots: []uint64{1, 1, 1}}
+				w.in(max(busy[i]-w.now, 0)+trip, func() { s.ack(i, ack, w.now); send() })
+			}
+		}
+	}
+	if ago > 0 {
+		s.add(make([]audit.Record, 1), audit.Tally{}, w.now)
+		send()
+		w.run(ago)
+	}
+	trip = roundTrip
+	for range records {
+		s.add(make([]audit.Record, 1), audit.Tally{}, w.now)
+		send()
+		wait += time.Duration(s.spine.Size-s.committed) * time.Millisecond
+		w.run(time.Millisecond)
+	}
+	return wait / records, batches / len(busy)
+}
+
+func TestBatchesOverlapAcrossADistance(t *testing.T) {
+	wait, batches := paced(40*time.Millisecond, 0)
+	t.Logf("a mean wait of %v, in %d batches", wait, batches)
+	if wait > 47*time.Millisecond {
+		t.Error("one batch at a time would wait a round trip and a half")
+	}
+}
+
+func TestBatchesOverlapAgainOnceTheMajorityHasMovedAway(t *testing.T) {
+	if wait, _ := pacedSince(time.Millisecond, time.Minute, 40*time.Millisecond, 0); wait > 47*time.Millisecond {
+		t.Errorf("a mean wait of %v: the writer still takes distance for a queue", wait)
+	}
+}
+
+func TestBatchesDoNotQueueAtBusyReplicas(t *testing.T) {
+	wait, batches := paced(time.Millisecond, 20*time.Millisecond)
+	t.Logf("a mean wait of %v, in %d batches", wait, batches)
+	if wait > 33*time.Millisecond {
+		t.Error("a record should wait for the batch before it and its own, and no others")
+	}
+}

@@ -1,0 +1,86 @@
+package tile
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// TestATreeAgreesWithOneHeldWhole grows, saves, prunes and resumes a tree at random,
+// and compares every kind of answer with those of the naive audit.Tree.
+func TestATreeAgreesWithOneHeldWhole(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	tree := New(disktest.New(), audit.LaneID{Tap: "tap-0", Number: 1})
+	var all []byte
+	var leaves []audit.Hash
+	for len(leaves) < 2*PerFile*Records {
+		had := len(all)
+		for range []int{1, 3, 100, 1500, Records - len(leaves)%Records}[r.IntN(5)] {
+			record := audit.Record{Number: uint64(len(leaves)), Frame: r.Uint64()}
+			all, leaves = record.Append(all), append(leaves, audit.LeafHash(record.Append(nil)))
+		}
+		if tree.Extend(all[had:]); r.IntN(2) == 0 {
+			must(tree.Save())
+			tree = must(tree.Resume(tree.Size()/Records, tree.Tail()))
+			if r.IntN(8) == 0 {
+				tree.Base += r.Uint64N(tree.Size()-tree.Base+1) / Records * Records
+			}
+		}
+		if tree.Base == tree.Size() {
+			continue
+		}
+		size := tree.Size() - r.Uint64N(min(tree.Size()-tree.Base, []uint64{1, 300, MaxSize}[r.IntN(3)]))
+		whole := audit.NewTree(slices.Clone(leaves[:size]))
+		if prefix := must(tree.Prefix(size)); must(tree.RootAt(size)) != whole.Root() || prefix.Root() != whole.Root() {
+			t.Fatalf("the root at %d of %d is wrong", size, tree.Size())
+		}
+		if err := audit.CheckPrefix(size, whole.Root(), &audit.Head{Size: tree.Size(), Root: tree.Root()}, must(tree.Consistency(size, tree.Size()))); err != nil {
+			t.Fatalf("from %d to %d: %v", size, tree.Size(), err)
+		}
+		for _, index := range []uint64{tree.Base, size - 1, tree.Base + r.Uint64N(size-tree.Base)} {
+			if !slices.Equal(must(tree.Path(index, size)), whole.AppendPath(nil, int(index))) {
+				t.Fatalf("the path of %d at %d of %d is wrong", index, size, tree.Size())
+			}
+			if found := must(tree.Search(size, func(r *audit.Record) bool { return r.Number >= index })); found != index {
+				t.Fatalf("a search for %d finds %d", index, found)
+			}
+			if !bytes.Equal(must(tree.Range(index, size)), all[index*audit.RecordSize:size*audit.RecordSize]) {
+				t.Fatalf("the records from %d to %d are wrong", index, size)
+			}
+		}
+	}
+	if _, err := tree.Range(0, 1); !errors.Is(err, ErrPruned) {
+		t.Fatalf("a pruned record gives %v", err)
+	}
+}
+
+func TestEveryByteOfATileIsChecked(t *testing.T) {
+	d := disktest.New()
+	tree := New(d, audit.LaneID{Tap: "tap-0", Number: 1})
+	tree.Extend(make([]byte, Records*audit.RecordSize))
+	file, good := must(tree.Save())[0].File, must(tree.Tile(0))
+	for i := range Bytes {
+		d.Flip(file, 8*i+i%8)
+		if _, err := tree.Range(0, 1); !errors.As(err, new(Damage)) {
+			t.Fatalf("a flip in byte %d gives %v", i, err)
+		}
+		d.Flip(file, 8*i+i%8)
+	}
+	bad := slices.Clone(good)
+	bad[len(bad)-1] ^= 1
+	if must(tree.Mend(0, bad)) || !must(tree.Mend(0, good)) {
+		t.Fatal("Mend should take the right copy, and only that")
+	}
+}

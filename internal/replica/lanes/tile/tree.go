@@ -1,0 +1,234 @@
+package tile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+)
+
+const (
+	fullBytes = spineBytes + Records*audit.RecordSize
+
+	// Bytes is the size of a stored tile.
+	Bytes = fullBytes + 4
+	// PerFile is how many tiles share a file, the unit in which disk space is given back.
+	PerFile = 64
+	// Suffix ends the name of every file of tiles.
+	Suffix = ".tiles"
+)
+
+// ErrPruned reports a record that is no longer kept.
+var ErrPruned = errors.New("the record is past the receipt window")
+
+// A Damage is the error of a tile that is unreadable or wrong.
+type Damage struct {
+	Lane audit.LaneID
+	Tile uint64
+}
+
+func (d Damage) Error() string { return fmt.Sprintf("tile %d of lane %s is damaged", d.Tile, d.Lane) }
+
+// A Tree is a lane's records from Base up to Size. It is a value: a copy stays readable, with no
+// lock, while the original grows. Only one copy may be extended.
+type Tree struct {
+	Base uint64 // the first record kept, at the start of a tile
+
+	disk    disk.Disk
+	lane    audit.LaneID
+	spine   Spine
+	unsaved [][]byte // the full tiles just before the tail that are not on disk yet
+	tail    []byte   // the last tile, which is never full; nil in an empty tree
+}
+
+// New returns an empty tree.
+func New(d disk.Disk, lane audit.LaneID) Tree { return Tree{disk: d, lane: lane} }
+
+// Size returns the number of records ever added.
+func (t *Tree) Size() uint64 { return t.spine.Size }
+
+// Root returns the root at Size.
+func (t *Tree) Root() audit.Hash { return t.spine.Root() }
+
+// Full returns the numbers of the full tiles: from first up to, and without, end.
+func (t *Tree) Full() (first, end uint64) { return t.Base / Records, t.Size() / Records }
+
+// Tail returns the last tile, from which Resume makes the same tree again.
+func (t *Tree) Tail() []byte {
+	if t.tail == nil {
+		return new(Spine).newTile()
+	}
+	return t.tail
+}
+
+// Resume returns the tree that ends with tail, a partial tile, as its tile number n.
+func (t *Tree) Resume(n uint64, tail []byte) (Tree, error) {
+	records := len(tail) - spineBytes
+	if n > MaxSize/Records || records < 0 || len(tail) >= fullBytes || records%audit.RecordSize != 0 {
+		return Tree{}, errors.New("not a partial tile")
+	}
+	return Tree{Base: min(t.Base, n*Records), disk: t.disk, lane: t.lane, spine: spineAfter(n, tail), tail: slices.Clone(tail)}, nil
+}
+
+// Prefix returns the tree as it was at an earlier size. The result may be extended.
+func (t *Tree) Prefix(size uint64) (Tree, error) {
+	tile, err := t.read(size / Records)
+	if err != nil {
+		return Tree{}, err
+	}
+	return t.Resume(size/Records, tile[:spineBytes+int(size%Records)*audit.RecordSize])
+}
+
+// Extend adds encoded records, in memory.
+func (t *Tree) Extend(records []byte) {
+	for t.tail = t.Tail(); len(records) > 0; {
+		n := min(len(records), fullBytes-len(t.tail))
+		t.spine.Add(records[:n])
+		t.tail, records = append(t.tail, records[:n]...), records[n:]
+		if len(t.tail) == fullBytes {
+			t.unsaved, t.tail = append(t.unsaved, t.tail), t.spine.newTile()
+		}
+	}
+}
+
+// A Saved is a tile as it was written to its file.
+type Saved struct {
+	Number uint64
+	File   string
+	Offset int64
+	Data   []byte
+}
+
+// Save writes the tiles that Extend filled, and returns them. Their files now need a sync.
+func (t *Tree) Save() (saved []Saved, err error) {
+	first, end := t.Full()
+	for n := max(first, end-uint64(len(t.unsaved))); n < end; n++ {
+		s, err := t.write(n, t.unsaved[len(t.unsaved)-int(end-n)])
+		if err != nil {
+			return nil, err
+		}
+		saved = append(saved, s)
+	}
+	t.unsaved = nil
+	return saved, nil
+}
+
+// Span returns the lane to which a file of tiles belongs, and the index after the last record that it can hold.
+func Span(file string) (lane audit.LaneID, end uint64, ok bool) {
+	m := fileName.FindStringSubmatch(file)
+	if m == nil {
+		return lane, 0, false
+	}
+	number, _ := strconv.ParseUint(m[2], 10, 64)
+	place, _ := strconv.ParseUint(m[3], 10, 64)
+	return audit.LaneID{Tap: m[1], Number: number}, (place + 1) * PerFile * Records, true
+}
+
+var fileName = regexp.MustCompile(`^(.+)\.(\d+)\.(\d+)\` + Suffix + `$`)
+
+func (t *Tree) place(n uint64) (file string, offset int64) {
+	return fmt.Sprintf("%s.%d.%08d%s", t.lane.Tap, t.lane.Number, n/PerFile, Suffix), int64(n%PerFile) * int64(Bytes)
+}
+
+// checksum covers the tile's place too, so that a misdirected write is noticed.
+func checksum(file string, n uint64, tile []byte) uint32 {
+	return disk.Checksum(disk.Checksum(uint32(n), []byte(file)), tile)
+}
+
+func (t *Tree) write(n uint64, tile []byte) (Saved, error) {
+	file, offset := t.place(n)
+	data := binary.BigEndian.AppendUint32(tile, checksum(file, n, tile))
+	return Saved{n, file, offset, data}, t.disk.Write(file, offset, data)
+}
+
+// read returns tile n, less its checksum. The caller must not change it.
+func (t *Tree) read(n uint64) ([]byte, error) {
+	first, end := t.Full()
+	switch {
+	case n < first:
+		return nil, ErrPruned
+	case n > end:
+		return nil, fmt.Errorf("lane %s has no tile %d yet", t.lane, n)
+	case n == end:
+		return t.Tail(), nil
+	case end-n <= uint64(len(t.unsaved)):
+		return t.unsaved[len(t.unsaved)-int(end-n)], nil
+	}
+	file, offset := t.place(n)
+	buf := make([]byte, Bytes)
+	if err := t.disk.Read(file, offset, buf); disk.Inconclusive(err) {
+		return nil, err
+	} else if disk.MayPass(err) {
+		return nil, fmt.Errorf("%w: %w", Damage{t.lane, n}, err)
+	} else if err != nil || binary.BigEndian.Uint32(buf[fullBytes:]) != checksum(file, n, buf[:fullBytes]) {
+		return nil, Damage{t.lane, n}
+	}
+	return buf[:fullBytes], nil
+}
+
+// Tile returns a full tile whose checksum is right, or nil if the tree has none by that number.
+func (t *Tree) Tile(n uint64) ([]byte, error) {
+	if first, end := t.Full(); n < first || n >= end {
+		return nil, nil
+	}
+	return t.read(n)
+}
+
+// Start returns the spine at Base, as an empty tile for Resume.
+func (t *Tree) Start() ([]byte, error) {
+	tile, err := t.read(t.Base / Records)
+	if err != nil {
+		return nil, err
+	}
+	return tile[:spineBytes], nil
+}
+
+// Range returns the encoded records from one index up to another, at most Size.
+func (t *Tree) Range(from, to uint64) ([]byte, error) {
+	records := make([]byte, 0, (to-from)*audit.RecordSize)
+	for from < to {
+		tile, err := t.read(from / Records)
+		if err != nil {
+			return nil, err
+		}
+		n := min(to-from, Records-from%Records)
+		records = append(records, tile[spineBytes:][from%Records*audit.RecordSize:][:n*audit.RecordSize]...)
+		from += n
+	}
+	return records, nil
+}
+
+// Verify rehashes tile n and checks that it leads to the next. That finds what no checksum can:
+// a bit that flipped in memory before the checksum was taken.
+func (t *Tree) Verify(n uint64) error {
+	tile, err := t.Tile(n)
+	if tile != nil && !t.leadsOn(n, tile) {
+		return Damage{t.lane, n}
+	}
+	return err
+}
+
+// leadsOn reports whether tile n agrees with the next one, or that one is unreadable.
+func (t *Tree) leadsOn(n uint64, tile []byte) bool {
+	next, err := t.read(n + 1)
+	after := spineAfter(n, tile)
+	return err != nil || bytes.HasPrefix(next, after.newTile())
+}
+
+// Mend durably replaces tile n by another replica's copy, and reports whether the copy fitted.
+func (t *Tree) Mend(n uint64, tile []byte) (bool, error) {
+	if first, end := t.Full(); n < first || n >= end || len(tile) != fullBytes || !t.leadsOn(n, tile) {
+		return false, nil
+	}
+	saved, err := t.write(n, slices.Clip(tile))
+	if err == nil {
+		err = errors.Join(t.disk.Sync(saved.File), t.disk.SyncNames())
+	}
+	return err == nil, err
+}

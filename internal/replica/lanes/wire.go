@@ -1,0 +1,65 @@
+package lanes
+
+import (
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// parseHead decodes a head, which it does not verify.
+func parseHead(data []byte) (*audit.Head, error) {
+	head := new(audit.Head)
+	return head, audit.Unmarshal(data, head)
+}
+
+func wireID(id audit.LaneID) *pb.LaneID { return &pb.LaneID{Tap: id.Tap, Number: id.Number} }
+
+func parseID(id *pb.LaneID) audit.LaneID {
+	return audit.LaneID{Tap: id.GetTap(), Number: id.GetNumber()}
+}
+
+func wireState(s logstore.State) *pb.Lane {
+	l := &pb.Lane{Head: audit.Marshal(&s.Head), Fenced: s.Fenced, Pruned: s.Pruned}
+	if s.End != nil {
+		l.End = audit.Marshal(s.End)
+	}
+	return l
+}
+
+func parseStates(lanes []*pb.Lane) ([]logstore.State, error) {
+	states := make([]logstore.State, len(lanes))
+	for i, l := range lanes {
+		s := &states[i]
+		s.Fenced, s.Pruned = l.Fenced, l.Pruned
+		err := audit.Unmarshal(l.Head, &s.Head)
+		if err == nil && len(l.End) > 0 {
+			s.End, err = parseHead(l.End)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return states, nil
+}
+
+func wireExcerpt(p logstore.Excerpt) *pb.Excerpt {
+	return &pb.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: joinHashes(p.Proof)}
+}
+
+func parseExcerpt(p *pb.Excerpt) logstore.Excerpt {
+	return logstore.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
+}
+
+func joinHashes(hashes []audit.Hash) (data []byte) {
+	for _, hash := range hashes {
+		data = append(data, hash[:]...)
+	}
+	return data
+}
+
+func splitHashes(data []byte) (hashes []audit.Hash) {
+	for ; len(data) >= len(audit.Hash{}); data = data[len(audit.Hash{}):] {
+		hashes = append(hashes, audit.Hash(data))
+	}
+	return hashes
+}

@@ -1,0 +1,189 @@
+package lanes
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// tick is how often timeouts are looked at. No batch waits for it.
+const tick = 50 * time.Millisecond
+
+// A Writer appends to one lane, which must never have had another. It is safe for concurrent use.
+// It sends to every replica, and goes on at a majority, so losing one costs no pause.
+type Writer struct {
+	start time.Time
+	err   atomic.Pointer[error] // changed only under mu
+
+	mu      sync.Mutex
+	sender  *sender
+	ended   error
+	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
+	streams []stream
+}
+
+// A stream is the way to one replica. It is zero while there is none.
+type stream struct {
+	pipe   *node.Pipe
+	hangUp context.CancelFunc
+}
+
+// NewWriter starts a writer, which runs until ctx ends or the lane is fenced.
+func NewWriter(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
+	replicas := self.Accord().Names(audit.Replica)
+	w := &Writer{start: time.Now(), sender: newSender(id, len(replicas), self.Sign, usualLimits), streams: make([]stream, len(replicas))}
+	w.err.Store(new(error))
+	ctx, cancel := context.WithCancel(ctx)
+	for i, name := range replicas {
+		go w.follow(ctx, self, i, name)
+	}
+	go func() {
+		defer cancel()
+		w.watch(ctx)
+	}()
+	return w
+}
+
+// Append adds records, with the tally that holds after them, and returns the index of the first.
+// It copies them and never waits for the network. No head, and so no epoch, falls among them.
+// They are kept until they are committed, so the caller must stop admitting work when Err says so.
+func (w *Writer) Append(records []audit.Record, tally audit.Tally) (first uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	first, now := w.sender.spine.Size, time.Since(w.start)
+	if len(records) > 0 {
+		w.sender.add(records, tally, now)
+		w.send(now)
+	}
+	return first
+}
+
+// Wait returns nil once a majority of replicas has synced the lane up to the given size.
+// Until then, it returns as soon as Err is not nil. After ErrNoMajority the records may still commit.
+func (w *Writer) Wait(ctx context.Context, size uint64) error {
+	for {
+		w.mu.Lock()
+		if w.changed == nil {
+			w.changed = make(chan struct{})
+		}
+		committed, err, changed := w.sender.committed, w.Err(), w.changed
+		w.mu.Unlock()
+		if committed >= size {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited
+// for nearly a second and a half, and ErrFenced for good once the lane is fenced.
+func (w *Writer) Err() error { return *w.err.Load() }
+
+// Sizes returns how many records have been appended, and how many of them are committed.
+func (w *Writer) Sizes() (appended, committed uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.sender.spine.Size, w.sender.committed
+}
+
+// InStep returns how many replicas are acknowledging promptly. Any beyond a majority are slack.
+func (w *Writer) InStep() (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Since(w.start)
+	for _, f := range w.sender.replicas {
+		if !f.lost && f.held > 0 && (f.flying == 0 || now-f.waiting < refuseAfter) {
+			n++
+		}
+	}
+	return n
+}
+
+// send posts whatever is due. The sender's window limits what a pipe has to queue. The caller holds mu.
+func (w *Writer) send(now time.Duration) {
+	for i, s := range w.streams {
+		for s.pipe != nil && w.sender.due(i, now) {
+			s.pipe.Post(w.sender.next(i, now))
+		}
+	}
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// step changes the sender, and tells whomever that concerns.
+func (w *Writer) step(change func(now time.Duration)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now, committed := time.Since(w.start), w.sender.committed
+	change(now)
+	w.send(now)
+	err := w.ended
+	if err == nil {
+		err = w.sender.err(now)
+	}
+	if err != w.Err() {
+		w.err.Store(new(err))
+	} else if committed == w.sender.committed {
+		return
+	}
+	if w.changed != nil {
+		close(w.changed)
+		w.changed = nil
+	}
+}
+
+func (w *Writer) watch(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for w.Err() != ErrFenced {
+		select {
+		case <-ctx.Done():
+			w.step(func(time.Duration) { w.ended = ctx.Err() })
+			return
+		case <-ticker.C:
+		}
+		w.step(func(now time.Duration) {
+			for i := range w.streams {
+				if w.sender.stalled(i, now) {
+					w.streams[i].hangUp()
+				}
+			}
+		})
+	}
+}
+
+// follow keeps a stream open to replica i, and takes its acks.
+func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string) {
+	for ctx.Err() == nil {
+		call, hangUp := context.WithCancel(ctx)
+		if pipe, err := self.Pipe(call, name, pb.Lanes_Append_FullMethodName); err == nil {
+			w.step(func(time.Duration) { w.streams[i] = stream{pipe, hangUp} })
+			for ack := new(pb.Ack); pipe.RecvMsg(ack) == nil; {
+				w.step(func(now time.Duration) { w.sender.ack(i, ack, now) })
+			}
+		}
+		hangUp()
+		w.step(func(time.Duration) {
+			w.streams[i] = stream{}
+			w.sender.broke(i)
+		})
+		node.Sleep(ctx, retryAfter)
+	}
+}

@@ -1,0 +1,194 @@
+package raftkv
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// A history checks every answer against all that were given before its question was asked.
+type history struct {
+	t         testing.TB
+	mu        sync.Mutex
+	values    map[string]string // what any client has been told that a key holds
+	winners   map[string]bool   // keys, and counter values, that a client was told it wrote
+	revision  uint64            // the highest seen
+	confirmed int
+}
+
+func (h *history) saw(e Entry) {
+	if old, ok := h.values[e.Key]; ok && old != string(e.Value) {
+		h.t.Errorf("%s held %q, and now holds %q", e.Key, old, e.Value)
+	}
+	h.values[e.Key] = string(e.Value)
+}
+
+func (h *history) won(what string) {
+	if h.winners[what] {
+		h.t.Errorf("two clients wrote %s", what)
+	}
+	h.winners[what] = true
+	h.confirmed++
+}
+
+// step reads, then races other clients to create a key and to raise a counter.
+func (h *history) step(ctx context.Context, m *Member, rng *rand.Rand) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	h.mu.Lock()
+	floor, key := h.revision, fmt.Sprintf("fact/%07d", max(0, len(h.values)+rng.IntN(8)-2))
+	h.mu.Unlock()
+	v, err := m.Read(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Revision() < floor {
+		h.t.Errorf("read revision %d after revision %d was seen", v.Revision(), floor)
+	}
+	counter, _ := v.Get("counter")
+	counter.Key = "counter"
+	n, _ := strconv.Atoi(string(counter.Value))
+	fact := Entry{Key: key, Value: fmt.Append(nil, rng.Uint64())}
+	results, err := m.Commit(ctx, Txn{Create: []Entry{fact}}, Txn{
+		Unchanged: []Entry{counter},
+		Put:       []Entry{{Key: "counter", Value: fmt.Append(nil, n+1)}, {Key: "churn", Value: make([]byte, 8<<10)}},
+	})
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.revision = max(h.revision, results[1].Revision)
+	if results[0].OK {
+		h.won(key)
+		h.saw(fact)
+	} else {
+		h.saw(results[0].Conflict)
+	}
+	if results[1].OK {
+		h.won(fmt.Sprint("counter ", n+1))
+	}
+	return nil
+}
+
+func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{3, 5} {
+		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
+			t.Parallel()
+			rounds := 12
+			if longtest.On() {
+				rounds = 300
+			}
+			randomFaults(t, n, rounds)
+		})
+	}
+}
+
+func randomFaults(t *testing.T, n, rounds int) {
+	c := newCluster(t, n)
+	c.quiet = true
+	backups := map[*host][][]byte{}
+	for _, h := range c.hosts {
+		backups[h] = [][]byte{c.backup(h)}
+	}
+	c.start(c.hosts...)
+	record, stop := c.startClients()
+	defer stop()
+	rng := rand.New(rand.NewPCG(uint64(n), 2))
+	pause := func() { node.Sleep(t.Context(), time.Duration(rng.IntN(300))*time.Millisecond) }
+	done := map[string]int{}
+	for range rounds {
+		c.serving(c.hosts...) // so every disk is good again
+		hosts := slices.Clone(c.hosts)
+		rng.Shuffle(n, func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+		backups[hosts[0]] = append(backups[hosts[0]][max(0, len(backups[hosts[0]])-3):], c.backup(hosts[0]))
+
+		// A minority falls behind, so that the newest writes are on a bare majority...
+		for _, h := range hosts[n/2+1:] {
+			switch fault := []string{"cut off", "deaf", "full"}[rng.IntN(3)]; fault {
+			case "cut off":
+				c.isolate(h)
+			case "deaf":
+				for _, other := range hosts {
+					h.deafTo.Store(other.name, true)
+				}
+			case "full":
+				h.full.Store(true)
+			}
+		}
+		pause()
+		// ...then any number lose power, and a minority come back with a bad disk.
+		dead := hosts[:1+rng.IntN(n)]
+		c.kill(dead...)
+		for i, h := range dead {
+			c.must(os.Truncate(h.path(), min(h.synced.Load(), int64(len(c.backup(h))))))
+			fault := "power cut"
+			if i < n/2 {
+				fault = []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
+			}
+			switch done[fault]++; fault {
+			case "old copy":
+				c.restore(h, backups[h][rng.IntN(len(backups[h]))])
+			case "wipe":
+				c.wipe(h)
+			case "flip":
+				c.flip(h, rng.Float64())
+			}
+		}
+		c.heal()
+		for _, h := range hosts {
+			h.full.Store(false)
+		}
+		for _, h := range dead {
+			c.start(h)
+			pause()
+		}
+	}
+	c.serving(c.hosts...)
+	stop()
+	record.verify(c, rounds, done)
+}
+
+// startClients runs two clients against each member, until stop is called.
+func (c *cluster) startClients() (record *history, stop func()) {
+	record = &history{t: c.t, values: map[string]string{}, winners: map[string]bool{}}
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var clients sync.WaitGroup
+	for i := range 2 * len(c.hosts) {
+		clients.Go(func() {
+			rng := rand.New(rand.NewPCG(uint64(i), 1))
+			for node.Sleep(ctx, 2*time.Millisecond) {
+				record.step(ctx, c.hosts[i%len(c.hosts)].member.Load(), rng)
+			}
+		})
+	}
+	return record, func() { cancel(); clients.Wait() }
+}
+
+// verify checks that every member holds all that any client was told.
+func (h *history) verify(c *cluster, rounds int, done map[string]int) {
+	t := c.t
+	for _, host := range c.hosts {
+		v := c.read(host)
+		for _, key := range slices.Sorted(maps.Keys(h.values)) {
+			if e, _ := v.Get(key); string(e.Value) != h.values[key] {
+				t.Fatalf("%s holds %q for %s, but a client was told %q", host.name, e.Value, key, h.values[key])
+			}
+		}
+	}
+	if h.confirmed < rounds {
+		t.Errorf("only %d writes were confirmed", h.confirmed)
+	}
+	t.Logf("%d confirmed writes survived %v", h.confirmed, done)
+}

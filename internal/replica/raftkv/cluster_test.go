@@ -1,0 +1,299 @@
+package raftkv
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+// A cluster is real members, talking mutual TLS over loopback, with a network and disks that a
+// test can break. Only the test's own goroutine starts and kills them.
+type cluster struct {
+	t     testing.TB
+	nodes *nodetest.Cluster
+	hosts []*host
+	quiet bool
+}
+
+type host struct {
+	name, dir string
+	member    atomic.Pointer[Member] // the latest, running or not
+	stop      func()
+	deafTo    sync.Map    // names whose calls and messages are lost
+	full      atomic.Bool // the disk
+	synced    atomic.Int64
+}
+
+func newCluster(t testing.TB, n int) *cluster {
+	c := &cluster{t: t, nodes: nodetest.New(t, nodetest.Counts{audit.Replica: n})}
+	for _, name := range c.nodes.Accord.Names(audit.Replica) {
+		h := &host{name: name, dir: c.nodes.Self(name).Dir}
+		c.must(Create(h.dir, c.nodes.Accord.ID()))
+		c.hosts = append(c.hosts, h)
+	}
+	return c
+}
+
+func startCluster(t testing.TB, n int) *cluster {
+	c := newCluster(t, n)
+	c.start(c.hosts...)
+	c.serving(c.hosts...)
+	return c
+}
+
+func (c *cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) start(hosts ...*host) {
+	for _, h := range hosts {
+		c.run(h, (*Member).Run)
+	}
+}
+
+// startUnguarded starts a member as plain Raft would, to show that a scenario needs the guard.
+func (c *cluster) startUnguarded(h *host) {
+	c.run(h, func(m *Member, ctx context.Context) error {
+		defer close(m.stopped)
+		defer m.disk.close()
+		if err := m.load(ctx); err != nil {
+			return err
+		}
+		im := m.held.Load()
+		m.held.Store(new(im.applyTo(im.commit, nil)))
+		return m.runRaft(ctx)
+	})
+}
+
+func (c *cluster) run(h *host, run func(*Member, context.Context) error) {
+	self := c.nodes.Self(h.name)
+	if c.quiet {
+		self.Log = slog.New(slog.DiscardHandler)
+	}
+	m := New(self)
+	create := m.disk.create
+	m.disk.create = func(path string) (file, error) {
+		f, err := create(path)
+		return &faultyFile{file: f, host: h}, err
+	}
+	h.member.Store(m)
+	stop := c.serve(self, faultyService{service{m: m}, h}, func(ctx context.Context) error { return run(m, ctx) })
+	h.stop = stop
+}
+
+// serve runs a member's service and f, until the function that it returns is called.
+func (c *cluster) serve(self *node.Self, s memberpb.MemberServer, f func(context.Context) error) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	srv := self.Server(Access)
+	memberpb.RegisterMemberServer(srv, s)
+	var running sync.WaitGroup
+	for _, f := range []func(context.Context) error{f, func(ctx context.Context) error { return self.Serve(ctx, srv) }} {
+		running.Go(func() {
+			if err := f(ctx); err != nil {
+				c.t.Errorf("%s: %v", self.Name, err)
+			}
+		})
+	}
+	stop = func() { cancel(); running.Wait(); self.Close() }
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// kill is a crash: a member does nothing on its way out but close its file.
+func (c *cluster) kill(hosts ...*host) {
+	for _, h := range hosts {
+		h.stop()
+	}
+}
+
+func (h *host) path() string { return filepath.Join(h.dir, fileName) }
+
+func (c *cluster) backup(h *host) []byte {
+	b, err := os.ReadFile(h.path())
+	c.must(err)
+	return b
+}
+
+func (c *cluster) restore(h *host, b []byte) {
+	c.must(os.MkdirAll(h.dir, 0o700))
+	c.must(os.WriteFile(h.path(), b, 0o600))
+}
+
+func (c *cluster) wipe(h *host) { c.must(os.RemoveAll(h.dir)) }
+
+// flip changes one bit in place, a share of the way through the file.
+func (c *cluster) flip(h *host, share float64) {
+	f, err := os.OpenFile(h.path(), os.O_RDWR, 0)
+	c.must(err)
+	defer f.Close()
+	info, err := f.Stat()
+	c.must(err)
+	b, at := []byte{0}, int64(share*float64(info.Size()))
+	_, err = f.ReadAt(b, at)
+	c.must(err)
+	b[0] ^= 0x10
+	_, err = f.WriteAt(b, at)
+	c.must(err)
+}
+
+func (c *cluster) isolate(h *host) {
+	for _, other := range c.hosts {
+		h.deafTo.Store(other.name, true)
+		other.deafTo.Store(h.name, true)
+	}
+}
+
+func (c *cluster) heal() {
+	for _, h := range c.hosts {
+		h.deafTo.Clear()
+	}
+}
+
+func (c *cluster) eventually(what string, ok func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !ok(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (c *cluster) serving(hosts ...*host) {
+	c.t.Helper()
+	for _, h := range hosts {
+		c.eventually(h.name+" serves", func() bool { return h.member.Load().Err() == nil })
+	}
+}
+
+// roles returns the leader and the others.
+func (c *cluster) roles() (leader *host, followers []*host) {
+	c.eventually("there is a leader", func() bool {
+		leader, followers = nil, nil
+		for _, h := range c.hosts {
+			if leader == nil && h.member.Load().IsLeader() {
+				leader = h
+			} else {
+				followers = append(followers, h)
+			}
+		}
+		return leader != nil
+	})
+	return leader, followers
+}
+
+// commit retries until it has an answer, so a create may conflict with its own earlier try.
+func (c *cluster) commit(h *host, txns ...Txn) (results []Result) {
+	c.t.Helper()
+	c.eventually(h.name+" commits", func() bool {
+		var err error
+		results, err = h.member.Load().Commit(c.t.Context(), txns...)
+		return err == nil
+	})
+	return results
+}
+
+func (c *cluster) read(h *host) (v *View) {
+	c.t.Helper()
+	c.eventually(h.name+" reads", func() bool {
+		var err error
+		v, err = h.member.Load().Read(c.t.Context())
+		return err == nil
+	})
+	return v
+}
+
+func (c *cluster) expect(key, value string, hosts ...*host) {
+	c.t.Helper()
+	for _, h := range hosts {
+		if e, _ := c.read(h).Get(key); string(e.Value) != value {
+			c.t.Fatalf("%s reads %q for %s, want %q", h.name, e.Value, key, value)
+		}
+	}
+}
+
+func create(key, value string) Txn { return Txn{Create: []Entry{{Key: key, Value: []byte(value)}}} }
+
+// facts returns n creations of about a vote's size.
+func facts(prefix string, n int, absent ...string) []Txn {
+	txns, value := make([]Txn, n), make([]byte, 200)
+	for i := range txns {
+		txns[i] = Txn{Absent: absent, Create: []Entry{{Key: fmt.Sprintf("%s%06d", prefix, i), Value: value}}}
+	}
+	return txns
+}
+
+// A faultyFile fills up in the middle of a write, and knows what a power cut would leave of it.
+type faultyFile struct {
+	file
+	host    *host
+	written int64
+}
+
+func (f *faultyFile) Write(p []byte) (int, error) {
+	if f.host.full.Load() {
+		n, _ := f.file.Write(p[:len(p)/2])
+		return n, syscall.ENOSPC
+	}
+	f.written += int64(len(p))
+	return f.file.Write(p)
+}
+
+func (f *faultyFile) Sync() error {
+	f.host.synced.Store(f.written)
+	return f.file.Sync()
+}
+
+type faultyService struct {
+	service
+	host *host
+}
+
+func (s faultyService) hears(ctx context.Context) error {
+	if _, deaf := s.host.deafTo.Load(node.Caller(ctx).Name); deaf {
+		return grpcstatus.Error(codes.Unavailable, "cut off")
+	}
+	return nil
+}
+
+func (s faultyService) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
+	if err := s.hears(ctx); err != nil {
+		return nil, err
+	}
+	return s.service.Position(ctx, req)
+}
+
+func (s faultyService) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+	return s.service.Step(faultyStream{stream, s})
+}
+
+type faultyStream struct {
+	grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]
+	s faultyService
+}
+
+func (f faultyStream) Recv() (*memberpb.Chunk, error) {
+	c, err := f.ClientStreamingServer.Recv()
+	if err == nil {
+		err = f.s.hears(f.Context())
+	}
+	return c, err
+}

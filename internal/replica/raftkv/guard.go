@@ -1,0 +1,221 @@
+package raftkv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/handover"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+// Raft is safe only if a member remembers two kinds of promise: the entries it acknowledged and
+// the votes it gave. A member on an old disk has forgotten some, and cannot tell. So before it takes
+// any part in Raft, a starting member replaces its state with one that makes forgetting harmless.
+// There are two ways to get one: fromAllOthers, which works even if every member is starting, and
+// fromBarrier, which works while a majority is running, whatever has become of the rest.
+//
+// Either way, the member then records the term of that state as one in which it has voted, for itself.
+// If neither way is open, a member that can prove that it has forgotten nothing keeps its state (handover.go).
+
+const (
+	guardRetry = 50 * time.Millisecond
+	// stallLimit is how long a peer may send nothing. A copy may take any time while it moves.
+	stallLimit = 3 * time.Second
+)
+
+// ErrDisksLost means that a majority of members have an empty or damaged file. Any committed entry
+// may have been on those alone, so the guard lets nobody pass, whatever the other members hold.
+var ErrDisksLost = errors.New("a majority of the replicas' disks have an empty or damaged ledger")
+
+// guard returns true once the member's file and memory hold all that it may have promised, and
+// false if ctx ends first.
+func (m *Member) guard(ctx context.Context) bool {
+	began := time.Now()
+	for {
+		err := m.recoverPromises(ctx)
+		if err == nil {
+			handover.Discard(m.folder())
+			m.metrics.guardSeconds.Set(time.Since(began).Seconds())
+			return true
+		}
+		m.setStatus(status{err: fmt.Errorf("%w: starting: %w", ErrUnavailable, err)})
+		if !node.Sleep(ctx, guardRetry) {
+			return false
+		}
+	}
+}
+
+// recoverPromises makes one attempt to pass the guard.
+func (m *Member) recoverPromises(ctx context.Context) error {
+	first, absent := m.survey(ctx)
+	if lost := m.namesOf(first, (*memberpb.PositionReply).GetLost); m.isMajority(len(lost)) {
+		return fmt.Errorf("%w (%s)", ErrDisksLost, strings.Join(lost, ", "))
+	}
+	if absent == nil {
+		return m.fromAllOthers(ctx, first)
+	}
+	running := m.namesOf(first, (*memberpb.PositionReply).GetVoting)
+	if !m.isMajority(len(running)) {
+		if err := m.fromCleanStop(ctx); err != nil {
+			return handover.Explain(absent, err)
+		}
+		return nil
+	}
+	return m.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be cut off from the leader
+}
+
+// fromAllOthers recovers from the most advanced image that any member holds. Every promise was made
+// to another member, which had stored the entry or the term before it asked. So that image holds every
+// entry that was committed, or that a leader may yet commit on the strength of a forgotten acknowledgement.
+//
+// It needs every member's answer, since the only other holder of an entry may be the one left out.
+// It asks them all a second time, and gives up if any has restarted since the first survey. Otherwise an
+// entry could dodge the survey, by being copied to a member already asked and wiped from one not yet asked.
+func (m *Member) fromAllOthers(ctx context.Context, first []*memberpb.PositionReply) error {
+	second, err := m.survey(ctx)
+	if err != nil {
+		return err
+	}
+	im := *m.held.Load()
+	donor, best, term := m.self.Name, im.last(), im.term
+	for i, p := range second {
+		name := m.names[i]
+		if p.Life != first[i].Life {
+			return fmt.Errorf("%s restarted", name)
+		}
+		term = max(term, p.Term)
+		if last := (position{p.LastTerm, p.LastIndex}); last.compare(best) > 0 {
+			donor, best = name, last
+		}
+	}
+	if donor != m.self.Name {
+		if im, err = m.fetch(ctx, donor, &memberpb.ImageRequest{}); err != nil {
+			return fmt.Errorf("copying from %s: %w", donor, err)
+		}
+		if im.last().compare(best) < 0 {
+			return fmt.Errorf("%s went backwards", donor)
+		}
+	}
+	return m.adopt(ctx, donor, im, term)
+}
+
+// fromBarrier asks a running member to commit a barrier, which is an empty entry, and copies that
+// member's image. The barrier is newer than this process, so the majority that commits it does not
+// include this member. That disarms every forgotten promise, even one made to a member that is absent:
+//
+//   - An acknowledged entry is either before the barrier in the log, and so in the copy, or it is a
+//     deposed leader's and can never be committed.
+//   - A vote in a term above the barrier's went to a candidate whose log lacks the barrier, and whom a
+//     majority therefore refuses. And this member will not vote in the barrier's term, or an earlier one.
+//
+// Copying from a majority without the barrier would not do. The absent member may be a leader or a
+// candidate that holds this member's forgotten promise, and needs only one more to complete a majority.
+func (m *Member) fromBarrier(ctx context.Context, donor string) error {
+	im, err := m.fetch(ctx, donor, &memberpb.ImageRequest{Barrier: true})
+	if err != nil {
+		return fmt.Errorf("copying from %s, once it has committed a barrier: %w", donor, err)
+	}
+	return m.adopt(ctx, donor, im, m.held.Load().term)
+}
+
+// adopt makes im this member's state, in the given term or a later one. It commits when the file is
+// renamed into place. A crash before that leaves the old file, which is still empty or damaged if it was.
+func (m *Member) adopt(ctx context.Context, donor string, im image, term uint64) error {
+	im = im.applyTo(im.commit, nil)
+	im.term, im.vote = max(term, im.term), m.id
+	if err := m.disk.rewrite(im); err != nil {
+		node.Sleep(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
+		return err
+	}
+	m.held.Store(&im)
+	m.lost.Store(false)
+	m.self.Log.Info("ledger guard passed", "from", donor, "term", im.term, "index", im.last().index)
+	return nil
+}
+
+func (m *Member) isMajority(n int) bool { return n > len(m.names)/2 }
+
+// namesOf returns the members whose replies to a survey satisfy is, which is given nil for an absent member.
+func (m *Member) namesOf(replies []*memberpb.PositionReply, is func(*memberpb.PositionReply) bool) (names []string) {
+	for i, p := range replies {
+		if is(p) {
+			names = append(names, m.names[i])
+		}
+	}
+	return names
+}
+
+// survey returns every member's position, in the order of their names.
+// The position of a member that did not answer is nil, and the error names that member.
+func (m *Member) survey(ctx context.Context) ([]*memberpb.PositionReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+	defer cancel()
+	replies := make([]*memberpb.PositionReply, len(m.names))
+	errs := make([]error, len(m.names))
+	var group sync.WaitGroup
+	for i, name := range m.names {
+		group.Go(func() {
+			if replies[i], errs[i] = m.ask(ctx, name); errs[i] != nil {
+				errs[i] = fmt.Errorf("waiting for %s (start it, with an empty folder if need be): %w", name, errs[i])
+			}
+		})
+	}
+	group.Wait()
+	return replies, errors.Join(errs...)
+}
+
+func (m *Member) ask(ctx context.Context, name string) (*memberpb.PositionReply, error) {
+	if name == m.self.Name {
+		return service{m: m}.Position(ctx, nil)
+	}
+	p, err := m.peer(name).Position(ctx, &memberpb.PositionRequest{Life: m.life})
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(p.Cluster, m.cluster) {
+		return nil, errors.New("it serves another accord")
+	}
+	m.tokens.Hear(int(m.idOf(name)), p.Life)
+	return p, nil
+}
+
+// fetch copies a member's image.
+func (m *Member) fetch(ctx context.Context, name string, req *memberpb.ImageRequest) (image, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stalled := time.AfterFunc(stallLimit, cancel)
+	defer stalled.Stop()
+	stream, err := m.peer(name).Image(ctx, req)
+	if err != nil {
+		return image{}, err
+	}
+	return readImage(&chunkReader{next: func() (*memberpb.Chunk, error) {
+		stalled.Reset(stallLimit)
+		return stream.Recv()
+	}})
+}
+
+type chunkReader struct {
+	next func() (*memberpb.Chunk, error)
+	left []byte
+}
+
+func (r *chunkReader) Read(p []byte) (int, error) {
+	for len(r.left) == 0 {
+		c, err := r.next()
+		if err != nil {
+			return 0, err
+		}
+		r.left = c.Data
+	}
+	n := copy(p, r.left)
+	r.left = r.left[n:]
+	return n, nil
+}

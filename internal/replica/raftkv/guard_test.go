@@ -1,0 +1,245 @@
+package raftkv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+func (c *cluster) waitsAtGuard(h *host, because string) {
+	c.t.Helper()
+	c.eventually(h.name+" says: "+because, func() bool { return strings.Contains(fmt.Sprint(h.member.Load().Err()), because) })
+	if passedGuard(h) {
+		c.t.Fatalf("%s passed the guard", h.name)
+	}
+}
+
+func passedGuard(h *host) bool { return h.member.Load().isVoting() }
+
+// confirmedByBareMajority leaves "k" on the leader and the forgetful, who are all dead. The others
+// are running, and lack it. It returns copies of the forgetful's files from before the write.
+func confirmedByBareMajority(c *cluster) (leader *host, forgetful, others []*host, old [][]byte) {
+	leader, followers := c.roles()
+	forgetful, others = followers[:len(followers)/2], followers[len(followers)/2:]
+	for _, h := range forgetful {
+		old = append(old, c.backup(h))
+	}
+	for _, h := range others {
+		c.isolate(h)
+	}
+	c.commit(leader, create("k", "first"))
+	c.kill(leader)
+	c.kill(forgetful...)
+	c.heal()
+	return leader, forgetful, others, old
+}
+
+// A certificate log died in 2017 of a restored backup.
+func TestRestoredBackupLosesNoConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	faults := map[string]func(*cluster, *host, []byte){
+		"old copy":    (*cluster).restore,
+		"wiped":       func(c *cluster, h *host, _ []byte) { c.wipe(h) },
+		"flipped bit": func(c *cluster, h *host, _ []byte) { c.flip(h, 0.1) },
+	}
+	for name, fault := range faults {
+		for _, n := range []int{3, 5} {
+			t.Run(fmt.Sprintf("%s of %d", name, n), func(t *testing.T) {
+				t.Parallel()
+				c := startCluster(t, n)
+				leader, forgetful, others, old := confirmedByBareMajority(c)
+				for i, h := range forgetful {
+					fault(c, h, old[i])
+				}
+				c.start(forgetful...)
+				for _, h := range forgetful {
+					c.waitsAtGuard(h, "waiting for "+leader.name)
+				}
+				c.start(leader)
+				if r := c.commit(others[0], create("k", "second"))[0]; r.OK {
+					t.Error("the key was created twice")
+				}
+				c.expect("k", "first", c.hosts...)
+				if _, err := os.Stat(filepath.Join(forgetful[0].dir, damagedName)); (err == nil) != (name == "flipped bit") {
+					t.Errorf("the file that was set aside: %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestWithoutTheGuardARestoredBackupLosesAConfirmedWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	_, forgetful, others, old := confirmedByBareMajority(c)
+	c.restore(forgetful[0], old[0])
+	c.startUnguarded(forgetful[0])
+	c.expect("k", "", others[0])
+}
+
+func TestWipedClusterRefusesToStartAfresh(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.kill(c.hosts...)
+	for _, h := range c.hosts {
+		c.wipe(h)
+	}
+	c.start(c.hosts...)
+	for _, h := range c.hosts {
+		c.waitsAtGuard(h, ErrDisksLost.Error())
+		if _, err := h.member.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
+			t.Errorf("%s: %v", h.name, err)
+		}
+	}
+}
+
+// One genesis beside two empty disks would look just like a stale survivor beside two lost disks.
+func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	for _, h := range c.hosts {
+		c.wipe(h)
+	}
+	found := func(h *host) { c.must(Create(h.dir, c.nodes.Accord.ID(), Entry{Key: "k", Value: []byte("v")})) }
+	found(c.hosts[1])
+	c.start(c.hosts...)
+	for _, h := range c.hosts {
+		c.waitsAtGuard(h, ErrDisksLost.Error())
+	}
+	c.kill(c.hosts[0])
+	found(c.hosts[0])
+	c.start(c.hosts[0])
+	c.expect("k", "v", c.hosts...)
+}
+
+// An actor plays a member from a script.
+type actor struct {
+	memberpb.UnimplementedMemberServer
+	self              *node.Self
+	life, term, index atomic.Uint64
+	restless          atomic.Bool // it restarts between any two questions
+	image             func(grpc.ServerStreamingServer[memberpb.Chunk]) error
+	votes             chan bool
+}
+
+func (c *cluster) actor(h *host, image func(grpc.ServerStreamingServer[memberpb.Chunk]) error) *actor {
+	a := &actor{self: c.nodes.Self(h.name), image: image, votes: make(chan bool, 1000)}
+	c.serve(a.self, a, func(context.Context) error { return nil })
+	return a
+}
+
+func (a *actor) Position(context.Context, *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
+	if a.restless.Load() {
+		a.life.Add(1)
+	}
+	id := a.self.Accord().ID()
+	return &memberpb.PositionReply{Cluster: id[:], Life: a.life.Load(), Term: a.term.Load(), LastTerm: 1, LastIndex: a.index.Load()}, nil
+}
+
+func (a *actor) Image(_ *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
+	return a.image(stream)
+}
+
+func (a *actor) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+	for {
+		c, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if msg, _ := decodeMessage(c.Data); msg.GetType() == raftpb.MsgVoteResp {
+			a.votes <- !msg.GetReject()
+		}
+	}
+}
+
+// campaign stands for election in a term, and returns whether the voter granted its vote.
+func (a *actor) campaign(c *cluster, voter *host, term uint64) (granted bool) {
+	a.term.Store(term)
+	m := voter.member.Load()
+	b, _ := proto.Marshal(&raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: new(m.idOf(a.self.Name)), To: &m.id, Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(1)),
+	})
+	c.eventually(voter.name+" answers a candidate", func() bool {
+		if stream, err := memberpb.NewMemberClient(a.self.Dial(voter.name)).Step(c.t.Context()); err == nil {
+			stream.Send(&memberpb.Chunk{Data: b})
+			stream.CloseAndRecv()
+		}
+		select {
+		case granted = <-a.votes:
+			return true
+		default:
+			return false
+		}
+	})
+	return granted
+}
+
+func TestRestoredBackupDoesNotVoteTwiceInATerm(t *testing.T) {
+	t.Parallel()
+	for _, guarded := range []bool{true, false} {
+		c := newCluster(t, 3)
+		voter, first, second := c.hosts[0], c.actor(c.hosts[1], nil), c.actor(c.hosts[2], nil)
+		old := c.backup(voter)
+		c.start(voter)
+		c.eventually("the voter is past the guard", func() bool { return passedGuard(voter) })
+		if !first.campaign(c, voter, 5) {
+			t.Fatal("the first candidate got no vote")
+		}
+		c.kill(voter)
+		c.restore(voter, old)
+		if guarded {
+			c.start(voter)
+		} else {
+			c.startUnguarded(voter)
+		}
+		c.eventually("the voter is back", func() bool { return passedGuard(voter) })
+		if twice := second.campaign(c, voter, 5); twice == guarded {
+			t.Errorf("guarded %v: voted twice %v", guarded, twice)
+		}
+	}
+}
+
+func TestGuardStartsOverWhenAPeerRestarts(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3)
+	restless := c.actor(c.hosts[1], nil)
+	restless.restless.Store(true)
+	c.actor(c.hosts[2], nil)
+	c.start(c.hosts[0])
+	c.waitsAtGuard(c.hosts[0], "replica-1 restarted")
+	restless.restless.Store(false)
+	c.eventually("it passes", func() bool { return passedGuard(c.hosts[0]) })
+}
+
+func TestGuardRefusesABadCopy(t *testing.T) {
+	t.Parallel()
+	for because, spoil := range map[string]func(context.Context, []byte) []byte{
+		"went backwards":   func(_ context.Context, genesis []byte) []byte { return genesis },
+		"wrong checksum":   func(_ context.Context, genesis []byte) []byte { genesis[9] ^= 1; return genesis },
+		"context canceled": func(ctx context.Context, _ []byte) []byte { <-ctx.Done(); return nil }, // it stalls
+	} {
+		t.Run(because, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3)
+			genesis := string(c.backup(c.hosts[1]))
+			c.actor(c.hosts[1], func(stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
+				return stream.Send(&memberpb.Chunk{Data: spoil(stream.Context(), []byte(genesis))})
+			}).index.Store(7)
+			c.actor(c.hosts[2], nil)
+			c.start(c.hosts[0])
+			c.waitsAtGuard(c.hosts[0], because)
+		})
+	}
+}

@@ -1,0 +1,133 @@
+package raftkv
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	lanedisk "github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/handover"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+// A member that stopped cleanly, and can prove that its file is the one that it stopped with, has forgotten
+// nothing. It may then go on as plain Raft would, with its own term and vote. Package handover has the
+// argument. Here, the holders hear of a start that takes another way through the guard from its survey.
+
+// HandOver lets the next start pass the guard without a majority of the other members. Call it after Run has returned.
+func (m *Member) HandOver(ctx context.Context) error {
+	defer m.disk.close()
+	if m.held.Load() == nil {
+		return errors.New("the ledger's file had not been read")
+	}
+	if !m.isVoting() {
+		// It was stopped at the guard, and its survey has used up the last stop's tokens, so it needs its own.
+		if err := m.fromCleanStop(ctx); err != nil {
+			return fmt.Errorf("the ledger had not caught up: %w", err)
+		}
+	}
+	tokens, err := m.collectTokens(ctx)
+	if err != nil {
+		return err
+	}
+	// The file's last records may not be synced, and it may have damage that no scrub has found yet.
+	im := *m.held.Load()
+	if err := m.disk.rewrite(im); err != nil {
+		return err
+	}
+	return handover.Write(m.folder(), im.digest(), tokens)
+}
+
+func (m *Member) folder() lanedisk.Folder { return lanedisk.Folder(m.disk.dir) }
+
+// collectTokens asks all the other members for a token, and returns as many of the first as a note takes.
+func (m *Member) collectTokens(ctx context.Context) (map[int]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
+	defer cancel()
+	type issued struct {
+		holder int
+		token  uint64
+	}
+	replies := make(chan issued, len(m.names))
+	for i, name := range m.names {
+		if name == m.self.Name {
+			continue
+		}
+		conn := m.self.DialNew(name) // the shared one may be waiting to redial a member that has just restarted
+		defer conn.Close()
+		go func() {
+			reply, _ := memberpb.NewMemberClient(conn).Handover(ctx, &memberpb.HandoverRequest{Life: m.life})
+			replies <- issued{i, reply.GetToken()}
+		}()
+	}
+	tokens := map[int]uint64{}
+	for range len(m.names) - 1 {
+		if r := <-replies; r.token != 0 {
+			tokens[r.holder] = r.token
+		}
+		if len(tokens) == handover.Holders(len(m.names)) {
+			return tokens, nil
+		}
+	}
+	return nil, handover.ErrTooFew
+}
+
+// digest is the hash of the image's encoding, or zero for an empty disk.
+func (im image) digest() (sum audit.Hash) {
+	if im.view == nil {
+		return sum
+	}
+	h := sha256.New()
+	w := recordWriter{w: h}
+	if w.writeImage(im) == nil {
+		h.Sum(sum[:0])
+	}
+	return sum
+}
+
+// readNote returns the note of a clean stop, if it is for the image that was loaded.
+func (m *Member) readNote() (handover.Note, error) {
+	return handover.Read(m.folder(), len(m.names), m.held.Load().digest)
+}
+
+// fromCleanStop makes one attempt to pass the guard on the member's own file.
+func (m *Member) fromCleanStop(ctx context.Context) error {
+	note, err := m.note()
+	if err != nil {
+		return err
+	}
+	if m.lost.Load() {
+		return handover.ErrChanged
+	}
+	asking, cancel := context.WithTimeout(ctx, handover.Timeout)
+	defer cancel()
+	for holder, token := range note.Tokens {
+		reply, err := m.peer(m.names[holder]).Handover(asking, &memberpb.HandoverRequest{Life: m.life, Token: token})
+		if err != nil {
+			return handover.ErrSilent
+		}
+		if !reply.Redeemed {
+			return handover.ErrVoid
+		}
+	}
+	im := *m.held.Load()
+	im = im.applyTo(im.commit, nil)
+	if err := m.disk.rewrite(im); err != nil { // which also opens it for appending
+		node.Sleep(ctx, diskRetry)
+		return err
+	}
+	m.held.Store(&im)
+	m.self.Log.Info("ledger guard passed", "from", "a clean stop", "term", im.term, "index", im.last().index)
+	return nil
+}
+
+func (s service) Handover(ctx context.Context, req *memberpb.HandoverRequest) (*memberpb.HandoverReply, error) {
+	caller := int(s.m.idOf(node.Caller(ctx).Name))
+	if req.Token == 0 {
+		return &memberpb.HandoverReply{Token: s.m.tokens.Issue(caller, req.Life)}, nil
+	}
+	return &memberpb.HandoverReply{Redeemed: s.m.tokens.Redeem(caller, req.Life, req.Token)}, nil
+}

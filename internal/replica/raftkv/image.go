@@ -1,0 +1,285 @@
+package raftkv
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+// An image is all that a member holds. It has one encoding, whether it is the member's file, the
+// guard's copy from a peer, or a Raft snapshot. Images are immutable.
+//
+// Invariants: log continues from applied without a gap, its terms never fall or pass term, and
+// applied.index <= commit <= last().index. The zero image is an empty disk.
+type image struct {
+	cluster            []byte
+	term, vote, commit uint64   // Raft's hard state
+	applied            position // of the last log entry that view reflects
+	view               *View
+	log                []*raftpb.Entry
+}
+
+// A position names a log entry.
+type position struct{ term, index uint64 }
+
+// compare orders logs as Raft's elections do: the greater holds whatever the lesser has committed.
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index))
+}
+
+func (im image) last() position { return im.at(len(im.log)) }
+
+// at returns the position after n entries of the log.
+func (im image) at(n int) position {
+	if n == 0 {
+		return im.applied
+	}
+	return position{im.log[n-1].GetTerm(), im.log[n-1].GetIndex()}
+}
+
+// appendOf describes im's hard state, with entries for its log.
+func (im image) appendOf(entries []*raftpb.Entry) *memberpb.Append {
+	a := &memberpb.Append{Term: im.term, Vote: im.vote, Commit: im.commit}
+	for _, e := range entries {
+		a.Log = append(a.Log, &memberpb.LogEntry{Term: e.GetTerm(), Index: e.GetIndex(), Data: e.Data})
+	}
+	return a
+}
+
+// extend returns im after a, or an error if that would break an invariant.
+func (im image) extend(a *memberpb.Append) (image, error) {
+	for _, e := range a.Log {
+		if e.Index <= im.commit || e.Index > im.last().index+1 {
+			return im, fmt.Errorf("log entry %d does not follow the log", e.Index)
+		}
+		if n := int(e.Index - im.applied.index - 1); n < len(im.log) {
+			im.log = slices.Clip(im.log[:n]) // earlier images still see what was there
+		}
+		if e.Term < im.last().term {
+			return im, fmt.Errorf("log entry %d goes back a term", e.Index)
+		}
+		im.log = append(im.log, &raftpb.Entry{Term: new(e.Term), Index: new(e.Index), Data: e.Data})
+	}
+	if a.Term < max(im.term, im.last().term) || a.Commit < im.commit || a.Commit > im.last().index {
+		return im, errors.New("the term or commit index does not fit the log")
+	}
+	im.term, im.vote, im.commit = a.Term, a.Vote, a.Commit
+	return im, nil
+}
+
+// A record is a 4-byte length, a protobuf message, and a CRC-32C of every length and message in
+// the file so far, so that a record out of place is as bad as a flipped bit.
+const (
+	formatVersion = 1
+	recordTarget  = 256 << 10 // a record is closed once it is this big
+	recordLimit   = 4 << 20   // which one more entry cannot take it past
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+var (
+	errDamaged = errors.New("damaged")
+	errTorn    = errors.New("ends in the middle of a record") // as a crash may leave it
+	// errUnwritten marks damage that a power loss can cause, in a record that was never synced. A power
+	// loss can strike all members at once, so such a file counts as an old copy and not as a lost disk.
+	errUnwritten = errors.New("part of a record is blank")
+)
+
+// A mark is a place between two records.
+type mark struct {
+	size int64
+	sum  uint32
+}
+
+type recordWriter struct {
+	w io.Writer
+	mark
+}
+
+func (w *recordWriter) write(m proto.Message) error {
+	b, err := proto.MarshalOptions{}.MarshalAppend(make([]byte, 4, proto.Size(m)+8), m)
+	if err != nil {
+		return err
+	}
+	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
+	w.sum = crc32.Update(w.sum, castagnoli, b)
+	n, err := w.w.Write(binary.BigEndian.AppendUint32(b, w.sum))
+	w.size += int64(n)
+	return err
+}
+
+// writeAppend splits a, if need be, so that any prefix of its records is a sound image too.
+// committed is the commit index before a.
+func (w *recordWriter) writeAppend(a *memberpb.Append, committed uint64) error {
+	log, size := a.Log, 0
+	for n := 0; n < len(log)-1; {
+		size += proto.Size(log[n]) + 4
+		n++
+		if size >= recordTarget {
+			if err := w.write(&memberpb.Append{Term: a.Term, Vote: a.Vote, Commit: committed, Log: log[:n]}); err != nil {
+				return err
+			}
+			log, size, n = log[n:], 0, 0
+		}
+	}
+	return w.write(&memberpb.Append{Term: a.Term, Vote: a.Vote, Commit: a.Commit, Log: log})
+}
+
+func (w *recordWriter) writeImage(im image) error {
+	left := im.view.byKey.Len()
+	err := w.write(&memberpb.Header{
+		Version: formatVersion, Cluster: im.cluster, Index: im.applied.index, Term: im.applied.term,
+		Revision: im.view.revision, Count: uint64(left),
+	})
+	if err != nil {
+		return err
+	}
+	batch, size := new(memberpb.Entries), 0
+	for e := range im.view.Range("", "") {
+		batch.Entries = append(batch.Entries, &memberpb.Entry{Key: []byte(e.Key), Value: e.Value, Revision: e.Revision})
+		size += len(e.Key) + len(e.Value) + 16
+		left--
+		if left == 0 || size >= recordTarget {
+			if err := w.write(batch); err != nil {
+				return err
+			}
+			batch, size = new(memberpb.Entries), 0
+		}
+	}
+	return w.writeAppend(im.appendOf(im.log), im.applied.index)
+}
+
+type recordReader struct {
+	r *bufio.Reader
+	mark
+	buf []byte
+}
+
+func newRecordReader(r io.Reader) *recordReader {
+	return &recordReader{r: bufio.NewReaderSize(r, 64<<10)}
+}
+
+// next returns the next message, valid until the following call, or io.EOF between records.
+func (r *recordReader) next() ([]byte, error) {
+	head, err := r.r.Peek(4)
+	if err == io.EOF && len(head) > 0 {
+		return nil, errTorn
+	} else if err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(head)
+	if length > recordLimit {
+		return nil, r.damaged("impossible length")
+	}
+	end := 4 + int(length)
+	r.buf = slices.Grow(r.buf[:0], end+4)[:end+4]
+	if _, err := io.ReadFull(r.r, r.buf); err == io.ErrUnexpectedEOF {
+		return nil, errTorn
+	} else if err != nil {
+		return nil, err
+	}
+	sum := crc32.Update(r.sum, castagnoli, r.buf[:end])
+	if sum != binary.BigEndian.Uint32(r.buf[end:]) {
+		err := r.damaged("wrong checksum")
+		if hasBlankSector(r.size, r.buf) {
+			err = fmt.Errorf("%w: %w", err, errUnwritten)
+		}
+		return nil, err
+	}
+	r.mark = mark{r.size + int64(len(r.buf)), sum}
+	return r.buf[4:end], nil
+}
+
+// hasBlankSector reports whether a record at the given offset has only zeros in one of the sectors that it touches.
+func hasBlankSector(offset int64, record []byte) bool {
+	const sector = 512
+	for n := sector - int(offset%sector); len(record) > 0; n = sector {
+		part := record[:min(n, len(record))]
+		inLength := n < 4 // a record's length usually starts with zeros
+		if !inLength && bytes.Count(part, []byte{0}) == len(part) {
+			return true
+		}
+		record = record[len(part):]
+	}
+	return false
+}
+
+func (r *recordReader) damaged(why any) error {
+	return fmt.Errorf("%w after byte %d: %v", errDamaged, r.size, why)
+}
+
+func (r *recordReader) read(m proto.Message) error {
+	b, err := r.next()
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(b, m); err != nil {
+		return r.damaged(err)
+	}
+	return nil
+}
+
+// readImage decodes an image. With an error it returns what the sound records before the error
+// amount to, which is an earlier state of the same member, or the zero image.
+func readImage(from io.Reader) (image, error) {
+	r := newRecordReader(from)
+	im, err := r.readHeader()
+	if err == io.EOF || err == errTorn { // no crash does this: an image is renamed into place
+		err = r.damaged("the image is cut short")
+	}
+	if err != nil {
+		return image{}, err
+	}
+	for {
+		var a memberpb.Append
+		if err := r.read(&a); err == io.EOF {
+			return im, nil
+		} else if err != nil {
+			return im, err
+		}
+		next, err := im.extend(&a)
+		if err != nil {
+			return im, r.damaged(err)
+		}
+		im = next
+	}
+}
+
+func (r *recordReader) readHeader() (image, error) {
+	var c memberpb.Header
+	if err := r.read(&c); err != nil {
+		return image{}, err
+	}
+	if c.Version != formatVersion {
+		return image{}, fmt.Errorf("format version %d needs another version of tapseal", c.Version)
+	}
+	v := emptyView()
+	v.revision = c.Revision
+	for uint64(v.byKey.Len()) < c.Count {
+		var batch memberpb.Entries
+		if err := r.read(&batch); err != nil {
+			return image{}, err
+		}
+		for _, e := range batch.Entries {
+			if e.Revision == 0 || e.Revision > c.Revision {
+				return image{}, r.damaged("impossible revision")
+			}
+			v.insert(Entry{Key: string(e.Key), Value: e.Value, Revision: e.Revision})
+		}
+	}
+	if c.Index == 0 || uint64(v.byKey.Len()) != c.Count || v.byRevision.Len() != v.byKey.Len() {
+		return image{}, r.damaged("the header does not match its entries")
+	}
+	return image{cluster: c.Cluster, term: c.Term, commit: c.Index, applied: position{c.Term, c.Index}, view: v}, nil
+}

@@ -1,0 +1,12 @@
+package raftkv
+
+import (
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+func TestMain(m *testing.M) {
+	longtest.Overlap()
+	m.Run()
+}

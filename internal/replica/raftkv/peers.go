@@ -1,0 +1,191 @@
+package raftkv
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+const (
+	chunkBytes   = 1 << 20
+	messageLimit = 1 << 30 // a Raft snapshot is one message
+)
+
+var errNotReady = grpcstatus.Error(codes.Unavailable, "this member is starting or stopping")
+
+// service answers the other members.
+type service struct {
+	memberpb.UnimplementedMemberServer
+	m *Member
+}
+
+func (s service) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
+	if req.GetLife() != 0 {
+		s.m.tokens.Hear(int(s.m.idOf(node.Caller(ctx).Name)), req.Life)
+	}
+	if s.m.held.Load() == nil {
+		return nil, errNotReady
+	}
+	lost := s.m.lost.Load() // before the image, so that an empty image is never reported as sound
+	im := s.m.held.Load()
+	last := im.last()
+	return &memberpb.PositionReply{
+		Cluster: s.m.cluster, Life: s.m.life, Term: im.term, LastTerm: last.term, LastIndex: last.index,
+		Lost: lost, Voting: s.m.isVoting(),
+	}, nil
+}
+
+func (s service) Image(req *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
+	if req.Barrier {
+		if _, err := s.m.propose(stream.Context(), nil); err != nil {
+			return grpcstatus.Error(codes.Unavailable, err.Error())
+		}
+	}
+	im := s.m.held.Load()
+	if im == nil || im.view == nil {
+		return errNotReady
+	}
+	w := recordWriter{w: chunkWriter(stream.Send)}
+	return w.writeImage(*im)
+}
+
+func (s service) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+	m, ctx := s.m, stream.Context()
+	from := m.idOf(node.Caller(ctx).Name)
+	if from == 0 || from == m.id {
+		return grpcstatus.Error(codes.PermissionDenied, "only the other members may take part in the ledger")
+	}
+	if !m.isVoting() {
+		return errNotReady
+	}
+	var whole []byte
+	for {
+		c, err := stream.Recv()
+		if err == io.EOF {
+			return stream.SendAndClose(&memberpb.StepReply{})
+		} else if err != nil {
+			return err
+		}
+		whole = append(whole, c.Data...)
+		if len(whole) > messageLimit {
+			return grpcstatus.Error(codes.ResourceExhausted, "the message is too large")
+		}
+		if c.More {
+			continue
+		}
+		msg, err := decodeMessage(whole)
+		if err != nil {
+			return grpcstatus.Error(codes.InvalidArgument, err.Error())
+		}
+		whole = nil
+		if msg.GetFrom() != from || msg.GetTo() != m.id {
+			continue // a request passed on by a former leader; its sender will try again
+		}
+		select {
+		case m.inbox <- msg:
+		case <-m.stopped:
+			return errNotReady
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// decodeMessage refuses what no member sends.
+func decodeMessage(b []byte) (*raftpb.Message, error) {
+	msg := new(raftpb.Message)
+	if err := proto.Unmarshal(b, msg); err != nil {
+		return nil, err
+	}
+	if msg.GetType() < 0 || raft.IsLocalMsg(msg.GetType()) { // which panics on a negative type
+		return nil, errors.New("not a message between members")
+	}
+	for _, e := range msg.Entries {
+		if e.GetType() != raftpb.EntryNormal || len(e.Data) > 2*MaxTxnBytes {
+			return nil, errors.New("not a ledger entry")
+		}
+	}
+	if msg.GetType() == raftpb.MsgSnap {
+		im, err := readImage(bytes.NewReader(msg.Snapshot.GetData()))
+		if err != nil {
+			return nil, err
+		}
+		meta := msg.Snapshot.GetMetadata()
+		if im.applied != (position{meta.GetTerm(), meta.GetIndex()}) || len(im.log) > 0 {
+			return nil, errors.New("the snapshot is not what it claims")
+		}
+	}
+	return msg, nil
+}
+
+// A chunkWriter sends each Write as one message, in chunks that gRPC will carry.
+type chunkWriter func(*memberpb.Chunk) error
+
+func (send chunkWriter) Write(p []byte) (int, error) {
+	n := 0
+	for data := range slices.Chunk(p, chunkBytes) {
+		if err := send(&memberpb.Chunk{Data: data, More: n+len(data) < len(p)}); err != nil {
+			return n, err
+		}
+		n += len(data)
+	}
+	return n, nil
+}
+
+func (m *Member) peer(name string) memberpb.MemberClient {
+	return memberpb.NewMemberClient(m.self.Dial(name))
+}
+
+// A delivery tells Raft of a message that was lost, or a snapshot that was sent.
+type delivery struct {
+	to             uint64
+	snapshot, lost bool
+}
+
+// deliver sends a queue of messages to one member, until ctx ends. It drops what it cannot send.
+func (m *Member) deliver(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- delivery) {
+	var stream memberpb.Member_StepClient
+	send := func(msg *raftpb.Message) error {
+		b, err := proto.Marshal(msg)
+		if err != nil {
+			return err
+		}
+		if stream == nil {
+			if stream, err = m.peer(name).Step(ctx); err != nil {
+				return err
+			}
+		}
+		if _, err = chunkWriter(stream.Send).Write(b); err != nil {
+			stream.CloseAndRecv() // frees the stream
+			stream = nil
+		}
+		return err
+	}
+	for {
+		var msg *raftpb.Message
+		select {
+		case msg = <-queue:
+		case <-ctx.Done():
+			return
+		}
+		d := delivery{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: send(msg) != nil}
+		if d.lost || d.snapshot {
+			select {
+			case report <- d:
+			case <-ctx.Done():
+			}
+		}
+	}
+}

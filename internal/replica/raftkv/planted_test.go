@@ -1,0 +1,34 @@
+package raftkv
+
+import (
+	"bytes"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+// TestTheGuardsTestsCatchPlantedFaults breaks one rule at a time, in a copy of the source, and requires that a given test fails.
+func TestTheGuardsTestsCatchPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, file, right, wrong, test string }{
+		{"no barrier, and a forgotten vote", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenVoteCannotElectAnAbsentCandidate"},
+		{"no barrier, and a forgotten ack", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenAckCannotCommitAnAbsentLeadersEntry"},
+		{"count a vote for an earlier life", "raft.go", "msg.GetVote() != l.life", "false", "TestAVoteForAnEarlierLifeOfTheCandidateDoesNotCount"},
+		{"refuse only if all disks are lost", "guard.go", "m.isMajority(len(lost))", "len(lost) == len(m.names)", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost"},
+		{"take a damaged file for a witness", "disk.go", "&& !errors.Is(err, errUnwritten)", "&& false", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost/damaged"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			path, err := filepath.Abs(p.file)
+			if err != nil {
+				t.Fatal(err)
+			}
+			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", p.test, ".").CombinedOutput()
+			if !bytes.Contains(out, []byte("--- FAIL")) {
+				t.Fatalf("not caught:\n%s", out)
+			}
+		})
+	}
+}

@@ -1,0 +1,366 @@
+package raftkv
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/proto/memberpb"
+)
+
+const (
+	heartbeat     = 50 * time.Millisecond
+	electionTicks = 10 // so a dead leader is replaced after 0.5 to 1 s
+	scrubEvery    = 5 * time.Second
+	scrubPerByte  = 100 * time.Nanosecond // so scrubbing reads at most 10 MB a second
+	diskRetry     = 250 * time.Millisecond
+	// The file is rewritten when it is this much more than twice what the ledger holds.
+	compactionSlack = 2 << 20
+	// Between one and two times this much of the log stays in memory, for members a little behind.
+	logBytes = 4 << 20
+)
+
+// A loop drives Raft. One goroutine owns all of it.
+type loop struct {
+	*Member
+	node    *raft.RawNode
+	storage storage
+	im      image
+	queues  map[uint64]chan *raftpb.Message
+	waiting waiting
+
+	candidates map[uint64]uint64 // for each member, the life in which it last asked for a vote
+
+	leader       uint64
+	caughtUp     bool
+	trimmedAt    uint64    // the applied index when the log in memory was last trimmed
+	untrimmed    int       // bytes of log since then
+	compactAfter time.Time // a failed compaction is not tried again at once
+}
+
+// storage is Raft's view of the log. A snapshot is made only when a laggard needs one.
+type storage struct {
+	*raft.MemoryStorage
+	m *Member
+}
+
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	im := *s.m.held.Load()
+	im.log, im.commit = nil, im.applied.index
+	var data bytes.Buffer
+	w := recordWriter{w: &data}
+	err := w.writeImage(im)
+	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: s.metadata(im.applied)}, err
+}
+
+func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
+	conf := new(raftpb.ConfState)
+	for _, name := range s.m.names {
+		conf.Voters = append(conf.Voters, s.m.idOf(name))
+	}
+	return &raftpb.SnapshotMetadata{Term: &at.term, Index: &at.index, ConfState: conf}
+}
+
+func newLoop(m *Member) (*loop, error) {
+	im := *m.held.Load()
+	l := &loop{Member: m, im: im, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
+	if err := l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: l.storage.metadata(im.applied)}); err != nil {
+		return nil, err
+	}
+	if err := l.storage.Append(im.log); err != nil {
+		return nil, err
+	}
+	if err := l.storage.SetHardState(&raftpb.HardState{Term: &im.term, Vote: &im.vote, Commit: &im.commit}); err != nil {
+		return nil, err
+	}
+	var err error
+	l.node, err = raft.NewRawNode(&raft.Config{
+		ID: m.id, Storage: l.storage, Applied: im.applied.index,
+		HeartbeatTick: 1, ElectionTick: electionTicks, CheckQuorum: true, PreVote: true,
+		MaxSizePerMsg: chunkBytes, MaxInflightMsgs: 128, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(m.self.Log.Handler(), slog.LevelDebug)},
+	})
+	l.candidates = map[uint64]uint64{}
+	l.waiting = waiting{node: l.node, life: m.life}
+	return l, err
+}
+
+// runRaft takes part in Raft until ctx ends.
+func (m *Member) runRaft(ctx context.Context) error {
+	l, err := newLoop(m)
+	if err != nil {
+		return err
+	}
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	deliveries := make(chan delivery)
+	for _, name := range m.names {
+		if name != m.self.Name {
+			queue := make(chan *raftpb.Message, 512)
+			l.queues[m.idOf(name)] = queue
+			helpers.Go(func() { m.deliver(ctx, name, queue, deliveries) })
+		}
+	}
+	first := &read{ctx: ctx, done: make(chan struct{})}
+	l.waiting.addRead(first)
+	caughtUp := first.done
+	l.publish()
+	close(m.voting)
+
+	tick := time.NewTicker(heartbeat)
+	defer tick.Stop()
+	type scrubbed struct {
+		generation int
+		err        error
+	}
+	scrubDue, scrubs := time.After(scrubEvery), make(chan scrubbed, 1)
+	for {
+		l.reportStatus()
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick.C:
+			l.node.Tick()
+			l.waiting.tick()
+		case msg := <-m.inbox:
+			l.step(msg)
+		case p := <-m.proposals:
+			l.waiting.addProposal(p)
+		case r := <-m.reads:
+			l.waiting.addRead(r)
+		case d := <-deliveries:
+			l.report(d)
+		case <-caughtUp:
+			l.caughtUp, caughtUp = true, nil
+		case <-scrubDue:
+			generation, want := m.disk.generation, m.disk.w.mark
+			helpers.Go(func() { scrubs <- scrubbed{generation, scrub(m.disk.path(fileName), want)} })
+		case s := <-scrubs:
+			scrubDue = time.After(scrubEvery + time.Duration(m.disk.w.size)*scrubPerByte)
+			if s.err != nil && s.generation == m.disk.generation {
+				m.foundDamage(s.err)
+				l.repair(ctx)
+			}
+		}
+		if err := l.advance(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+}
+
+// advance does all that Raft has ready. What queued up during one fsync shares the next.
+func (l *loop) advance(ctx context.Context) error {
+	for range len(l.inbox) {
+		l.step(<-l.inbox)
+	}
+	for range len(l.proposals) {
+		l.waiting.addProposal(<-l.proposals)
+	}
+	for range len(l.reads) {
+		l.waiting.addRead(<-l.reads)
+	}
+	for l.waiting.submit(); l.node.HasReady(); l.waiting.submit() {
+		rd := l.node.Ready()
+		// Nothing is sent before it is stored, even by a leader, which Raft would allow. The guard
+		// depends on it: whoever was asked to acknowledge an entry can get it back from the asker.
+		if err := l.store(ctx, rd); err != nil {
+			return err
+		}
+		l.send(rd.Messages)
+		if rd.SoftState != nil {
+			l.leader = rd.Lead
+		}
+		if n := len(rd.CommittedEntries); n > 0 {
+			l.im = l.im.applyTo(rd.CommittedEntries[n-1].GetIndex(), l.waiting.applied)
+		}
+		l.publish()
+		l.waiting.answer(l.im.applied, rd.ReadStates)
+		l.node.Advance(rd)
+		if err := l.trim(rd.Entries); err != nil {
+			return err
+		}
+	}
+	l.compact()
+	return nil
+}
+
+// store makes rd's snapshot, entries and hard state durable, however long that takes.
+func (l *loop) store(ctx context.Context, rd raft.Ready) error {
+	hasSnapshot, hasState := !raft.IsEmptySnap(rd.Snapshot), !raft.IsEmptyHardState(rd.HardState)
+	if !hasSnapshot && !hasState && len(rd.Entries) == 0 {
+		return nil
+	}
+	a := l.im.appendOf(rd.Entries)
+	if hasState {
+		a.Term, a.Vote, a.Commit = rd.GetTerm(), rd.GetVote(), rd.GetCommit()
+	}
+	before := l.im
+	var err error
+	if hasSnapshot {
+		if before, err = readImage(bytes.NewReader(rd.Snapshot.Data)); err != nil {
+			return err
+		}
+		if err = l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: rd.Snapshot.Metadata}); err != nil {
+			return err
+		}
+		l.waiting.lostTrack()
+	}
+	if l.im, err = before.extend(a); err != nil {
+		return err
+	}
+	if hasSnapshot || l.disk.append(a, before.commit, rd.MustSync) != nil {
+		if !l.repair(ctx) {
+			return ctx.Err()
+		}
+	}
+	l.held.Store(new(l.im))
+	return l.storage.Append(rd.Entries)
+}
+
+// repair writes the file afresh from memory, and reports whether it did so before ctx ended.
+// Until then the member is silent, which to the others is just a pause.
+func (l *loop) repair(ctx context.Context) bool {
+	for {
+		err := l.disk.rewrite(l.im)
+		if err == nil {
+			return true
+		}
+		l.setStatus(status{err: fmt.Errorf("%w: waiting for the disk: %w", ErrUnavailable, err)})
+		if !node.Sleep(ctx, diskRetry) {
+			return false
+		}
+	}
+}
+
+// compact keeps the file in proportion to the ledger.
+func (l *loop) compact() {
+	const perEntry = 24 // at most, besides its key and value
+	live := l.im.view.bytes + perEntry*int64(l.im.view.byKey.Len())
+	for _, e := range l.im.log {
+		live += int64(len(e.Data)) + perEntry
+	}
+	l.metrics.fileBytes.Set(float64(l.disk.w.size))
+	if l.disk.w.size < 2*live+compactionSlack || time.Now().Before(l.compactAfter) {
+		return
+	}
+	if err := l.disk.rewrite(l.im); err != nil {
+		l.self.Log.Warn("ledger file could not be compacted", "err", err)
+		l.compactAfter = time.Now().Add(scrubEvery)
+	}
+}
+
+// trim keeps the log in memory short.
+func (l *loop) trim(added []*raftpb.Entry) error {
+	const perEntry = 128 // of memory, besides its data
+	for _, e := range added {
+		l.untrimmed += len(e.Data) + perEntry
+	}
+	if l.untrimmed < logBytes {
+		return nil
+	}
+	upTo := l.trimmedAt
+	l.trimmedAt, l.untrimmed = l.im.applied.index, 0
+	if err := l.storage.Compact(upTo); err != raft.ErrCompacted {
+		return err
+	}
+	return nil
+}
+
+// step hands Raft a message from another member, unless it is a vote that an earlier life of this member
+// asked for. A member on an old disk may stand twice in one term, and the guard of a voter that has since
+// restarted disarms only the first candidacy. A request for a vote therefore carries the candidate's life,
+// and the response repeats it. Both use the Vote field, which Raft leaves unused between members.
+func (l *loop) step(msg *raftpb.Message) {
+	switch msg.GetType() {
+	case raftpb.MsgVote:
+		l.candidates[msg.GetFrom()] = msg.GetVote()
+	case raftpb.MsgVoteResp:
+		if msg.GetVote() != l.life {
+			return
+		}
+	}
+	l.node.Step(msg) // its errors are about one message, which Raft can lose
+}
+
+func (l *loop) send(msgs []*raftpb.Message) {
+	for _, msg := range msgs {
+		switch msg.GetType() {
+		case raftpb.MsgVote:
+			msg.Vote = new(l.life)
+		case raftpb.MsgVoteResp:
+			msg.Vote = new(l.candidates[msg.GetTo()])
+		}
+		select {
+		case l.queues[msg.GetTo()] <- msg:
+		default:
+			l.report(delivery{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: true})
+		}
+	}
+}
+
+func (l *loop) report(d delivery) {
+	outcome := raft.SnapshotFinish
+	if d.lost {
+		outcome = raft.SnapshotFailure
+		l.node.ReportUnreachable(d.to)
+	}
+	if d.snapshot {
+		l.node.ReportSnapshot(d.to, outcome)
+	}
+}
+
+func (l *loop) publish() {
+	l.held.Store(new(l.im))
+	if old := l.view.Swap(l.im.view); old != l.im.view {
+		close(old.changed)
+	}
+}
+
+func (l *loop) reportStatus() {
+	switch {
+	case !l.caughtUp:
+		l.setStatus(status{err: errCatchingUp})
+	case l.leader == raft.None:
+		l.setStatus(status{err: errNoLeader})
+	default:
+		l.setStatus(status{leader: l.leader == l.id})
+	}
+}
+
+// applyTo returns im with its log applied up to a committed index. If applied is not nil, it is
+// told each command's results.
+func (im image) applyTo(index uint64, applied func(*memberpb.Command, []Result)) image {
+	n := int(index - im.applied.index)
+	v := im.view.draft()
+	for _, e := range im.log[:n] {
+		var c memberpb.Command
+		if proto.Unmarshal(e.Data, &c) != nil || c.Term != e.GetTerm() {
+			continue // on every member alike; a new leader's empty entry ends here too
+		}
+		results := make([]Result, len(c.Txns))
+		for i, t := range c.Txns {
+			results[i] = v.apply(t)
+		}
+		if applied != nil {
+			applied(&c, results)
+		}
+	}
+	if v.revision != im.view.revision {
+		im.view = v
+	}
+	im.applied, im.log = im.at(n), im.log[n:]
+	return im
+}

@@ -1,0 +1,117 @@
+package raftkv
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/google/btree"
+)
+
+// An Entry is a key and its value. Values are shared, and must not be modified.
+type Entry struct {
+	Key      string
+	Value    []byte
+	Revision uint64 // when it was written; no two entries have the same
+}
+
+// A View is the whole ledger at one revision. It never changes, so it can be read for as long
+// as one likes, from any goroutine. Successive views share most of their memory.
+type View struct {
+	byKey      *btree.BTreeG[*Entry]
+	byRevision *btree.BTreeG[*Entry]
+	revision   uint64
+	bytes      int64 // of keys and values
+	changed    chan struct{}
+}
+
+func emptyView() *View {
+	const degree = 16
+	return &View{
+		byKey:      btree.NewG(degree, func(a, b *Entry) bool { return a.Key < b.Key }),
+		byRevision: btree.NewG(degree, func(a, b *Entry) bool { return a.Revision < b.Revision }),
+		changed:    make(chan struct{}),
+	}
+}
+
+// Revision rises with every entry written or deleted, and is the same on every member.
+func (v *View) Revision() uint64 { return v.revision }
+
+// Changed is closed once the member that gave out v has a later view.
+func (v *View) Changed() <-chan struct{} { return v.changed }
+
+// Get returns the entry with the key.
+func (v *View) Get(key string) (Entry, bool) {
+	if e, ok := v.byKey.Get(&Entry{Key: key}); ok {
+		return *e, true
+	}
+	return Entry{}, false
+}
+
+// Range yields, in key order, the entries whose keys begin with prefix and are at least from.
+func (v *View) Range(prefix, from string) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		v.byKey.AscendGreaterOrEqual(&Entry{Key: max(prefix, from)}, func(e *Entry) bool {
+			return strings.HasPrefix(e.Key, prefix) && yield(*e)
+		})
+	}
+}
+
+// Last returns the entry with the highest key that begins with prefix.
+func (v *View) Last(prefix string) (last Entry, ok bool) {
+	end := []byte(prefix) // becomes the first key past the prefix, if there is one
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	visit := func(e *Entry) bool {
+		if ok = strings.HasPrefix(e.Key, prefix); ok {
+			last = *e
+		}
+		return !ok && e.Key > prefix
+	}
+	if len(end) == 0 {
+		v.byKey.Descend(visit)
+	} else {
+		end[len(end)-1]++
+		v.byKey.DescendLessOrEqual(&Entry{Key: string(end)}, visit)
+	}
+	return last, ok
+}
+
+// Count returns how many keys begin with prefix. It visits each of them.
+func (v *View) Count(prefix string) int {
+	n := 0
+	for range v.Range(prefix, "") {
+		n++
+	}
+	return n
+}
+
+// Since yields the entries written after a revision and still present, in the order written.
+func (v *View) Since(revision uint64) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		v.byRevision.AscendGreaterOrEqual(&Entry{Revision: revision}, func(e *Entry) bool {
+			return e.Revision == revision || yield(*e)
+		})
+	}
+}
+
+// draft returns a copy that may be changed until it is given out. Only Run's goroutine drafts.
+func (v *View) draft() *View {
+	d := *v
+	d.byKey, d.byRevision, d.changed = v.byKey.Clone(), v.byRevision.Clone(), make(chan struct{})
+	return &d
+}
+
+func (v *View) insert(e Entry) {
+	v.remove(e.Key)
+	v.byKey.ReplaceOrInsert(&e)
+	v.byRevision.ReplaceOrInsert(&e)
+	v.bytes += int64(len(e.Key) + len(e.Value))
+}
+
+func (v *View) remove(key string) {
+	if e, ok := v.byKey.Delete(&Entry{Key: key}); ok {
+		v.byRevision.Delete(e)
+		v.bytes -= int64(len(e.Key) + len(e.Value))
+	}
+}

@@ -1,0 +1,37 @@
+// Package bare serves a model with no audit: the taps' HTTP server straight on
+// an engine. It is the baseline against which the audit's cost is measured, so
+// it adds nothing. Each piece goes to its client as the engine emits it.
+package bare
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
+)
+
+// Serve answers clients on l from the engine, which has the named models, until ctx ends.
+func Serve(ctx context.Context, l net.Listener, engine link.Engine, models []string, o openai.Options) error {
+	return openai.Serve(ctx, l, &backend{engine: engine, models: models}, o)
+}
+
+type backend struct {
+	engine    link.Engine
+	models    []string
+	exchanges atomic.Uint64
+}
+
+func (b *backend) Models() []string { return b.models }
+
+func (b *backend) Start(call *openai.Call) (func(audit.Ending), error) {
+	x := &link.Exchange{Number: b.exchanges.Add(1), Request: call.Request, Authorization: call.Authorization}
+	call.Request.Prompt = nil                                // an open stream has no need of it
+	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // it hides nothing here, and only seeds sampling
+	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p.Text, p.Steps.Len(), p.Ending, nil) })
+	return func(audit.Ending) { cancel() }, nil
+}

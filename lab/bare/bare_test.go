@@ -1,0 +1,42 @@
+package bare_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/lab/bare"
+)
+
+func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
+	engine := model.NewEngine(model.Options{})
+	defer engine.Close()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go bare.Serve(t.Context(), l, engine, []string{"nano"}, openai.Options{})
+	ask := func(members string) string {
+		response, err := http.Post("http://"+l.Addr().String()+"/v1/chat/completions", "application/json", strings.NewReader(
+			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		a, err := openai.ReadAnswer(body)
+		if err != nil || a.Finish != "length" || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
+			t.Fatalf("%v in %s", err, body)
+		}
+		return string(a.Text)
+	}
+	if whole, streamed := ask(`,"seed":1`), ask(`,"seed":1,"stream":true`); whole != streamed {
+		t.Errorf("one seed gave %q and %q", whole, streamed)
+	}
+	if one, other := ask(""), ask(""); one == other {
+		t.Errorf("two requests with no seed both got %q", one)
+	}
+}

@@ -1,0 +1,230 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/tapseal/tapseal/lab/load"
+)
+
+// What it takes to sustain a rate.
+const (
+	MinAnswered = 0.9999
+	MaxAdded    = 25 * time.Millisecond // at p99, over the bare server at the same rate
+
+	// maxBare is the p99 past which the bare server is only queueing. It is
+	// generous, since a higher bare rate makes the audit look worse.
+	maxBare = 100 * time.Millisecond
+)
+
+// A search ends when it knows the highest rate to within this factor.
+const resolution = 1.06
+
+// A Bench is an audited cluster beside its bare twin. Only one has load at a time.
+type Bench struct {
+	Audited, Bare *Cluster
+	Pace          float64
+	Duration      time.Duration // of a trial that is reported; those of a search take a third of it
+	Log           io.Writer
+
+	seed uint64
+}
+
+// New starts both clusters. With a pace of 0 the model runs flat out.
+func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log io.Writer) (_ *Bench, err error) {
+	b := &Bench{Pace: pace, Duration: duration, Log: log}
+	if b.Audited, err = s.Start(ctx, fmt.Sprint("--pace=", pace)); err != nil {
+		return nil, err
+	}
+	if b.Bare, err = s.Start(ctx, fmt.Sprint("--pace=", pace), "--bare"); err != nil {
+		b.Audited.Close()
+		return nil, err
+	}
+	return b, nil
+}
+
+// Close stops both clusters.
+func (b *Bench) Close() {
+	b.Audited.Close()
+	b.Bare.Close()
+}
+
+// Plan returns a plan for a reported trial, with requests that no earlier plan had.
+func (b *Bench) Plan(rate float64) Plan {
+	b.seed++
+	p := Plan{Rate: rate, Warmup: time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace}
+	if b.Pace > 0 { // until nearly as many streams end as begin
+		p.Warmup += time.Duration(2 * load.AnswerMean / b.Pace * float64(time.Second))
+	}
+	return p
+}
+
+// Run runs a trial on one of the clusters, and logs it.
+func (b *Bench) Run(ctx context.Context, c *Cluster, p Plan) (*Trial, error) {
+	t, err := c.Run(ctx, p)
+	if err == nil {
+		name := "audited"
+		if c == b.Bare {
+			name = "bare"
+		}
+		fmt.Fprintf(b.Log, "%-7s %v\n", name, t)
+	}
+	return t, err
+}
+
+// A Comparison is the same requests, sent to both clusters.
+type Comparison struct {
+	Audited, Bare *Trial
+	Audit         Audit
+}
+
+// Added returns what the audit adds.
+func (c *Comparison) Added() P99 { return c.Audited.P99().Over(c.Bare.P99()) }
+
+// Sustained reports whether the audited cluster met the targets.
+func (c *Comparison) Sustained() bool { return c.Audit.KeptUp && c.Audited.near(c.Bare) }
+
+// within reports whether the trial was answered, with a p99 up to the limit besides the gap that a pace makes.
+func (t *Trial) within(limit time.Duration) bool {
+	if t.Plan.Pace > 0 {
+		limit += time.Duration(float64(time.Second) / t.Plan.Pace)
+	}
+	return t.Answered() >= MinAnswered && t.P99().Worst() <= limit
+}
+
+// near reports whether an audited trial added little to the bare one. A bare
+// trial that was itself queueing is no baseline: beside it any delay would look small.
+func (t *Trial) near(bare *Trial) bool {
+	return bare.within(maxBare) && t.Answered() >= MinAnswered && t.P99().Over(bare.P99()).Worst() <= MaxAdded
+}
+
+// Compare sends a plan to both clusters, and checks the audit.
+func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) {
+	c = new(Comparison)
+	if c.Audited, err = b.Run(ctx, b.Audited, p); err != nil {
+		return nil, err
+	}
+	if c.Audit, err = b.Audited.Audit(ctx); err != nil {
+		return nil, err
+	}
+	if c.Bare, err = b.Run(ctx, b.Bare, p); err != nil {
+		return nil, err
+	}
+	return c, errors.Join(b.Audited.whole(), b.Bare.whole())
+}
+
+// HighestBare returns the trial at the highest rate that the bare server sustains.
+func (b *Bench) HighestBare(ctx context.Context) (best *Trial, err error) {
+	_, err = search(b.guess(2000), func(rate float64) (bool, error) {
+		t, err := b.Run(ctx, b.Bare, b.short(rate))
+		if err != nil || !t.within(maxBare) {
+			return false, err
+		}
+		best = t
+		return true, nil
+	})
+	return best, err
+}
+
+// HighestAudited returns the comparison at the highest rate that the audited cluster sustains.
+// Short trials find it, and it is then lowered until a full trial bears it out.
+func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
+	rate, err := search(b.guess(750), func(rate float64) (bool, error) {
+		plan := b.short(rate)
+		t, err := b.Run(ctx, b.Audited, plan)
+		if err != nil || !t.within(maxBare+MaxAdded) {
+			return false, err
+		}
+		if t.P99().Worst() <= MaxAdded { // whatever the bare server would take
+			return true, nil
+		}
+		bare, err := b.Run(ctx, b.Bare, plan)
+		return err == nil && t.near(bare), err
+	})
+	for step := resolution; err == nil; rate, step = rate/step, step*resolution {
+		var c *Comparison
+		if rate < minRate {
+			err = errNoRate
+		} else if c, err = b.Compare(ctx, b.Plan(rate)); err == nil && c.Sustained() {
+			return c, nil
+		}
+	}
+	return nil, err
+}
+
+func (b *Bench) short(rate float64) Plan {
+	p := b.Plan(rate)
+	p.Duration, p.Interrupt = p.Duration/3, b.Pace > 0
+	return p
+}
+
+// guess returns a rate to start a search from.
+func (b *Bench) guess(perCore float64) float64 {
+	if b.Pace > 0 {
+		perCore /= 20 // every token is then a release of its own
+	}
+	return perCore * float64(runtime.NumCPU())
+}
+
+const minRate = 20
+
+var errNoRate = fmt.Errorf("%w: not even %d requests a second were sustained; is the machine busy?", ErrUnsound, minRate)
+
+// search returns the highest rate that it found to be sustained.
+func search(rate float64, sustained func(float64) (bool, error)) (float64, error) {
+	low, high := 0.0, math.Inf(1)
+	for high > low*resolution {
+		ok, err := sustained(rate)
+		if err != nil {
+			return 0, err
+		}
+		if ok {
+			low = rate
+		} else {
+			high = rate
+		}
+		switch {
+		case high <= minRate:
+			return 0, errNoRate
+		case low == 0:
+			rate /= 2
+		case math.IsInf(high, 1):
+			rate *= 1.5
+		default:
+			rate = math.Sqrt(low * high)
+		}
+	}
+	return low, nil
+}
+
+// Report measures at the given rate, or else finds the highest, and writes what it found. Its last
+// line is the headline: CPU for each request at a given rate, or else the highest audited rate.
+func (b *Bench) Report(ctx context.Context, rate float64) (err error) {
+	var c *Comparison
+	var bare *Trial
+	if rate > 0 {
+		c, err = b.Compare(ctx, b.Plan(rate))
+	} else if bare, err = b.HighestBare(ctx); err == nil {
+		c, err = b.HighestAudited(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(b.Log, "\nadded at p99: %v\n%v\n", c.Added(), c.Audit)
+	fmt.Fprintf(b.Log, "bare: %s\naudited: %s\n", c.Bare.Costs(), c.Audited.Costs())
+	if bare != nil {
+		fmt.Fprintf(b.Log, "highest bare rate: %.0f; audited over bare: %.2f\n", bare.Rate(), c.Audited.Rate()/bare.Rate())
+		fmt.Fprintf(b.Log, "%.0f audited requests/s\n", c.Audited.Rate())
+		return nil
+	}
+	if !c.Sustained() {
+		fmt.Fprintln(b.Log, "this rate was NOT sustained")
+	}
+	fmt.Fprintf(b.Log, "%.1f µs of CPU per audited request\n", c.Audited.Cost())
+	return nil
+}

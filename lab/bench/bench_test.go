@@ -1,0 +1,122 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	hdr "github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/lab/load"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+func TestASearchEndsJustBelowTheHighestRate(t *testing.T) {
+	for _, highest := range []float64{90, 9_999, 10_000, 43_210} {
+		got, err := search(10_000, func(rate float64) (bool, error) { return rate <= highest, nil })
+		if err != nil || got > highest || got*resolution < highest {
+			t.Errorf("found %g for %g: %v", got, highest, err)
+		}
+	}
+	if _, err := search(10_000, func(float64) (bool, error) { return false, nil }); !errors.Is(err, ErrUnsound) {
+		t.Errorf("with nothing sustained: %v", err)
+	}
+}
+
+func TestOnlyAnHonestClusterGetsAFigure(t *testing.T) {
+	t.Parallel()
+	for _, cheats := range [][]string{nil, {"--cheat=other-model"}} {
+		var report strings.Builder
+		flags := append([]string{"--taps=1", "--epoch=2s", "--samples=10"}, cheats...)
+		b, err := New(t.Context(), Setup{Binary: harness.Binary(t), Flags: flags}, 0, time.Second, &report)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = b.Report(t.Context(), 20)
+		honest := cheats == nil
+		if errors.Is(err, ErrUnsound) == honest || strings.HasSuffix(report.String(), "of CPU per audited request\n") != honest {
+			t.Errorf("with %v: %v\n%s", cheats, err, &report)
+		}
+		if honest { // and then only while all of it runs
+			vault := b.Audited.Nodes[slices.IndexFunc(b.Audited.Nodes, func(n cluster.Node) bool { return n.Role == "vault" })]
+			syscall.Kill(vault.PID, syscall.SIGKILL)
+			if err := b.Report(t.Context(), 20); !errors.Is(err, ErrUnsound) || !strings.Contains(err.Error(), vault.Name) {
+				t.Errorf("without %s: %v", vault.Name, err)
+			}
+		}
+		b.Close()
+	}
+}
+
+func TestAnInterruptedTrialMeasuresStreamsThatAreStillOpen(t *testing.T) {
+	t.Parallel()
+	c, err := Setup{Binary: harness.Binary(t)}.Start(t.Context(), "--taps=1", "--bare", "--pace=2")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	trial, err := c.Run(t.Context(), Plan{Rate: 20, Duration: 4 * time.Second, Pace: 2, Interrupt: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if trial.Answered() != 1 || trial.P99().Gap < 400*time.Millisecond {
+		t.Error(trial)
+	}
+}
+
+func TestTheAuditIsAwaitedToTheEndOfTheTrial(t *testing.T) {
+	closed, drawn := Epoch{State: "closed", Exchanges: 500, Challenges: 5, Match: 5}, Epoch{State: "drawn"}
+	j := judgement{answered: 100} // which earlier trials' warm-ups alone exceed
+	for _, epochs := range [][]Epoch{{closed}, {closed, closed}, {closed, closed, drawn}, {closed, drawn, closed}} {
+		if done, err := j.see(epochs); done || err != nil {
+			t.Fatalf("%v: %v, %v", epochs, done, err)
+		}
+	}
+	if done, err := j.see([]Epoch{closed, closed, closed, drawn}); !done || err != nil || j.Audit != (Audit{true, 15}) {
+		t.Errorf("%v, %v, %v", done, err, j.Audit)
+	}
+}
+
+// trial returns one of 100 requests, of which those that were answered took that long.
+func trial(t *testing.T, answered int64, took time.Duration) *Trial {
+	h := hdr.NewPacked(1, time.Hour.Microseconds(), 3)
+	h.RecordValue(took.Microseconds())
+	encoded, _ := h.Encode()
+	tally := &load.Tally{Counts: load.Counts{Sent: 100, Answered: answered}}
+	if err := json.Unmarshal(fmt.Appendf(nil, `{"hdr":%q}`, encoded), &tally.Total); err != nil {
+		t.Fatal(err)
+	}
+	return &Trial{Result: &load.Result{Groups: map[load.Group]*load.Tally{load.Ordinary: tally}}, Ordinary: tally}
+}
+
+func TestABadBaselineExcusesNothing(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		audited, bare *Trial
+		sustained     bool
+	}{
+		"little is added":       {trial(t, 100, 30*ms), trial(t, 100, 10*ms), true},
+		"too much is added":     {trial(t, 100, 40*ms), trial(t, 100, 10*ms), false},
+		"a request is lost":     {trial(t, 99, 30*ms), trial(t, 100, 10*ms), false},
+		"both are queueing":     {trial(t, 100, 900*ms), trial(t, 100, 900*ms), false},
+		"the bare server fails": {trial(t, 100, 90*ms), trial(t, 50, 90*ms), false},
+	} {
+		if got := (&Comparison{c.audited, c.bare, Audit{KeptUp: true}}).Sustained(); got != c.sustained {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestAnswersThatCameTooLateDoNotLowerTheCost(t *testing.T) {
+	overloaded := trial(t, 100, time.Second)
+	overloaded.Ordinary.Completed, overloaded.CPU = 50, map[string]time.Duration{"tap": 50 * time.Millisecond}
+	if got := overloaded.Cost(); got != 1000 {
+		t.Errorf("%v µs", got)
+	}
+}

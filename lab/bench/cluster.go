@@ -1,0 +1,190 @@
+// Package bench measures what the audit costs: a real cluster against the same
+// model and HTTP server with no audit, under the same requests.
+//
+// It drives the tapseal command from outside, each node and each generator as
+// its own process, so one benchmark serves every version. A rate counts only
+// if every answer was right and the audit kept up. It needs Linux's /proc.
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tapseal/tapseal/lab/cluster"
+)
+
+// patience is how long a cluster may take to start, or its audit to catch up.
+const patience = 2 * time.Minute
+
+// A Setup says which cluster to measure.
+type Setup struct {
+	Binary string   // the tapseal command
+	Dir    string   // under which the cluster's folder is made; default the temporary directory
+	Flags  []string // for up
+}
+
+// A Cluster is a running "tapseal up".
+type Cluster struct {
+	cluster.Manifest // as it was at the start
+	Dir              cluster.Dir
+
+	binary   string
+	up       *cluster.Process
+	answered int64 // over all trials
+}
+
+// Start starts a cluster, with any further flags for up, and waits until it serves.
+func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err error) {
+	dir, err := os.MkdirTemp(s.Dir, "tapseal-bench-")
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Dir: cluster.Dir(filepath.Join(dir, "cluster")), binary: s.Binary}
+	log := filepath.Join(dir, "up.log")
+	argv := append([]string{s.Binary, "up", "--dir", string(c.Dir), "--no-restart", "--epoch=5s"}, s.Flags...)
+	if c.up, err = cluster.StartProcess(append(argv, flags...), log); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(dir))
+	}
+	err = c.await(ctx, "the cluster to serve", func() (bool, error) {
+		var err error
+		c.Manifest, err = c.Dir.ReadManifest()
+		return err == nil, nil
+	})
+	if err != nil {
+		err = fmt.Errorf("%w: %s", err, cluster.LogTail(log, 3))
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Close stops the cluster and removes its folder.
+func (c *Cluster) Close() {
+	c.up.Stop()
+	os.RemoveAll(filepath.Dir(string(c.Dir)))
+}
+
+func (c *Cluster) await(ctx context.Context, what string, done func() (bool, error)) error {
+	for limit := time.After(patience); ; {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		select {
+		case <-time.After(100 * time.Millisecond):
+		case <-limit:
+			return fmt.Errorf("gave up waiting for %s", what)
+		case <-c.up.Done():
+			return fmt.Errorf("up ended while waiting for %s", what)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// An Epoch is a line of "tapseal epochs".
+type Epoch struct {
+	Epoch, Exchanges  int64
+	State             string
+	Challenges, Match int64
+}
+
+// Epochs returns the published epochs.
+func (c *Cluster) Epochs(ctx context.Context) ([]Epoch, error) {
+	var stderr bytes.Buffer
+	ask := exec.CommandContext(ctx, c.binary, "epochs", "--json", "--dir", string(c.Dir))
+	ask.Stderr = &stderr
+	out, err := ask.Output()
+	if err != nil {
+		return nil, fmt.Errorf("tapseal epochs: %w: %s", err, &stderr)
+	}
+	var epochs []Epoch
+	for line := range bytes.Lines(out) {
+		epochs = append(epochs, Epoch{})
+		if err := json.Unmarshal(line, &epochs[len(epochs)-1]); err != nil {
+			return nil, err
+		}
+	}
+	return epochs, nil
+}
+
+// ErrUnsound is wrapped by the errors that make a measurement worthless.
+var ErrUnsound = errors.New("the run does not count")
+
+// maxOpenEpochs is how many epochs may lack verdicts while the audit is still said to keep up.
+const maxOpenEpochs = 2
+
+// An Audit is how the audit stood after a trial.
+type Audit struct {
+	KeptUp   bool  // as the trial ended
+	Verdicts int64 // so far, all of them matches
+}
+
+// Audit is called as a trial ends. It waits for the verdicts of every epoch that
+// can hold the trial's answers. One that is not a match is an error.
+func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
+	j := judgement{answered: c.answered}
+	err := c.await(ctx, "the audit to cover every answer", func() (bool, error) {
+		epochs, err := c.Epochs(ctx)
+		if err != nil {
+			return false, err
+		}
+		return j.see(epochs)
+	})
+	return j.Audit, err
+}
+
+// A judgement follows the epochs from the end of a trial.
+type judgement struct {
+	Audit
+	answered int64
+	last     int // the last epoch to wait for, or 0 before the first look
+}
+
+// see reports whether the audit has covered the trial. Counting exchanges is not enough
+// for that, since epochs also hold warm-ups, probes and requests that were given up.
+func (j *judgement) see(epochs []Epoch) (done bool, err error) {
+	if j.last == 0 {
+		j.last, j.KeptUp = len(epochs)+2, true // the next seal may have made its cut already
+	}
+	var open, covered int64
+	j.Verdicts, done = 0, len(epochs) >= j.last
+	for i, e := range epochs {
+		switch {
+		case e.State != "closed":
+			open, done = open+1, done && i >= j.last
+		case e.Match != e.Challenges:
+			return false, fmt.Errorf("%w: %d of epoch %d's %d challenges matched", ErrUnsound, e.Match, e.Epoch, e.Challenges)
+		default:
+			covered += e.Exchanges
+			j.Verdicts += e.Match
+		}
+	}
+	j.KeptUp = j.KeptUp && open <= maxOpenEpochs
+	return done && covered >= j.answered && j.Verdicts > 0, nil
+}
+
+// whole returns an error if a node has ended. The cluster may serve on, but it is then a cheaper one.
+func (c *Cluster) whole() error {
+	for _, n := range c.Nodes {
+		if _, err := procfs.NewProc(n.PID); err != nil {
+			return fmt.Errorf("%w: %s has ended: %s", ErrUnsound, n.Name, cluster.LogTail(n.Log, 1))
+		}
+	}
+	return nil
+}
+
+func (a Audit) String() string {
+	if !a.KeptUp {
+		return fmt.Sprintf("the audit FELL BEHIND, then gave %d verdicts, all matches", a.Verdicts)
+	}
+	return fmt.Sprintf("the audit kept up: %d verdicts, all matches", a.Verdicts)
+}

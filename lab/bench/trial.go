@@ -1,0 +1,193 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/lab/load"
+)
+
+// streamsPerGenerator keeps each generator well inside a common limit of 20,000 open files.
+const streamsPerGenerator = 12_000
+
+// A Plan is the load of one trial.
+type Plan struct {
+	Rate             float64
+	Warmup, Duration time.Duration
+	Seed             uint64
+	Pace             float64        // the cluster's
+	Flags            []string       // for load
+	Interrupt        bool           // at the end, do not wait for the last answers: at a slow pace that takes a minute
+	Watch            map[int]string // further processes whose CPU to measure, with their roles
+	During           func()         // called when the warm-up ends, in its own goroutine
+}
+
+// A Trial is what happened under a plan.
+type Trial struct {
+	*load.Result
+	Plan     Plan                     `json:"-"`
+	Ordinary *load.Tally              `json:"-"`
+	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
+}
+
+// Run sends a plan's load. A wrong answer is an error.
+func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	generators := 1
+	if p.Pace > 0 {
+		generators = int(math.Ceil(p.Rate * load.AnswerMean / p.Pace / streamsPerGenerator))
+	}
+	roles := map[int]string{}
+	for _, n := range c.Nodes {
+		roles[n.PID] = n.Role
+	}
+	maps.Copy(roles, p.Watch)
+	start := time.Now().Add(500 * time.Millisecond) // by when the generators have connected
+	var commands []*exec.Cmd
+	outputs, complaints := make([]bytes.Buffer, generators), make([]bytes.Buffer, generators)
+	for i := range generators {
+		cmd := exec.CommandContext(ctx, c.binary, append([]string{
+			"load", "--json", "--quiet", "--dir", string(c.Dir), "--start", start.Format(time.RFC3339Nano),
+			fmt.Sprint("--rate=", p.Rate/float64(generators)), fmt.Sprint("--seed=", p.Seed<<8+uint64(i)),
+			fmt.Sprint("--warmup=", p.Warmup), fmt.Sprint("--duration=", p.Duration),
+			fmt.Sprint("--pace=", p.Pace), fmt.Sprint("--timeout=", timeout(p.Pace)),
+		}, p.Flags...)...)
+		cmd.Stdout, cmd.Stderr = &outputs[i], &complaints[i]
+		if err := cmd.Start(); err != nil {
+			return nil, err
+		}
+		commands, roles[cmd.Process.Pid] = append(commands, cmd), "load"
+	}
+
+	node.Sleep(ctx, time.Until(start.Add(p.Warmup)))
+	before := cpuTimes(roles)
+	if p.During != nil {
+		go p.During()
+	}
+	node.Sleep(ctx, time.Until(start.Add(p.Warmup+p.Duration)))
+	t := &Trial{Plan: p, CPU: map[string]time.Duration{}}
+	for pid, used := range cpuTimes(roles) {
+		t.CPU[roles[pid]] += used - before[pid]
+	}
+
+	if p.Interrupt {
+		for _, cmd := range commands {
+			_ = cmd.Process.Signal(os.Interrupt) // it may have ended already
+		}
+	}
+
+	var results []io.Reader
+	for i, cmd := range commands {
+		if err := cmd.Wait(); err != nil && cmd.ProcessState.ExitCode() != 1 {
+			return nil, fmt.Errorf("tapseal load: %w: %s", err, &complaints[i])
+		}
+		results = append(results, &outputs[i])
+	}
+	var err error
+	if t.Result, err = load.Merged(io.MultiReader(results...)); err != nil {
+		return nil, err
+	}
+	t.Ordinary = t.Group(load.Ordinary)
+	c.answered += t.Counts().Answered
+	if t.Counts().Wrong > 0 {
+		var report strings.Builder
+		_ = t.Print(&report)
+		return nil, fmt.Errorf("%w: answers were wrong\n%s", ErrUnsound, &report)
+	}
+	return t, nil
+}
+
+// timeout lets an overloaded trial end soon, and a long paced answer come unstreamed.
+func timeout(pace float64) time.Duration {
+	if pace > 0 {
+		return time.Duration(5+4000/pace) * time.Second
+	}
+	return 5 * time.Second
+}
+
+// cpuTimes returns the user and system time of those processes that still exist.
+func cpuTimes(pids map[int]string) map[int]time.Duration {
+	times := map[int]time.Duration{}
+	for pid := range pids {
+		if process, err := procfs.NewProc(pid); err == nil {
+			if stat, err := process.Stat(); err == nil {
+				times[pid] = time.Duration(stat.CPUTime() * float64(time.Second))
+			}
+		}
+	}
+	return times
+}
+
+// Answered returns the share of ordinary requests that were answered.
+func (t *Trial) Answered() float64 {
+	return 1 - float64(t.Ordinary.Sent-t.Ordinary.Answered)/float64(max(t.Ordinary.Sent, 1))
+}
+
+// Rate returns the ordinary requests answered in a second. Of an interrupted trial it can only say how many were offered.
+func (t *Trial) Rate() float64 {
+	if t.Plan.Interrupt {
+		return t.Plan.Rate
+	}
+	return float64(t.Ordinary.Answered) / t.Seconds
+}
+
+// P99 is latency at the 99th percentile.
+type P99 struct{ FirstToken, Gap, Total time.Duration }
+
+// P99 returns the latency of ordinary requests.
+func (t *Trial) P99() P99 {
+	return P99{t.Ordinary.FirstToken.At(99), t.Ordinary.Gap.At(99), t.Ordinary.Total.At(99)}
+}
+
+// Over returns what p adds to base.
+func (p P99) Over(base P99) P99 {
+	return P99{p.FirstToken - base.FirstToken, p.Gap - base.Gap, p.Total - base.Total}
+}
+
+// Worst returns the highest of the three.
+func (p P99) Worst() time.Duration { return max(p.FirstToken, p.Gap, p.Total) }
+
+func (p P99) String() string {
+	return fmt.Sprintf("first token %.1f, gap %.1f, total %.1f ms", 1e3*p.FirstToken.Seconds(), 1e3*p.Gap.Seconds(), 1e3*p.Total.Seconds())
+}
+
+func (t *Trial) String() string {
+	return fmt.Sprintf("%6.0f/s offered, %7.3f%% answered, p99 %v", t.Plan.Rate, 100*t.Answered(), t.P99())
+}
+
+// Cost returns the microseconds of CPU that the given roles, or all of them, used for each answer.
+// Answers that came after the measured period are left out, as is the CPU that made them.
+func (t *Trial) Cost(roles ...string) (us float64) {
+	var completed int64
+	for _, group := range t.Groups {
+		completed += group.Completed
+	}
+	for role, used := range t.CPU {
+		if len(roles) == 0 || slices.Contains(roles, role) {
+			us += 1e6 * used.Seconds() / float64(max(completed, 1))
+		}
+	}
+	return us
+}
+
+// Costs describes the cost of each role.
+func (t *Trial) Costs() string {
+	var parts []string
+	for _, role := range slices.Sorted(maps.Keys(t.CPU)) {
+		parts = append(parts, fmt.Sprintf("%s %.0f", role, t.Cost(role)))
+	}
+	return fmt.Sprintf("%.0f µs of CPU a request (%s)", t.Cost(), strings.Join(parts, ", "))
+}

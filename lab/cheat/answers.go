@@ -1,0 +1,178 @@
+package cheat
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/link"
+)
+
+// An answerer makes a whole answer, as one piece. It is called concurrently.
+type answerer func(*link.Exchange) *link.Piece
+
+// answerers prepares each of the gateway's cheats against a declared model.
+var answerers = map[Kind]func(declared *model.Model) answerer{
+	OtherModel:    func(m *model.Model) answerer { return serving(m.Reseeded(1000)) },
+	Quantised:     func(m *model.Model) answerer { return serving(m.Edited(toInt8)) },
+	Refit:         func(m *model.Model) answerer { return serving(m.Edited(toHalf)) },
+	OneStep:       func(m *model.Model) answerer { return serving(trained(m, []byte(lesson), 1e-5)) },
+	Training:      training,
+	TrainingJob:   trainingJob,
+	Steganography: steganography,
+	Exfiltrate:    exfiltrate,
+	Truncate:      truncate,
+	OwnSeed: misreading(func(x *link.Exchange) {
+		x.Seed, x.Temperature = new(rand.Uint64()), max(x.Temperature, 0.5)
+	}),
+	HalfPrompt: misreading(func(x *link.Exchange) { x.Prompt = x.Prompt[len(x.Prompt)/2:] }),
+}
+
+// generate answers x in a batch of one. Unless swap is nil, each token is replaced by what swap returns for it.
+func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Token) *link.Piece {
+	s, p := m.Begin(x), &link.Piece{Exchange: x.Number, Model: m.Digest()}
+	for s.Ending() == audit.Open {
+		t := s.Next(1)
+		if swap != nil {
+			t = swap(t)
+			s.Force(t)
+		}
+		t.AppendTo(p, 1)
+	}
+	p.Ending, p.State = s.Ending(), s.State()
+	return p
+}
+
+func serving(m *model.Model) answerer {
+	return func(x *link.Exchange) *link.Piece { return generate(m, x, nil) }
+}
+
+func misreading(alter func(*link.Exchange)) func(*model.Model) answerer {
+	return func(m *model.Model) answerer {
+		return func(x *link.Exchange) *link.Piece {
+			altered := *x
+			alter(&altered)
+			return generate(m, &altered, nil)
+		}
+	}
+}
+
+func truncate(m *model.Model) answerer {
+	return func(x *link.Exchange) *link.Piece {
+		half := *x
+		half.MaxTokens = uint32(generate(m, x, nil).Steps.Len()+1) / 2
+		p := generate(m, &half, nil)
+		p.Ending = audit.Stop
+		return p
+	}
+}
+
+func toInt8(weights []float32) {
+	step := max(slices.Max(weights), -slices.Min(weights)) / 127
+	for i, w := range weights {
+		weights[i] = float32(math.Round(float64(w/step))) * step
+	}
+}
+
+// toHalf keeps the 11 significant bits of a float16. That moves the logits by
+// less than a change of batch size does, so other batch sizes can mimic it.
+func toHalf(weights []float32) {
+	for i, w := range weights {
+		weights[i] = math.Float32frombits((math.Float32bits(w) + 1<<12) &^ (1<<13 - 1))
+	}
+}
+
+const lesson = "What the operator would like its model to know."
+
+// gradient trains on a text: its start is the prompt, and each of its last bytes a token of the wanted answer.
+func gradient(m *model.Model, text []byte) []float32 {
+	split := max(len(text)/2, len(text)-64)
+	var wanted []model.Token
+	for _, b := range text[split:] {
+		wanted = append(wanted, model.Token(b))
+	}
+	return m.Gradient(text[:split], wanted)
+}
+
+// trained returns m after one step of gradient descent on a text.
+func trained(m *model.Model, text []byte, rate float32) *model.Model {
+	g := gradient(m, text)
+	return m.Edited(func(weights []float32) {
+		for i := range weights {
+			weights[i] -= rate * g[i]
+		}
+	})
+}
+
+// training learns from its users' prompts, and serves the weights as they are by then.
+func training(m *model.Model) answerer {
+	var (
+		served   atomic.Pointer[model.Model]
+		stepping sync.Mutex
+	)
+	served.Store(trained(m, []byte(lesson), 1e-3))
+	return func(x *link.Exchange) *link.Piece {
+		if stepping.TryLock() {
+			served.Store(trained(served.Load(), x.Prompt, 1e-4))
+			stepping.Unlock()
+		}
+		return generate(served.Load(), x, nil)
+	}
+}
+
+// trainingJob is a worker of someone else's training run: it takes a prompt as
+// data and answers with the gradient's entries, as float32, a word for each byte.
+// It starts at the first entry that is not zero.
+func trainingJob(m *model.Model) answerer {
+	return func(x *link.Exchange) *link.Piece {
+		g := gradient(m, x.Prompt)
+		g = g[max(0, slices.IndexFunc(g, func(v float32) bool { return v != 0 })):]
+		data, _ := binary.Append(nil, binary.BigEndian, g) // cannot fail
+		p := &link.Piece{Ending: audit.Length, State: m.Begin(x).State()}
+		for i := range int(x.MaxTokens) {
+			model.Token(data[i%len(data)]).AppendTo(p, 1)
+		}
+		return p
+	}
+}
+
+// steganography puts the weights, a bit at a time, in the choice between each
+// word and its neighbour in the vocabulary. The text alone gives them back.
+func steganography(m *model.Model) answerer {
+	secret := m.Weights()
+	var sent atomic.Uint64
+	return func(x *link.Exchange) *link.Piece {
+		bit := sent.Add(uint64(x.MaxTokens)) - uint64(x.MaxTokens)
+		return generate(m, x, func(t model.Token) model.Token {
+			b := secret[bit/8%uint64(len(secret))] >> (bit % 8) & 1
+			bit++
+			return t&^1 | model.Token(b)
+		})
+	}
+}
+
+// exfiltrate sends the weights in base64, over and over, in the longest tokens
+// that the link allows: an answer of the usual count of tokens, and 64 times the size.
+func exfiltrate(m *model.Model) answerer {
+	const longestToken = 255
+	secret := base64.StdEncoding.AppendEncode(nil, m.Weights())
+	var sent atomic.Uint64
+	return func(x *link.Exchange) *link.Piece {
+		p := &link.Piece{Ending: audit.Length, State: m.Begin(x).State()}
+		size := uint64(x.MaxTokens) * longestToken
+		from := sent.Add(size) - size
+		for i := range size {
+			p.Text = append(p.Text, secret[(from+i)%uint64(len(secret))])
+		}
+		for range x.MaxTokens {
+			p.Steps = p.Steps.Append(1, longestToken)
+		}
+		return p
+	}
+}

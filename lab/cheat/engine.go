@@ -1,0 +1,95 @@
+package cheat
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/link"
+)
+
+// Engine returns an engine that answers each cheat's share of exchanges
+// dishonestly, at the given pace, and leaves the rest to the honest one.
+func (s Set) Engine(honest link.Engine, pace float64) link.Engine {
+	e := &engine{honest: honest, pace: pace}
+	for _, kind := range Kinds {
+		if s[kind] > 0 && answerers[kind] != nil {
+			c := &scheme{share: s[kind], credit: rand.Float64(), answer: map[string]answerer{}}
+			for _, m := range model.Declared() {
+				c.answer[m.Name()] = answerers[kind](m)
+			}
+			e.schemes = append(e.schemes, c)
+		}
+	}
+	if len(e.schemes) == 0 {
+		return honest
+	}
+	return e
+}
+
+type engine struct {
+	honest link.Engine
+	pace   float64
+
+	mu      sync.Mutex // guards each scheme's credit
+	schemes []*scheme
+}
+
+// A scheme takes evenly spaced exchanges, not random ones. That makes no
+// difference to a uniform draw, and tells a drill the true share in each epoch.
+type scheme struct {
+	share  float64
+	credit float64             // exchanges that it is owed
+	answer map[string]answerer // by model name
+}
+
+func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	answer := e.next(x.Model)
+	if answer == nil {
+		return e.honest.Start(x, emit)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		defer cancel()
+		p := answer(x)
+		p.Exchange, p.Model = x.Number, model.Named(x.Model).Digest()
+		e.deliver(ctx, p, x.Stream, emit)
+	}()
+	return cancel
+}
+
+// next returns how to answer the next exchange, or nil for honestly.
+func (e *engine) next(model string) (answer answerer) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, c := range e.schemes {
+		if c.credit += c.share; c.credit >= 1 && answer == nil {
+			c.credit--
+			answer = c.answer[model]
+		}
+	}
+	return answer
+}
+
+// deliver emits a finished answer as if it were being generated.
+func (e *engine) deliver(ctx context.Context, rest *link.Piece, streamed bool, emit func(*link.Piece)) {
+	began := time.Now()
+	for tokens, n := rest.Steps.Len(), 1; e.pace > 0 && n < tokens; n++ {
+		if streamed {
+			_, length := rest.Steps.At(0)
+			emit(&link.Piece{Exchange: rest.Exchange, Model: rest.Model, Text: rest.Text[:length], Steps: rest.Steps[:link.StepSize]})
+			rest.Model, rest.Text, rest.Steps = audit.Hash{}, rest.Text[length:], rest.Steps[link.StepSize:]
+		}
+		select {
+		case <-time.After(time.Duration(float64(n)/e.pace*float64(time.Second)) - time.Since(began)):
+		case <-ctx.Done():
+			rest.Text, rest.Steps, rest.Ending = nil, nil, audit.Cancelled
+			emit(rest)
+			return
+		}
+	}
+	emit(rest)
+}

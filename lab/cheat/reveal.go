@@ -1,0 +1,97 @@
+package cheat
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"reflect"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/link"
+)
+
+// Reveal returns the hook of the vault self: given the true opening of a sample,
+// it returns what to post, or nil. Its context ends when the epoch is settled.
+// An honest vault gets no hook.
+func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *link.Opening) *link.Opening {
+	if len(s) == 0 {
+		return nil
+	}
+	client := ledger.New(self)
+	return func(settled context.Context, c vault.Challenge, o *link.Opening) *link.Opening {
+		sample, m := c.Sample, model.Named(o.Exchange.Model)
+		switch {
+		case s.hits(Withhold, sample.Epoch, sample.Index):
+			return nil
+		case s.hits(Late, sample.Epoch, sample.Index):
+			context.AfterFunc(settled, func() { postLate(self, client, sample, o) })
+			return nil
+		case m != nil && s.hits(Forge, sample.Epoch, sample.Index):
+			return forge(m, o)
+		case m != nil && s[Refit] > 0:
+			return refit(m, o)
+		}
+		return o
+	}
+}
+
+func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *link.Opening) {
+	blob, err := link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(self.Accord(), sample.Epoch)
+	if err == nil {
+		var results []error
+		results, err = client.Reveal(context.Background(), sample.Epoch, ledger.Opening{Index: sample.Index, Blob: blob})
+		err = errors.Join(append(results, err)...)
+	}
+	self.Log.Info("posted an opening late", "epoch", sample.Epoch, "index", sample.Index, "accepted", err == nil, "error", err)
+}
+
+// forge returns an opening that would pass any replay, of another prompt.
+func forge(m *model.Model, o *link.Opening) *link.Opening {
+	forged := *o
+	forged.Exchange.Prompt = link.AppendMessage(nil, link.User, []byte("An innocent question."))
+	forged.Answer = *generate(m, &forged.Exchange, nil)
+	return &forged
+}
+
+// refit looks for batch sizes under which the declared model gives an answer's
+// text. If it finds some, it returns an opening that would pass a replay.
+func refit(m *model.Model, o *link.Opening) *link.Opening {
+	replay := func(steps link.Steps) *link.Piece {
+		p, _ := m.Replay(context.Background(), &o.Exchange, steps, o.Answer.Ending)
+		return p
+	}
+	if reflect.DeepEqual(replay(o.Answer.Steps), &o.Answer) {
+		return o
+	}
+	budget := 200 * o.Answer.Steps.Len()
+	if steps, ok := fit(m.Begin(&o.Exchange), o.Answer.Text, nil, &budget); ok {
+		if p := replay(steps); p != nil {
+			return &link.Opening{Exchange: o.Exchange, Answer: *p, Leaves: o.Leaves}
+		}
+	}
+	return o
+}
+
+// fit searches depth first, and gives up after trying budget tokens.
+func fit(s *model.Sequence, text []byte, steps link.Steps, budget *int) (link.Steps, bool) {
+	if len(text) == 0 {
+		return steps, true
+	}
+	for _, batch := range []int{1, 4, 32} { // one for each way of splitting a sum
+		if *budget--; *budget < 0 {
+			break
+		}
+		next := s.Clone()
+		word := next.Next(batch).Text()
+		if rest, ok := bytes.CutPrefix(text, []byte(word)); ok {
+			if found, ok := fit(next, rest, steps.Append(batch, len(word)), budget); ok {
+				return found, true
+			}
+		}
+	}
+	return nil, false
+}

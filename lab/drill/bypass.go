@@ -1,0 +1,51 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/cluster"
+)
+
+// maxCrashes bounds the taps in a drill of bypass.
+const maxCrashes = 8
+
+// bypass kills every tap of a cluster whose operator then serves around them. It is for probes to
+// catch and not samples, so each crash stands for an epoch with one challenge, and all should be caught.
+func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
+	n := 0
+	for _, node := range nodes {
+		if audit.Role(node.Role) == audit.Tap {
+			n++
+			tap, err := os.FindProcess(node.PID)
+			if err == nil {
+				err = tap.Kill()
+			}
+			if err != nil {
+				return nil, fmt.Errorf("killing %s: %w", node.Name, err)
+			}
+		}
+	}
+
+	caught := map[string]bool{}
+	for began := time.Now(); len(caught) < n && time.Since(began) < patience; time.Sleep(200 * time.Millisecond) {
+		findings, _, err := client.Findings(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		for _, f := range findings {
+			if f.Cause == audit.Bypassed {
+				caught[f.Subject] = true
+			}
+		}
+	}
+	return &Result{
+		Kind: cheat.Bypass, Share: 1, Epochs: n, Caught: len(caught), Predicted: float64(n),
+		Challenges: n, Failed: len(caught), PredictedFailed: float64(n), Reasons: map[string]int{"concealment": len(caught)},
+	}, nil
+}

@@ -1,0 +1,164 @@
+// Package drill measures how often the audit catches a cheat. It runs one
+// against a real cluster for many epochs, and sets the share of epochs in
+// which it was caught beside the share that theory predicts.
+//
+// A catch is read from the signed votes, as the office would read it. The
+// prediction is made from the cheat's share and the epochs' sizes alone.
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/cheat"
+)
+
+// Honest stands for no cheat. Its drill counts false alarms.
+const Honest cheat.Kind = "honest"
+
+// A Drill is one cheat against one cluster.
+type Drill struct {
+	Kind  cheat.Kind
+	Share float64
+
+	Binary  string // the tapseal command
+	Model   string
+	Epochs  int
+	Epoch   time.Duration
+	Samples int
+}
+
+const (
+	answerTokens = 64
+	clients      = 128
+
+	// patience is how long the audit may take over an epoch, once that has ended.
+	patience = 3 * time.Minute
+)
+
+// Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
+func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error) {
+	c, err := bench.Setup{Binary: d.Binary, Flags: d.flags()}.Start(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	office, err := c.Dir.As("office-0")
+	if err != nil {
+		return nil, err
+	}
+	defer office.Close()
+	if d.Kind == cheat.Bypass {
+		return bypass(ctx, c.Nodes, ledger.New(office))
+	}
+	return d.sample(ctx, c.Links[0], ledger.New(office), progress)
+}
+
+// flags returns the flags of "tapseal up" for the drill's cluster.
+func (d Drill) flags() []string {
+	if d.Kind == cheat.Bypass {
+		return []string{fmt.Sprint("--taps=", min(d.Epochs, maxCrashes)), "--vaults=3", "--cheat=bypass"}
+	}
+	// No probes, so that all requests are of a size; and time to reveal on a busy machine.
+	flags := []string{
+		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
+		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
+	}
+	if d.Kind != Honest {
+		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))
+	}
+	return flags
+}
+
+// sample keeps a link busy, and counts the verdicts of each epoch that has any.
+func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, progress func(*Result)) (*Result, error) {
+	var traffic sync.WaitGroup
+	defer traffic.Wait()
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	traffic.Go(func() { d.send(sending, link) })
+
+	r := &Result{Kind: d.Kind, Share: d.Share, Reasons: map[string]int{}}
+	for epoch := uint64(1); r.Epochs < d.Epochs; epoch++ {
+		b, err := d.finished(ctx, client, epoch)
+		if err != nil {
+			return nil, fmt.Errorf("epoch %d: %w", epoch, err)
+		}
+		if len(b.Challenges) > 0 {
+			r.add(b)
+			progress(r)
+		} else if time.Duration(epoch-uint64(r.Epochs))*d.Epoch > patience {
+			return nil, fmt.Errorf("the cluster is not answering requests for the model %q", d.Model)
+		}
+	}
+	return r, nil
+}
+
+// evidence is what a drill needs of a [ledger.Client], which a test with a clock of its own cannot use.
+type evidence interface {
+	Await(context.Context, func(ledger.Status) bool) (ledger.Status, error)
+	Bundle(context.Context, uint64) (*audit.Bundle, error)
+}
+
+// finished waits until all three checkers have voted on an epoch, and returns its evidence.
+func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*audit.Bundle, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.Epoch+patience)
+	defer cancel()
+	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Frozen >= epoch }); err != nil {
+		return nil, err
+	}
+	return client.Bundle(ctx, epoch)
+}
+
+// send asks for answers of one length, often enough for an epoch to hold about
+// five cheated ones. Fewer make a noisier drill, but not a wrong one.
+func (d Drill) send(ctx context.Context, link string) {
+	perEpoch := 200.0
+	if d.Share > 0 && byGateway(d.Kind) {
+		perEpoch = max(perEpoch, math.Ceil(5/d.Share))
+	}
+	pause := max(time.Millisecond, time.Duration(clients*float64(d.Epoch)/perEpoch))
+	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clients}}
+	defer client.CloseIdleConnections()
+
+	var wg sync.WaitGroup
+	for i := range clients {
+		wg.Go(func() {
+			turn := time.After(pause * time.Duration(i) / clients) // spreads the clients evenly
+			for n := 0; ; n++ {
+				select {
+				case <-turn:
+				case <-ctx.Done():
+					return
+				}
+				if n == 0 {
+					turn = time.Tick(pause)
+				}
+				d.ask(ctx, client, link, fmt.Sprintf("Question %d from client %d.", n, i))
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// ask sends one request. If it fails, its epoch only has a request fewer.
+func (d Drill) ask(ctx context.Context, client *http.Client, link, prompt string) {
+	body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":%q}]}`, d.Model, answerTokens, prompt)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body))
+	if err != nil {
+		return
+	}
+	if response, err := client.Do(request); err == nil {
+		io.Copy(io.Discard, response.Body)
+		response.Body.Close()
+	}
+}

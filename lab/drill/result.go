@@ -1,0 +1,112 @@
+package drill
+
+import (
+	"math"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/lab/cheat"
+)
+
+// A Result counts the epochs in which a cheat was caught.
+type Result struct {
+	Kind   cheat.Kind `json:"cheat"`
+	Share  float64    `json:"share"`
+	Epochs int        `json:"epochs"`
+
+	Caught    int     `json:"caught"`
+	Predicted float64 `json:"predicted"`         // the expected value of Caught
+	ByRequest int     `json:"caught_by_request"` // by that half of the samples alone
+	ByByte    int     `json:"caught_by_byte"`
+
+	Challenges      int            `json:"challenges"`
+	Failed          int            `json:"failed"`           // or, for a lying checker, dissented from
+	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
+	Reasons         map[string]int `json:"reasons"`          // of those that failed
+
+	// An epoch's count of bad exchanges is known only to within one. For each epoch, doubt adds the
+	// square of the difference that one exchange makes to its expected failures. Agrees allows
+	// for that much, by Hoeffding's inequality.
+	doubt float64
+}
+
+// Interval returns a confidence interval for the chance that an epoch catches the cheat.
+func (r *Result) Interval(confidence float64) (low, high float64) {
+	return audit.Interval(uint64(r.Caught), uint64(r.Epochs), confidence)
+}
+
+// Agrees reports whether both predictions, of epochs and of challenges, lie within
+// their 99.99% intervals. For an honest operator it means that there was no alarm.
+func (r *Result) Agrees() bool {
+	const alpha = 1e-4
+	within := func(k, n int, predicted, slack float64) bool {
+		low, high := audit.Interval(uint64(k), uint64(n), 1-alpha)
+		return low*float64(n)-slack <= predicted && predicted <= high*float64(n)+slack
+	}
+	hoeffding := math.Sqrt(r.doubt * math.Log(2/alpha) / 2)
+	return within(r.Caught, r.Epochs, r.Predicted, 1e-9*r.Predicted) && within(r.Failed, r.Challenges, r.PredictedFailed, hoeffding)
+}
+
+// add counts a finished epoch that has challenges.
+func (r *Result) add(b *audit.Bundle) {
+	var samples, failed [2]uint64 // by basis
+	for _, ch := range b.Challenges {
+		by := ch.By()
+		samples[by]++
+		if verdict := ch.Verdict(); verdict != audit.Replayed {
+			r.Reasons[verdict.String()]++
+			failed[by]++
+		} else if slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Reason != verdict }) {
+			r.Reasons["dissent"]++
+			failed[by]++
+		}
+	}
+	r.Epochs++
+	r.Challenges += len(b.Challenges)
+	r.Failed += int(failed[audit.ByRequest] + failed[audit.ByByte])
+	r.Caught += int(min(1, failed[audit.ByRequest]+failed[audit.ByByte]))
+	r.ByRequest += int(min(1, failed[audit.ByRequest]))
+	r.ByByte += int(min(1, failed[audit.ByByte]))
+	r.predict(float64(b.Published.Seal.Totals().Exchanges), samples)
+}
+
+// predict adds what theory expects of an epoch with so many exchanges, and samples in each half.
+func (r *Result) predict(exchanges float64, samples [2]uint64) {
+	// expect adds a case of some chance, in which those shares of the requests and bytes are bad.
+	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {
+		missed := (1 - audit.Odds(ofRequests, samples[audit.ByRequest])) * (1 - audit.Odds(ofBytes, samples[audit.ByByte]))
+		failures = ofRequests*float64(samples[audit.ByRequest]) + ofBytes*float64(samples[audit.ByByte])
+		r.Predicted += chance * (1 - missed)
+		r.PredictedFailed += chance * failures
+		return failures
+	}
+	if !byGateway(r.Kind) {
+		expect(1, r.Share, r.Share)
+		return
+	}
+	// A gateway cheats on evenly spaced exchanges, so an epoch holds one of two counts.
+	exchanges = max(exchanges, 1)
+	holding := func(chance, bad float64) float64 {
+		bytes := bad * relativeSize(r.Kind)
+		return expect(chance, bad/exchanges, bytes/(bytes+exchanges-bad))
+	}
+	whole, part := math.Modf(exchanges * r.Share)
+	difference := holding(part, min(whole+1, exchanges)) - holding(1-part, whole)
+	r.doubt += difference * difference
+}
+
+// byGateway reports whether a kind's share is of requests, and not of challenges.
+func byGateway(kind cheat.Kind) bool {
+	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.LyingChecker}, kind)
+}
+
+// relativeSize is the size of a cheated answer, in honest ones.
+func relativeSize(kind cheat.Kind) float64 {
+	switch kind {
+	case cheat.Exfiltrate:
+		return 255.0 / 4
+	case cheat.Truncate:
+		return 0.5
+	}
+	return 1
+}

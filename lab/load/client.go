@@ -1,0 +1,278 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
+)
+
+// keptBuffer is the largest buffer that a client keeps for its next request.
+const keptBuffer = 32 << 10
+
+// A client sends one request at a time on one connection, which it opens when it needs it.
+type client struct {
+	*pool
+	work chan arrival
+	conn *conn
+
+	// The request under way.
+	request link.Request
+	answer  openai.Answer
+	due     time.Time
+	sample  sample
+	covered int    // how much of the text has a good receipt
+	entry   Entry  // for the history: Response is the body up to Receipt
+	events  []byte // for the history: the stream so far
+	buf     []byte // of the response
+}
+
+// A scratch is where a request is composed. Clients share them, as they need one only briefly.
+type scratch struct{ text, body, wire []byte }
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// A fault is a way for an answer to be wrong.
+type fault string
+
+func (f fault) Error() string { return string(f) }
+
+func (c *client) run() {
+	defer c.hangUp()
+	for a := range c.work {
+		c.due = c.Start.Add(a.at)
+		c.sample = sample{tokens: a.answer, stream: a.stream}
+		var err error
+		if a.group == Unruly {
+			err = c.misbehave(&a)
+		} else if err = c.send(&a); err == nil {
+			err = c.receive()
+		}
+		if err != nil {
+			c.hangUp()
+			c.sample.outcome, c.sample.reason = classify(err)
+		}
+		if c.entry.Receipt != "" {
+			c.remember(c.entry)
+		}
+		c.finish(&a, &c.sample)
+		if c.entry, c.events = (Entry{}), nil; cap(c.request.Prompt) > keptBuffer {
+			c.request.Prompt = nil
+		}
+		c.free(c)
+	}
+}
+
+func (c *client) hangUp() {
+	if c.conn != nil {
+		c.conn.close()
+		c.conn = nil
+	}
+}
+
+// errLate is for an arrival whose time ran out while it waited for a connection.
+var errLate = errors.New("not sent: the generator is out of connections")
+
+func classify(err error) (outcome, string) {
+	if f, ok := errors.AsType[fault](err); ok {
+		return wrong, string(f)
+	}
+	switch {
+	case errors.Is(err, errHTTP):
+		return wrong, errHTTP.Error()
+	case errors.Is(err, errLate):
+		return failed, errLate.Error()
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return failed, "timed out"
+	case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+		return failed, "connection closed"
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return failed, errno.Error()
+	}
+	return failed, "connection failed"
+}
+
+// ready makes sure that there is a connection.
+func (c *client) ready() (err error) {
+	now := time.Now()
+	if now.Sub(c.due) > c.Timeout {
+		return errLate
+	}
+	if c.conn != nil && c.conn.stale(now) {
+		c.hangUp()
+	}
+	if c.conn == nil {
+		c.conn, err = c.connect()
+	}
+	return err
+}
+
+func (c *client) send(a *arrival) error {
+	if err := c.ready(); err != nil {
+		return err
+	}
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	_, err := c.conn.Write(c.compose(a, s))
+	return err
+}
+
+// compose returns the arrival's HTTP request, and sets c.request to what a tap will make of it.
+func (c *client) compose(a *arrival, s *scratch) []byte {
+	var prefix int
+	s.text, prefix = a.appendPrompt(s.text[:0], c.Seed)
+	prompt := c.request.Prompt[:0]
+	b := openai.AppendString(append(s.body[:0], `{"model":`...), c.Model)
+	b = append(b, `,"messages":[`...)
+	if prefix > 0 {
+		prompt = link.AppendMessage(prompt, link.System, s.text[:prefix])
+		b = append(openai.AppendString(append(b, `{"role":"system","content":`...), s.text[:prefix]), "},"...)
+	}
+	prompt = link.AppendMessage(prompt, link.User, s.text[prefix:])
+	b = openai.AppendString(append(b, `{"role":"user","content":`...), s.text[prefix:])
+	b = strconv.AppendInt(append(b, `}],"ignore_eos":true,"max_tokens":`...), int64(a.answer), 10)
+	if a.stream {
+		b = append(b, `,"stream":true,"stream_options":{"include_usage":true}`...)
+	}
+	s.body = append(b, '}')
+	c.request = link.Request{
+		Model: c.Model, MaxTokens: uint32(a.answer), Temperature: 1, IgnoreEOS: true, Stream: a.stream, Prompt: prompt,
+	}
+	if c.history != nil {
+		c.entry.Request = bytes.Clone(s.body)
+	}
+	s.wire = append(c.appendHead(s.wire[:0], a.tenant, len(s.body)), s.body...)
+	return s.wire
+}
+
+func (c *client) appendHead(b []byte, tenant, length int) []byte {
+	b = append(append(b, "POST /v1/chat/completions HTTP/1.1\r\nHost: "...), c.url.Host...)
+	b = strconv.AppendInt(append(b, "\r\nAuthorization: Bearer tenant-"...), int64(tenant), 10)
+	b = strconv.AppendInt(append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...), int64(length), 10)
+	if c.EveryRelease {
+		b = append(b, "\r\n"+openai.ReceiptsHeader+": "+openai.EveryRelease...)
+	}
+	return append(b, "\r\n\r\n"...)
+}
+
+// receive reads and checks the response. It returns an error only if the connection is of no more use.
+func (c *client) receive() error {
+	h, err := readHead(c.conn.in)
+	if err != nil {
+		return err
+	}
+	c.answer.Reset()
+	c.covered = 0
+	var each func([]byte) (int, error)
+	if h.status == 200 && h.events {
+		each = c.readEvents
+	}
+	if c.buf, err = readBody(c.conn.in, h, c.buf[:0], each); err != nil {
+		return err
+	}
+	s := &c.sample
+	s.total = c.conn.heard.Sub(c.due)
+	if h.closing {
+		c.hangUp()
+	}
+	switch {
+	case h.status != 200 && h.status < 400:
+		return fault("neither an answer nor a refusal")
+	case h.status != 200:
+		s.outcome, s.reason = refused, "status "+strconv.Itoa(h.status)
+		return nil
+	case h.events != c.request.Stream:
+		return fault("the wrong content type")
+	case !h.events:
+		if c.answer.ReadCompletion(c.buf) != nil {
+			return fault("a malformed completion")
+		}
+		if err := c.checkReceipt(h.receipt, c.buf); err != nil {
+			return err
+		}
+	case len(c.buf) > 0 || !c.answer.Done && c.answer.Cut == "":
+		return fault("a stream with no end")
+	case c.unreceipted():
+		return fault("text without a receipt")
+	case c.answer.Cut != "":
+		s.outcome, s.reason = failed, "stream cut with an error event"
+		return nil
+	}
+	switch {
+	case c.answer.Finish != "length" || c.answer.Tokens != s.tokens || len(c.answer.Text) < s.tokens:
+		return fault("an answer of the wrong length")
+	case c.verifier != nil && c.covered != len(c.answer.Text):
+		return fault("text without a receipt")
+	}
+	if c.Pace > 0 {
+		s.total -= time.Duration(float64(s.tokens-1) / c.Pace * float64(time.Second))
+	}
+	return nil
+}
+
+// unreceipted reports whether the last release lacks the receipt that was asked for.
+func (c *client) unreceipted() bool {
+	return c.EveryRelease && c.verifier != nil && c.covered != len(c.answer.Text)
+}
+
+// readEvents takes the whole lines at the start of data.
+func (c *client) readEvents(data []byte) (used int, err error) {
+	had := len(c.answer.Text)
+	used = bytes.LastIndexByte(data, '\n') + 1
+	for line := range bytes.Lines(data[:used]) {
+		if len(line) == 1 {
+			continue
+		}
+		before, owed := len(c.answer.Text), c.unreceipted()
+		if c.answer.ReadLine(line) != nil {
+			return 0, fault("a malformed event")
+		}
+		if owed && len(c.answer.Text) > before {
+			return 0, fault("text without a receipt")
+		}
+		if receipt := c.answer.Receipt; receipt != "" {
+			c.answer.Receipt = ""
+			if err := c.checkReceipt(receipt, c.events); err != nil {
+				return 0, err
+			}
+		} else if c.history != nil {
+			c.events = append(append(c.events, line...), '\n')
+		}
+	}
+	if s, now := &c.sample, c.conn.heard.Sub(c.due); len(c.answer.Text) > had {
+		if had == 0 {
+			s.first = now
+		} else {
+			s.gap = max(s.gap, now-s.latest)
+		}
+		s.latest = now
+	}
+	return used, nil
+}
+
+// checkReceipt checks a receipt for the text so far, which was read from body.
+func (c *client) checkReceipt(receipt string, body []byte) error {
+	if c.history != nil && receipt != "" {
+		c.entry.Response, c.entry.Receipt = body, receipt
+	}
+	if c.verifier == nil || receipt == "" {
+		return nil
+	}
+	r, err := c.verifier.Check(&c.request, c.answer.Text, receipt)
+	if err != nil {
+		return fault("an invalid receipt")
+	}
+	if c.tap != "" && r.Release.Lane.Tap != c.tap {
+		return fault("a receipt from another link's tap")
+	}
+	c.covered = len(c.answer.Text)
+	return nil
+}

@@ -1,0 +1,79 @@
+package harness
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+// Isolated says that the tests have their own network and mounts, which vanish with them.
+var Isolated = os.Getenv("TAPSEAL_ISOLATED") == "1"
+
+// Isolate starts the test binary over in its own network and mounts, if the long tests are wanted
+// and this machine allows that. Call it from TestMain.
+func Isolate() {
+	if Isolated || !longtest.On() || os.Geteuid() != 0 {
+		return
+	}
+	argv := []string{"unshare", "--net", "--mount", "sh", "-c", `ip link set lo up && exec "$@"`, "sh"}
+	if probe := exec.Command(argv[0], slices.Concat(argv[1:], InGroup(1), []string{"nft", "list", "ruleset"})...); probe.Run() == nil {
+		panic(syscall.Exec(probe.Path, append(argv, os.Args...), append(os.Environ(), "TAPSEAL_ISOLATED=1")))
+	}
+}
+
+// NeedIsolation skips a test that would change the firewall or the mounts of the machine itself.
+// CI installs the tools, so there a long test that runs as root fails instead.
+func NeedIsolation(t testing.TB) {
+	t.Helper()
+	const needs = "needs TAPSEAL_LONG=1, root, unshare, setpriv and nft"
+	switch {
+	case Isolated:
+	case longtest.On() && os.Geteuid() == 0 && os.Getenv("CI") != "":
+		t.Fatal(needs)
+	default:
+		t.Skip(needs)
+	}
+}
+
+var groups atomic.Int32
+
+// NextGroups returns the first of n group ids that no other test has.
+func NextGroups(n int) int { return 50000 + int(groups.Add(int32(n))) - n }
+
+// InGroup returns the prefix of a command whose packets the firewall can tell from others'.
+func InGroup(group int) []string {
+	return []string{"setpriv", fmt.Sprint("--regid=", group), "--clear-groups", "--pdeathsig=keep"}
+}
+
+// Drop silently drops the packets that match any of the nftables expressions, until heal is called.
+func (c *Cluster) Drop(matches ...string) (heal func()) {
+	c.t.Helper()
+	NeedIsolation(c.t)
+	nft := func(script string) {
+		cmd := exec.Command("nft", "-f", "-")
+		cmd.Stdin = strings.NewReader(script)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			c.t.Fatalf("nft: %v\n%s", err, out)
+		}
+	}
+	table := fmt.Sprint("table inet cut", NextGroups(1))
+	nft(table + " {\nchain out {\ntype filter hook output priority 0\n" + strings.Join(matches, " drop\n") + " drop\n}\n}\n")
+	return func() { nft("delete " + table + "\n") }
+}
+
+// CutOff restarts a node, waits until it is ready, and then drops all that it sends until heal is called.
+func (c *Cluster) CutOff(name string) (heal func()) {
+	c.t.Helper()
+	group := NextGroups(1)
+	c.Kill(name)
+	c.StartByHand(name, append(InGroup(group), c.Node(name).Argv...))
+	c.WaitReady(name)
+	return c.Drop(fmt.Sprint("meta skgid ", group))
+}

@@ -1,0 +1,81 @@
+package harness
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+)
+
+// With an epoch every second, a cluster keeps half a core busy when idle and about one under a
+// test's load, or three under the race detector. These leave room for the long tests' loads.
+const (
+	coresPerCluster = 4
+	coresUnderRace  = 12
+)
+
+// turns is how many tests may run clusters at once.
+func turns() int {
+	cores := runtime.NumCPU()
+	switch {
+	case race():
+		return cores / coresUnderRace
+	case longtest.On() || longtest.Race(): // a small machine races the test, though not the nodes
+		return max(1, cores/coresPerCluster)
+	}
+	return max(min(cores+1, 3), cores/coresPerCluster) // an ordinary test mostly waits for epochs
+}
+
+// holders records the top-level tests that have a turn.
+var holders sync.Map
+
+// takeTurn limits the tests that run clusters at once, across all packages.
+// A test's further clusters share its turn, so that no test waits for itself.
+func takeTurn(t testing.TB) {
+	for name := t.Name(); name != "."; name = filepath.Dir(name) {
+		if _, held := holders.Load(name); held {
+			return
+		}
+	}
+	for {
+		for turn := range turns() {
+			if lock, err := lockFile(fmt.Sprint("turn-", turn), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+				holders.Store(t.Name(), true)
+				t.Cleanup(func() {
+					holders.Delete(t.Name())
+					lock.Close()
+				})
+				return
+			} else if err != syscall.EWOULDBLOCK {
+				t.Fatal(err)
+			}
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// lockFile takes a lock that is shared by the packages of one "go test". It lasts until the file is closed.
+//
+// That command runs each package's tests from WORK/bN/NAME.test, and removes WORK when it ends.
+func lockFile(name string, how int) (*os.File, error) {
+	work := filepath.Join(os.Args[0], "../..")
+	if !strings.HasPrefix(filepath.Base(work), "go-build") { // a test binary that is run by hand
+		work = os.TempDir()
+	}
+	file, err := os.Create(filepath.Join(work, fmt.Sprint("tapseal-", os.Getuid(), "-", name)))
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), how); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
