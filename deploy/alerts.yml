@@ -147,7 +147,7 @@ groups:
           summary: "{{ $labels.instance }} lacks an amendment that other nodes have"
           runbook: docs/runbook.md#a-node-missed-an-amendment
       - alert: TapsealCallerRationed
-        expr: delta(tapseal_rationed[5m]) > 0
+        expr: delta(tapseal_throttled[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:

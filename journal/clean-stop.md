@@ -21,7 +21,7 @@ note with a digest of that state and the first (n−1)/2 tokens. A later start r
 no other start came between. To the rest of the cluster that is a pause: the ledger keeps its term and vote, and the lanes keep their boot id.
 
 Every other way of starting needs answers from n/2+1 of the n−1 others, so it cannot avoid (n−1)/2 holders (both rounded down). That is one holder of three or
-four replicas, and two of five or six. A bare majority always has that many. `internal/handover` has the rules, and the ledger and the lanes each use them with
+four replicas, and two of five or six. A bare majority always has that many. `internal/replica/handover` has the rules, and the ledger and the lanes each use them with
 tokens of their own, because each can catch up without the other.
 
 Four details matter.

@@ -7,7 +7,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/replica"
 )
 
 type accordCmd struct {
@@ -93,7 +94,7 @@ func describe(a *audit.Accord) {
 	}
 }
 
-type genesisCmd struct{ nodeFiles }
+type genesisCmd struct{ daemon.Files }
 
 func (c genesisCmd) Run() error {
 	a, err := accord.Load(c.Accord)
@@ -104,5 +105,5 @@ func (c genesisCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	return cluster.Genesis(a, secrets, c.Data)
+	return replica.Genesis(a, secrets, c.Data)
 }

@@ -32,7 +32,7 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	// The file may be too old to find the ledger by, and the ledger may have no quorum.
-	replicaAnswered := self.LearnAmendments(ctx)
+	replicaAnswered := self.RPC.LearnAmendments(ctx)
 	_, err = ledger.New(self).Status(ctx)
 	if errors.Is(err, ledger.ErrUnavailable) && replicaAnswered {
 		fmt.Fprintln(os.Stderr, "The ledger has no quorum. These are the amendments that the running replicas know, and it may hold later ones.")

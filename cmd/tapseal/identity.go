@@ -57,7 +57,7 @@ func (f askFlags) self() (*node.Self, error) {
 	}
 	for _, name := range names {
 		var self *node.Self
-		if self, err = cluster.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler)); err == nil {
+		if self, err = node.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler)); err == nil {
 			return self, nil
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
 )
@@ -87,7 +88,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		defer func() { err = errors.Join(err, file.Close()) }()
 		config.History = file
 	}
-	defer runtime.KeepAlive(make([]byte, 2*ballast))
+	defer runtime.KeepAlive(make([]byte, 2*daemon.Ballast))
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.Threads()))
 	}

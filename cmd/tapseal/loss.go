@@ -50,7 +50,7 @@ func (f lossFlags) accord() (*audit.Accord, error) {
 }
 
 func (f lossFlags) identify(a *audit.Accord, name string) (*node.Self, error) {
-	return cluster.Identify(a, cluster.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
+	return node.Identify(a, cluster.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
 }
 
 // lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros.

@@ -1,7 +1,8 @@
 // Tapseal audits an AI operator's inference traffic: taps commit to every
 // answer before releasing it, and checkers replay a random sample.
 //
-// This one command runs every role and every tool. Each subcommand has its own
+// This command holds the tools and the lab; deployed nodes run tapseald or tapseal-tap.
+// Each subcommand has its own
 // file, which takes flags in and makes one call out. The exit status is 0 for
 // success, 1 when a verification fails, and 2 for any other error.
 package main
@@ -11,11 +12,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
@@ -42,7 +42,7 @@ type commands struct {
 	Genesis  genesisCmd  `cmd:"" group:"Deploying" help:"Write a replica's first state, once in the life of an accord."`
 	Loss     lossCmd     `cmd:"" group:"Deploying" help:"Accept that a majority of the replicas' disks is lost, and resume under a successor accord."`
 	Fsck     fsckCmd     `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
-	Node     nodeCmd     `cmd:"" group:"Deploying" help:"Run one node."`
+	Node     nodeCmd     `cmd:"" group:"Deploying" help:"Run one node, with the lab's cheats available. Deployments use tapseald and tapseal-tap."`
 	Status   statusCmd   `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
 	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"Make the accord, every key and the genesis for a list of hosts."`
 
@@ -54,9 +54,7 @@ type commands struct {
 type verificationError struct{ error }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-
+	ctx := daemon.UntilSignal()
 	parser := kong.Must(new(commands),
 		kong.Name("tapseal"),
 		kong.Description("Tapseal shows whether an AI operator serves only the models that it declared."),

@@ -1,103 +1,66 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"log/slog"
-	"net"
-	"net/http"
-	_ "net/http/pprof" // served only under --profile
-	"os"
-	"runtime"
-	"time"
+	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/roles"
+	"github.com/tapseal/tapseal/lab/bare"
+	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/link"
 )
 
-// ballast is never touched, so it takes no memory, but the collector counts it as live. A node's
-// own heap is a few megabytes that turn over in milliseconds, and would be collected as often.
-const ballast = 48 << 20
-
-// nodeFiles are all that a node needs.
-type nodeFiles struct {
-	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord."`
-	Key    string `required:"" type:"path" placeholder:"FILE" help:"The node's secret key, by which the accord gives its name and role."`
-	Data   string `required:"" type:"path" placeholder:"DIR" help:"The folder for all of the node's state."`
-}
-
+// nodeCmd is tapseald with the lab's additions. It is what "tapseal up" starts.
 type nodeCmd struct {
-	nodeFiles
-	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
-	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
-	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
-	Threads  int           `help:"How many threads to run at once (default: one for each core). Lower it on a shared machine."`
-	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM."`
-	roleFlags
+	Node  daemon.Flags `embed:""`
+	Role  roles.Flags  `embed:""`
+	Bare  bool         `help:"With a tap's key: serve the model on its link with no audit."`
+	Cheat []string     `placeholder:"KIND[=SHARE]" help:"Gateway, vault or checker: misbehave, for a drill."`
 }
 
 func (c nodeCmd) Run(ctx context.Context) error {
-	if c.Threads > 0 {
-		runtime.GOMAXPROCS(c.Threads)
-	}
-	defer runtime.KeepAlive(make([]byte, ballast))
-	a, err := accord.Load(c.Accord)
+	cheats, err := cheat.Parse(c.Cheat)
 	if err != nil {
 		return err
 	}
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
-	self, err := cluster.Identify(ledger.Remembered(a, c.Data), c.Key, c.Data, log)
-	if err != nil {
-		return err
+	if c.Bare {
+		return c.Node.RunAlone(ctx, c.runBare)
 	}
-	defer self.Close()
-	self.Bind = c.Listen
-	self.Drain = c.Drain
-	if role := self.Node().Role; role == audit.Replica || role == audit.Vault { // a second writer would undo what they confirm
-		lock, err := cluster.Lock(c.Data)
-		if err != nil {
-			return err
-		}
-		defer lock.Close()
-	}
-	if c.Monitor != "" {
-		monitor, err := c.serveMonitor(self)
-		if err != nil {
-			return err
-		}
-		defer monitor.Close()
-	}
-	self.Log.Info("starting", "pid", os.Getpid(), "accord", a.ID())
-	running, end := context.WithCancelCause(ctx)
-	context.AfterFunc(running, func() { self.SetReady(func() error { return errors.New("stopping") }) })
-	defer end(nil)
-	if !c.Bare {
-		go func() { end(ledger.Follow(running, self)) }()
-	}
-	err = c.runRole(running, self)
-	if ctx.Err() == nil { // no signal came: the role failed, or an amendment ended this node's part
-		return cmp.Or(context.Cause(running), err)
-	}
-	self.Log.Info("stopped")
-	return nil
+	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
+		return c.Role.Run(ctx, self, roles.Hooks{
+			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace) },
+			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
+			Checker:    checker.Options{Vote: cheats.Vote},
+		})
+	})
 }
 
-func (c nodeCmd) serveMonitor(self *node.Self) (*http.Server, error) {
-	listener, err := net.Listen("tcp", c.Monitor)
+// runBare serves the stand-in model at a tap's address, with no audit.
+func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
+	if self.Node().Role != audit.Tap {
+		return fmt.Errorf("--bare needs a tap's key, but this is the key of %s", self.Name)
+	}
+	publicTLS, err := c.Role.PublicTLS(self.Node())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	mux := http.NewServeMux()
-	mux.Handle("/", self.Monitor())
-	if c.Profile {
-		mux.Handle("/debug/pprof/", http.DefaultServeMux)
+	listener, err := self.ListenPublic()
+	if err != nil {
+		return err
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go server.Serve(listener)
-	return server, nil
+	var names []string
+	for _, m := range self.Accord().Models {
+		names = append(names, m.Name)
+	}
+	engine := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
+	defer engine.Close()
+	self.SetReady(func() error { return nil })
+	return bare.Serve(ctx, listener, engine, names, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
 }

@@ -1,18 +1,14 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"runtime/debug"
+
+	"github.com/tapseal/tapseal/internal/daemon"
 )
 
 type versionCmd struct{}
 
 func (versionCmd) Run() error {
-	info, ok := debug.ReadBuildInfo()
-	if !ok {
-		return errors.New("this binary was built without version information")
-	}
-	fmt.Println("tapseal", info.Main.Version, info.GoVersion)
+	fmt.Println(daemon.Version("tapseal"))
 	return nil
 }

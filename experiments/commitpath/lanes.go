@@ -59,11 +59,11 @@ func serveLanes(ctx context.Context, s Settings, index int, dir string) error {
 	if err := lanes.Create(self); err != nil {
 		return err
 	}
-	store, srv := lanes.NewStore(self, lanes.Hooks{}), self.Server(lanes.Access)
+	store, srv := lanes.NewStore(self, lanes.Hooks{}), self.RPC.Server(lanes.Access)
 	store.Register(srv)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return store.Run(ctx) })
-	g.Go(func() error { return self.Serve(ctx, srv) })
+	g.Go(func() error { return self.RPC.Serve(ctx, srv) })
 	return g.Wait()
 }
 

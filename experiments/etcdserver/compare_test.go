@@ -143,11 +143,11 @@ func libraries(t *testing.T, prepare func(dir string)) *trio {
 	start := func(i int) {
 		self := nodes.Self(fmt.Sprint("replica-", i))
 		self.Log, self.Dir = slog.New(slog.DiscardHandler), c.dirs[i]
-		m, srv := raftkv.New(self), self.Server(raftkv.Access)
+		m, srv := raftkv.New(self), self.RPC.Server(raftkv.Access)
 		m.Register(srv)
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		running.Go(func() { must(self.Serve(ctx, srv)) })
+		running.Go(func() { must(self.RPC.Serve(ctx, srv)) })
 		running.Go(func() { must(m.Run(ctx)) })
 		c.stores[i], stops[i] = library{m}, func() { cancel(); running.Wait() }
 	}

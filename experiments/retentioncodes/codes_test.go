@@ -14,10 +14,10 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -202,9 +202,9 @@ func BenchmarkOneDownOneSlow(b *testing.B) {
 			o := write(b, ring, shape, reference(), 1000, quarterRate, func() {
 				ring.Stop(0, 1)
 				self := ring.Self("vault-1")
-				srv := self.Server(node.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}})
+				srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}})
 				vaultpb.RegisterVaultServer(srv, slow{})
-				go func() { _ = self.Serve(b.Context(), srv) }()
+				go func() { _ = self.RPC.Serve(b.Context(), srv) }()
 			})
 			b.ReportMetric(o.milliseconds(0.5), "p50-ms")
 			b.ReportMetric(o.milliseconds(0.99), "p99-ms")

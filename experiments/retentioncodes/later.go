@@ -40,7 +40,7 @@ func (r *Recoder) Recode(ctx context.Context, folders []string) error {
 	defer cancel()
 	var streams []vaultpb.Vault_WriteClient
 	for _, name := range r.Self.Accord().Names(audit.Vault) {
-		stream, err := vaultpb.NewVaultClient(r.Self.Dial(name)).Write(ctx)
+		stream, err := vaultpb.NewVaultClient(r.Self.RPC.Dial(name)).Write(ctx)
 		if err != nil {
 			return err
 		}

@@ -29,6 +29,7 @@ import (
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // These bound a checker's memory. A blob's size is unknown until a replica has been asked for it.
@@ -91,7 +92,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return probes.err()
 	})
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return self.Serve(ctx, c.pool.server()) })
+	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
 	for _, stage := range []func(context.Context){c.take, c.submit, probes.run} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
@@ -280,7 +281,7 @@ func (c *checker) submit(ctx context.Context) {
 			}
 		}
 		if len(c.votes)+len(batch) < ledger.MaxBatch/2 {
-			node.Sleep(ctx, voteEvery)
+			sleep.For(ctx, voteEvery)
 		}
 	}
 }
@@ -296,7 +297,7 @@ func persist[T any](ctx context.Context, c *checker, do func() (T, error)) (none
 		if errors.Is(err, ledger.ErrRejected) {
 			break
 		}
-		node.Sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 	return none, false
 }

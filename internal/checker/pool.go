@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
@@ -47,8 +48,8 @@ func newPool(self *node.Self) *pool {
 	return &pool{self: self, offers: make(chan offer)}
 }
 
-func (p *pool) server() *node.Server {
-	srv := p.self.Server(node.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Checker}})
+func (p *pool) server() *rpc.Server {
+	srv := p.self.RPC.Server(rpc.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Checker}})
 	checkerpb.RegisterCheckerServer(srv, p)
 	return srv
 }
@@ -89,7 +90,7 @@ func parseReport(report *checkerpb.Report, n int) (r result, err error) {
 // Replay serves one slot until it is lost.
 func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	ctx := stream.Context()
-	if node.Caller(ctx).Name != p.self.Name {
+	if rpc.Caller(ctx).Name != p.self.Name {
 		return status.Error(codes.PermissionDenied, "a replayer must hold its own checker's key")
 	}
 	if err := stream.SendHeader(nil); err != nil {

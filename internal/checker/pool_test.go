@@ -32,7 +32,7 @@ func (b bench) background(f func(context.Context) error) (stop func()) {
 
 func (b bench) pool() *pool {
 	p := newPool(b.Self("checker-0"))
-	b.background(func(ctx context.Context) error { return p.self.Serve(ctx, p.server()) })
+	b.background(func(ctx context.Context) error { return p.self.RPC.Serve(ctx, p.server()) })
 	return p
 }
 
@@ -143,7 +143,7 @@ func TestASilentReplayerGivesItsJobBack(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	p := b.pool()
-	if _, err := checkerpb.NewCheckerClient(b.Self("checker-0").Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true)); err != nil {
+	if _, err := checkerpb.NewCheckerClient(b.Self("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true)); err != nil {
 		t.Fatal(err)
 	}
 	b.await("the job", b.start(p, 1), errSlotLost)
@@ -154,7 +154,7 @@ func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
 	p := b.pool()
 	b.start(p, 1)
 	for _, name := range []string{"office-0", "checker-1", "replica-0", "vault-0", "gateway-0", "tap-0"} {
-		stream, err := checkerpb.NewCheckerClient(b.Self(name).Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
+		stream, err := checkerpb.NewCheckerClient(b.Self(name).RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
 		if err == nil {
 			_, err = stream.Recv()
 		}
@@ -167,8 +167,8 @@ func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
 func TestAskingForASlotOverAPipeDoesNotCrashTheChecker(t *testing.T) {
 	b := newBench(t)
 	self := b.Self("checker-0")
-	go self.Serve(t.Context(), newPool(self).server())
-	pipe, err := b.Self("checker-0").Pipe(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
+	go self.RPC.Serve(t.Context(), newPool(self).server())
+	pipe, err := b.Self("checker-0").RPC.Stream(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
 	if err != nil {
 		t.Fatal(err)
 	}

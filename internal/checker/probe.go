@@ -27,6 +27,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -105,7 +106,7 @@ func (p *prober) run(ctx context.Context) {
 		// Pick among all links at the rate of a gap, and thin out the picks of healthy ones.
 		a := p.self.Accord()
 		mean := float64(a.Policy.Probe.Duration) / audit.ProbeHaste / float64(len(a.Names(audit.Tap)))
-		node.Sleep(ctx, time.Duration(rand.ExpFloat64()*mean))
+		sleep.For(ctx, time.Duration(rand.ExpFloat64()*mean))
 		if links := p.links.Load().links; len(links) > 0 {
 			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(audit.ProbeHaste) == 0 {
 				wg.Go(func() { p.probe(ctx, link) })
@@ -128,7 +129,7 @@ func (p *prober) watch(ctx context.Context) {
 		if err == nil {
 			p.links.Store(&linkNews{links, asked})
 		}
-		node.Sleep(ctx, watchEvery)
+		sleep.For(ctx, watchEvery)
 	}
 }
 
@@ -205,7 +206,7 @@ func (p *prober) insist(ctx context.Context, most int64, do func() error) bool {
 	keep := p.waiting.Add(1) <= most
 	defer p.waiting.Add(-1)
 	for {
-		if err := do(); !errors.Is(err, ledger.ErrUnavailable) || !keep || !node.Sleep(ctx, time.Second) {
+		if err := do(); !errors.Is(err, ledger.ErrUnavailable) || !keep || !sleep.For(ctx, time.Second) {
 			return err == nil
 		}
 	}

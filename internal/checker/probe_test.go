@@ -17,9 +17,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -128,9 +128,9 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 				terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = c.link
 			})
 			replica, w := nodes.Self("replica-0"), witness{probes: make(chan audit.Probe, 8)}
-			srv := replica.Server(node.Access{pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
+			srv := replica.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: audit.Roles, pb.Replica_Amendments_FullMethodName: audit.Roles})
 			pb.RegisterReplicaServer(srv, w)
-			go replica.Serve(t.Context(), srv)
+			go replica.RPC.Serve(t.Context(), srv)
 
 			stripper := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, completion) }))
 			if strings.HasPrefix(c.link, "https") {

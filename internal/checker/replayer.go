@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
@@ -51,14 +52,14 @@ func (r *replayer) run(ctx context.Context, slots int) error {
 		}
 		return nil
 	})
-	checker := checkerpb.NewCheckerClient(r.self.Dial(r.self.Name))
+	checker := checkerpb.NewCheckerClient(r.self.RPC.Dial(r.self.Name))
 	var wg sync.WaitGroup
 	for range slots {
 		wg.Go(func() {
 			for ctx.Err() == nil {
 				err := r.serveSlot(ctx, checker)
 				r.self.Log.Debug("a slot ended", "error", err)
-				node.Sleep(ctx, 100*time.Millisecond)
+				sleep.For(ctx, 100*time.Millisecond)
 			}
 		})
 	}

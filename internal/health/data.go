@@ -32,7 +32,7 @@ func surveyData(ctx context.Context, self *node.Self) Line {
 	var asking sync.WaitGroup
 	for _, name := range rings.Vaults() {
 		asking.Go(func() {
-			a := askVault(ctx, grpc_health_v1.NewHealthClient(self.Dial(name)), shard.ShapeFor(len(rings.Vaults())).Parity)
+			a := askVault(ctx, grpc_health_v1.NewHealthClient(self.RPC.Dial(name)), shard.ShapeFor(len(rings.Vaults())).Parity)
 			mu.Lock()
 			defer mu.Unlock()
 			answers[name] = a

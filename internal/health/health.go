@@ -128,7 +128,7 @@ func reach(ctx context.Context, self *node.Self, n audit.Node) State {
 		conn.Close()
 		return OK
 	}
-	reply, err := grpc_health_v1.NewHealthClient(self.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	switch {
 	case err != nil:
 		return Down

@@ -23,6 +23,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -97,7 +98,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 	ask := func(i int) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r := replicapb.NewReplicaClient(c.self.Dial(c.replicas[i]))
+		r := replicapb.NewReplicaClient(c.self.RPC.Dial(c.replicas[i]))
 		go watch(ctx, r, &alive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
@@ -189,7 +190,7 @@ func final(err error) error {
 func insist[T any](ctx context.Context, do func() (T, error)) (T, error) {
 	for {
 		value, err := do()
-		if !errors.Is(err, ErrUnavailable) || !node.Sleep(ctx, retryPause) {
+		if !errors.Is(err, ErrUnavailable) || !sleep.For(ctx, retryPause) {
 			return value, err
 		}
 	}

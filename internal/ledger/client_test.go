@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -49,9 +49,9 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 			continue
 		}
 		self := c.Self(c.Accord.Names(audit.Replica)[i])
-		srv := self.Server(node.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles})
 		pb.RegisterReplicaServer(srv, f)
-		l, err := node.Listen(self.Node().Addr)
+		l, err := rpc.Listen(self.Node().Addr)
 		if err != nil {
 			t.Fatal(err)
 		}

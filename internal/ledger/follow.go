@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // rememberedFile is the amended accord in a node's data folder. Without it, a
@@ -34,11 +35,11 @@ func Remembered(a *audit.Accord, data string) *audit.Accord {
 const outOfTouch = 2 * PollHold
 
 // Follow keeps self up with the ledger's amendments and its open epoch, until ctx
-// ends or the node loses its [node.Self.Standing], and then says which.
+// ends or the node loses its [node.Self.Current], and then says which.
 func Follow(ctx context.Context, self *node.Self) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	defer context.AfterFunc(self.Standing(), stop)()
+	defer context.AfterFunc(self.Current(), stop)()
 
 	var saving sync.Mutex
 	saved := self.Accord()
@@ -59,11 +60,11 @@ func Follow(ctx context.Context, self *node.Self) error {
 	answered.Store(new(time.Now()))
 	var gossip sync.WaitGroup
 	gossip.Go(func() {
-		for node.Sleep(ctx, PollHold) {
+		for sleep.For(ctx, PollHold) {
 			if time.Since(*answered.Load()) >= outOfTouch {
-				self.LearnAmendments(ctx) // which offers this node's as well
+				self.RPC.LearnAmendments(ctx) // which offers this node's as well
 			} else if self.Node().Role == audit.Replica {
-				self.OfferAmendments(ctx)
+				self.RPC.OfferAmendments(ctx)
 			}
 			save()
 		}
@@ -76,7 +77,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 	})
 	stop()
 	gossip.Wait()
-	return cmp.Or(context.Cause(self.Standing()), err)
+	return cmp.Or(context.Cause(self.Current()), err)
 }
 
 func remember(a *audit.Accord, data string) error {

@@ -21,27 +21,24 @@ func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
 	return a, err
 }
 
+// retiredGrace is how long a connection stays open after an amendment has retired its peer's key.
+// It lets an office that has just replaced its own key receive the reply to that amendment.
+const retiredGrace = time.Second
+
 // SetAccord replaces the accord with an amended one. New calls from keys that it
-// retires are refused at once, and their open connections are soon cut.
+// retires are refused at once, and their open connections are closed soon after.
 func (s *Self) SetAccord(a *audit.Accord) {
-	was := s.Node()
-	if is, _ := a.Node(s.Name); is.Key != was.Key || is.Addr != was.Addr || is.Public != was.Public {
-		s.replace(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))
+	before := s.Node()
+	after, _ := a.Node(s.Name)
+	if after.Key != before.Key || after.Addr != before.Addr || after.Public != before.Public {
+		s.supersede(fmt.Errorf("an amendment changed the key or address of %s; start it again as the accord now says", s.Name))
 	}
-	s.accord.Store(a) // only now, so that whoever sees it also sees the standing lost
-	time.AfterFunc(lastWords, func() {
-		for conn := range s.peers.Range {
-			if _, err := s.Peer(conn.(*peerConn).state); err != nil {
-				conn.(*peerConn).Close()
-			}
-		}
-	})
+	// Store the accord last, so that whoever sees it also sees that Current has ended.
+	s.accord.Store(a)
+	time.AfterFunc(retiredGrace, s.RPC.CloseRetired)
 }
 
-// lastWords lets an office that has just retired its own key hear that it did.
-const lastWords = time.Second
-
-// Standing returns a context that ends, with the reason as its cause, once an amendment
-// gives the node another key or address. Only a new process can take those up, and
-// what this one signs from then on may not verify.
-func (s *Self) Standing() context.Context { return s.standing }
+// Current returns a context that lasts for as long as the accord describes this process. It ends, with
+// the reason as its cause, once an amendment gives the node another key or address. Only a new process
+// can take those up, and what this one signs from then on may not verify.
+func (s *Self) Current() context.Context { return s.current }

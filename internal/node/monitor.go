@@ -1,17 +1,11 @@
 package node
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
-
-	"github.com/tapseal/tapseal/audit"
 )
 
 // Monitor returns the handler for those who run the node: /metrics for
@@ -31,8 +25,8 @@ func (s *Self) Monitor() http.Handler {
 	s.Gauge("amendments", "Amendments to the accord that the node knows.", func() float64 {
 		return float64(len(s.Accord().Amendments()))
 	})
-	s.Gauge("rationed", "Times that a caller was held to its ration, since the start.", func() float64 {
-		return float64(s.rationed.Load())
+	s.Gauge("throttled", "Times that a caller was held to its quota, since the start.", func() float64 {
+		return float64(s.RPC.Throttled())
 	})
 
 	mux := http.NewServeMux()
@@ -49,28 +43,4 @@ func (s *Self) Monitor() http.Handler {
 		}
 	})
 	return mux
-}
-
-// readiness tells any node of the accord whether this one is ready, or answers one of its role's
-// yes or no questions. It does not say why not: the reason is text, and belongs to the party that runs the node.
-type readiness struct {
-	grpc_health_v1.UnimplementedHealthServer
-	self *Self
-}
-
-var readinessAccess = Access{grpc_health_v1.Health_Check_FullMethodName: audit.Roles}
-
-func (r readiness) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	yes := r.self.Ready() == nil
-	if request.Service != "" {
-		details := r.self.details.Load()
-		if details == nil {
-			return nil, status.Error(codes.NotFound, "the node answers no such question")
-		}
-		yes = details.Answer(request.Service)
-	}
-	if !yes {
-		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
-	}
-	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
 }

@@ -1,26 +1,24 @@
-// Package node is what every role starts from: who it is, the accord, and connections to other nodes.
-//
-// All connections are mutual TLS, pinned to the keys in the accord. There is no certificate
-// authority and no expiry, so no clock matters. A method that names no roles cannot be called.
-// A caller from another party has a ration of connections, calls and bytes, so that it cannot starve the rest.
+// Package node is one running process's identity: its name, its keys and its copy of the accord,
+// with the log, metrics and connections that every role needs. Each role's Run takes a [Self].
 package node
 
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 // Self is one running node. Its methods are safe for concurrent use.
@@ -31,24 +29,18 @@ type Self struct {
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
-	Bind    string        // where Serve listens, if not at the node's address in the accord
+	RPC     *rpc.Endpoint // its connections to other nodes
 	Drain   time.Duration // how long exchanges under way may run on, once the node is asked to stop
 
 	accord  atomic.Pointer[audit.Accord]
 	sealed  atomic.Uint64
 	ready   atomic.Pointer[func() error]
 	details atomic.Pointer[Details]
-	cert    tls.Certificate
 
 	adopting sync.Mutex // keeps a slow reader from replacing the accord with an older one
-	standing context.Context
-	replace  context.CancelCauseFunc // ends standing
-	peers    sync.Map                // a set of *peerConn
-	accounts sync.Map                // a caller's name to its *account
-	rationed atomic.Int64            // times that a caller was held to its ration
 
-	mu    sync.Mutex
-	conns map[string]*grpc.ClientConn
+	current   context.Context // ends when an amendment changes this node's key or address
+	supersede context.CancelCauseFunc
 }
 
 // New returns the named node of the accord.
@@ -60,13 +52,29 @@ func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *
 	}
 	s := &Self{
 		Name: name, Dir: dir, Secrets: secrets, Key: secrets.SigningKey(), Log: log, Drain: 5 * time.Second,
-		Metrics: prometheus.NewRegistry(), conns: map[string]*grpc.ClientConn{},
+		Metrics: prometheus.NewRegistry(),
 	}
 	s.accord.Store(a)
-	s.standing, s.replace = context.WithCancelCause(context.Background())
+	s.current, s.supersede = context.WithCancelCause(context.Background())
 	var err error
-	s.cert, err = selfSigned(s.Key)
+	s.RPC, err = rpc.NewEndpoint(rpc.Config{
+		Name: name, Key: s.Key, Log: log,
+		Accord: s.Accord, Adopt: s.Adopt, Ready: s.Ready, Answer: s.answer,
+	})
 	return s, err
+}
+
+// Identify returns the node of the accord whose secret key is in the given file. The caller closes it.
+func Identify(a *audit.Accord, keyFile, dir string, log *slog.Logger) (*Self, error) {
+	secrets, err := accord.LoadSecrets(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	n, err := secrets.Fit(a)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", keyFile, err)
+	}
+	return New(a, n.Name, secrets, dir, log.With("node", n.Name))
 }
 
 // Accord returns the accord, with every amendment that the node has heard of.
@@ -87,7 +95,7 @@ func (s *Self) Node() audit.Node {
 // Sign signs a statement in place.
 func (s *Self) Sign(st audit.Statement) { audit.Sign(s.Accord(), st, s.Name, s.Key) }
 
-// SetReady tells the node how to find out whether its role is being served, and if not, why.
+// SetReady installs the role's readiness check, which returns nil if the role can do its work, or else why not.
 func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
 
 // Details is what a role says about its health, beyond whether it is ready.
@@ -100,6 +108,15 @@ type Details struct {
 
 // SetDetails tells the node how to find its role's details.
 func (s *Self) SetDetails(d Details) { s.details.Store(&d) }
+
+// answer answers another node's question about this one's health, if its role answers any.
+func (s *Self) answer(question string) (yes, known bool) {
+	details := s.details.Load()
+	if details == nil {
+		return false, false
+	}
+	return details.Answer(question), true
+}
 
 // Ready returns nil if the node is serving its role.
 func (s *Self) Ready() error {
@@ -124,21 +141,14 @@ func (s *Self) Stage(name, help string) func(began time.Time) {
 	return func(began time.Time) { h.Observe(time.Since(began).Seconds()) }
 }
 
-// Close closes the connections that Dial made.
-func (s *Self) Close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, conn := range s.conns {
-		conn.Close()
-	}
-	clear(s.conns)
-}
+// Close closes the node's shared connections to other nodes.
+func (s *Self) Close() { s.RPC.Close() }
 
-// Sleep waits for d, or until ctx ends, and reports whether ctx is still alive.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
+// ListenPublic listens at the URL that the accord gives to a tap's clients, or to the console's readers.
+func (s *Self) ListenPublic() (net.Listener, error) {
+	u, err := url.Parse(s.Node().Public)
+	if err != nil {
+		return nil, err
 	}
-	return ctx.Err() == nil
+	return rpc.Listen(u.Host)
 }

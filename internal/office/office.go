@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // errRewritten means that the replicas contradict what the office has accepted. Honest ones cannot.
@@ -79,7 +80,7 @@ func (o *office) follow(ctx context.Context) {
 		if err := o.step(ctx); err != nil && ctx.Err() == nil {
 			o.self.Log.Error("cannot draw", "accepted", o.accepted.Load(), "error", err)
 			o.report(err)
-			node.Sleep(ctx, time.Second)
+			sleep.For(ctx, time.Second)
 		}
 	}
 }
@@ -174,6 +175,6 @@ func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 		case !errors.Is(err, ledger.ErrNotYet):
 			return err
 		}
-		node.Sleep(ctx, 50*time.Millisecond) // the vault is still answering the epoch before
+		sleep.For(ctx, 50*time.Millisecond) // the vault is still answering the epoch before
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // remindEvery is well within the time for which a replica that has just started waits for a reminder.
@@ -24,6 +24,6 @@ func (o *office) remind(ctx context.Context, replica string) {
 			o.self.Log.Error("the replicas have stopped", "accepted", accepted.Epoch, "error", err)
 			o.report(fmt.Errorf("%w: %w", errRewritten, ledger.ErrHistoryLost))
 		}
-		node.Sleep(ctx, remindEvery)
+		sleep.For(ctx, remindEvery)
 	}
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -65,7 +67,7 @@ func (c *cluster) start(name string) {
 	if name == c.deaf {
 		delete(lanes, lanepb.Lanes_Append_FullMethodName)
 	}
-	r, srv := newReplica(self), self.Server(access, raftkv.Access, lanes)
+	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes)
 	r.ledger.Register(blockable{srv, &c.ledgerDown})
 	ctx, cancel := context.WithCancel(c.ctx)
 	var running sync.WaitGroup
@@ -80,7 +82,7 @@ func (c *cluster) start(name string) {
 
 // blockable registers a service whose streams lose every message while a flag is set.
 type blockable struct {
-	srv     *node.Server
+	srv     *rpc.Server
 	blocked *atomic.Bool
 }
 
@@ -109,7 +111,7 @@ func (l lossy) RecvMsg(m any) error {
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
 	for !done() {
-		if node.Sleep(c.ctx, 20*time.Millisecond); c.ctx.Err() != nil {
+		if sleep.For(c.ctx, 20*time.Millisecond); c.ctx.Err() != nil {
 			c.t.Fatal("gave up waiting until " + what)
 		}
 	}

@@ -8,9 +8,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -106,18 +106,18 @@ func (r *replica) awaitReminder(ctx context.Context) {
 		if _, err := r.read(ctx); err == nil {
 			break
 		}
-		if !node.Sleep(ctx, tickEvery/2) {
+		if !sleep.For(ctx, tickEvery/2) {
 			return
 		}
 	}
-	if node.Sleep(ctx, reminderWait) {
+	if sleep.For(ctx, reminderWait) {
 		r.allowCosigning()
 	}
 }
 
 // logLoss logs an error whenever this replica learns of a loss, until ctx ends.
 func (r *replica) logLoss(ctx context.Context) {
-	for logged := false; node.Sleep(ctx, tickEvery); {
+	for logged := false; sleep.For(ctx, tickEvery); {
 		err := r.lost()
 		if err != nil && !logged {
 			r.self.Log.Error("refusing to serve or publish", "reason", err)

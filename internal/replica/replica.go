@@ -24,11 +24,13 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -63,7 +65,7 @@ type replica struct {
 
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
 func Run(ctx context.Context, self *node.Self) error {
-	r, srv := newReplica(self), self.Server(access, raftkv.Access, lanes.Access)
+	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes.Access)
 	r.ledger.Register(srv)
 	err := r.run(ctx, srv)
 	if ctx.Err() != nil {
@@ -108,12 +110,12 @@ func newReplica(self *node.Self) *replica {
 	return r
 }
 
-func (r *replica) run(ctx context.Context, srv *node.Server) error {
+func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	r.lanes.Register(srv)
 	replicapb.RegisterReplicaServer(srv, service{replica: r})
 
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return r.self.Serve(ctx, srv) })
+	g.Go(func() error { return r.self.RPC.Serve(ctx, srv) })
 	g.Go(func() error { return r.ledger.Run(ctx) })
 	g.Go(func() error { return r.lanes.Run(ctx) })
 	g.Go(func() error { return r.work(ctx) })
@@ -171,9 +173,9 @@ func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, 
 		}
 		failing = err != nil
 		if failing {
-			node.Sleep(ctx, tickEvery/2)
+			sleep.For(ctx, tickEvery/2)
 		}
-		node.Sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 }
 
@@ -240,7 +242,7 @@ func (r *replica) commit(ctx context.Context, txns ...raftkv.Txn) error {
 // apply is the one way into the ledger. It refuses once this replica's key is retired, since a fact that
 // does not verify would stay for ever. The book that the facts came from has brought the accord up to date.
 func (r *replica) apply(ctx context.Context, txns ...raftkv.Txn) ([]raftkv.Result, error) {
-	if err := context.Cause(r.self.Standing()); err != nil {
+	if err := context.Cause(r.self.Current()); err != nil {
 		return nil, err
 	}
 	if err := r.local().rolledBack(); err != nil {

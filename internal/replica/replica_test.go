@@ -12,9 +12,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
@@ -193,7 +193,7 @@ func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
 	c.eventually("it is ready", func() bool { return deaf.self.Ready() == nil })
 	tap := c.tap("tap-0")
 	var release audit.Release
-	for from := c.status().Time; deaf.local().now() < from+6*time.Second; node.Sleep(c.ctx, 100*time.Millisecond) {
+	for from := c.status().Time; deaf.local().now() < from+6*time.Second; sleep.For(c.ctx, 100*time.Millisecond) {
 		if b := deaf.local(); !deaf.isSteward(b) {
 			deaf.commit(c.ctx, b.nextTick(c.deaf, time.Millisecond))
 		}
@@ -216,7 +216,7 @@ func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
 	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanes.ErrNoMajority) })
 	for time.Since(blocked) < 6*time.Second {
 		want(t, tap.try(1), lanes.ErrNoMajority)
-		node.Sleep(c.ctx, 100*time.Millisecond)
+		sleep.For(c.ctx, 100*time.Millisecond)
 	}
 	c.ledgerDown.Store(false)
 

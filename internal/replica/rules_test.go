@@ -12,8 +12,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 func want(t testing.TB, err, kind error) {
@@ -363,7 +363,7 @@ func TestAPageOfLargeFindingsFitsInAMessage(t *testing.T) {
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte
 		page, cursor = w.book().findingsPage(cursor)
-		if seen += len(page); len(page) == 0 || len(page)*len(large) >= node.MaxMessage || seen > count {
+		if seen += len(page); len(page) == 0 || len(page)*len(large) >= rpc.MaxMessage || seen > count {
 			t.Fatalf("a page has %d findings, and %d have been seen", len(page), seen)
 		}
 	}

@@ -11,10 +11,10 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
@@ -107,7 +107,7 @@ func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 	for _, name := range c.Accord.Names(audit.Tap) {
 		tap := c.tap(name)
 		go func() {
-			for ; c.ctx.Err() == nil; node.Sleep(c.ctx, 20*time.Millisecond) {
+			for ; c.ctx.Err() == nil; sleep.For(c.ctx, 20*time.Millisecond) {
 				tap.writer.Append(tap.add(12), tap.tally)
 			}
 		}()

@@ -9,9 +9,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/failpoint"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -149,7 +149,7 @@ func (r *replica) seal(ctx context.Context, b book) error {
 		wait += deputyAfter
 	}
 	if wait > 0 {
-		node.Sleep(ctx, min(wait, tickEvery))
+		sleep.For(ctx, min(wait, tickEvery))
 		return nil
 	}
 	age, edges := r.age(b), b.edges()

@@ -16,13 +16,13 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // access gives out hashes and counts to every role, and openings to checkers alone.
-var access = node.Access{
+var access = rpc.Access{
 	pb.Replica_Status_FullMethodName:     audit.Roles,
 	pb.Replica_Links_FullMethodName:      audit.Roles,
 	pb.Replica_Amendments_FullMethodName: audit.Roles,
@@ -133,7 +133,7 @@ func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, e
 		}
 		offers, blobs := make([]offer, len(req.Facts)), newBlobSet(req.Blobs...)
 		for i, data := range req.Facts {
-			offers[i] = offer{node.Caller(ctx).Name, data, blobs}
+			offers[i] = offer{rpc.Caller(ctx).Name, data, blobs}
 		}
 		results, err := s.submit(ctx, b, offers)
 		reply := new(pb.Results)
@@ -316,7 +316,7 @@ func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 		var reveals [][]byte
 		cursor := req.After
 		b = s.hold(ctx, b, func(b book) bool {
-			reveals, cursor = b.unvoted(node.Caller(ctx).Name, cursor, ledger.MaxBatch)
+			reveals, cursor = b.unvoted(rpc.Caller(ctx).Name, cursor, ledger.MaxBatch)
 			return len(reveals) > 0
 		})
 		return b.reply(cursor, reveals...), nil

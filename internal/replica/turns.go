@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 // turnsAtOnce is how many of one party's calls a replica works on at a time.
@@ -36,7 +36,7 @@ func (t *turns) of(caller audit.Node) *semaphore.Weighted {
 
 // inTurn runs do once the caller of ctx has a turn.
 func inTurn[T any](ctx context.Context, t *turns, b book, do func(book) (*T, error)) (*T, error) {
-	caller := node.Caller(ctx)
+	caller := rpc.Caller(ctx)
 	if caller.Role == audit.Vault {
 		t.vaults.Store(ctx, b.now())
 		defer t.vaults.Delete(ctx)

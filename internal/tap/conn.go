@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/nap"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
@@ -27,7 +27,7 @@ type conn struct {
 	shift      *shift
 	number     uint32
 	rank       int
-	stream     *node.Pipe
+	stream     *rpc.Stream
 	drop       context.CancelCauseFunc
 	ordered    chan struct{}
 	committing chan *commit
@@ -50,7 +50,7 @@ func (s *shift) connect(ctx context.Context, gateway string, rank int) {
 	defer time.Sleep(link.Pulse) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
-	stream, err := s.self.Pipe(live, gateway, linkpb.Link_Connect_FullMethodName)
+	stream, err := s.self.RPC.Stream(live, gateway, linkpb.Link_Connect_FullMethodName)
 	if err != nil {
 		return
 	}
@@ -89,7 +89,7 @@ func (c *conn) send(ctx context.Context) error {
 		if c.stream.SendMsg(&linkpb.Message{Data: data}) != nil {
 			return errGone
 		}
-		nap.For(orderGap)
+		sleep.Precisely(orderGap)
 		select {
 		case <-c.ordered:
 		case <-ctx.Done():

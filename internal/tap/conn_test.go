@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 
@@ -25,14 +25,14 @@ func (talkativeGateway) Connect(linkpb.Link_ConnectServer) error {
 func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 	cluster := nodetest.New(t, nil)
 	gateway := cluster.Self("gateway-0")
-	srv := gateway.Server(node.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+	srv := gateway.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
 	linkpb.RegisterLinkServer(srv, talkativeGateway{})
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error)
-	go func() { done <- gateway.Serve(ctx, srv) }()
+	go func() { done <- gateway.RPC.Serve(ctx, srv) }()
 	defer func() { stop(); <-done }()
 
-	stream, err := cluster.Self("tap-0").Pipe(ctx, "gateway-0", linkpb.Link_Connect_FullMethodName)
+	stream, err := cluster.Self("tap-0").RPC.Stream(ctx, "gateway-0", linkpb.Link_Connect_FullMethodName)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/load"
 )
 
@@ -72,12 +72,12 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 		commands, roles[cmd.Process.Pid] = append(commands, cmd), "load"
 	}
 
-	node.Sleep(ctx, time.Until(start.Add(p.Warmup)))
+	sleep.For(ctx, time.Until(start.Add(p.Warmup)))
 	before := cpuTimes(roles)
 	if p.During != nil {
 		go p.During()
 	}
-	node.Sleep(ctx, time.Until(start.Add(p.Warmup+p.Duration)))
+	sleep.For(ctx, time.Until(start.Add(p.Warmup+p.Duration)))
 	t := &Trial{Plan: p, CPU: map[string]time.Duration{}}
 	for pid, used := range cpuTimes(roles) {
 		t.CPU[roles[pid]] += used - before[pid]

@@ -8,14 +8,12 @@ package cluster
 
 import (
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
 )
@@ -115,18 +113,5 @@ func (d Dir) As(name string) (*node.Self, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Identify(a, d.Key(name), "", slog.New(slog.DiscardHandler))
-}
-
-// Identify returns the node of the accord whose key is in the given file. The caller closes it.
-func Identify(a *audit.Accord, keyFile, data string, log *slog.Logger) (*node.Self, error) {
-	secrets, err := accord.LoadSecrets(keyFile)
-	if err != nil {
-		return nil, err
-	}
-	n, err := secrets.Fit(a)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", keyFile, err)
-	}
-	return node.New(a, n.Name, secrets, data, log.With("node", n.Name))
+	return node.Identify(a, d.Key(name), "", slog.New(slog.DiscardHandler))
 }

@@ -2,13 +2,11 @@ package cluster
 
 import (
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
@@ -58,7 +56,7 @@ func (d Dir) writeShare(a *audit.Accord, secrets map[string]accord.Secrets, shar
 		var err error
 		switch n, _ := a.Node(at.Name); {
 		case n.Role == audit.Replica:
-			err = Genesis(a, secrets[at.Name], d.Data(at.Name))
+			err = replica.Genesis(a, secrets[at.Name], d.Data(at.Name))
 		case at.Name == "gateway-0": // the operator's own key has to be somewhere
 			err = secrets[accord.OperatorName].Save(d.Key(accord.OperatorName))
 		}
@@ -67,20 +65,4 @@ func (d Dir) writeShare(a *audit.Accord, secrets map[string]accord.Secrets, shar
 		}
 	}
 	return writeJSON(d.layout(), layout{layoutVersion, share})
-}
-
-// Genesis writes a replica's first state into its data folder. It is run once
-// for each replica in an accord's life. A replica that later loses its disk
-// starts empty, and copies from the others.
-func Genesis(a *audit.Accord, secrets accord.Secrets, data string) error {
-	n, ok := a.NodeWithKey(secrets.Public())
-	if !ok || n.Role != audit.Replica {
-		return fmt.Errorf("the key is not that of a replica in the accord %q", a.Name)
-	}
-	self, err := node.New(a, n.Name, secrets, data, slog.New(slog.DiscardHandler))
-	if err != nil {
-		return err
-	}
-	defer self.Close()
-	return replica.Create(self)
 }

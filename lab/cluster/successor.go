@@ -9,6 +9,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/replica"
 )
 
 // Succeed moves the nodes whose keys are in d, which must be stopped, from an accord that ended to its
@@ -43,7 +45,7 @@ func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
 		}
 		secrets, err := accord.LoadSecrets(d.Key(name))
 		if err == nil {
-			err = Genesis(successor, secrets, filepath.Join(data, name))
+			err = replica.Genesis(successor, secrets, filepath.Join(data, name))
 		}
 		if err != nil {
 			return fmt.Errorf(`%w; the successor is in place, so run "tapseal genesis" for %s and any other replica here that lacks one`, err, name)
@@ -54,7 +56,7 @@ func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
 
 // setAside renames a stopped node's data folder, unless it holds nothing.
 func setAside(folder, suffix string) error {
-	lock, err := Lock(folder)
+	lock, err := daemon.Lock(folder)
 	if err != nil {
 		return fmt.Errorf("%w; stop this host's nodes first", err)
 	}

@@ -10,10 +10,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/daemon"
 )
 
 // Options say how one run of a cluster goes. None of them is remembered.
@@ -41,7 +41,7 @@ func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
 		return err
 	}
 	d := Dir(dir)
-	lock, err := Lock(dir)
+	lock, err := daemon.Lock(dir)
 	if err != nil {
 		return err
 	}
@@ -63,23 +63,6 @@ func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
 	}
 	s := &supervisor{dir: d, opts: opts, manifest: manifest}
 	return s.run(ctx)
-}
-
-// Lock makes a folder if need be, and keeps other processes from locking it
-// until the file is closed.
-func Lock(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		folder.Close()
-		return nil, fmt.Errorf("%s is already in use by another process: %w", dir, err)
-	}
-	return folder, nil
 }
 
 // plannedManifest returns the folder's manifest, with no pids yet.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // With epochs of an hour, the last client's first turn is over half an hour away.
@@ -34,7 +34,7 @@ func TestTrafficStopsAtOnceHoweverLongTheEpoch(t *testing.T) {
 type lateLedger time.Duration
 
 func (l lateLedger) Await(ctx context.Context, _ func(ledger.Status) bool) (ledger.Status, error) {
-	node.Sleep(ctx, time.Duration(l))
+	sleep.For(ctx, time.Duration(l))
 	return ledger.Status{}, ctx.Err()
 }
 

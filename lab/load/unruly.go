@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // dawdle is how long a slow client keeps the server waiting.
@@ -36,11 +36,11 @@ func (c *client) misbehave(a *arrival) error {
 	switch a.seed % 12 {
 	case 0, 1: // uploads slowly
 		send(wire[:len(wire)/2])
-		node.Sleep(c.ctx, dawdle)
+		sleep.For(c.ctx, dawdle)
 		send(wire[len(wire)/2:])
 	case 2, 3: // reads slowly
 		send(wire)
-		node.Sleep(c.ctx, dawdle)
+		sleep.For(c.ctx, dawdle)
 	case 4, 5:
 		send(wire)
 		return leave("left on purpose, at once")
@@ -51,7 +51,7 @@ func (c *client) misbehave(a *arrival) error {
 		return leave("left on purpose, at the first token")
 	case 8:
 		send(append(c.appendHead(nil, a.tenant, 8<<20), s.body[:len(s.body)-1]...))
-		node.Sleep(c.ctx, dawdle)
+		sleep.For(c.ctx, dawdle)
 		return leave("left on purpose, after stalling a huge upload")
 	case 9: // is found out only at the last byte
 		wire[len(wire)-1], hostile = ']', true

@@ -60,7 +60,17 @@ func selfSigned(dir string) (certFile, keyFile string) {
 		save("key.pem", "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key)))
 }
 
-// This follows docs/deployment.md. Each party has its own folder, and only .pub
+// wantRefused checks that a production binary exits with status 2, and gives the reason.
+func wantRefused(t *testing.T, program, reason string, args ...string) {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), harness.Program(t, program), args...)
+	out, _ := command.CombinedOutput()
+	if command.ProcessState.ExitCode() != 2 || !strings.Contains(string(out), reason) {
+		t.Errorf("%s %v: %v, and it should say %q:\n%s", program, args, command.ProcessState, reason, out)
+	}
+}
+
+// This follows docs/deployment.md, with the production binaries. Each party has its own folder, and only .pub
 // files, opening.age and the accord pass between folders.
 func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	t.Parallel()
@@ -99,18 +109,26 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 		for _, name := range names {
 			files := []string{"--accord", dir.Accord(), "--key", dir.Key(name), "--data", dir.Data(name)}
 			// Checkers probe the link as a client would, so they must trust its certificate.
-			argv := append([]string{"env", "SSL_CERT_FILE=" + cert, harness.Binary(t), "node"}, files...)
-			switch role, _, _ := strings.Cut(name, "-"); role {
+			role, _, _ := strings.Cut(name, "-")
+			program := "tapseald"
+			if role == "tap" {
+				program = "tapseal-tap"
+			}
+			argv := append([]string{"env", "SSL_CERT_FILE=" + cert, harness.Program(t, program)}, files...)
+			switch role {
 			case "operator":
 				continue
 			case "checker":
 				harness.Must(t, "keys", "accept", "--key", dir.Key(name), sealed)
+				wantRefused(t, "tapseal-tap", "only taps", files...)
+				wantRefused(t, "tapseald", "unknown flag --cheat", append(files, "--cheat=lying-checker")...)
 				c.StartByHand(name+"-replayer", append(argv, "--replayer"))
 			case "replica":
 				harness.Must(t, append([]string{"genesis"}, files...)...)
 				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)
 			case "tap", "office":
-				wantFailure(t, 2, "--tls-cert", append([]string{"node"}, files...)...)
+				wantRefused(t, program, "--tls-cert", files...)
+				wantRefused(t, program, "unknown flag --bare", append(files, "--bare")...)
 				argv = append(argv, "--tls-cert", cert, "--tls-key", key)
 			}
 			harness.Must(t, "accord", "check", dir.Accord(), "--key", dir.Key(name))

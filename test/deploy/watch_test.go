@@ -121,11 +121,15 @@ func TestAlertRulesPassPromtoolAndLeadToTheRunbook(t *testing.T) {
 
 func TestTheUnitPassesSystemdAnalyze(t *testing.T) {
 	t.Parallel()
-	// It checks that the binary exists, so give it this one.
-	text := strings.ReplaceAll(string(must(os.ReadFile("../../deploy/tapseal@.service"))), "/usr/local/bin/tapseal", harness.Binary(t))
-	unit := write(filepath.Join(t.TempDir(), "tapseal@replica-0.service"), text)
-	if warnings := output(t, exec.Command(harness.Tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
-		t.Error(warnings)
+	// It checks that the binaries exist, so give it ours.
+	ours := strings.NewReplacer("/usr/local/bin/tapseald", harness.Program(t, "tapseald"), "/usr/local/bin/tapseal-tap", harness.Program(t, "tapseal-tap"))
+	read := func(name string) string { return ours.Replace(string(must(os.ReadFile("../../deploy/" + name)))) }
+	replica := write(filepath.Join(t.TempDir(), "tapseal@replica-0.service"), read("tapseal@.service"))
+	tap := write(filepath.Join(t.TempDir(), "tapseal@tap-0.service"), read("tapseal@.service")+read("tap.conf"))
+	for _, unit := range []string{replica, tap} {
+		if warnings := output(t, exec.Command(harness.Tool(t, "systemd-analyze"), "verify", "--man=no", unit)); strings.Contains(warnings, "tapseal") {
+			t.Error(warnings)
+		}
+		output(t, exec.Command(harness.Tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
 	}
-	output(t, exec.Command(harness.Tool(t, "systemd-analyze"), "security", "--offline=true", "--threshold=20", unit))
 }

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -32,7 +32,7 @@ func TestTheAuditGoesOnThroughAFloodFromTheOperatorsKeys(t *testing.T) {
 		self := c.As(name)
 		repeat := func(to, method string, message []byte) {
 			flood.Go(func() {
-				for node.Sleep(ctx, time.Millisecond) {
+				for sleep.For(ctx, time.Millisecond) {
 					send(ctx, self, to, method, message)
 				}
 			})

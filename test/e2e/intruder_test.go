@@ -58,7 +58,7 @@ func (rawCodec) Unmarshal([]byte, any) error   { return nil }
 
 // send makes one call, and returns how it ended.
 func send(ctx context.Context, from *node.Self, to, method string, message []byte) codes.Code {
-	stream, err := from.Dial(to).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(rawCodec{}))
+	stream, err := from.RPC.Dial(to).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(rawCodec{}))
 	if err == nil {
 		stream.SendMsg(message)
 		stream.CloseSend()

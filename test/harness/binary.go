@@ -19,38 +19,55 @@ import (
 // $TAPSEAL_BINARY names another to use.
 func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := buildOnce()
+	path := os.Getenv("TAPSEAL_BINARY")
+	if path == "" {
+		return Program(t, "tapseal")
+	}
+	path, err := filepath.Abs(path)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return path
 }
 
-const command = "github.com/tapseal/tapseal/cmd/tapseal"
+// commands is the import path of the module's programs, less their names.
+const commands = "github.com/tapseal/tapseal/cmd/"
 
-// buildOnce leaves the binary in the build cache, where "go run" keeps it, so
-// that every test package shares one link and there is nothing to clean up.
-var buildOnce = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv("TAPSEAL_BINARY"); path != "" {
-		return filepath.Abs(path)
+// builds maps a program's name to a function that builds it once.
+var builds sync.Map
+
+// Program returns the path of one of the module's programs, such as tapseald.
+func Program(t testing.TB, name string) string {
+	t.Helper()
+	once, _ := builds.LoadOrStore(name, sync.OnceValues(func() (string, error) { return build(name) }))
+	path, err := once.(func() (string, error))()
+	if err != nil {
+		t.Fatal(err)
 	}
+	return path
+}
+
+// build leaves the binary in the build cache, where "go run" keeps it, so
+// that every test package shares one link and there is nothing to clean up.
+func build(name string) (string, error) {
 	noteSources()
 	os.Setenv("GORACE", "atexit_sleep_ms=0") // or each command that a test runs would take a second more
-	lock, err := lockFile(fmt.Sprint("build-", race()), syscall.LOCK_EX)
+	lock, err := lockFile(fmt.Sprint("build-", name, "-", race()), syscall.LOCK_EX)
 	if err != nil {
 		return "", err
 	}
 	defer lock.Close()
 	var out []byte
 	for range 2 { // the first run may use a temporary copy, while it fills the cache
-		build := exec.Command("go", "run", fmt.Sprint("-race=", race()), "-exec=echo", command)
-		build.Stderr = os.Stderr
-		if out, err = build.Output(); err != nil {
-			return "", fmt.Errorf("building tapseal: %w", err)
+		run := exec.Command("go", "run", fmt.Sprint("-race=", race()), "-exec=echo", commands+name)
+		run.Stderr = os.Stderr
+		out, err = run.Output()
+		if err != nil {
+			return "", fmt.Errorf("building %s: %w", name, err)
 		}
 	}
 	return strings.TrimSpace(string(out)), nil
-})
+}
 
 // noteSources lists the command's source folders. "go test" sees that, and so
 // does not reuse a cached result once a file in them has changed.
@@ -70,7 +87,7 @@ func race() bool {
 func BinaryWith(t testing.TB, texts map[string]string) string {
 	t.Helper()
 	binary := filepath.Join(t.TempDir(), "tapseal")
-	out, err := exec.Command("go", "build", "-overlay", longtest.Overlay(t, texts), "-o", binary, command).CombinedOutput()
+	out, err := exec.Command("go", "build", "-overlay", longtest.Overlay(t, texts), "-o", binary, commands+"tapseal").CombinedOutput()
 	if err != nil && strings.Contains(string(out), "GOMODCACHE") {
 		t.Skip("a toolchain in the module cache cannot be overlaid")
 	} else if err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/tap"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
@@ -110,9 +111,9 @@ func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 		r.stopReplicas = append(r.stopReplicas, r.run(name, replica.Run))
 	}
 	r.run("gateway-0", func(ctx context.Context, self *node.Self) error {
-		srv := self.Server(node.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+		srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
 		linkpb.RegisterLinkServer(srv, r)
-		return self.Serve(ctx, srv)
+		return self.RPC.Serve(ctx, srv)
 	})
 	r.stopTap = r.run("tap-0", runTap)
 	n, _ := r.Accord.Node("tap-0")

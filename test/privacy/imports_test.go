@@ -30,8 +30,8 @@ func within(name string, trees ...string) bool {
 // The list is of what is allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
-		"audit", "internal/canon", "internal/accord", "internal/node", "internal/replica/lanes", "internal/ledger",
-		"internal/failpoint", "internal/handover",
+		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
+		"internal/disk", "internal/failpoint", "internal/rpc", "internal/sleep",
 		"proto/lanepb", "proto/memberpb", "proto/replicapb",
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
@@ -46,13 +46,38 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 	}
 }
 
-func TestNoRoleImportsAnotherOrKnowsOfCheats(t *testing.T) {
-	roles := []string{"internal/tap", "internal/replica", "internal/office", "internal/checker", "internal/operator/gateway", "internal/operator/vault"}
+var roles = []string{"internal/tap", "internal/replica", "internal/office", "internal/checker", "internal/operator/gateway", "internal/operator/vault"}
+
+func TestNoRoleImportsAnother(t *testing.T) {
 	for _, role := range roles {
 		for _, name := range dependencies(t, role) {
-			if !within(name, role) && within(name, roles...) || name == "lab/cheat" {
+			if !within(name, role) && within(name, roles...) {
 				t.Errorf("%s depends on %s", role, name)
 			}
+		}
+	}
+}
+
+func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
+	for _, root := range []string{"audit", "link", "internal/...", "cmd/tapseald", "cmd/tapseal-tap"} {
+		for _, name := range dependencies(t, root) {
+			if within(name, "lab", "test") {
+				t.Errorf("%s depends on %s", root, name)
+			}
+		}
+	}
+}
+
+// The list is of what is allowed, because both parties must read and trust every package on it.
+func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {
+	allowed := []string{
+		"cmd/tapseal-tap", "audit", "link", "internal/tap", "internal/openai", "internal/ledger", "internal/merkle",
+		"internal/accord", "internal/canon", "internal/daemon", "internal/failpoint", "internal/node", "internal/rpc", "internal/sleep",
+		"proto/lanepb", "proto/linkpb", "proto/replicapb",
+	}
+	for _, name := range dependencies(t, "cmd/tapseal-tap") {
+		if !within(name, allowed...) {
+			t.Errorf("the tap's binary holds %s", name)
 		}
 	}
 }

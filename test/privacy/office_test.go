@@ -80,7 +80,7 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 			if n.Addr == "" || n.Role == audit.Office || n.Role == audit.Tap { // they serve no other node
 				continue
 			}
-			switch code := call(t.Context(), office.Dial(n.Name), method); code {
+			switch code := call(t.Context(), office.RPC.Dial(n.Name), method); code {
 			case codes.PermissionDenied:
 				refusals++
 			case codes.Unimplemented:

@@ -56,7 +56,7 @@ func newWiretap(t *testing.T, c *harness.Cluster, names ...string) *wiretap {
 		_, port, _ := net.SplitHostPort(self.Node().Addr)
 		behind := net.JoinHostPort("127.0.0.2", port)
 		c.RestartWith(name, "--listen="+behind)
-		l := must(tls.Listen("tcp", self.Node().Addr, anyProtocol(self.TLS(""))))
+		l := must(tls.Listen("tcp", self.Node().Addr, anyProtocol(self.RPC.TLS(""))))
 		t.Cleanup(func() { l.Close() })
 		go func() {
 			for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
@@ -82,8 +82,8 @@ func (w *wiretap) relay(in *tls.Conn, callee *node.Self, addr string) {
 	if in.Handshake() != nil {
 		return
 	}
-	caller := must(callee.Peer(in.ConnectionState())).Name
-	config := w.selves[caller].TLS(callee.Name)
+	caller := must(callee.RPC.Peer(in.ConnectionState())).Name
+	config := w.selves[caller].RPC.TLS(callee.Name)
 	config.NextProtos = []string{in.ConnectionState().NegotiatedProtocol}
 	out, err := tls.Dial("tcp", addr, config)
 	if err != nil {

@@ -157,7 +157,7 @@ func ask(ctx context.Context, link, body string, patience time.Duration) {
 func record(t *testing.T, replica *node.Self, head *audit.Head, index uint64) (r audit.Record) {
 	question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: audit.Marshal(head), K: index}}}
 	harness.Eventually(t, "a record", func() bool {
-		answer, err := lanepb.NewLanesClient(replica.Dial("replica-0")).Ask(t.Context(), question)
+		answer, err := lanepb.NewLanesClient(replica.RPC.Dial("replica-0")).Ask(t.Context(), question)
 		if err != nil || len(answer.Excerpts) != 1 {
 			return false
 		}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -51,7 +51,7 @@ func (c *console) watch(ctx context.Context) {
 		if !failing {
 			pause = min(max(refresh, 3*time.Since(started)), slowRefresh)
 		}
-		node.Sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 }
 
@@ -83,7 +83,7 @@ type Replica struct {
 
 // watchReplicas runs apart from watch, so that a paused replica does not make the rest stale.
 func (c *console) watchReplicas(ctx context.Context) {
-	for ; ctx.Err() == nil; node.Sleep(ctx, refresh) {
+	for ; ctx.Err() == nil; sleep.For(ctx, refresh) {
 		replicas := slices.Clone(*c.replicas.Load())
 		asking, cancel := context.WithTimeout(ctx, 3*time.Second)
 		var wg sync.WaitGroup

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A webhook posts each finding at least once, oldest first, and each change of standing. It lists
@@ -50,7 +50,7 @@ func newWebhook(c *console) (*webhook, error) {
 }
 
 func (h *webhook) run(ctx context.Context) {
-	for pause := refresh; ctx.Err() == nil; node.Sleep(ctx, pause) {
+	for pause := refresh; ctx.Err() == nil; sleep.For(ctx, pause) {
 		if err := errors.Join(h.deliver(ctx), h.announce(ctx)); err == nil {
 			pause = refresh
 		} else if ctx.Err() == nil {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // Observed is the evidence for the coverage claim, merged from the replicas' listings.
@@ -39,7 +39,7 @@ func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
 	}
 	// In a first reading, watches that look old mean either an outage or a skewed clock. A short wait shows which.
 	giveUp := time.Now().Add(audit.CoverageLag)
-	for err == nil && !o.current(r.self.Accord()) && time.Now().Before(giveUp) && node.Sleep(ctx, ledger.PollHold/2) {
+	for err == nil && !o.current(r.self.Accord()) && time.Now().Before(giveUp) && sleep.For(ctx, ledger.PollHold/2) {
 		o, err = r.observeOnce(ctx, o)
 	}
 	return o, err

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -119,11 +119,11 @@ func serve(t testing.TB, c *nodetest.Cluster, edit func(*fake)) (fakes []*fake) 
 			c.Sign(f.summary, name)
 		}
 		self := c.Self(name)
-		server := self.Server(node.Access{
+		server := self.RPC.Server(rpc.Access{
 			pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Epochs_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles,
 		})
 		pb.RegisterReplicaServer(server, f)
-		listener, err := node.Listen(self.Node().Addr)
+		listener, err := rpc.Listen(self.Node().Addr)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -47,7 +47,7 @@ func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing
 				l := &listing{replica: replica}
 				err := list(ctx, l)
 				again := errors.Is(err, ledger.ErrUnavailable) && len(r.replicas) > 1 && time.Since(started) < retryFor
-				if !again || !node.Sleep(ctx, retryPause) {
+				if !again || !sleep.For(ctx, retryPause) {
 					answers <- answer{l, err}
 					return
 				}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
@@ -215,7 +215,7 @@ func (c *conn) cut(ctx context.Context) {
 				return
 			}
 		}
-		nap.For(time.Until(c.rounds.after(start)))
+		sleep.Precisely(time.Until(c.rounds.after(start)))
 	}
 }
 

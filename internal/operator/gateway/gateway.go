@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
@@ -55,9 +56,9 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int)
 	self.Gauge("gateway_retaining_frames", "Frames waiting for the vaults.", func() float64 { return float64(g.retaining.Load()) })
 
 	defer context.AfterFunc(ctx, func() { g.drain(); stop() })()
-	srv := self.Server(node.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
+	srv := self.RPC.Server(rpc.Access{linkpb.Link_Connect_FullMethodName: {audit.Tap}})
 	linkpb.RegisterLinkServer(srv, g)
-	return self.Serve(serving, srv)
+	return self.RPC.Serve(serving, srv)
 }
 
 // ready returns why taps should take new exchanges elsewhere, if they should.
@@ -86,7 +87,7 @@ func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 		return err
 	}
 	var id link.ConnID
-	if canon.Decode(hello.Data, id.Code) != nil || id.Lane.Tap != node.Caller(stream.Context()).Name {
+	if canon.Decode(hello.Data, id.Code) != nil || id.Lane.Tap != rpc.Caller(stream.Context()).Name {
 		return status.Error(codes.InvalidArgument, "a connection starts with its id, in a lane of the calling tap")
 	}
 	c := newConn(g, stream, g.retention.Writer(id))

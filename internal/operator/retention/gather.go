@@ -9,6 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -55,12 +56,12 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 				<-likely.Done()
 			}
 			for first := true; ctx.Err() == nil; first = false {
-				shards, err := ask(ctx, vaultpb.NewVaultClient(self.Dial(name)), request)
+				shards, err := ask(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), request)
 				select {
 				case answers <- answer{shards, first}:
 				case <-ctx.Done():
 				}
-				if err == io.EOF && len(shards) > 0 || !node.Sleep(ctx, askAgain) {
+				if err == io.EOF && len(shards) > 0 || !sleep.For(ctx, askAgain) {
 					return
 				}
 			}

@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -60,7 +61,7 @@ type vault struct {
 	health atomic.Int32
 
 	mu       sync.Mutex
-	pipe     *node.Pipe // nil until the vault has greeted
+	pipe     *rpc.Stream // nil until the vault has greeted
 	queued   []parcel
 	backlog  int      // bytes queued
 	sent     []parcel // on the present stream, and not acknowledged
@@ -146,7 +147,7 @@ func (v *vault) run() {
 		v.queued, v.backlog = append(v.sent, v.queued...), v.backlog+v.flying
 		v.pipe, v.sent, v.flying = nil, nil, 0
 		v.mu.Unlock()
-		node.Sleep(v.ctx, redial)
+		sleep.For(v.ctx, redial)
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -160,7 +161,7 @@ func (v *vault) run() {
 func (v *vault) stream() error {
 	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
-	pipe, err := v.client.self.Pipe(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
+	pipe, err := v.client.self.RPC.Stream(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
 	for ack := new(vaultpb.Ack); err == nil; {
 		before := ack.Synced
 		err = pipe.RecvMsg(ack)
@@ -173,7 +174,7 @@ func (v *vault) stream() error {
 	return err
 }
 
-func (v *vault) acknowledged(pipe *node.Pipe, n uint64, low bool) error {
+func (v *vault) acknowledged(pipe *rpc.Stream, n uint64, low bool) error {
 	v.mu.Lock()
 	if n > uint64(len(v.sent)) {
 		v.mu.Unlock()

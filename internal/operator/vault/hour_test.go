@@ -21,10 +21,10 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -122,14 +122,14 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 	running.Go(func() { _ = v.Serve(ctx) })
 	for i := 1; i < hourVaults; i++ {
 		peer := cluster.Self(fmt.Sprint("vault-", i))
-		srv := peer.Server(access)
+		srv := peer.RPC.Server(access)
 		vaultpb.RegisterVaultServer(srv, mirror{server{Vault: v}, uint64(stored.Files - 1)})
-		running.Go(func() { _ = peer.Serve(ctx, srv) })
+		running.Go(func() { _ = peer.RPC.Serve(ctx, srv) })
 	}
 	var mu sync.Mutex
 	var waits []time.Duration
 	running.Go(func() {
-		for block, due := rounds, time.Now(); node.Sleep(ctx, time.Until(due)); block, due = block+1, due.Add(round) {
+		for block, due := rounds, time.Now(); sleep.For(ctx, time.Until(due)); block, due = block+1, due.Add(round) {
 			sent := due
 			_ = v.store.Append(appendRound(nil, block, data), func(error) {
 				mu.Lock()
@@ -157,7 +157,7 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 
 	time.Sleep(2 * time.Second)
 	measure("rest", func() { time.Sleep(25 * time.Second) })
-	client := vaultpb.NewVaultClient(self.Dial(self.Name))
+	client := vaultpb.NewVaultClient(self.RPC.Dial(self.Name))
 	measure("reveal", func() { readDraw(b, client, rounds) })
 	measure("repair", func() { readForRepair(b, client, rounds) })
 	measure("prune", func() {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -69,7 +69,7 @@ func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Dur
 			continue
 		}
 		w.running.Go(func() {
-			for attempt := 1; len(unlocated) > 0 && node.Sleep(ctx, w.step/2); attempt++ {
+			for attempt := 1; len(unlocated) > 0 && sleep.For(ctx, w.step/2); attempt++ {
 				w.retries <- struct{}{}
 				unlocated = w.group(s, unlocated, attempt, func(tasks []*task) { w.start(ctx, tasks, time.Time{}) })
 				<-w.retries
@@ -131,7 +131,7 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest t
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {
 			w.noteFailure(tasks[0], attempt, err)
-			node.Sleep(ctx, w.step/2)
+			sleep.For(ctx, w.step/2)
 		}
 	}
 }

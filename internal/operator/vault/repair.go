@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -59,7 +59,7 @@ func (r *repairer) run(ctx context.Context) {
 		r.noteRound(r.conditions(), r.report())
 		r.survey(ctx, r.planner.Begin(time.Now(), r.conditions()))
 		idle := r.planner.Idle()
-		if !idle && !node.Sleep(ctx, inFlight) {
+		if !idle && !sleep.For(ctx, inFlight) {
 			return
 		}
 		batches := r.planner.Plan(time.Now())
@@ -78,7 +78,7 @@ func (r *repairer) run(ctx context.Context) {
 		} else if idle {
 			pause = eagerPause
 		}
-		if !node.Sleep(ctx, pause) {
+		if !sleep.For(ctx, pause) {
 			return
 		}
 	}
@@ -101,7 +101,7 @@ func (r *repairer) survey(ctx context.Context, peers []string) {
 	var asking sync.WaitGroup
 	for _, name := range peers {
 		asking.Go(func() {
-			peer := vaultpb.NewVaultClient(r.self.Dial(name))
+			peer := vaultpb.NewVaultClient(r.self.RPC.Dial(name))
 			for taken, more := 0, true; more && taken < roundSize; {
 				r.mu.Lock()
 				request := r.planner.Request(name)
@@ -172,7 +172,7 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 		for ; asked < min(n, len(b.Sources)); asked++ {
 			source := b.Sources[asked]
 			go func() {
-				shards, err := readShards(ctx, vaultpb.NewVaultClient(r.self.Dial(source)), request)
+				shards, err := readShards(ctx, vaultpb.NewVaultClient(r.self.RPC.Dial(source)), request)
 				answers <- answer{source, shards, err}
 			}()
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // openers is how many openings a vault builds at once. A draw comes as a burst,
@@ -91,7 +92,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
-		if errors.Is(err, ledger.ErrFrozen) || !node.Sleep(ctx, ledgerRetry) {
+		if errors.Is(err, ledger.ErrFrozen) || !sleep.For(ctx, ledgerRetry) {
 			return
 		}
 		r.self.Log.Warn("cannot read a draw; trying on", "epoch", epoch, "err", err)
@@ -130,7 +131,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 			until := time.Now().Add(spread - elapsed)
 			gathering <- func() { w.gather(ctx, mine, time.Until(until)) }
 		}
-		if !node.Sleep(ctx, turns.step()) {
+		if !sleep.For(ctx, turns.step()) {
 			return
 		}
 	}
@@ -185,12 +186,12 @@ func (w *epochWork) post(ctx context.Context) {
 		}
 		waiting = slices.Clone(waiting[len(batch):]) // so that the posted blobs can leave memory
 		if err != nil {
-			if !node.Sleep(ctx, ledgerRetry) {
+			if !sleep.For(ctx, ledgerRetry) {
 				return
 			}
 			w.self.Log.Warn("cannot post openings; trying on", "epoch", w.epoch, "err", err)
 		} else if len(waiting) == 0 && !crowded {
-			node.Sleep(ctx, min(postEvery, slow/4)-time.Since(began))
+			sleep.For(ctx, min(postEvery, slow/4)-time.Since(began))
 		}
 	}
 }

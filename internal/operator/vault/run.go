@@ -8,6 +8,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -67,7 +68,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			if err == nil {
 				v.Settled(&p.Seal)
 			}
-			if err == nil || !node.Sleep(ctx, ledgerRetry) {
+			if err == nil || !sleep.For(ctx, ledgerRetry) {
 				return
 			}
 		}
@@ -104,7 +105,7 @@ const lookBack = 256
 func await(ctx context.Context, client *ledger.Client, done func(ledger.Status) bool) (ledger.Status, bool) {
 	for {
 		status, err := client.Await(ctx, done)
-		if err == nil || !node.Sleep(ctx, ledgerRetry) {
+		if err == nil || !sleep.For(ctx, ledgerRetry) {
 			return status, ctx.Err() == nil
 		}
 	}

@@ -9,13 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
 // Gateways write and never read. Nobody but another vault reads, and then only ciphertext.
-var access = node.Access{
+var access = rpc.Access{
 	vaultpb.Vault_Write_FullMethodName:     {audit.Gateway},
 	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
 	vaultpb.Vault_Inventory_FullMethodName: {audit.Vault},
@@ -76,7 +77,7 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 			}
 		}
 	}()
-	for pause := time.Duration(0); node.Sleep(ctx, pause); pause = upkeepEvery {
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = upkeepEvery {
 		acknowledge(0)
 	}
 	return context.Cause(ctx)

@@ -14,11 +14,11 @@ import (
 	"google.golang.org/grpc/connectivity"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -36,7 +36,7 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 	ring.Stop(0)
 	self := ring.Self("vault-0")
 	host, _, _ := net.SplitHostPort(self.Node().Addr)
-	self.Bind = net.JoinHostPort(host, "7000") // the ring has its host to itself, and starts above this port
+	self.RPC.Bind = net.JoinHostPort(host, "7000") // the ring has its host to itself, and starts above this port
 	v, err := vault.Open(self, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -49,7 +49,7 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 		for in, err := front.Accept(); err == nil; in, err = front.Accept() {
 			go func() {
 				defer in.Close()
-				if out, err := net.Dial("tcp", self.Bind); err == nil {
+				if out, err := net.Dial("tcp", self.RPC.Bind); err == nil {
 					defer out.Close()
 					go io.Copy(laggard{out}, in)
 					io.Copy(in, out)
@@ -176,10 +176,10 @@ func openPastAHungVault(t *testing.T, away func(*vaulttest.Ring) (back func())) 
 	defer running.Wait()
 	defer cancel()
 	asked, self, reader := make(chan struct{}), ring.Self("vault-8"), ring.Self("vault-0")
-	srv := self.Server(node.Access{vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
+	srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
 	vaultpb.RegisterVaultServer(srv, hung{asked: sync.OnceFunc(func() { close(asked) })})
-	running.Go(func() { _ = self.Serve(ctx, srv) })
-	conn := reader.Dial("vault-8")
+	running.Go(func() { _ = self.RPC.Serve(ctx, srv) })
+	conn := reader.RPC.Dial("vault-8")
 	nodetest.Eventually(t, "a connection", func() bool { conn.Connect(); return conn.GetState() == connectivity.Ready })
 
 	running.Go(func() {

@@ -36,6 +36,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -142,14 +143,14 @@ func (v *Vault) Serve(ctx context.Context) error {
 		},
 		Answer: func(question string) bool { return v.report().Answer(question) },
 	})
-	srv := v.self.Server(access)
+	srv := v.self.RPC.Server(access)
 	vaultpb.RegisterVaultServer(srv, server{Vault: v})
-	return v.self.Serve(ctx, srv)
+	return v.self.RPC.Serve(ctx, srv)
 }
 
 func (v *Vault) upkeep(ctx context.Context) {
 	var failing bool
-	for node.Sleep(ctx, upkeepEvery) {
+	for sleep.For(ctx, upkeepEvery) {
 		epoch := v.horizon.epoch.Load()
 		all, err := v.store.Prune(v.horizon.oldest)
 		if all {
@@ -174,7 +175,7 @@ func (v *Vault) scrub(ctx context.Context) {
 		}
 		pace.SetLimit(scrubRate)
 		if next == 0 || err != nil {
-			node.Sleep(ctx, scrubRest)
+			sleep.For(ctx, scrubRest)
 		} else if v.store.Stats().Losses > losses {
 			v.self.Log.Warn("a file is damaged or gone; its shards will be rebuilt", "file", next-1)
 			pace.SetLimit(rate.Inf) // damage seldom comes alone
@@ -183,7 +184,7 @@ func (v *Vault) scrub(ctx context.Context) {
 }
 
 func (v *Vault) reread(ctx context.Context) {
-	for node.Sleep(ctx, scrubRest) {
+	for sleep.For(ctx, scrubRest) {
 		if err := v.store.Reread(); err != nil {
 			v.self.Log.Error("cannot check a file", "err", err)
 		}

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/operator/vault/vaulttest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
@@ -83,9 +83,9 @@ func (*stuck) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 func pause(t *testing.T, ring *vaulttest.Ring, i int) {
 	ring.Stop(i)
 	self, s := ring.Self(fmt.Sprint("vault-", i)), new(stuck)
-	srv := self.Server(node.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}, vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
+	srv := self.RPC.Server(rpc.Access{vaultpb.Vault_Write_FullMethodName: {audit.Gateway}, vaultpb.Vault_Read_FullMethodName: {audit.Vault}})
 	vaultpb.RegisterVaultServer(srv, s)
-	go func() { _ = self.Serve(t.Context(), srv) }()
+	go func() { _ = self.RPC.Serve(t.Context(), srv) }()
 	nodetest.Eventually(t, "the stand-in to greet", s.greeted.Load)
 }
 
@@ -197,7 +197,7 @@ func TestOnlyVaultsMayRead(t *testing.T) {
 	ring := vaulttest.Start(t, 1)
 	ring.Client()
 	for _, name := range []string{"checker-0", "office-0", "replica-0", "tap-0", "gateway-0"} {
-		stream, err := vaultpb.NewVaultClient(ring.Self(name).Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{})
+		stream, err := vaultpb.NewVaultClient(ring.Self(name).RPC.Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{})
 		if err == nil {
 			_, err = stream.Recv()
 		}

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/handover"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -27,7 +27,7 @@ func (s *Store) HandOver(ctx context.Context) error {
 		return ErrCatchingUp
 	}
 	for s.questions.Load() > 0 { // those that it put to itself
-		if !node.Sleep(ctx, time.Millisecond) {
+		if !sleep.For(ctx, time.Millisecond) {
 			return ctx.Err()
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/handover"
+	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 	pb "github.com/tapseal/tapseal/proto/lanepb"

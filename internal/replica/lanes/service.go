@@ -9,18 +9,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
 // Access says who may call the service that Register adds.
-var Access = node.Access{
+var Access = rpc.Access{
 	pb.Lanes_Append_FullMethodName: {audit.Tap},
 	pb.Lanes_Ask_FullMethodName:    {audit.Replica},
 }
 
 // Register adds the service by which taps and other replicas reach the store.
-func (s *Store) Register(srv *node.Server) { pb.RegisterLanesServer(srv, service{store: s}) }
+func (s *Store) Register(srv *rpc.Server) { pb.RegisterLanesServer(srv, service{store: s}) }
 
 type service struct {
 	pb.UnimplementedLanesServer
@@ -28,7 +28,7 @@ type service struct {
 }
 
 func (s service) Append(call pb.Lanes_AppendServer) error {
-	tap := node.Caller(call.Context()).Name
+	tap := rpc.Caller(call.Context()).Name
 	for batch := new(pb.Batch); call.RecvMsg(batch) == nil; {
 		ack := &pb.Ack{Status: pb.Ack_LATER}
 		if b := s.store.boot.Load(); b != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/lanes/blob"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -75,7 +76,7 @@ func (s *Store) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := s.live(ctx); ctx.Err() == nil {
 			s.report(err)
-			node.Sleep(ctx, time.Second)
+			sleep.For(ctx, time.Second)
 		}
 	}
 	return nil
@@ -90,7 +91,7 @@ func (s *Store) connect() (disconnect func()) {
 			net[i] = service{store: s}.Ask
 			continue
 		}
-		conn := s.self.DialNew(name) // so that copying never holds up the ledger's heartbeats
+		conn := s.self.RPC.DialNew(name) // so that copying never holds up the ledger's heartbeats
 		conns = append(conns, conn)
 		client := pb.NewLanesClient(conn)
 		net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) { return client.Ask(ctx, q) }
@@ -124,7 +125,7 @@ func (s *Store) live(running context.Context) error {
 	var workers sync.WaitGroup
 	repeat := func(pause time.Duration, work func() error) {
 		workers.Go(func() {
-			for ; ctx.Err() == nil; node.Sleep(ctx, pause) {
+			for ; ctx.Err() == nil; sleep.For(ctx, pause) {
 				if err := work(); err != nil {
 					cancel(err)
 				}
@@ -157,7 +158,7 @@ func (s *Store) maintain(ctx context.Context, b *boot) error {
 	}
 	for err != nil {
 		s.report(err)
-		if errors.Is(err, logstore.ErrBeyondRepair) || !node.Sleep(ctx, repairEvery) {
+		if errors.Is(err, logstore.ErrBeyondRepair) || !sleep.For(ctx, repairEvery) {
 			return err
 		}
 		err = b.repair()

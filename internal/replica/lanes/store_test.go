@@ -49,12 +49,12 @@ func (r *rig) start(i int) {
 	self := r.Self(fmt.Sprint("replica-", i))
 	s := NewStore(self, r.hooks)
 	s.journal = 1 << 20
-	srv := self.Server(Access)
+	srv := self.RPC.Server(Access)
 	s.Register(srv)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { s.Run(ctx) })
-	running.Go(func() { self.Serve(ctx, srv) })
+	running.Go(func() { self.RPC.Serve(ctx, srv) })
 	r.stores[i], r.stops[i] = s, func() { cancel(); running.Wait() }
 	r.t.Cleanup(r.stops[i])
 }
@@ -262,7 +262,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		return func(b *pb.Batch) { b.Head, b.Records = signed.Head, signed.Records }
 	}
 	send := func(from string, batch *pb.Batch) (*pb.Ack, error) {
-		call, err := pb.NewLanesClient(r.Self(from).Dial("replica-0")).Append(t.Context())
+		call, err := pb.NewLanesClient(r.Self(from).RPC.Dial("replica-0")).Append(t.Context())
 		must(t, err)
 		call.Send(batch) // a failure shows in Recv
 		return call.Recv()
@@ -296,7 +296,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 	if ack, err := send("tap-0", good()); ack.GetStatus() != pb.Ack_HELD {
 		t.Fatalf("the good batch got %v, %v", ack, err)
 	}
-	if _, err := pb.NewLanesClient(r.Self("office-0").Dial("replica-0")).Ask(t.Context(), inventory); status.Code(err) != codes.PermissionDenied {
+	if _, err := pb.NewLanesClient(r.Self("office-0").RPC.Dial("replica-0")).Ask(t.Context(), inventory); status.Code(err) != codes.PermissionDenied {
 		t.Fatalf("the office may ask what only replicas may: %v", err)
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -29,7 +31,7 @@ type Writer struct {
 
 // A stream is the way to one replica. It is zero while there is none.
 type stream struct {
-	pipe   *node.Pipe
+	pipe   *rpc.Stream
 	hangUp context.CancelFunc
 }
 
@@ -173,7 +175,7 @@ func (w *Writer) watch(ctx context.Context) {
 func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string) {
 	for ctx.Err() == nil {
 		call, hangUp := context.WithCancel(ctx)
-		if pipe, err := self.Pipe(call, name, pb.Lanes_Append_FullMethodName); err == nil {
+		if pipe, err := self.RPC.Stream(call, name, pb.Lanes_Append_FullMethodName); err == nil {
 			w.step(func(time.Duration) { w.streams[i] = stream{pipe, hangUp} })
 			for ack := new(pb.Ack); pipe.RecvMsg(ack) == nil; {
 				w.step(func(now time.Duration) { w.sender.ack(i, ack, now) })
@@ -184,6 +186,6 @@ func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string
 			w.streams[i] = stream{}
 			w.sender.broke(i)
 		})
-		node.Sleep(ctx, retryAfter)
+		sleep.For(ctx, retryAfter)
 	}
 }

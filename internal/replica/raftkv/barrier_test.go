@@ -16,6 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -50,7 +51,7 @@ func (p *puppet) send(to *host, msg *raftpb.Message) {
 	m := to.member.Load()
 	msg.From, msg.To = new(m.idOf(p.self.Name)), &m.id
 	b, _ := proto.Marshal(msg)
-	if stream, err := memberpb.NewMemberClient(p.self.Dial(to.name)).Step(p.c.t.Context()); err == nil {
+	if stream, err := memberpb.NewMemberClient(p.self.RPC.Dial(to.name)).Step(p.c.t.Context()); err == nil {
 		stream.Send(&memberpb.Chunk{Data: b})
 		stream.CloseAndRecv()
 	}
@@ -220,7 +221,7 @@ func TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent(t *testing.T) {
 			c.isolate(absent)
 		}
 		for i, h := range others[:2] {
-			node.Sleep(t.Context(), time.Duration(rng.IntN(200))*time.Millisecond)
+			sleep.For(t.Context(), time.Duration(rng.IntN(200))*time.Millisecond)
 			c.kill(h)
 			fault := []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
 			done[fault]++

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // A history checks every answer against all that were given before its question was asked.
@@ -106,7 +106,7 @@ func randomFaults(t *testing.T, n, rounds int) {
 	record, stop := c.startClients()
 	defer stop()
 	rng := rand.New(rand.NewPCG(uint64(n), 2))
-	pause := func() { node.Sleep(t.Context(), time.Duration(rng.IntN(300))*time.Millisecond) }
+	pause := func() { sleep.For(t.Context(), time.Duration(rng.IntN(300))*time.Millisecond) }
 	done := map[string]int{}
 	for range rounds {
 		c.serving(c.hosts...) // so every disk is good again
@@ -168,7 +168,7 @@ func (c *cluster) startClients() (record *history, stop func()) {
 	for i := range 2 * len(c.hosts) {
 		clients.Go(func() {
 			rng := rand.New(rand.NewPCG(uint64(i), 1))
-			for node.Sleep(ctx, 2*time.Millisecond) {
+			for sleep.For(ctx, 2*time.Millisecond) {
 				record.step(ctx, c.hosts[i%len(c.hosts)].member.Load(), rng)
 			}
 		})

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -103,10 +104,10 @@ func (c *cluster) run(h *host, run func(*Member, context.Context) error) {
 // serve runs a member's service and f, until the function that it returns is called.
 func (c *cluster) serve(self *node.Self, s memberpb.MemberServer, f func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	srv := self.Server(Access)
+	srv := self.RPC.Server(Access)
 	memberpb.RegisterMemberServer(srv, s)
 	var running sync.WaitGroup
-	for _, f := range []func(context.Context) error{f, func(ctx context.Context) error { return self.Serve(ctx, srv) }} {
+	for _, f := range []func(context.Context) error{f, func(ctx context.Context) error { return self.RPC.Serve(ctx, srv) }} {
 		running.Go(func() {
 			if err := f(ctx); err != nil {
 				c.t.Errorf("%s: %v", self.Name, err)
@@ -268,7 +269,7 @@ type faultyService struct {
 }
 
 func (s faultyService) hears(ctx context.Context) error {
-	if _, deaf := s.host.deafTo.Load(node.Caller(ctx).Name); deaf {
+	if _, deaf := s.host.deafTo.Load(rpc.Caller(ctx).Name); deaf {
 		return grpcstatus.Error(codes.Unavailable, "cut off")
 	}
 	return nil

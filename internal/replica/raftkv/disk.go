@@ -12,7 +12,7 @@ import (
 	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -69,7 +69,7 @@ func (m *Member) load(ctx context.Context) error {
 	im, err := readFile(m.disk.path(fileName))
 	for errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
 		m.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
-		if !node.Sleep(ctx, diskRetry) {
+		if !sleep.For(ctx, diskRetry) {
 			return nil
 		}
 		im, err = readFile(m.disk.path(fileName))

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/handover"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -46,7 +46,7 @@ func (m *Member) guard(ctx context.Context) bool {
 			return true
 		}
 		m.setStatus(status{err: fmt.Errorf("%w: starting: %w", ErrUnavailable, err)})
-		if !node.Sleep(ctx, guardRetry) {
+		if !sleep.For(ctx, guardRetry) {
 			return false
 		}
 	}
@@ -131,7 +131,7 @@ func (m *Member) adopt(ctx context.Context, donor string, im image, term uint64)
 	im = im.applyTo(im.commit, nil)
 	im.term, im.vote = max(term, im.term), m.id
 	if err := m.disk.rewrite(im); err != nil {
-		node.Sleep(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
+		sleep.For(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
 		return err
 	}
 	m.held.Store(&im)

@@ -172,7 +172,7 @@ func (a *actor) campaign(c *cluster, voter *host, term uint64) (granted bool) {
 		Type: raftpb.MsgVote.Enum(), From: new(m.idOf(a.self.Name)), To: &m.id, Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(1)),
 	})
 	c.eventually(voter.name+" answers a candidate", func() bool {
-		if stream, err := memberpb.NewMemberClient(a.self.Dial(voter.name)).Step(c.t.Context()); err == nil {
+		if stream, err := memberpb.NewMemberClient(a.self.RPC.Dial(voter.name)).Step(c.t.Context()); err == nil {
 			stream.Send(&memberpb.Chunk{Data: b})
 			stream.CloseAndRecv()
 		}

@@ -8,8 +8,9 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	lanedisk "github.com/tapseal/tapseal/internal/disk"
-	"github.com/tapseal/tapseal/internal/handover"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -56,7 +57,7 @@ func (m *Member) collectTokens(ctx context.Context) (map[int]uint64, error) {
 		if name == m.self.Name {
 			continue
 		}
-		conn := m.self.DialNew(name) // the shared one may be waiting to redial a member that has just restarted
+		conn := m.self.RPC.DialNew(name) // the shared one may be waiting to redial a member that has just restarted
 		defer conn.Close()
 		go func() {
 			reply, _ := memberpb.NewMemberClient(conn).Handover(ctx, &memberpb.HandoverRequest{Life: m.life})
@@ -116,7 +117,7 @@ func (m *Member) fromCleanStop(ctx context.Context) error {
 	im := *m.held.Load()
 	im = im.applyTo(im.commit, nil)
 	if err := m.disk.rewrite(im); err != nil { // which also opens it for appending
-		node.Sleep(ctx, diskRetry)
+		sleep.For(ctx, diskRetry)
 		return err
 	}
 	m.held.Store(&im)
@@ -125,7 +126,7 @@ func (m *Member) fromCleanStop(ctx context.Context) error {
 }
 
 func (s service) Handover(ctx context.Context, req *memberpb.HandoverRequest) (*memberpb.HandoverReply, error) {
-	caller := int(s.m.idOf(node.Caller(ctx).Name))
+	caller := int(s.m.idOf(rpc.Caller(ctx).Name))
 	if req.Token == 0 {
 		return &memberpb.HandoverReply{Token: s.m.tokens.Issue(caller, req.Life)}, nil
 	}

@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 // stopCleanly does what a replica does on SIGTERM, and returns the holders of its tokens.
@@ -59,7 +59,7 @@ func TestABareMajorityRestartsCleanlyInTurnAndLosesNothing(t *testing.T) {
 			for i, h := range slices.Concat(survivors, survivors) {
 				clients.Go(func() {
 					rng := rand.New(rand.NewPCG(uint64(i), 1))
-					for node.Sleep(ctx, 2*time.Millisecond) {
+					for sleep.For(ctx, 2*time.Millisecond) {
 						record.step(ctx, h.member.Load(), rng)
 					}
 				})

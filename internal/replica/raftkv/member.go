@@ -28,8 +28,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/handover"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -52,7 +53,7 @@ var (
 
 // Access lets only replicas call a member. Members know each other by name alone, so an
 // amendment can change a replica's key or host without Raft noticing.
-var Access = node.Access{
+var Access = rpc.Access{
 	memberpb.Member_Position_FullMethodName: {audit.Replica},
 	memberpb.Member_Image_FullMethodName:    {audit.Replica},
 	memberpb.Member_Step_FullMethodName:     {audit.Replica},

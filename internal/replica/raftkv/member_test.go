@@ -223,7 +223,7 @@ func TestOnlyReplicasMayCall(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.start(c.hosts[0])
-	peer := memberpb.NewMemberClient(c.nodes.Self("office-0").Dial("replica-0"))
+	peer := memberpb.NewMemberClient(c.nodes.Self("office-0").RPC.Dial("replica-0"))
 	stream, err := peer.Image(t.Context(), &memberpb.ImageRequest{}, grpc.WaitForReady(true))
 	c.must(err)
 	if _, err := stream.Recv(); grpcstatus.Code(err) != codes.PermissionDenied {

@@ -14,7 +14,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -33,7 +33,7 @@ type service struct {
 
 func (s service) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
 	if req.GetLife() != 0 {
-		s.m.tokens.Hear(int(s.m.idOf(node.Caller(ctx).Name)), req.Life)
+		s.m.tokens.Hear(int(s.m.idOf(rpc.Caller(ctx).Name)), req.Life)
 	}
 	if s.m.held.Load() == nil {
 		return nil, errNotReady
@@ -63,7 +63,7 @@ func (s service) Image(req *memberpb.ImageRequest, stream grpc.ServerStreamingSe
 
 func (s service) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
 	m, ctx := s.m, stream.Context()
-	from := m.idOf(node.Caller(ctx).Name)
+	from := m.idOf(rpc.Caller(ctx).Name)
 	if from == 0 || from == m.id {
 		return grpcstatus.Error(codes.PermissionDenied, "only the other members may take part in the ledger")
 	}
@@ -145,7 +145,7 @@ func (send chunkWriter) Write(p []byte) (int, error) {
 }
 
 func (m *Member) peer(name string) memberpb.MemberClient {
-	return memberpb.NewMemberClient(m.self.Dial(name))
+	return memberpb.NewMemberClient(m.self.RPC.Dial(name))
 }
 
 // A delivery tells Raft of a message that was lost, or a snapshot that was sent.

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -239,7 +239,7 @@ func (l *loop) repair(ctx context.Context) bool {
 			return true
 		}
 		l.setStatus(status{err: fmt.Errorf("%w: waiting for the disk: %w", ErrUnavailable, err)})
-		if !node.Sleep(ctx, diskRetry) {
+		if !sleep.For(ctx, diskRetry) {
 			return false
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/tapseal/tapseal/internal/nap"
 	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 const (
@@ -86,7 +86,7 @@ func (s *Store) commit() {
 	var company bool
 	for first := range s.appends {
 		if company && len(s.appends) == 0 {
-			nap.For(gather)
+			sleep.Precisely(gather)
 		}
 		group, buf, out.sizes = append(group[:0], first), buf[:0], out.sizes[:0]
 		for i := 0; i < len(group); i++ {

@@ -132,7 +132,7 @@ func (r *Ring) Open(draws ...Draw) error {
 		return errors.New("nothing to open")
 	}
 	for i, n := range r.nodes {
-		if conn := r.reader.Dial(fmt.Sprint("vault-", i)); n.vault != nil {
+		if conn := r.reader.RPC.Dial(fmt.Sprint("vault-", i)); n.vault != nil {
 			nodetest.Eventually(r.t, "a connection to "+n.self.Name, func() bool { conn.Connect(); return conn.GetState() == connectivity.Ready })
 		}
 	}

@@ -1,4 +1,4 @@
-package node_test
+package rpc_test
 
 import (
 	"bytes"
@@ -18,24 +18,25 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-const pipeMethod = "/test/Pipe"
+const streamMethod = "/test/Stream"
 
-// servePipe has vault-0 serve a method that gateways, checkers and taps may call.
-func servePipe(ctx context.Context, server *node.Self, handle func(grpc.ServerStream) error) {
-	srv := server.Server(node.Access{pipeMethod: {audit.Gateway, audit.Checker, audit.Tap}})
+// serveStream has vault-0 serve a method that gateways, checkers and taps may call.
+func serveStream(ctx context.Context, server *node.Self, handle func(grpc.ServerStream) error) {
+	srv := server.RPC.Server(rpc.Access{streamMethod: {audit.Gateway, audit.Checker, audit.Tap}})
 	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{
-		StreamName: "Pipe", ClientStreams: true, ServerStreams: true,
+		StreamName: "Stream", ClientStreams: true, ServerStreams: true,
 		Handler: func(_ any, s grpc.ServerStream) error { return handle(s) },
 	}}}, nil)
-	go server.Serve(ctx, srv)
+	go server.RPC.Serve(ctx, srv)
 }
 
-func openPipe(t *testing.T, from *node.Self) *node.Pipe {
+func openStream(t *testing.T, from *node.Self) *rpc.Stream {
 	t.Helper()
-	p, err := from.Pipe(t.Context(), "vault-0", pipeMethod)
+	p, err := from.RPC.Stream(t.Context(), "vault-0", streamMethod)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,15 +51,15 @@ func echo(s grpc.ServerStream) error {
 	}
 }
 
-func echoes(p *node.Pipe) bool {
+func echoes(p *rpc.Stream) bool {
 	p.Post(wrapperspb.Bytes(nil))
 	return p.RecvMsg(new(wrapperspb.BytesValue)) == nil
 }
 
 func TestPostDoesNotWaitForAPeerThatIsNotReading(t *testing.T) {
 	c, resume := nodetest.New(t, nil), make(chan struct{})
-	servePipe(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error { <-resume; return echo(s) })
-	p := openPipe(t, c.Self("gateway-0"))
+	serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error { <-resume; return echo(s) })
+	p := openStream(t, c.Self("gateway-0"))
 	message := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, i*i*i) } // 25 MB in all
 	for i := range 100 {
 		p.Post(wrapperspb.Bytes(message(i)))
@@ -76,8 +77,8 @@ func TestSendWaitsForAPeerThatIsNotReading(t *testing.T) {
 	c := nodetest.New(t, nil)
 	serving, stop := context.WithTimeout(t.Context(), 2*time.Second)
 	defer stop()
-	servePipe(serving, c.Self("vault-0"), func(s grpc.ServerStream) error { <-s.Context().Done(); return nil })
-	p, megabyte := openPipe(t, c.Self("gateway-0")), wrapperspb.Bytes(make([]byte, 1<<20))
+	serveStream(serving, c.Self("vault-0"), func(s grpc.ServerStream) error { <-s.Context().Done(); return nil })
+	p, megabyte := openStream(t, c.Self("gateway-0")), wrapperspb.Bytes(make([]byte, 1<<20))
 	for sent := 0; p.SendMsg(megabyte) == nil; sent++ {
 		if sent == 64 {
 			t.Fatal("it queued 64 MB")
@@ -85,52 +86,52 @@ func TestSendWaitsForAPeerThatIsNotReading(t *testing.T) {
 	}
 }
 
-func TestAPipeIsOnlyForTheRolesOfItsMethod(t *testing.T) {
+func TestAFramedStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 	c := nodetest.New(t, nil)
-	servePipe(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
-		return status.Error(codes.NotFound, node.Caller(s.Context()).Name)
+	serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
+		return status.Error(codes.NotFound, rpc.Caller(s.Context()).Name)
 	})
-	if s := status.Convert(openPipe(t, c.Self("gateway-0")).RecvMsg(nil)); s.Code() != codes.NotFound || s.Message() != "gateway-0" {
+	if s := status.Convert(openStream(t, c.Self("gateway-0")).RecvMsg(nil)); s.Code() != codes.NotFound || s.Message() != "gateway-0" {
 		t.Errorf("a gateway got %v", s)
 	}
-	for _, name := range []string{"vault-0", "checker-0"} { // the wrong role, and one that has a ration
-		if err := openPipe(t, c.Self(name)).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
+	for _, name := range []string{"vault-0", "checker-0"} { // the wrong role, and one that has a quota
+		if err := openStream(t, c.Self(name)).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%s got %v", name, err)
 		}
 	}
 
 	stranger := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")
 	stranger.SetAccord(c.Accord) // it knows the vault's key, but the vault does not know its own
-	if err := openPipe(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
+	if err := openStream(t, stranger).RecvMsg(nil); status.Code(err) != codes.Unknown {
 		t.Errorf("a stranger got past the handshake: %v", err)
 	}
 }
 
-func TestATapsSeventeenthPipeEndsItsFirst(t *testing.T) {
+func TestATapsSeventeenthStreamEndsItsFirst(t *testing.T) {
 	c := nodetest.New(t, nil)
-	servePipe(t.Context(), c.Self("vault-0"), echo)
+	serveStream(t.Context(), c.Self("vault-0"), echo)
 	tap := c.Self("tap-0")
-	var pipes []*node.Pipe
+	var streams []*rpc.Stream
 	for range 17 {
-		if pipes = append(pipes, openPipe(t, tap)); !echoes(pipes[len(pipes)-1]) {
+		if streams = append(streams, openStream(t, tap)); !echoes(streams[len(streams)-1]) {
 			t.Fatal("no echo")
 		}
 	}
-	nodetest.Eventually(t, "the first to end", func() bool { return !echoes(pipes[0]) })
-	if !echoes(pipes[1]) {
+	nodetest.Eventually(t, "the first to end", func() bool { return !echoes(streams[0]) })
+	if !echoes(streams[1]) {
 		t.Error("the second ended too")
 	}
 }
 
-func TestAPipeDoesNotDecodeMillionsOfFields(t *testing.T) {
+func TestAStreamDoesNotDecodeMillionsOfFields(t *testing.T) {
 	c := nodetest.New(t, nil)
-	servePipe(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
+	serveStream(t.Context(), c.Self("vault-0"), func(s grpc.ServerStream) error {
 		if s.RecvMsg(new(vaultpb.Shards)) == nil {
 			t.Error("it did")
 		}
 		return nil
 	})
-	p := openPipe(t, c.Self("gateway-0"))
+	p := openStream(t, c.Self("gateway-0"))
 	p.Post(&vaultpb.Shards{Shards: make([][]byte, 2<<20)})
 	p.RecvMsg(nil)
 }
@@ -169,11 +170,11 @@ func TestBothEndsGiveUpASilentPeerButNotAnIdleOne(t *testing.T) {
 	}
 	defer l.Close()
 	host, _, _ := net.SplitHostPort(server.Node().Addr)
-	server.Bind = host + ":6999"
-	servePipe(t.Context(), server, func(s grpc.ServerStream) error { ended <- echo(s); return nil })
+	server.RPC.Bind = host + ":6999"
+	serveStream(t.Context(), server, func(s grpc.ServerStream) error { ended <- echo(s); return nil })
 	var open, shut atomic.Bool
-	go func() { relay(l, server.Bind, &open); relay(l, server.Bind, &shut) }()
-	idle, cut := openPipe(t, c.Self("gateway-0")), openPipe(t, c.Self("gateway-0"))
+	go func() { relay(l, server.RPC.Bind, &open); relay(l, server.RPC.Bind, &shut) }()
+	idle, cut := openStream(t, c.Self("gateway-0")), openStream(t, c.Self("gateway-0"))
 	idleEnded := make(chan error, 1)
 	go func() { idleEnded <- idle.RecvMsg(new(wrapperspb.BytesValue)) }()
 	if !echoes(cut) {
@@ -186,6 +187,6 @@ func TestBothEndsGiveUpASilentPeerButNotAnIdleOne(t *testing.T) {
 	}
 	idle.Post(wrapperspb.Bytes(nil))
 	if err := <-idleEnded; err != nil {
-		t.Errorf("the idle pipe ended: %v", err)
+		t.Errorf("the idle stream ended: %v", err)
 	}
 }

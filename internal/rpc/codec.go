@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"errors"
@@ -12,20 +12,20 @@ import (
 // maxFields is far above what any honest message has.
 const maxFields = 1 << 20
 
-// A waryCodec counts a large message's fields before it decodes them. An empty element of a list
+// A boundedCodec counts a large message's fields before it decodes them. An empty element of a list
 // takes two bytes, so one message full of them would otherwise take gigabytes of memory.
-type waryCodec struct{ encoding.CodecV2 }
+type boundedCodec struct{ encoding.CodecV2 }
 
-var wary = waryCodec{encoding.GetCodecV2(proto.Name)}
+var bounded = boundedCodec{encoding.GetCodecV2(proto.Name)}
 
-func (c waryCodec) Marshal(v any) (mem.BufferSlice, error) {
-	if a, ok := v.(answer); ok {
+func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
+	if a, ok := v.(meteredReply); ok {
 		return a.marshal()
 	}
 	return c.CodecV2.Marshal(v)
 }
 
-func (c waryCodec) Unmarshal(data mem.BufferSlice, v any) error {
+func (c boundedCodec) Unmarshal(data mem.BufferSlice, v any) error {
 	if data.Len() <= 2*maxFields {
 		return c.CodecV2.Unmarshal(data, v)
 	}

@@ -1,4 +1,4 @@
-package nap
+package sleep
 
 import (
 	"runtime"
@@ -7,13 +7,14 @@ import (
 	"time"
 )
 
-func TestANapNeverEndsEarly(t *testing.T) {
+func TestAPreciseSleepNeverEndsEarly(t *testing.T) {
 	var sleepers sync.WaitGroup
 	for i := range 20 {
 		sleepers.Go(func() {
 			for range 20 {
 				d, began := time.Duration(i-1)*100*time.Microsecond, time.Now()
-				if For(d); time.Since(began) < d {
+				Precisely(d)
+				if time.Since(began) < d {
 					t.Errorf("%v took %v", d, time.Since(began))
 				}
 			}
@@ -23,7 +24,7 @@ func TestANapNeverEndsEarly(t *testing.T) {
 }
 
 func TestLinuxHasTheTimerForIt(t *testing.T) {
-	if onTime(time.Microsecond) != (runtime.GOOS == "linux") {
+	if withKernelTimer(time.Microsecond) != (runtime.GOOS == "linux") {
 		t.Fail()
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"context"
@@ -10,14 +10,15 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// An answer is a reply to a caller that has a ration. gRPC queues each for as long as the caller
-// cares not to take it, after the handler has returned, so it is charged until its buffer is freed.
-type answer struct {
+// A meteredReply is a reply to a caller that has a quota. After the handler has returned, gRPC keeps
+// the reply in memory for as long as the caller does not read it. So its bytes count against the
+// quota until gRPC frees its buffer.
+type meteredReply struct {
 	proto.Message
-	to *rationedConn
+	to *meteredConn
 }
 
-// charged returns what to send in place of a reply.
+// charged wraps a reply so that it is metered. It fails if the caller already has its quota of unread replies.
 func charged(ctx context.Context, reply any) (any, error) {
 	c := callerOf(ctx).conn
 	if c == nil {
@@ -30,13 +31,13 @@ func charged(ctx context.Context, reply any) (any, error) {
 		owed += conn.owed.Load()
 	}
 	if owed >= int64(c.unread) {
-		c.hold()
-		return nil, errRation
+		c.throttled()
+		return nil, errOverQuota
 	}
-	return answer{reply.(proto.Message), c}, nil
+	return meteredReply{reply.(proto.Message), c}, nil
 }
 
-func (a answer) marshal() (mem.BufferSlice, error) {
+func (a meteredReply) marshal() (mem.BufferSlice, error) {
 	data, err := proto.Marshal(a.Message)
 	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) { // gRPC never frees these
 		return mem.BufferSlice{mem.SliceBuffer(data)}, err
@@ -44,7 +45,8 @@ func (a answer) marshal() (mem.BufferSlice, error) {
 	owed, size := &a.to.owed, int64(len(data))
 	owed.Add(size)
 	paid := onFree(sync.OnceFunc(func() { owed.Add(-size) }))
-	runtime.AddCleanup(&data, func(paid onFree) { paid() }, paid) // if a call is cancelled just now, gRPC drops the buffer unfreed
+	// If the call is cancelled at this moment, gRPC drops the buffer without freeing it.
+	runtime.AddCleanup(&data, func(paid onFree) { paid() }, paid)
 	return mem.BufferSlice{mem.NewBuffer(&data, paid)}, nil
 }
 
@@ -54,7 +56,7 @@ type onFree func()
 func (onFree) Get(int) *[]byte { panic("not a pool") }
 func (f onFree) Put(*[]byte)   { f() }
 
-// A chargedStream charges for each answer that is sent on it.
+// A chargedStream charges for each reply that is sent on it.
 type chargedStream struct{ grpc.ServerStream }
 
 func (s chargedStream) SendMsg(reply any) error {

@@ -1,4 +1,4 @@
-package node_test
+package rpc_test
 
 import (
 	"context"
@@ -16,6 +16,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
+	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -55,19 +57,19 @@ func newVictim(t *testing.T) *victim {
 	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{audit.Vault: 2}), t: t, released: make(chan struct{})}
 	v.self = v.Self("replica-0")
 	v.self.Monitor()
-	srv := v.self.Server(node.Access{
+	srv := v.self.RPC.Server(rpc.Access{
 		pb.Replica_Links_FullMethodName: audit.Roles, pb.Replica_Submit_FullMethodName: audit.Roles,
 		pb.Replica_Opening_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles,
 	})
 	pb.RegisterReplicaServer(srv, v)
-	go v.self.Serve(t.Context(), srv)
+	go v.self.RPC.Serve(t.Context(), srv)
 	v.mustServe(v.as("office-0"))
 	return v
 }
 
 // as returns a client with a connection of its own.
 func (v *victim) as(name string) pb.ReplicaClient {
-	return pb.NewReplicaClient(v.Self(name).Dial("replica-0"))
+	return pb.NewReplicaClient(v.Self(name).RPC.Dial("replica-0"))
 }
 
 func (v *victim) mustServe(client pb.ReplicaClient) {
@@ -75,10 +77,10 @@ func (v *victim) mustServe(client pb.ReplicaClient) {
 	nodetest.Eventually(v.t, "an answer", func() bool { _, err := client.Links(v.t.Context(), nil); return err == nil })
 }
 
-func (v *victim) rationed() bool {
+func (v *victim) limited() bool {
 	families, _ := v.self.Metrics.Gather()
 	for _, f := range families {
-		if f.GetName() == "tapseal_rationed" {
+		if f.GetName() == "tapseal_throttled" {
 			return f.Metric[0].Gauge.GetValue() > 0
 		}
 	}
@@ -87,7 +89,7 @@ func (v *victim) rationed() bool {
 
 func TestOneKeyCannotHoldManyConnections(t *testing.T) {
 	v := newVictim(t)
-	config := v.Self("gateway-0").TLS("replica-0")
+	config := v.Self("gateway-0").RPC.TLS("replica-0")
 	config.NextProtos = []string{"h2"}
 	var closed atomic.Int64
 	for range 40 {
@@ -99,7 +101,7 @@ func TestOneKeyCannotHoldManyConnections(t *testing.T) {
 		io.WriteString(conn, "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00")
 		go func() { io.Copy(io.Discard, conn); closed.Add(1) }()
 	}
-	nodetest.Eventually(t, "the oldest to be closed", func() bool { return v.rationed() && closed.Load() >= 40-16 })
+	nodetest.Eventually(t, "the oldest to be closed", func() bool { return v.limited() && closed.Load() >= 40-16 })
 	v.mustServe(v.as("gateway-0")) // as after a crash that left those open
 }
 
@@ -116,10 +118,10 @@ func TestOneKeyCannotFillMemoryWithItsMessages(t *testing.T) {
 				t.Errorf("a call that only had to wait: %v", err)
 			}
 		})
-		nodetest.Eventually(t, "the message to be read, or held back", func() bool { return v.holding.Load() > i || i >= 31 && v.rationed() })
+		nodetest.Eventually(t, "the message to be read, or held back", func() bool { return v.holding.Load() > i || i >= 31 && v.limited() })
 	}
 	v.mustServe(v.as("vault-1"))
-	if !node.Sleep(t.Context(), 200*time.Millisecond) || v.holding.Load() > 32 {
+	if !sleep.For(t.Context(), 200*time.Millisecond) || v.holding.Load() > 32 {
 		t.Errorf("one vault has %d messages of 4 MiB in memory", v.holding.Load())
 	}
 }
@@ -152,7 +154,7 @@ func TestOneKeyCannotCallTooOftenOrKeepManyCallsOpen(t *testing.T) {
 
 func TestOneKeyCannotFillMemoryWithAnswersThatItDoesNotTake(t *testing.T) {
 	v := newVictim(t)
-	conn := v.Self("gateway-0").Dial("replica-0")
+	conn := v.Self("gateway-0").RPC.Dial("replica-0")
 	gateway := pb.NewReplicaClient(conn)
 	for _, method := range []string{pb.Replica_Opening_FullMethodName, pb.Replica_Bundle_FullMethodName} {
 		ctx, hangUp := context.WithCancel(t.Context())

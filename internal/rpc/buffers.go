@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"google.golang.org/grpc/experimental"
@@ -6,7 +6,7 @@ import (
 )
 
 // gRPC's own pool has no size between 32 KiB and 1 MiB, and clears the whole of each buffer that it
-// hands out. Busy batches fall in that gap. The codec's pool can be set only here.
+// hands out. A busy link's batches fall in that gap. gRPC allows the pool to be replaced only during initialisation.
 func init() {
 	pool, err := mem.NewBinaryTieredBufferPool(8, 12, 14, 15, 16, 17, 18, 19, 20)
 	if err != nil {

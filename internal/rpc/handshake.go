@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"context"
@@ -12,11 +12,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A handshake is how gRPC makes its connections: mutual TLS, after which a server puts the caller under its ration.
+// handshake implements gRPC's transport credentials. It does mutual TLS, and on the server's side it
+// then puts the connection under its caller's quota.
 type handshake struct {
 	credentials.TransportCredentials
-	self   *Self
-	server *Server // nil at the end that dials
+	endpoint *Endpoint
+	server   *Server // nil at the end that dials
 }
 
 func (h handshake) Clone() credentials.TransportCredentials { return h }
@@ -26,16 +27,19 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 	if err != nil {
 		return nil, nil, err
 	}
-	conn, _, err := h.self.remember(secure, auth.(credentials.TLSInfo).State)
+	conn, _, err := h.endpoint.remember(secure, auth.(credentials.TLSInfo).State)
 	return conn, auth, err
 }
 
-// ServerHandshake keeps a connection that asks for a pipe or for gossip from gRPC, and returns when its call has ended.
+// ServerHandshake passes an ordinary connection on to gRPC. If the caller asked for a framed stream or
+// for gossip, it serves that itself, and returns only when the call has ended.
 func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	under := &socket{Conn: raw}
-	unwatch := context.AfterFunc(h.server.running, func() { raw.Close() }) // Stop waits for every handshake, a stranger's too
+	// Stop waits for every handshake, so a stranger who stalls one must not be able to delay it.
+	unwatch := context.AfterFunc(h.server.running, func() { raw.Close() })
 	secure, auth, err := h.TransportCredentials.ServerHandshake(under)
-	if unwatch(); err != nil {
+	unwatch()
+	if err != nil {
 		return nil, nil, err
 	}
 	info := callerInfo{TLSInfo: auth.(credentials.TLSInfo)}
@@ -43,13 +47,13 @@ func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		h.server.serveGossip(secure, info.State)
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	conn, caller, err := h.self.remember(secure, info.State)
+	conn, caller, err := h.endpoint.remember(secure, info.State)
 	if err != nil {
 		return nil, nil, err
 	}
-	info.conn = h.self.connect(conn, caller)
-	if method, ok := strings.CutPrefix(info.State.NegotiatedProtocol, pipeProtocol); ok {
-		h.server.servePipe(conn, under, info, method)
+	info.conn = h.endpoint.connect(conn, caller)
+	if method, ok := strings.CutPrefix(info.State.NegotiatedProtocol, streamProtocol); ok {
+		h.server.serveStream(conn, under, info, method)
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	if info.conn != nil {
@@ -61,7 +65,7 @@ func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 // A callerInfo is what a server knows of a connection.
 type callerInfo struct {
 	credentials.TLSInfo
-	conn *rationedConn // nil if the caller has no ration
+	conn *meteredConn // nil if the caller has no quota
 }
 
 func callerOf(ctx context.Context) callerInfo {
@@ -69,13 +73,12 @@ func callerOf(ctx context.Context) callerInfo {
 	return p.AuthInfo.(callerInfo)
 }
 
-// remember lists a connection until it is closed, so that SetAccord can cut it: a stream's
-// caller is checked only when it opens, and may stay for days. It also says who the peer is.
-func (s *Self) remember(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
-	conn := &peerConn{secure, s, state}
-	s.peers.Store(conn, nil)
-	n, err := s.Peer(state)
-	if err != nil { // retired during the handshake
+// remember lists a connection until it is closed, so that CloseRetired can find it, and returns its peer.
+func (e *Endpoint) remember(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
+	conn := &peerConn{secure, e, state}
+	e.peers.Store(conn, nil)
+	n, err := e.Peer(state)
+	if err != nil { // an amendment retired the peer's key during the handshake
 		conn.Close()
 		return nil, n, err
 	}
@@ -84,11 +87,11 @@ func (s *Self) remember(secure net.Conn, state tls.ConnectionState) (net.Conn, a
 
 type peerConn struct {
 	net.Conn
-	self  *Self
-	state tls.ConnectionState
+	endpoint *Endpoint
+	state    tls.ConnectionState
 }
 
 func (c *peerConn) Close() error {
-	c.self.peers.Delete(c)
+	c.endpoint.peers.Delete(c)
 	return c.Conn.Close()
 }

@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"context"
@@ -39,37 +39,37 @@ const (
 
 // LearnAmendments asks each replica for the amendments that this node lacks, which needs no quorum. If none
 // answers, they may all have moved, so it asks a few other nodes where they are. It reports whether a replica answered.
-func (s *Self) LearnAmendments(ctx context.Context) bool {
+func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
-	known := s.Accord()
-	if s.gossipWithReplicas(ctx, known, true) {
+	known := e.config.Accord()
+	if e.gossipWithReplicas(ctx, known, true) {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(known.Nodes), func(n audit.Node) bool {
-		return n.Addr == "" || n.Role == audit.Replica || n.Name == s.Name
+		return n.Addr == "" || n.Role == audit.Replica || n.Name == e.config.Name
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return anyOf(others[:min(hints, len(others))], func(n audit.Node) bool {
-		hint, _, err := s.gossipWith(ctx, n.Addr, true)
-		return err == nil && len(hint.Amendments()) > len(known.Amendments()) && s.gossipWithReplicas(ctx, hint, true)
+		hint, _, err := e.gossipWith(ctx, n.Addr, true)
+		return err == nil && len(hint.Amendments()) > len(known.Amendments()) && e.gossipWithReplicas(ctx, hint, true)
 	})
 }
 
 // OfferAmendments sends each other replica the amendments that it lacks. Replicas call it
 // regularly, because one whose peers have all moved has nobody to ask.
-func (s *Self) OfferAmendments(ctx context.Context) {
-	if a := s.Accord(); len(a.Amendments()) > 0 {
-		s.gossipWithReplicas(ctx, a, false)
+func (e *Endpoint) OfferAmendments(ctx context.Context) {
+	if a := e.config.Accord(); len(a.Amendments()) > 0 {
+		e.gossipWithReplicas(ctx, a, false)
 	}
 }
 
 // gossipWithReplicas dials the other replicas at the addresses that a gives, and reports whether any answered.
-func (s *Self) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
+func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
 	replicas := slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
-		return n.Role != audit.Replica || n.Name == s.Name
+		return n.Role != audit.Replica || n.Name == e.config.Name
 	})
 	return anyOf(replicas, func(n audit.Node) bool {
-		_, fromReplica, err := s.gossipWith(ctx, n.Addr, learn)
+		_, fromReplica, err := e.gossipWith(ctx, n.Addr, learn)
 		return err == nil && fromReplica
 	})
 }
@@ -90,10 +90,10 @@ func anyOf(nodes []audit.Node, try func(audit.Node) bool) bool {
 }
 
 // gossipWith runs gossip with whoever listens at an address.
-func (s *Self) gossipWith(ctx context.Context, addr string, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
+func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
-	config := s.TLS("")
+	config := e.TLS("")
 	config.NextProtos = []string{gossipProtocol}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol != gossipProtocol {
@@ -105,7 +105,7 @@ func (s *Self) gossipWith(ctx context.Context, addr string, learn bool) (_ *audi
 	if err != nil {
 		return nil, false, err
 	}
-	return s.gossip(ctx, conn, conn.(*tls.Conn).ConnectionState(), learn)
+	return e.gossip(ctx, conn, conn.(*tls.Conn).ConnectionState(), learn)
 }
 
 // admitGossip makes a server's configuration accept any key on a connection that is only for gossip.
@@ -120,24 +120,24 @@ func admitGossip(config *tls.Config) {
 	}
 }
 
-// serveGossip answers gossipWith. A known caller's connection counts against its ration.
+// serveGossip answers gossipWith. A known caller's connection counts against its quota.
 func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 	ctx, cancel := context.WithTimeout(srv.running, gossipTimeout)
 	defer cancel()
-	if caller, err := srv.self.Peer(state); err == nil {
-		if rationed := srv.self.connect(conn, caller); rationed != nil {
-			conn = rationed
+	if caller, err := srv.endpoint.Peer(state); err == nil {
+		if metered := srv.endpoint.connect(conn, caller); metered != nil {
+			conn = metered
 		}
 	}
-	srv.self.gossip(ctx, conn, state, srv.self.Ready() != nil) // after an error, the caller tries again
+	srv.endpoint.gossip(ctx, conn, state, srv.endpoint.config.Ready() != nil) // after an error, the caller tries again
 }
 
 // gossip is either end of the exchange, and closes conn. It returns this node's accord with what the peer
 // added, and whether the peer is a replica of that accord. Only in that case has the node adopted it.
-func (s *Self) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
+func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
-	a := s.Accord()
+	a := e.config.Accord()
 	mine := a.Amendments()
 	if err := binary.Write(conn, binary.BigEndian, uint32(len(mine))); err != nil {
 		return nil, false, err
@@ -159,7 +159,7 @@ func (s *Self) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionSt
 	if peer, err := peerIn(a, state); err != nil || peer.Role != audit.Replica {
 		return a, false, nil
 	}
-	_, err = s.Adopt(a.Amendments())
+	_, err = e.config.Adopt(a.Amendments())
 	return a, true, err
 }
 

@@ -1,4 +1,4 @@
-package nap
+package sleep
 
 import (
 	"os"
@@ -20,8 +20,8 @@ var alarms sync.Pool
 // usualSlack is the kernel's default.
 const usualSlack = 50 * time.Microsecond
 
-// onTime sleeps for d, or reports that it cannot.
-func onTime(d time.Duration) bool {
+// withKernelTimer sleeps for d, or reports that it cannot.
+func withKernelTimer(d time.Duration) bool {
 	// A node starts with much timer slack, which is meant for the runtime's monitor thread alone: on any
 	// other it also stretches the scheduler's pauses of microseconds. Only a thread itself may change
 	// its slack, and sooner or later every thread but the monitor passes here.

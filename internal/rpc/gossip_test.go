@@ -1,4 +1,4 @@
-package node_test
+package rpc_test
 
 import (
 	"context"
@@ -12,6 +12,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
 // A history is an accord that is amended step by step, with the keys that are current.
@@ -53,11 +54,11 @@ func (h *history) start(name string, a *audit.Accord) *node.Self {
 		h.t.Fatal(err)
 	}
 	if addr := self.Node().Addr; addr != "" {
-		l, err := node.Listen(addr)
+		l, err := rpc.Listen(addr)
 		if err != nil {
 			h.t.Fatal(err)
 		}
-		srv := self.Server()
+		srv := self.RPC.Server()
 		go srv.Serve(l)
 		h.t.Cleanup(srv.Stop)
 	}
@@ -74,7 +75,7 @@ func (h *history) wantLearnt(self *node.Self, step func(context.Context)) {
 }
 
 func asking(self *node.Self) func(context.Context) {
-	return func(ctx context.Context) { self.LearnAmendments(ctx) }
+	return func(ctx context.Context) { self.RPC.LearnAmendments(ctx) }
 }
 
 func TestAmendmentsAreLearntFromAReplicaWhoseKeyTheyIntroduce(t *testing.T) {
@@ -96,12 +97,12 @@ func TestAReplicaThatMovedOffersAmendmentsToOneThatIsNotServing(t *testing.T) {
 	moved, stale := h.start("replica-1", h.latest), h.start("replica-0", h.Accord)
 
 	stale.SetReady(func() error { return nil })
-	moved.OfferAmendments(t.Context())
-	if stale.LearnAmendments(t.Context()) || stale.Accord() != h.Accord {
+	moved.RPC.OfferAmendments(t.Context())
+	if stale.RPC.LearnAmendments(t.Context()) || stale.Accord() != h.Accord {
 		t.Fatal("a replica that the ledger serves took a stranger's word")
 	}
 	stale.SetReady(func() error { return errors.New("starting") })
-	h.wantLearnt(stale, moved.OfferAmendments)
+	h.wantLearnt(stale, moved.RPC.OfferAmendments)
 }
 
 // The vault and the office hold an amendment that both parties signed, which says nothing of whether the ledger took it.
@@ -111,7 +112,7 @@ func TestAnotherRolesAmendmentsAreOnlyAHintOfWhereTheReplicasAre(t *testing.T) {
 	h.start("vault-0", h.latest)
 	office, tap := h.start("office-0", h.latest), h.start("tap-0", h.Accord)
 	for range 20 {
-		tap.LearnAmendments(t.Context())
+		tap.RPC.LearnAmendments(t.Context())
 	}
 	if tap.Accord() != h.Accord {
 		t.Fatal("a tap took a vault's word for an amendment")
@@ -120,7 +121,7 @@ func TestAnotherRolesAmendmentsAreOnlyAHintOfWhereTheReplicasAre(t *testing.T) {
 	t.Run("nor does a replica take the office's", func(t *testing.T) {
 		replica := (&history{h.Cluster, t, h.latest}).start("replica-0", h.Accord)
 		for range 20 {
-			office.OfferAmendments(t.Context())
+			office.RPC.OfferAmendments(t.Context())
 		}
 		if replica.Accord() != h.Accord {
 			t.Fatal("it did")
@@ -136,7 +137,7 @@ func TestARetiredKeyIsGivenNoAmendments(t *testing.T) {
 	retired := h.start("tap-0", h.Accord)
 	h.replace("tap-0", false)
 	h.start("replica-0", h.latest)
-	if retired.LearnAmendments(t.Context()) || retired.Accord() != h.Accord {
+	if retired.RPC.LearnAmendments(t.Context()) || retired.Accord() != h.Accord {
 		t.Error("a key that is not in the accord was answered")
 	}
 }

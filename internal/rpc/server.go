@@ -1,11 +1,10 @@
-package node
+package rpc
 
 import (
 	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
-	"net/url"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ import (
 // Access names, for each full method name, the roles that may call it.
 type Access map[string][]audit.Role
 
-// A call's context holds who made it, and why it is refused if it is.
+// A call's context holds who made it, and the reason if the call is to be refused.
 type (
 	callerKey  struct{}
 	refusalKey struct{}
@@ -35,56 +34,58 @@ func Caller(ctx context.Context) audit.Node {
 	return n
 }
 
-// A Server serves gRPC, and on the same port each two-way stream as a [Pipe].
+// A Server serves gRPC, and on the same port each two-way stream as a [Stream].
 type Server struct {
-	grpc   *grpc.Server // takes services only by way of RegisterService, which guards them
-	self   *Self
-	tables []Access
-	pipes  map[string]func(*Pipe) error // by full method name
+	grpc     *grpc.Server // register services only through RegisterService, which adds the access checks
+	endpoint *Endpoint
+	tables   []Access
+	streams  map[string]func(*Stream) error // by full method name
 
 	running context.Context
 	stop    context.CancelFunc
 }
 
 // Server returns a server that admits only the calls that one of the tables allows.
-func (s *Self) Server(tables ...Access) *Server {
-	srv := &Server{self: s, tables: append(slices.Clip(tables), readinessAccess), pipes: map[string]func(*Pipe) error{}}
+func (e *Endpoint) Server(tables ...Access) *Server {
+	srv := &Server{endpoint: e, tables: append(slices.Clip(tables), healthAccess), streams: map[string]func(*Stream) error{}}
 	srv.running, srv.stop = context.WithCancel(context.Background())
-	config := s.TLS("")
+	config := e.TLS("")
 	for _, table := range tables {
 		for method := range table {
-			config.NextProtos = append(config.NextProtos, pipeProtocol+method)
+			config.NextProtos = append(config.NextProtos, streamProtocol+method)
 		}
 	}
 	admitGossip(config)
 	srv.grpc = grpc.NewServer(
-		grpc.Creds(handshake{credentials.NewTLS(config), s, srv}),
+		grpc.Creds(handshake{credentials.NewTLS(config), e, srv}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connWindow),
 		grpc.ReadBufferSize(ioBuffer), grpc.WriteBufferSize(ioBuffer),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.WaitForHandlers(true), // so that nothing writes to the node's folder once Serve has returned
-		grpc.ForceServerCodecV2(wary),
+		grpc.ForceServerCodecV2(bounded),
 		grpc.InTapHandle(srv.begin),
 		grpc.MaxConcurrentStreams(maxStreams), grpc.MaxHeaderListSize(maxHeaders), grpc.ConnectionTimeout(handshakeTimeout),
 	)
-	grpc_health_v1.RegisterHealthServer(srv, readiness{self: s})
+	grpc_health_v1.RegisterHealthServer(srv, healthService{config: e.config})
 	return srv
 }
 
-// begin judges and charges a call as soon as its headers are read. It leaves the refusing to the handler:
-// gRPC would keep a call that is refused here, and its connection, until a deadline that the caller chooses.
+// begin checks a call's access and counts it against its caller's quota, as soon as its headers are read.
+// It only notes a refusal in the context, for the handler to return. If it returned the error itself, gRPC
+// would keep the call and its connection until a deadline that the caller chooses.
 func (srv *Server) begin(ctx context.Context, call *tap.Info) (context.Context, error) {
 	ctx, err := srv.admit(ctx, callerOf(ctx).State, call.FullMethodName)
-	if err = charge(ctx, err); err != nil {
+	err = charge(ctx, err)
+	if err != nil {
 		ctx = context.WithValue(ctx, refusalKey{}, err)
 	}
 	return ctx, nil
 }
 
 func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method string) (context.Context, error) {
-	n, err := srv.self.Peer(state)
+	n, err := srv.endpoint.Peer(state)
 	if err != nil {
 		return ctx, status.Error(codes.Unauthenticated, err.Error())
 	}
@@ -94,8 +95,8 @@ func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method 
 	return context.WithValue(ctx, callerKey{}, n), nil
 }
 
-// RegisterService implements grpc.ServiceRegistrar. Each handler refuses a call
-// before its message is read, which an interceptor cannot, and charges for its answers.
+// RegisterService implements grpc.ServiceRegistrar. It wraps each handler so that a refused call
+// fails before its message is read, which an interceptor cannot do, and so that replies count against the quota.
 func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 	guarded := *service
 	guarded.Methods, guarded.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
@@ -119,26 +120,26 @@ func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 			return s.Handler(impl, chargedStream{stream})
 		}
 		if s.ClientStreams && s.ServerStreams {
-			srv.pipes["/"+service.ServiceName+"/"+s.StreamName] = func(p *Pipe) error { return s.Handler(impl, p) }
+			srv.streams["/"+service.ServiceName+"/"+s.StreamName] = func(p *Stream) error { return s.Handler(impl, p) }
 		}
 	}
 	srv.grpc.RegisterService(&guarded, impl)
 }
 
-// servePipe runs a call until it ends. Under a ration, a pipe counts as a
-// connection, and holds one message at a time. Its bytes are not metered.
-func (srv *Server) servePipe(conn net.Conn, under *socket, info callerInfo, method string) {
+// serveStream runs the handler of a framed stream until it ends. For quotas, the stream counts as one
+// connection. Its bytes are not metered, because it holds only one message in memory at a time.
+func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, method string) {
 	if info.conn != nil {
 		defer info.conn.leave()
 	}
-	_ = conn.SetDeadline(time.Time{}) // the handshake's
+	_ = conn.SetDeadline(time.Time{}) // clear the handshake's deadline
 	ctx, err := srv.admit(srv.running, info.State, method)
-	p := newPipe(ctx, conn, under)
-	switch handle := srv.pipes[method]; {
+	p := newStream(ctx, conn, under)
+	switch handle := srv.streams[method]; {
 	case err != nil:
 		p.end(err)
 	case info.conn != nil && Caller(ctx).Role != audit.Tap:
-		p.end(status.Error(codes.PermissionDenied, "of the callers with a ration, only taps may use a pipe"))
+		p.end(status.Error(codes.PermissionDenied, "of the callers with a quota, only taps may use a stream"))
 	case handle == nil:
 		p.end(status.Errorf(codes.Unimplemented, "%s is not a two-way stream", method))
 	default:
@@ -156,8 +157,8 @@ func (srv *Server) Stop() {
 }
 
 // Serve runs srv on the node's address until ctx ends.
-func (s *Self) Serve(ctx context.Context, srv *Server) error {
-	l, err := Listen(cmp.Or(s.Bind, s.Node().Addr))
+func (e *Endpoint) Serve(ctx context.Context, srv *Server) error {
+	l, err := Listen(cmp.Or(e.Bind, e.node().Addr))
 	if err != nil {
 		return err
 	}
@@ -179,13 +180,4 @@ func Listen(addr string) (net.Listener, error) {
 		host = ""
 	}
 	return net.Listen("tcp", net.JoinHostPort(host, port))
-}
-
-// ListenPublic listens at the URL that the accord gives a tap's clients, or the console's readers.
-func (s *Self) ListenPublic() (net.Listener, error) {
-	u, err := url.Parse(s.Node().Public)
-	if err != nil {
-		return nil, err
-	}
-	return Listen(u.Host)
 }

@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"bufio"
@@ -9,12 +9,14 @@ import (
 	"syscall"
 )
 
-// keptBuffer is the most that a pipe keeps of a buffer for its next message.
+// keptBuffer is the most that a stream keeps of a buffer for its next message.
 const keptBuffer = 1 << 20
 
-// A socket lies under TLS. Until takeOver it is the plain connection. From then on Write only
-// queues, and push sends the queue without waiting: in one system call, made by the caller itself,
-// unless the peer has stopped reading.
+// A socket is the TCP connection beneath a framed stream's TLS. It lets a sender write without blocking.
+//
+// During the handshake it passes reads and writes straight through. After takeOver, Write only adds to
+// a queue, and push sends the queue. Usually that is one non-blocking system call, made by the sender
+// itself. If the kernel will not take everything, a background goroutine drains the rest.
 type socket struct {
 	net.Conn
 	in    *bufio.Reader // nil until takeOver
@@ -28,7 +30,7 @@ type socket struct {
 	err      error
 }
 
-// takeOver follows the handshake, before anything else is read or written.
+// takeOver switches to queued writes. Call it after the handshake, before anything else is read or written.
 func (s *socket) takeOver() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -70,7 +72,7 @@ func (s *socket) push() error {
 	}
 	var n int
 	s.err = s.raw.Write(func(fd uintptr) bool {
-		n, _ = syscall.Write(int(fd), s.queue) // drain meets any lasting error again
+		n, _ = syscall.Write(int(fd), s.queue) // if the error persists, drain will meet it again and report it
 		return true
 	})
 	if s.err == nil && n < len(s.queue) {
@@ -107,6 +109,7 @@ func (s *socket) await() {
 	}
 }
 
+// emptied returns a buffer for reuse, or nil if it has grown too large to be worth keeping.
 func emptied(buffer []byte) []byte {
 	if cap(buffer) > keptBuffer {
 		return nil

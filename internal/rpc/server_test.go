@@ -1,4 +1,4 @@
-package node_test
+package rpc_test
 
 import (
 	"context"
@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -22,9 +22,9 @@ import (
 func serveSubmit(t *testing.T) (*nodetest.Cluster, context.Context) {
 	c := nodetest.New(t, nil)
 	server := c.Self("replica-0")
-	srv := server.Server(node.Access{pb.Replica_Submit_FullMethodName: {audit.Vault}})
+	srv := server.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: {audit.Vault}})
 	pb.RegisterReplicaServer(srv, pb.UnimplementedReplicaServer{})
-	go server.Serve(t.Context(), srv)
+	go server.RPC.Serve(t.Context(), srv)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	t.Cleanup(cancel)
 	return c, ctx
@@ -32,7 +32,7 @@ func serveSubmit(t *testing.T) (*nodetest.Cluster, context.Context) {
 
 func TestAWrongRoleIsRefusedBeforeItsMessageIsRead(t *testing.T) {
 	c, ctx := serveSubmit(t)
-	call, err := c.Self("gateway-0").Dial("replica-0").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Replica_Submit_FullMethodName, grpc.WaitForReady(true))
+	call, err := c.Self("gateway-0").RPC.Dial("replica-0").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Replica_Submit_FullMethodName, grpc.WaitForReady(true))
 	if err == nil {
 		err = call.RecvMsg(new(pb.Results))
 	}
@@ -43,7 +43,7 @@ func TestAWrongRoleIsRefusedBeforeItsMessageIsRead(t *testing.T) {
 
 func TestAMessageOfMillionsOfFieldsIsNotDecoded(t *testing.T) {
 	c, ctx := serveSubmit(t)
-	client := pb.NewReplicaClient(c.Self("vault-0").Dial("replica-0"))
+	client := pb.NewReplicaClient(c.Self("vault-0").RPC.Dial("replica-0"))
 	for want, blobs := range map[codes.Code][][]byte{
 		codes.Internal:      make([][]byte, 2<<20),
 		codes.Unimplemented: {make([]byte, 4<<20)},
@@ -58,7 +58,7 @@ func TestARefusedCallLeavesNothingBehindHoweverFarOffItsDeadline(t *testing.T) {
 	c, _ := serveSubmit(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
-	client := pb.NewReplicaClient(c.Self("replica-1").Dial("replica-0"))
+	client := pb.NewReplicaClient(c.Self("replica-1").RPC.Dial("replica-0"))
 	objectsAfter := func(calls int) int {
 		for range calls {
 			if _, err := client.Submit(ctx, nil, grpc.WaitForReady(true)); status.Code(err) != codes.PermissionDenied {
@@ -82,7 +82,7 @@ func TestStoppingDoesNotWaitForAStrangersHandshake(t *testing.T) {
 	c := nodetest.New(t, nil)
 	server, stopped := c.Self("replica-0"), make(chan error)
 	serving, stop := context.WithCancel(t.Context())
-	go func() { stopped <- server.Serve(serving, server.Server()) }()
+	go func() { stopped <- server.RPC.Serve(serving, server.RPC.Server()) }()
 	var conn net.Conn
 	nodetest.Eventually(t, "the server to listen", func() bool {
 		conn, _ = net.Dial("tcp", server.Node().Addr)
@@ -105,7 +105,7 @@ func TestStoppingDoesNotWaitForAStrangersHandshake(t *testing.T) {
 
 func TestAStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 	c, ctx := serveSubmit(t)
-	call, err := pb.NewReplicaClient(c.Self("vault-0").Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
+	call, err := pb.NewReplicaClient(c.Self("vault-0").RPC.Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
 	if err == nil {
 		_, err = call.Recv()
 	}

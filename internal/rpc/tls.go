@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"crypto/ed25519"
@@ -19,8 +19,8 @@ func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
 }
 
 // Peer returns the accord's node at the other end of a connection.
-func (s *Self) Peer(state tls.ConnectionState) (audit.Node, error) {
-	return peerIn(s.Accord(), state)
+func (e *Endpoint) Peer(state tls.ConnectionState) (audit.Node, error) {
+	return peerIn(e.config.Accord(), state)
 }
 
 // peerIn returns the node of an accord that is at the other end of a connection.
@@ -37,16 +37,16 @@ func peerIn(a *audit.Accord, state tls.ConnectionState) (audit.Node, error) {
 
 // TLS returns a configuration for either end of a connection with the named node,
 // or with any node of the accord if the name is empty.
-func (s *Self) TLS(name string) *tls.Config {
+func (e *Endpoint) TLS(name string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{s.cert},
+		Certificates:                []tls.Certificate{e.cert},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
-		InsecureSkipVerify:          true, // of chains and names; VerifyConnection pins the key instead
+		InsecureSkipVerify:          true, // skips only chains and host names: VerifyConnection pins the key instead
 		VerifyConnection: func(state tls.ConnectionState) error {
-			n, err := s.Peer(state)
+			n, err := e.Peer(state)
 			if err == nil && name != "" && n.Name != name {
 				return fmt.Errorf("dialled %s, but %s answered", name, n.Name)
 			}

@@ -1,4 +1,4 @@
-package node_test
+package rpc_test
 
 import (
 	"slices"
@@ -12,9 +12,10 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/rpc"
 )
 
-func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
+func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
 	c := nodetest.New(t, nil)
 	server := c.Self("replica-0")
 	desc := grpc.StreamDesc{StreamName: "Echo", ClientStreams: true, ServerStreams: true, Handler: func(_ any, s grpc.ServerStream) error {
@@ -23,11 +24,11 @@ func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
 		}
 		return nil
 	}}
-	srv := server.Server(node.Access{"/test/Echo": {audit.Replica}})
+	srv := server.RPC.Server(rpc.Access{"/test/Echo": {audit.Replica}})
 	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{desc}}, nil)
-	go server.Serve(t.Context(), srv)
+	go server.RPC.Serve(t.Context(), srv)
 	open := func(self *node.Self) func() bool {
-		stream, err := self.Dial("replica-0").NewStream(t.Context(), &desc, "/test/Echo", grpc.WaitForReady(true))
+		stream, err := self.RPC.Dial("replica-0").NewStream(t.Context(), &desc, "/test/Echo", grpc.WaitForReady(true))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -37,7 +38,7 @@ func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
 	}
 	retired, bystander := c.Self("replica-1"), c.Self("replica-2")
 	retiredEchoes, bystanderEchoes := open(retired), open(bystander)
-	pipe, err := retired.Pipe(t.Context(), "replica-0", "/test/Echo")
+	pipe, err := retired.RPC.Stream(t.Context(), "replica-0", "/test/Echo")
 	if err != nil || !echoes(pipe) || !retiredEchoes() || !bystanderEchoes() {
 		t.Fatal("no echo before the amendment")
 	}
@@ -60,7 +61,7 @@ func TestARetiredKeyLosesItsStandingAndItsOpenStreams(t *testing.T) {
 	if !bystanderEchoes() {
 		t.Error("another node's stream was cut")
 	}
-	if retired.SetAccord(amended); retired.Standing().Err() == nil || server.Standing().Err() != nil {
+	if retired.SetAccord(amended); retired.Current().Err() == nil || server.Current().Err() != nil {
 		t.Error("the retired node, and only that one, should have lost its standing")
 	}
 }

@@ -1,4 +1,4 @@
-package node
+package rpc
 
 import (
 	"context"
@@ -26,7 +26,7 @@ const (
 
 	connectTimeout = 3 * time.Second
 
-	// These hold for every connection, whatever its caller's ration.
+	// These hold for every connection, whatever its caller's quota.
 	maxStreams       = 1024
 	maxHeaders       = 8 << 10
 	handshakeTimeout = 15 * time.Second
@@ -36,21 +36,21 @@ var redial = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, J
 
 // Dial returns the shared connection to the named node. It connects in the
 // background, and again whenever it breaks.
-func (s *Self) Dial(name string) *grpc.ClientConn {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.conns[name] == nil {
-		s.conns[name] = s.DialNew(name)
+func (e *Endpoint) Dial(name string) *grpc.ClientConn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.shared[name] == nil {
+		e.shared[name] = e.DialNew(name)
 	}
-	return s.conns[name]
+	return e.shared[name]
 }
 
 // DialNew is like Dial, but the connection is the caller's own, to keep
 // bulk traffic apart from urgent traffic. The caller closes it.
-func (s *Self) DialNew(name string) *grpc.ClientConn {
+func (e *Endpoint) DialNew(name string) *grpc.ClientConn {
 	conn, err := grpc.NewClient("passthrough:///"+name,
-		grpc.WithContextDialer(s.dialTCP),
-		grpc.WithTransportCredentials(handshake{credentials.NewTLS(s.TLS(name)), s, nil}),
+		grpc.WithContextDialer(e.dialTCP),
+		grpc.WithTransportCredentials(handshake{credentials.NewTLS(e.TLS(name)), e, nil}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: connectTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: pingTimeout, PermitWithoutStream: true}),
 		grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow),
@@ -66,8 +66,8 @@ func (s *Self) DialNew(name string) *grpc.ClientConn {
 }
 
 // dialTCP looks the address up at each attempt, since an amendment may move a node.
-func (s *Self) dialTCP(ctx context.Context, name string) (net.Conn, error) {
-	n, ok := s.Accord().Node(name)
+func (e *Endpoint) dialTCP(ctx context.Context, name string) (net.Conn, error) {
+	n, ok := e.config.Accord().Node(name)
 	if !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	}

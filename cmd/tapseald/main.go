@@ -1,0 +1,29 @@
+// Tapseald runs one node of a deployed cluster, in whichever role the accord gives to its key.
+// Unlike "tapseal node", it contains nothing from the lab: no cheat, bare server or load generator.
+package main
+
+import (
+	"context"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/roles"
+)
+
+type command struct {
+	Node    daemon.Flags     `embed:""`
+	Role    roles.Flags      `embed:""`
+	Version kong.VersionFlag `help:"Print the version of this binary."`
+}
+
+func (c *command) Run(ctx context.Context) error {
+	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
+		return c.Role.Run(ctx, self, roles.Hooks{})
+	})
+}
+
+func main() {
+	daemon.Main("tapseald", "Run one node of a Tapseal cluster.", new(command))
+}

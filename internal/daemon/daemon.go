@@ -1,0 +1,129 @@
+// Package daemon is what every node's process does around its role: it loads the accord and the key,
+// serves the monitoring endpoints, follows amendments, and stops on a signal.
+//
+// It imports no role, so that the tap's binary can use it and still contain nothing but the tap.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // served only under --profile
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// Ballast is the size of an allocation that is never touched. It takes no physical memory, but the
+// garbage collector counts it as live, and so runs less often. Without it, a node's heap is a few
+// megabytes that turn over in milliseconds, and would be collected every few milliseconds.
+const Ballast = 48 << 20
+
+// Files are all that a node needs.
+type Files struct {
+	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord."`
+	Key    string `required:"" type:"path" placeholder:"FILE" help:"The node's secret key, by which the accord gives its name and role."`
+	Data   string `required:"" type:"path" placeholder:"DIR" help:"The folder for all of the node's state."`
+}
+
+// Flags are the command-line flags that every node takes.
+type Flags struct {
+	Files
+	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen for other nodes, if the address in the accord is forwarded to it."`
+	Monitor  string        `placeholder:"HOST:PORT" help:"Where to serve /metrics, /healthz and /readyz."`
+	Profile  bool          `env:"TAPSEAL_PROFILE" help:"Serve /debug/pprof there too."`
+	Threads  int           `help:"How many threads to run at once (default: one for each core). Lower it on a shared machine."`
+	LogLevel slog.Level    `env:"TAPSEAL_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	Drain    time.Duration `default:"5s" help:"Tap or gateway: how long answers under way may run on after SIGTERM."`
+}
+
+// A Role does one node's work until ctx ends.
+type Role func(ctx context.Context, self *node.Self) error
+
+// Run runs a role as the node that the flags name. It returns nil once ctx has ended, and an error
+// if the role fails or an amendment gives the node another key or address.
+func (f Flags) Run(ctx context.Context, role Role) error {
+	return f.RunAlone(ctx, func(ctx context.Context, self *node.Self) error {
+		running, stop := context.WithCancelCause(ctx)
+		defer stop(nil)
+		reportStopping(running, self)
+		go func() { stop(ledger.Follow(running, self)) }()
+		err := role(running, self)
+		return cmp.Or(context.Cause(running), err)
+	})
+}
+
+// RunAlone is like Run, but does not contact the replicas to follow amendments.
+func (f Flags) RunAlone(ctx context.Context, role Role) error {
+	if f.Threads > 0 {
+		runtime.GOMAXPROCS(f.Threads)
+	}
+	defer runtime.KeepAlive(make([]byte, Ballast))
+	a, err := accord.Load(f.Accord)
+	if err != nil {
+		return err
+	}
+	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+	self, err := node.Identify(ledger.Remembered(a, f.Data), f.Key, f.Data, log)
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	self.RPC.Bind = f.Listen
+	self.Drain = f.Drain
+
+	// Replicas and vaults confirm writes. A second process on the same folder could undo them.
+	if kind := self.Node().Role; kind == audit.Replica || kind == audit.Vault {
+		lock, err := Lock(f.Data)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+	}
+	if f.Monitor != "" {
+		monitor, err := f.serveMonitor(self)
+		if err != nil {
+			return err
+		}
+		defer monitor.Close()
+	}
+
+	self.Log.Info("starting", "pid", os.Getpid(), "accord", a.ID())
+	reportStopping(ctx, self)
+	err = role(ctx, self)
+	if ctx.Err() == nil {
+		return err
+	}
+	self.Log.Info("stopped")
+	return nil
+}
+
+// reportStopping makes /readyz fail as soon as ctx ends, while the role may still be draining.
+func reportStopping(ctx context.Context, self *node.Self) {
+	context.AfterFunc(ctx, func() {
+		self.SetReady(func() error { return errors.New("stopping") })
+	})
+}
+
+func (f Flags) serveMonitor(self *node.Self) (*http.Server, error) {
+	listener, err := net.Listen("tcp", f.Monitor)
+	if err != nil {
+		return nil, err
+	}
+	mux := http.NewServeMux()
+	mux.Handle("/", self.Monitor())
+	if f.Profile {
+		mux.Handle("/debug/pprof/", http.DefaultServeMux)
+	}
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go server.Serve(listener)
+	return server, nil
+}

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// A Command is a struct of flags, with the work that they configure.
+type Command interface {
+	Run(ctx context.Context) error
+}
+
+// Main is the whole main function of a node's binary. It parses the command line into
+// command, runs it until SIGINT or SIGTERM, and exits with status 2 if that fails.
+func Main(name, description string, command Command) {
+	parser := kong.Must(command, kong.Name(name), kong.Description(description), kong.Vars{"version": Version(name)})
+	if _, err := parser.Parse(os.Args[1:]); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v; see %[1]s --help\n", name, err)
+		os.Exit(2)
+	}
+	if err := command.Run(UntilSignal()); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		os.Exit(2)
+	}
+}
+
+// UntilSignal returns a context that ends at the first SIGINT or SIGTERM.
+// A second signal ends the process at once.
+func UntilSignal() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}
+
+// Version describes this build of the named binary, in one line.
+func Version(name string) string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return name + " (built without version information)"
+	}
+	return name + " " + info.Main.Version + " " + info.GoVersion
+}

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// Genesis writes a replica's first state into its data folder. It is run once
+// for each replica in an accord's life. A replica that later loses its disk
+// starts empty, and copies from the others.
+func Genesis(a *audit.Accord, secrets accord.Secrets, data string) error {
+	n, ok := a.NodeWithKey(secrets.Public())
+	if !ok || n.Role != audit.Replica {
+		return fmt.Errorf("the key is not that of a replica in the accord %q", a.Name)
+	}
+	self, err := node.New(a, n.Name, secrets, data, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer self.Close()
+	return Create(self)
+}

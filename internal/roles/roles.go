@@ -1,0 +1,85 @@
+// Package roles starts whichever role the accord gives to a node's key.
+// It is the one place that imports all of them.
+package roles
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office"
+	"github.com/tapseal/tapseal/internal/office/console"
+	"github.com/tapseal/tapseal/internal/operator/gateway"
+	"github.com/tapseal/tapseal/internal/operator/vault"
+	"github.com/tapseal/tapseal/internal/replica"
+	"github.com/tapseal/tapseal/internal/tap"
+	"github.com/tapseal/tapseal/link"
+)
+
+// Flags are the command-line flags that only some roles use.
+type Flags struct {
+	daemon.TLSFlags
+	MaxRate  float64 `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
+	Capacity int64   `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
+	Token    string  `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
+	Webhook  string  `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
+	Probes   string  `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
+	Replayer bool    `help:"With a checker's key: run one of that checker's replayers."`
+	Pace     float64 `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
+}
+
+// Hooks let a drill alter a role's behaviour. A deployed node has none.
+type Hooks struct {
+	WrapEngine func(link.Engine) link.Engine
+	Vault      vault.Options
+	Checker    checker.Options
+}
+
+// Run does the node's work until ctx ends.
+func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
+	publicTLS, err := f.PublicTLS(self.Node())
+	if err != nil {
+		return err
+	}
+	role := self.Node().Role
+	if f.Replayer {
+		if role != audit.Checker {
+			return fmt.Errorf("--replayer needs a checker's key, but this is the key of %s", self.Name)
+		}
+		return checker.RunReplayer(ctx, self)
+	}
+	switch role {
+	case audit.Tap:
+		return tap.Run(ctx, self, tap.Options{TLS: publicTLS, MaxRate: f.MaxRate})
+	case audit.Gateway:
+		return f.runGateway(ctx, self, hooks)
+	case audit.Vault:
+		options := hooks.Vault
+		options.Capacity = f.Capacity
+		return vault.Run(ctx, self, options)
+	case audit.Replica:
+		return replica.Run(ctx, self)
+	case audit.Checker:
+		options := hooks.Checker
+		options.Probes = f.Probes
+		return checker.Run(ctx, self, options)
+	case audit.Office:
+		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, TLS: publicTLS})
+	default:
+		return fmt.Errorf("this binary cannot run a %s", role)
+	}
+}
+
+func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) error {
+	standIn := model.NewEngine(model.Options{Pace: f.Pace, Metrics: self.Metrics})
+	defer standIn.Close()
+	var engine link.Engine = standIn
+	if hooks.WrapEngine != nil {
+		engine = hooks.WrapEngine(engine)
+	}
+	return gateway.Run(ctx, self, engine, standIn.Capacity())
+}

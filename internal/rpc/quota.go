@@ -1,0 +1,184 @@
+package rpc
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// A quota is what one key may take from a node. Each limit is many times what an honest caller needs,
+// and exceeding it costs the caller only time: its connections are read more slowly, or it must retry.
+type quota struct {
+	conns  int // connections open at once; one more closes the oldest, which a dead process may have left
+	calls  int // calls open at once, and also calls begun in a second
+	in     int // bytes read in a second, and also bytes read since the oldest open call began
+	unread int // bytes of replies that the caller has not yet read
+}
+
+// quotaOf returns a caller's quota at a node, or false if both belong to one party, when there is none.
+func quotaOf(caller, at audit.Node) (quota, bool) {
+	operator := func(n audit.Node) bool { return n.Role == audit.Gateway || n.Role == audit.Vault }
+	switch {
+	case caller.Name == at.Name, operator(caller) && operator(at), caller.Role == audit.Replica && at.Role == audit.Replica:
+		return quota{}, false
+	case at.Role == audit.Replica && caller.Role == audit.Vault:
+		return quota{conns: 16, calls: 1024, in: 128 << 20, unread: 32 << 20}, true // six of the largest openings
+	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
+		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // replayers and commands hold these keys too
+	}
+	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
+}
+
+// An account is what one key is taking, over all its connections.
+//
+// gRPC reads a whole message before any handler sees it, and buffers more for each call that waits,
+// so a handler cannot limit a caller's memory. The account therefore meters the connections beneath
+// gRPC. Everything that gRPC can be holding for a key was read after the key's oldest open call began.
+// When that many bytes reach the quota, the key's connections are not read until a call ends.
+type account struct {
+	quota
+	callRate, byteRate *rate.Limiter
+	throttled          func() // reports that the quota held the caller back
+
+	mu    sync.Mutex
+	conns []*meteredConn // oldest first
+	read  int64
+	open  list.List     // for each open call, oldest first: the value of read when it began
+	ended chan struct{} // closed and replaced when a call ends
+}
+
+// connect charges a new connection to its caller. It returns nil if the caller has no quota.
+func (e *Endpoint) connect(conn net.Conn, caller audit.Node) *meteredConn {
+	r, limited := quotaOf(caller, e.node())
+	if !limited {
+		return nil
+	}
+	seldom := rate.Sometimes{Interval: time.Minute}
+	throttled := func() {
+		e.throttled.Add(1)
+		seldom.Do(func() { e.config.Log.Warn("a caller is over its quota", "caller", caller.Name) })
+	}
+	found, _ := e.accounts.LoadOrStore(caller.Name, &account{
+		quota: r, throttled: throttled, ended: make(chan struct{}),
+		callRate: rate.NewLimiter(rate.Limit(r.calls), r.calls), byteRate: rate.NewLimiter(rate.Limit(r.in), r.in),
+	})
+	a := found.(*account)
+	c := &meteredConn{Conn: conn, account: a}
+	c.alive, c.close = context.WithCancel(context.Background())
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.conns = append(a.conns, c)
+	if len(a.conns) > r.conns {
+		a.throttled()
+		go a.conns[0].Close() // in the background, since closing may wait for the peer
+		a.conns = a.conns[1:]
+	}
+	return c
+}
+
+var errOverQuota = status.Error(codes.ResourceExhausted, "the caller is over its quota")
+
+// charge counts a call against its caller's rate limit, even if refusal says that it is already refused.
+// A call that is not refused also counts as open until ctx ends.
+func charge(ctx context.Context, refusal error) error {
+	c := callerOf(ctx).conn
+	if c == nil {
+		return refusal
+	}
+	c.callRate.Reserve() // any debt delays the next read of the connection
+	if refusal != nil {
+		return refusal
+	}
+	return c.begin(ctx)
+}
+
+func (a *account) begin(ctx context.Context) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.open.Len() == a.calls {
+		a.throttled()
+		return errOverQuota
+	}
+	call := a.open.PushBack(a.read)
+	context.AfterFunc(ctx, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.open.Remove(call)
+		close(a.ended)
+		a.ended = make(chan struct{})
+	})
+	return nil
+}
+
+// full returns nil if more may be read. Otherwise it returns a channel that is closed when a call ends.
+func (a *account) full() <-chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if oldest := a.open.Front(); oldest == nil || a.read-oldest.Value.(int64) < int64(a.in) {
+		return nil
+	}
+	return a.ended
+}
+
+// A meteredConn is a connection that is read only as its account allows.
+// If it stays unread for long, it fails gRPC's keepalive, which ends its calls and so frees the quota.
+type meteredConn struct {
+	net.Conn
+	*account
+	alive context.Context
+	close context.CancelFunc
+	owed  atomic.Int64 // bytes of answers that gRPC has yet to write
+}
+
+func (c *meteredConn) Read(b []byte) (int, error) {
+	if pause := max(debt(c.callRate), debt(c.byteRate)); pause > 0 {
+		c.throttled()
+		sleep.For(c.alive, pause)
+	}
+	for ended := c.full(); ended != nil && c.alive.Err() == nil; ended = c.full() {
+		c.throttled()
+		select {
+		case <-ended:
+		case <-c.alive.Done():
+		}
+	}
+	if c.alive.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	n, err := c.Conn.Read(b[:min(len(b), c.in)])
+	c.byteRate.ReserveN(time.Now(), n)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.read += int64(n)
+	return n, err
+}
+
+// debt returns how long until what has been reserved from l is paid for.
+func debt(l *rate.Limiter) time.Duration {
+	return time.Duration(-l.Tokens() / float64(l.Limit()) * float64(time.Second))
+}
+
+func (c *meteredConn) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}
+
+// leave takes the connection off its account.
+func (c *meteredConn) leave() {
+	c.close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.conns = slices.DeleteFunc(c.conns, func(other *meteredConn) bool { return other == c })
+}

@@ -1,0 +1,96 @@
+// Package rpc carries calls between the nodes of an accord.
+//
+// Every connection is mutual TLS, pinned to the public keys that the accord lists. There is no
+// certificate authority and certificates do not expire, so no clock matters (tls.go).
+//
+// Most calls are ordinary gRPC. The three two-way streams on a request's path are framed streams
+// instead, each on a TLS connection of its own, because they are cheaper (stream.go). One port
+// serves both kinds.
+//
+// Nodes belong to parties that distrust each other, so a server protects itself in two ways. Each
+// method lists the roles that may call it, and a method that lists none cannot be called
+// (server.go). And a caller from another party has a quota of connections, calls and bytes, so
+// that it cannot starve the other callers (quota.go).
+package rpc
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// Config says which node an [Endpoint] speaks for.
+type Config struct {
+	Name string
+	Key  ed25519.PrivateKey
+	Log  *slog.Logger
+
+	// Accord returns the accord with every amendment known so far.
+	Accord func() *audit.Accord
+	// Adopt verifies and applies amendments that were learned from a replica (gossip.go).
+	Adopt func([]audit.Amendment) (*audit.Accord, error)
+
+	// Ready and Answer answer other nodes' health checks (health.go).
+	Ready  func() error
+	Answer func(question string) (yes, known bool)
+}
+
+// An Endpoint makes and accepts one node's connections. Its methods are safe for concurrent use.
+type Endpoint struct {
+	// Bind is where Serve listens, if that is not the node's address in the accord.
+	Bind string
+
+	config    Config
+	cert      tls.Certificate
+	peers     sync.Map     // the set of open connections, as *peerConn
+	accounts  sync.Map     // from a caller's name to its *account
+	throttled atomic.Int64 // how often a caller has been held to its quota
+
+	mu     sync.Mutex
+	shared map[string]*grpc.ClientConn // the connections that Dial returns, by node name
+}
+
+// NewEndpoint returns an endpoint that has no connections yet.
+func NewEndpoint(config Config) (*Endpoint, error) {
+	cert, err := selfSigned(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	return &Endpoint{config: config, cert: cert, shared: map[string]*grpc.ClientConn{}}, nil
+}
+
+// node returns this node's own entry in the accord.
+func (e *Endpoint) node() audit.Node {
+	n, _ := e.config.Accord().Node(e.config.Name)
+	return n
+}
+
+// Throttled returns how many times a caller has been held to its quota.
+func (e *Endpoint) Throttled() int64 { return e.throttled.Load() }
+
+// CloseRetired closes every connection whose peer's key is no longer in the accord. Call it after
+// an amendment: a stream's caller is checked only when the stream opens, and it may stay for days.
+func (e *Endpoint) CloseRetired() {
+	for key := range e.peers.Range {
+		conn := key.(*peerConn)
+		if _, err := e.Peer(conn.state); err != nil {
+			conn.Close()
+		}
+	}
+}
+
+// Close closes the connections that Dial made.
+func (e *Endpoint) Close() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, conn := range e.shared {
+		conn.Close()
+	}
+	clear(e.shared)
+}

@@ -1,0 +1,229 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// streamProtocol, followed by a full method name, is the ALPN protocol by which a caller asks for a framed stream.
+const streamProtocol = "tapseal-pipe-1"
+
+// A packet on a framed stream is one byte for its kind, four for the length of its body, and the body.
+const (
+	messagePacket   = iota // a protobuf
+	heartbeatPacket        // nothing: the sender is alive
+	endPacket              // the handler's status: a byte of code, and text
+
+	packetHeader = 5
+)
+
+// Each end sends a heartbeat every heartbeatEvery. A peer that we are waiting for is taken for dead once
+// it has missed maxSilence of them, which takes as long as gRPC's keepalive does.
+const (
+	heartbeatEvery = (pingAfter + pingTimeout) / maxSilence
+	maxSilence     = 6
+)
+
+// A Stream is one call of a two-way streaming method, on a TLS connection of its own.
+//
+// It replaces gRPC on the paths that every frame takes. gRPC passes each message through a writing
+// goroutine at one end and a reading goroutine at the other, and waking those cost more than the
+// work did. Here the sending goroutine writes to the socket, and the receiving one reads from it.
+//
+// Any number of goroutines may send, but only one may receive.
+type Stream struct {
+	grpc.ServerStream // nil: a stream has no headers or trailers
+
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	conn    io.ReadWriter // TLS, over socket
+	socket  *socket
+	waiting atomic.Int32 // callers that wait for the peer
+	in      []byte
+
+	mu  sync.Mutex
+	out []byte
+}
+
+// Stream calls a method of the named node. It tries to connect until ctx ends, which also ends the call.
+func (e *Endpoint) Stream(ctx context.Context, name, method string) (*Stream, error) {
+	for pause := redial.BaseDelay; ; pause = min(time.Duration(float64(pause)*redial.Multiplier), redial.MaxDelay) {
+		if s, err := e.dialStream(ctx, name, method); err == nil {
+			return s, nil
+		}
+		if !sleep.For(ctx, pause-rand.N(pause/5)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream, error) {
+	attempt, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	raw, err := e.dialTCP(attempt, name)
+	if err != nil {
+		return nil, err
+	}
+	under, config := &socket{Conn: raw}, e.TLS(name)
+	config.NextProtos = []string{streamProtocol + method}
+	secure := tls.Client(under, config)
+	if err := secure.HandshakeContext(attempt); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	conn, _, err := e.remember(secure, secure.ConnectionState())
+	if err != nil {
+		return nil, err
+	}
+	return newStream(ctx, conn, under), nil
+}
+
+func newStream(ctx context.Context, conn io.ReadWriteCloser, under *socket) *Stream {
+	s := &Stream{conn: conn, socket: under}
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	s.check(under.takeOver())
+	go func() {
+		defer conn.Close()
+		s.heartbeat()
+	}()
+	return s
+}
+
+// heartbeat sends heartbeats and watches for the peer's, until the stream ends. It counts ticks and not
+// elapsed time, so that a pause of this process is not mistaken for the peer's silence.
+func (s *Stream) heartbeat() {
+	ticker := time.NewTicker(heartbeatEvery)
+	defer ticker.Stop()
+	for silence := 0; ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		silence++
+		heard := s.socket.heard.Swap(false)
+		if heard || s.waiting.Load() == 0 {
+			silence = 0
+		} else if silence == maxSilence-1 { // the silence began up to one tick before the count did
+			s.check(errors.New("the peer is silent"))
+		}
+		s.write(heartbeatPacket, func(b []byte) ([]byte, error) { return b, nil })
+	}
+}
+
+// check returns nil if err is nil. Otherwise it ends the stream, and returns the first error that ended it.
+func (s *Stream) check(err error) error {
+	if err == nil {
+		return nil
+	}
+	s.fail(err)
+	return context.Cause(s.ctx)
+}
+
+// Context ends when the stream does.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// SendHeader fails, so a method that needs headers is served only by gRPC.
+func (s *Stream) SendHeader(metadata.MD) error {
+	return status.Error(codes.Unimplemented, "a stream has no headers")
+}
+
+// Post sends a message without waiting for the peer. There is no backpressure, so the caller must
+// limit how many messages are unanswered.
+// If it fails, the stream ends, and RecvMsg says why.
+func (s *Stream) Post(m proto.Message) {
+	s.write(messagePacket, func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) })
+}
+
+// SendMsg is like Post, but has backpressure: it first waits while more than a window is queued for the peer.
+func (s *Stream) SendMsg(m any) error {
+	s.waiting.Add(1)
+	s.socket.await()
+	s.waiting.Add(-1)
+	s.Post(m.(proto.Message))
+	return context.Cause(s.ctx)
+}
+
+func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	packet, err := appendBody(append(s.out, kind, 0, 0, 0, 0))
+	if err == nil {
+		binary.BigEndian.PutUint32(packet[1:], uint32(len(packet)-packetHeader))
+		_, err = s.conn.Write(packet)
+	}
+	if err == nil {
+		err = s.socket.push()
+	}
+	s.check(err)
+	s.out = emptied(packet)
+}
+
+// RecvMsg waits for the next message. After an error, which may be the handler's status, the stream has ended.
+func (s *Stream) RecvMsg(m any) error {
+	s.waiting.Add(1)
+	defer s.waiting.Add(-1)
+	body, err := readMessage(s.conn, s.in)
+	if err == nil {
+		err = bounded.Unmarshal(mem.BufferSlice{mem.SliceBuffer(body)}, m)
+	}
+	s.in = emptied(body)
+	return s.check(err)
+}
+
+// readMessage returns the body of the next message, in buffer if it fits. It takes memory only as bytes arrive.
+func readMessage(r io.Reader, buffer []byte) ([]byte, error) {
+	for {
+		header := slices.Grow(buffer[:0], packetHeader)[:packetHeader]
+		if _, err := io.ReadFull(r, header); err != nil {
+			return nil, err
+		}
+		kind, size := header[0], binary.BigEndian.Uint32(header[1:])
+		if size > MaxMessage {
+			return nil, errors.New("a message is too large")
+		}
+		for buffer = header[:0]; len(buffer) < int(size); {
+			n := min(int(size)-len(buffer), max(len(buffer), 64<<10))
+			buffer = slices.Grow(buffer, n)[:len(buffer)+n]
+			if _, err := io.ReadFull(r, buffer[len(buffer)-n:]); err != nil {
+				return nil, err
+			}
+		}
+		switch {
+		case kind == messagePacket:
+			return buffer, nil
+		case kind == endPacket && size > 0 && codes.Code(buffer[0]) != codes.OK:
+			return nil, status.Error(codes.Code(buffer[0]), string(buffer[1:min(size, 1<<10)]))
+		case kind != heartbeatPacket || size > 0:
+			return nil, errors.New("a packet is malformed")
+		}
+	}
+}
+
+// end closes the server's side of the stream. It sends the handler's error first, if the socket takes it without waiting.
+func (s *Stream) end(err error) {
+	if err != nil {
+		reason := status.Convert(err)
+		s.write(endPacket, func(b []byte) ([]byte, error) {
+			return append(append(b, byte(reason.Code())), reason.Message()...), nil
+		})
+	}
+	s.fail(err)
+}

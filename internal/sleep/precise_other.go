@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sleep
+
+import "time"
+
+func withKernelTimer(time.Duration) bool { return false }

@@ -1,0 +1,28 @@
+// Package sleep has two kinds of sleep that package time lacks: one that a context can interrupt,
+// and one that is accurate to well under a millisecond.
+package sleep
+
+import (
+	"context"
+	"time"
+)
+
+// For waits for d, or until ctx ends. It reports whether ctx is still alive.
+func For(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Precisely waits for d, and is for the short sleeps on a request's path.
+//
+// While a process is waiting for the network, Go rounds its timers up to whole milliseconds, and the
+// kernel may add the thread's timer slack to that. An answer passes through three such sleeps in a
+// row, so the errors would add several milliseconds to every request.
+func Precisely(d time.Duration) {
+	if d > 0 && !withKernelTimer(d) {
+		time.Sleep(d)
+	}
+}
