@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
@@ -108,7 +109,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	}
 	for i, self := range selves {
 		context.AfterFunc(ctx, self.Close)
-		w := lanes.NewWriter(ctx, self, ids[i])
+		w := lanewriter.New(ctx, self, ids[i])
 		var tally audit.Tally
 		writers = append(writers, func(records []audit.Record) func() error {
 			for i := range records {
@@ -119,7 +120,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 			return func() error {
 				err := w.Wait(ctx, size)
 				// A tap would refuse now. Here the stall is to show in the latency.
-				for start := time.Now(); err == lanes.ErrNoMajority && time.Since(start) < time.Minute; err = w.Wait(ctx, size) {
+				for start := time.Now(); err == lanewriter.ErrNoMajority && time.Since(start) < time.Minute; err = w.Wait(ctx, size) {
 					time.Sleep(5 * time.Millisecond)
 				}
 				return err

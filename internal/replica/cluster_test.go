@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -152,7 +153,7 @@ type tap struct {
 	c      *cluster
 	self   *node.Self
 	id     audit.LaneID
-	writer *lanes.Writer
+	writer *lanewriter.Writer
 	kill   func()
 }
 
@@ -165,7 +166,7 @@ func (c *cluster) tap(name string) *tap {
 func (c *cluster) writer(id audit.LaneID) *tap {
 	ctx, kill := context.WithCancel(c.ctx)
 	self := c.Self(id.Tap)
-	return &tap{c: c, self: self, id: id, writer: lanes.NewWriter(ctx, self, id), kill: kill}
+	return &tap{c: c, self: self, id: id, writer: lanewriter.New(ctx, self, id), kill: kill}
 }
 
 // try appends n exchanges, and says whether they were committed.

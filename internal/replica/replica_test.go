@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 )
 
 func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
@@ -103,7 +104,7 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 	release := paused.serve(3)
 	c.finding(audit.TapSilent, "tap-0")
 	paused.try(1)
-	c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lanes.ErrFenced) })
+	c.eventually("the tap learns that it is fenced", func() bool { return errors.Is(paused.writer.Err(), lanewriter.ErrFenced) })
 	c.tap("tap-0")
 	if f := c.finding(audit.TapReturned, "tap-0"); f.Head.Size != 6 || f.Length < 3*time.Second {
 		t.Fatal(f.Head.Size, f.Detail())
@@ -180,7 +181,7 @@ func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, nil)
 	c.tap("tap-0").serve(1)
-	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lanes.ErrNoMajority)
+	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lanewriter.ErrNoMajority)
 }
 
 func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
@@ -213,9 +214,9 @@ func TestBlockingOnlyTheLedgerStopsService(t *testing.T) {
 	before := c.status().Time
 	c.ledgerDown.Store(true)
 	blocked := time.Now()
-	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanes.ErrNoMajority) })
+	c.eventually("appends are refused", func() bool { return errors.Is(tap.try(1), lanewriter.ErrNoMajority) })
 	for time.Since(blocked) < 6*time.Second {
-		want(t, tap.try(1), lanes.ErrNoMajority)
+		want(t, tap.try(1), lanewriter.ErrNoMajority)
 		sleep.For(c.ctx, 100*time.Millisecond)
 	}
 	c.ledgerDown.Store(false)

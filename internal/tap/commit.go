@@ -12,7 +12,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// errGone stands for any error of a gateway's pipe: what the operator says of it is not for the tap's log.
+// errGone replaces every error from a gateway's stream. The operator chooses the text of
+// such an error, and could use it to get plaintext into the tap's log.
 var errGone = errors.New("the gateway is gone")
 
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.
@@ -23,12 +24,13 @@ type commit struct {
 	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
 	digests    []audit.Hash // one for each piece
 	metadata   []audit.Hash // likewise
-	hashes     []audit.Hash // the tree's memory
+	hashes     []audit.Hash // the leaf hashes, with room for the tree above them
 	tree       audit.Tree
 }
 
-// commits are reused once they are released. At a real model's pace a piece is one token, and its
-// 250 bytes here would otherwise have the collector scan every client's stack each second.
+// commits are reused once they are released. At a real model's pace each piece is a single token, and
+// takes 250 bytes here. Allocating those anew would start a garbage collection every second, and each
+// collection scans the stack of every client's goroutine.
 var commits = sync.Pool{New: func() any { return new(commit) }}
 
 func (m *commit) recycle() {
@@ -54,7 +56,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	}
 	c.frames = f.Number
 
-	// In a loop of their own, the cache misses of thousands of cold transcripts overlap.
+	// Each transcript is likely to be a cache miss. In a tight loop of their own, those misses overlap.
 	for i, x := range m.exchanges {
 		x.transcript.Add(&f.Pieces[i])
 	}
@@ -68,37 +70,38 @@ func (c *conn) commit(data []byte) (*commit, error) {
 		size += leaf.Size
 		x.size += leaf.Size
 		x.tokensLeft -= p.Steps.Len()
-		if x.last = f.Number; x.first == 0 {
+		x.last = f.Number
+		if x.first == 0 {
 			x.first = f.Number
-			c.shift.answered(x.admitted)
+			c.session.answered(x.admitted)
 		}
 	}
 	m.tree = audit.NewTree(m.hashes)
 
 	records := []audit.Record{{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces)), Size: size, Digest: m.tree.Root()}}
-	c.shift.mu.Lock()
-	defer c.shift.mu.Unlock()
+	c.session.mu.Lock()
+	defer c.session.mu.Unlock()
 	for i, x := range m.exchanges {
 		if p := &f.Pieces[i]; p.Ending != audit.Open {
 			r := c.end(x, p.Ending, m.digests[i])
 			records, p.Ending = append(records, r), r.Ending // the client, too, is told why the tap cancelled
 		}
 	}
-	m.index, m.end = c.shift.append(records)
+	m.index, m.end = c.session.append(records)
 	return m, nil
 }
 
-// check finds the exchange of each of m's pieces, or how the frame breaks the protocol.
+// check finds the exchange of each of m's pieces. It returns an error if the frame breaks the protocol.
 func (c *conn) check(m *commit) error {
 	f := &m.frame
 	if f.Number != c.frames+1 {
 		return errors.New("a frame is out of order")
 	}
-	c.shift.mu.Lock()
+	c.session.mu.Lock()
 	for i := range f.Pieces {
 		m.exchanges = append(m.exchanges, c.open[f.Pieces[i].Exchange])
 	}
-	c.shift.mu.Unlock()
+	c.session.mu.Unlock()
 
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
@@ -124,7 +127,7 @@ func (c *conn) check(m *commit) error {
 
 // disconnect records the end of the connection, and of every exchange still open on it.
 func (c *conn) disconnect() *commit {
-	s := c.shift
+	s := c.session
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
@@ -142,32 +145,32 @@ func (c *conn) disconnect() *commit {
 	return m
 }
 
-// end closes an exchange and returns its record, which the caller appends before it unlocks shift.mu.
+// end closes an exchange and returns its record, which the caller appends before it unlocks session.mu.
 func (c *conn) end(x *exchange, ending audit.Ending, digest audit.Hash) audit.Record {
 	if x.cancelled != audit.Open && (ending == audit.Cancelled || ending == audit.Disconnected) {
 		ending = x.cancelled
 	}
 	if x.size == 0 {
-		c.shift.tally.Unanswered[ending.By()] += uint64(x.input)
+		c.session.counters.Unanswered[ending.By()] += uint64(x.input)
 	}
-	c.shift.open.Remove(x.inOpen)
+	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil
 	delete(c.open, x.number)
 	return audit.Record{Kind: audit.ExchangeRecord, Ending: ending, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
 }
 
-// append fills in the records' totals and hands them to the lane as one, so that no cut
-// falls between them. It returns the range that they take. The caller holds s.mu.
-func (s *shift) append(records []audit.Record) (first, end uint64) {
+// append fills in the records' totals and hands them to the lane together, so that they
+// fall in the same epoch. It returns the range of indexes that they occupy. The caller holds s.mu.
+func (s *session) append(records []audit.Record) (first, end uint64) {
 	for i := range records {
-		s.tally.Totals = s.tally.After(&records[i])
-		records[i].Totals = s.tally.Totals
+		s.counters.Totals = s.counters.After(&records[i])
+		records[i].Totals = s.counters.Totals
 	}
-	s.tally.Oldest = s.tally.Admitted + 1
+	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {
-		s.tally.Oldest = e.Value.(*exchange).number
+		s.counters.Oldest = e.Value.(*exchange).number
 	}
 	s.appended = true
-	first = s.writer.Append(records, s.tally)
+	first = s.writer.Append(records, s.counters)
 	return first, first + uint64(len(records))
 }

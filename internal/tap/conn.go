@@ -13,40 +13,40 @@ import (
 )
 
 const (
-	// orderGap is the least time between messages to a gateway. A quiet link never
+	// batchInterval is the least time between messages to a gateway. A quiet link never
 	// notices it; a busy one would otherwise wake the gateway for every request.
-	orderGap = 500 * time.Microsecond
+	batchInterval = 500 * time.Microsecond
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
 )
 
-// A conn is one connection to a gateway. Three goroutines form its pipeline:
-// send passes on orders, receive commits frames, and release hands them to clients.
+// A conn is one connection to a gateway. Three goroutines form its pipeline: one sends batches
+// of requests, one receives frames and appends their records, and one releases committed frames to clients.
 type conn struct {
-	shift      *shift
-	number     uint32
-	rank       int
+	session    *session
+	number     uint32 // among the lane's connections
+	rank       int    // the gateway's position in the accord's order of preference
 	stream     *rpc.Stream
 	drop       context.CancelCauseFunc
-	ordered    chan struct{}
-	committing chan *commit
+	pending    chan struct{} // signalled when batch has something to send
+	committing chan *commit  // frames that wait for the replicas, in order
 
-	heard    atomic.Int64 // when the gateway last spoke, as time since the shift started
-	refusing atomic.Bool
-	capacity atomic.Uint32
+	heard    atomic.Int64  // when the gateway last spoke, as time since the session started
+	refusing atomic.Bool   // the gateway says that it cannot take requests now
+	capacity atomic.Uint32 // how many open exchanges the gateway says that it can take
 
-	// Guarded by shift.mu.
+	// Guarded by session.mu.
 	open   map[uint64]*exchange
-	orders link.Orders
-	queued int // bytes in orders
+	batch  link.Orders
+	queued int // bytes in batch
 
 	// Owned by receive.
 	frames uint64 // how many were accepted
 }
 
 // connect runs one connection to a gateway, from waiting for it to recording its end.
-func (s *shift) connect(ctx context.Context, gateway string, rank int) {
+func (s *session) connect(ctx context.Context, gateway string, rank int) {
 	defer time.Sleep(link.Pulse) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
@@ -55,8 +55,8 @@ func (s *shift) connect(ctx context.Context, gateway string, rank int) {
 		return
 	}
 	c := &conn{
-		shift: s, rank: rank, stream: stream, drop: drop, open: map[uint64]*exchange{},
-		ordered: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
+		session: s, rank: rank, stream: stream, drop: drop, open: map[uint64]*exchange{},
+		pending: make(chan struct{}, 1), committing: make(chan *commit, maxCommitting),
 	}
 	s.mu.Lock()
 	s.lastConn++
@@ -78,28 +78,29 @@ func (s *shift) connect(ctx context.Context, gateway string, rank int) {
 
 func (c *conn) wake() {
 	select {
-	case c.ordered <- struct{}{}:
+	case c.pending <- struct{}{}:
 	default:
 	}
 }
 
+// send tells the gateway which connection this is, and then sends it batches of requests until ctx ends.
 func (c *conn) send(ctx context.Context) error {
-	id := link.ConnID{Lane: c.shift.id, Conn: c.number}
+	id := link.ConnID{Lane: c.session.id, Conn: c.number}
 	for data := canon.Encode(id.Code); ; {
 		if c.stream.SendMsg(&linkpb.Message{Data: data}) != nil {
 			return errGone
 		}
-		sleep.Precisely(orderGap)
+		sleep.Precisely(batchInterval)
 		select {
-		case <-c.ordered:
+		case <-c.pending:
 		case <-ctx.Done():
 			return nil
 		}
-		c.shift.mu.Lock()
-		orders, size := c.orders, c.queued
-		c.orders, c.queued = link.Orders{}, 0
-		c.shift.mu.Unlock()
-		data = canon.Append(make([]byte, 0, size+256*len(orders.Start)), orders.Code)
+		c.session.mu.Lock()
+		batch, size := c.batch, c.queued
+		c.batch, c.queued = link.Orders{}, 0
+		c.session.mu.Unlock()
+		data = canon.Append(make([]byte, 0, size+256*len(batch.Start)), batch.Code)
 	}
 }
 
@@ -110,11 +111,11 @@ func (c *conn) receive() error {
 		if c.stream.RecvMsg(msg) != nil {
 			return errGone
 		}
-		c.heard.Store(int64(time.Since(c.shift.started)))
+		c.heard.Store(int64(time.Since(c.session.started)))
 		c.refusing.Store(msg.Refusing)
 		c.capacity.Store(min(msg.Capacity, maxOpen))
 		if first {
-			c.shift.add(c)
+			c.session.add(c)
 		}
 		if len(msg.Data) == 0 {
 			continue

@@ -20,8 +20,8 @@ func (talkativeGateway) Connect(linkpb.Link_ConnectServer) error {
 	return status.Error(codes.Internal, "PLAINTEXT")
 }
 
-// The log says why a connection ended in the words of whichever of send and receive returns first.
-// The tap's other tests are in test/link; from outside, that race cannot be aimed at.
+// The log says why a connection ended using the error of whichever of send and receive returns first.
+// A test from outside cannot choose which that is, so this one calls both. The tap's other tests are in test/link.
 func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 	cluster := nodetest.New(t, nil)
 	gateway := cluster.Self("gateway-0")
@@ -36,7 +36,7 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &conn{shift: new(shift), stream: stream}
+	c := &conn{session: new(session), stream: stream}
 	for _, err := range []error{c.receive(), c.send(ctx)} {
 		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
 			t.Errorf("the connection ended with %v", err)

@@ -15,17 +15,19 @@ import (
 // A crash before the wait ends has released nothing, though the records may yet be sealed.
 // After it, they are in some epoch's draw whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
-	if err := c.shift.writer.Wait(ctx, m.end); err != nil || len(m.frame.Pieces) == 0 {
+	if err := c.session.writer.Wait(ctx, m.end); err != nil || len(m.frame.Pieces) == 0 {
 		for _, x := range m.exchanges {
 			x.fail()
 		}
 		return
 	}
 	failpoint.At("release")
-	c.shift.committed(m.received)
-	defer c.shift.released(time.Now())
+	c.session.committed(m.received)
+	defer c.session.released(time.Now())
 	var r receipts
-	for _, first := range []bool{true, false} { // first tokens go first
+	// Two passes, so that clients who wait for their first token are served first.
+	// An exchange's first piece is the one that names a model.
+	for _, first := range []bool{true, false} {
 		for i := range m.frame.Pieces {
 			p, x := &m.frame.Pieces[i], m.exchanges[i]
 			if first != (p.Model != audit.Hash{}) || x.failed {
@@ -33,21 +35,21 @@ func (c *conn) release(ctx context.Context, m *commit) {
 			}
 			var receipt []byte
 			if p.Ending != audit.Open || x.call.EveryRelease {
-				receipt = r.of(c.shift, m, i)
+				receipt = r.of(c.session, m, i)
 			}
 			x.call.Release(p.Text, p.Steps.Len(), p.Ending, receipt)
 		}
 	}
 }
 
-// receipts makes those of one committed frame, under one signature.
+// receipts builds the receipts of one committed frame. They share one signature, which is made when the first is needed.
 type receipts struct {
 	audit.Receipt
 	line []byte
 }
 
-// of returns the receipt of piece i, which lasts until the next call.
-func (r *receipts) of(s *shift, m *commit, i int) []byte {
+// of returns the encoded receipt of piece i. The next call overwrites it.
+func (r *receipts) of(s *session, m *commit, i int) []byte {
 	if r.Release.Pieces == 0 {
 		r.Release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.frame.Pieces)), Root: m.tree.Root()}
 		s.self.Sign(&r.Release)

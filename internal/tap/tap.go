@@ -1,10 +1,15 @@
 // Package tap is the sealed box on one link. It passes each request to the operator, hashes
 // what comes back, and releases no byte of it until a majority of replicas has synced the hash.
 //
-// A tap keeps nothing on disk. Its wall clock fills in an answer's "created" field, which is not
-// hashed, and nothing else. Each start opens a new lane, and so does a tap that finds its lane
-// fenced. To follow a request, read tap.go (admission), conn.go (down the link and back), commit.go
-// (into the lane) and release.go (out to the client).
+// A tap keeps no state of its own on disk. Each start opens a new lane, and so does a tap that finds its
+// lane fenced. Its wall clock fills in an answer's "created" field, which is not hashed, and nothing else.
+//
+// To follow a request, read these files in order:
+//
+//   - tap.go and session.go admit it, and choose a gateway;
+//   - conn.go sends it to the gateway, and receives the answer in frames;
+//   - commit.go checks and hashes each frame, and appends its records to the lane;
+//   - release.go waits for the replicas, and hands the text to the client.
 package tap
 
 import (
@@ -33,8 +38,9 @@ type Options struct {
 type tap struct {
 	self    *node.Self
 	limiter *rate.Limiter
-	shift   atomic.Pointer[shift] // nil between lanes
+	session atomic.Pointer[session] // nil between lanes
 
+	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
 }
 
@@ -52,9 +58,9 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
 	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
-	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(s *shift) int { return s.open.Len() })
-	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(s *shift) int { return s.writer.InStep() })
-	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(s *shift) (n int) {
+	t.gauge("open_exchanges", "Exchanges that have no record yet.", func(s *session) int { return s.open.Len() })
+	t.gauge("replicas_in_step", "Replicas that acknowledge this tap's records promptly.", func(s *session) int { return s.writer.InStep() })
+	t.gauge("committing_frames", "Frames waiting for a majority of replicas.", func(s *session) (n int) {
 		for _, c := range s.conns {
 			n += len(c.committing)
 		}
@@ -72,11 +78,13 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	})
 }
 
+// openLanes runs one session after another until ctx ends, each on a new lane.
 func (t *tap) openLanes(ctx context.Context) {
 	client := ledger.New(t.self)
 	for ctx.Err() == nil {
 		id, err := client.OpenLane(ctx)
-		if err == nil { // any status brings the amendments, without which a retired model would be served
+		if err == nil {
+			// Fetching the ledger's status also fetches the amendments. Without them, we might serve a retired model.
 			_, err = client.Await(ctx, func(ledger.Status) bool { return true })
 		}
 		if err != nil {
@@ -86,19 +94,20 @@ func (t *tap) openLanes(ctx context.Context) {
 		}
 		t.self.Log.Info("lane opened", "lane", id)
 		lane, drop := context.WithCancel(ctx)
-		s := t.newShift(lane, id)
-		t.shift.Store(s)
-		err = s.beat(lane)
-		t.shift.Store(nil)
+		s := t.newSession(lane, id)
+		t.session.Store(s)
+		err = s.maintain(lane)
+		t.session.Store(nil)
 		drop()
 		s.connections.Wait()
 		t.self.Log.Info("lane ended", "lane", id, "why", err)
 	}
 }
 
-func (t *tap) gauge(name, help string, read func(*shift) int) {
+// gauge registers a metric that is read from the current session, under its lock.
+func (t *tap) gauge(name, help string, read func(*session) int) {
 	t.self.Gauge("tap_"+name, help, func() float64 {
-		s := t.shift.Load()
+		s := t.session.Load()
 		if s == nil {
 			return 0
 		}
@@ -109,7 +118,7 @@ func (t *tap) gauge(name, help string, read func(*shift) int) {
 }
 
 func (t *tap) ready() error {
-	s := t.shift.Load()
+	s := t.session.Load()
 	if s == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
@@ -127,24 +136,24 @@ func (t *tap) Models() (names []string) {
 	return names
 }
 
-// Start admits a call, if what it leads to can be committed.
+// Start admits a client's call as an exchange. It refuses the call if the answer could not be committed now.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
-	s := t.shift.Load()
+	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
 		return nil, openai.ErrUnavailable
 	}
 	if !t.limiter.Allow() {
 		return nil, openai.ErrOverloaded
 	}
-	order := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
-	call.Request.Prompt = nil // an open stream has no need of it
-	rand.Read(order.TextSalt[:])
-	rand.Read(order.MetaSalt[:])
+	request := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
+	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
+	rand.Read(request.TextSalt[:])
+	rand.Read(request.MetaSalt[:])
 	x := &exchange{
-		call: call, salt: order.TextSalt, transcript: link.NewTranscript(t.self.Accord(), order), admitted: time.Now(),
-		input: len(order.Prompt), tokensLeft: int(order.MaxTokens), stream: order.Stream,
+		call: call, salt: request.TextSalt, transcript: link.NewTranscript(t.self.Accord(), request), admitted: time.Now(),
+		input: len(request.Prompt), tokensLeft: int(request.MaxTokens), stream: request.Stream,
 	}
-	if err := s.admit(x, order); err != nil {
+	if err := s.admit(x, request); err != nil {
 		return nil, err
 	}
 	return x.cancel, nil

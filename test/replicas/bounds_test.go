@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -20,7 +20,7 @@ func (c *trial) flood(tap string) func(records int) {
 	self := c.As(tap)
 	id, err := ledger.New(self).OpenLane(c.t.Context())
 	c.must(err)
-	w := lanes.NewWriter(c.t.Context(), self, id)
+	w := lanewriter.New(c.t.Context(), self, id)
 	batch := make([]audit.Record, 2000)
 	for i := range batch {
 		batch[i].Kind = audit.HeartbeatRecord

@@ -14,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
@@ -112,7 +112,7 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 		c := start(t, shape{replicas: n, taps: 2})
 		tr := c.startTraffic()
 		receipt := c.receipt(1)
-		clone := lanes.NewWriter(t.Context(), c.As("tap-1"), receipt.Release.Lane)
+		clone := lanewriter.New(t.Context(), c.As("tap-1"), receipt.Release.Lane)
 		totals := audit.Totals{Bytes: 9}
 		clone.Append([]audit.Record{{Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: audit.Hash{1}, Totals: totals}}, audit.Tally{Totals: totals, Oldest: 1})
 		c.wantConcealment(audit.LaneForked, "tap-1")

@@ -15,13 +15,16 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/merkle"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-var smallLimits = limits{journal: 32 << 10, excerpt: 200, backlog: 100, blobBytes: 100}
+var smallLimits = limits{journal: 32 << 10, excerpt: 200, blobBytes: 100}
+
+var smallWriterLimits = lanewriter.Limits{Batch: 200, Backlog: 100}
 
 var unpaced = rate.NewLimiter(rate.Inf, 0)
 
@@ -62,7 +65,7 @@ type simBlob struct {
 // A simLane is a writer, with what the ledger says of its lane.
 type simLane struct {
 	*process
-	*sender
+	*lanewriter.Sender
 	history
 	node    int // its place in the network
 	streams []*simStream
@@ -193,14 +196,14 @@ func (c *cluster) open(tap int, number uint64) *simLane {
 	id := audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
 	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []audit.Head{{Lane: id}}}
 	key := c.keys.Secrets[id.Tap].SigningKey()
-	l.sender = newSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, smallLimits)
+	l.Sender = lanewriter.NewSender(id, len(c.replicas), func(s audit.Statement) { audit.Sign(c.keys.Accord, s, id.Tap, key) }, smallWriterLimits)
 	c.lanes = append(c.lanes, l)
 	var watch func()
 	watch = func() {
 		for i, s := range l.streams {
-			if s != nil && (l.stalled(i, c.now) || s.to.dead && c.chance(0.2)) {
+			if s != nil && (l.Stalled(i, c.now) || s.to.dead && c.chance(0.2)) {
 				s.finished, l.streams[i] = true, nil
-				l.broke(i)
+				l.Disconnected(i)
 			}
 		}
 		c.send(l)
@@ -212,7 +215,7 @@ func (c *cluster) open(tap int, number uint64) *simLane {
 
 func (c *cluster) write(l *simLane, n int) {
 	records, tally := l.more(n)
-	l.add(records, tally, c.now)
+	l.Add(records, tally, c.now)
 	c.send(l)
 }
 
@@ -224,7 +227,7 @@ func (c *cluster) send(l *simLane) {
 			}
 			l.streams[i] = &simStream{to: r.process}
 		}
-		for batch := l.next(i, c.now); batch != nil; batch = l.next(i, c.now) {
+		for batch := l.Next(i, c.now); batch != nil; batch = l.Next(i, c.now) {
 			c.deliver(l, r, l.streams[i], batch)
 		}
 	}
@@ -241,7 +244,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 	}
 	carry(0, l.node, r.index, s.to, func() {
 		b := r.boot
-		ack, err := b.take(l.lane.Tap, batch)
+		ack, err := b.take(l.Lane().Tap, batch)
 		if err != nil {
 			c.fatalf("replica %d rejects a batch: %v", r.index, err)
 		}
@@ -255,7 +258,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			}
 			carry(1, r.index, l.node, l.process, func() {
 				if !s.finished {
-					l.ack(r.index, ack, c.now)
+					l.Ack(r.index, ack, c.now)
 					c.send(l)
 				}
 			})
@@ -272,14 +275,14 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 	lanes := slices.DeleteFunc(slices.Clone(c.lanes), func(l *simLane) bool { return l.ended })
 	ids, edges, committed := make([]audit.LaneID, len(lanes)), make([]Edge, len(lanes)), make([]uint64, len(lanes))
 	for i, l := range lanes {
-		ids[i], edges[i].Previous = l.lane, l.last()
+		ids[i], edges[i].Previous = l.Lane(), l.last()
 	}
 	silent, err := b.silences(context.Background(), ids)
 	if err != nil {
 		return err
 	}
 	for i, l := range lanes {
-		edges[i].Fence, committed[i] = ends(l, silent[i]), l.committed
+		edges[i].Fence, committed[i] = ends(l, silent[i]), l.Committed()
 	}
 	heads, err := b.cut(context.Background(), edges)
 	if err != nil {
@@ -291,12 +294,12 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 	c.epoch++
 	for i, l := range lanes {
 		head := heads[i]
-		c.log("replica %d seals %s at %d in epoch %d, closed: %v", r.index, l.lane, head.Size, c.epoch, edges[i].Fence)
+		c.log("replica %d seals %s at %d in epoch %d, closed: %v", r.index, l.Lane(), head.Size, c.epoch, edges[i].Fence)
 		if head.Size < max(committed[i], l.last().Size) {
-			c.fatalf("%s is cut at %d, though %d records were committed and %d sealed", l.lane, head.Size, committed[i], l.last().Size)
+			c.fatalf("%s is cut at %d, though %d records were committed and %d sealed", l.Lane(), head.Size, committed[i], l.last().Size)
 		}
 		if head.Verify(c.keys.Accord) != nil || head.Root != l.rootAt(head.Size) {
-			c.fatalf("%s is cut at a head that its writer did not make", l.lane)
+			c.fatalf("%s is cut at a head that its writer did not make", l.Lane())
 		}
 		if l.sealed, l.ended = append(l.sealed, head), edges[i].Fence; l.ended {
 			b.mark([]audit.Head{head}, closing)
@@ -306,7 +309,7 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 }
 
 func (h *history) rootAt(size uint64) audit.Hash {
-	var s tile.Spine
+	var s merkle.CompactRange
 	for i := range h.records[:size] {
 		s.Add(h.records[i].Append(nil))
 	}
@@ -342,15 +345,15 @@ func (c *cluster) check() {
 		return lacking <= len(c.replicas)/2
 	}
 	for _, l := range c.lanes {
-		if l.ended && l.committed > l.last().Size {
-			c.fatalf("%s committed %d records, but is closed at %d", l.lane, l.committed, l.last().Size)
+		if l.ended && l.Committed() > l.last().Size {
+			c.fatalf("%s committed %d records, but is closed at %d", l.Lane(), l.Committed(), l.last().Size)
 		}
-		size := max(l.committed, l.last().Size)
-		if !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.lane); return s.Head.Size >= size || s.Gone() }) {
-			c.fatalf("a majority lacks the %d confirmed records of %s%s", size, l.lane, c.describe(l))
+		size := max(l.Committed(), l.last().Size)
+		if !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.Lane()); return s.Head.Size >= size || s.Gone() }) {
+			c.fatalf("a majority lacks the %d confirmed records of %s%s", size, l.Lane(), c.describe(l))
 		}
-		if l.ended && !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.lane); return s.Fenced }) {
-			c.fatalf("a majority lacks the fence of %s%s", l.lane, c.describe(l))
+		if l.ended && !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.Lane()); return s.Fenced }) {
+			c.fatalf("a majority lacks the fence of %s%s", l.Lane(), c.describe(l))
 		}
 	}
 	for _, blob := range c.blobs {
@@ -363,7 +366,7 @@ func (c *cluster) check() {
 func (c *cluster) describe(l *simLane) (text string) {
 	for _, r := range c.replicas {
 		if r.boot != nil {
-			s, tree := r.boot.shelf.Lane(l.lane)
+			s, tree := r.boot.shelf.Lane(l.Lane())
 			text += fmt.Sprintf("\nreplica %d: ready %v, bad %v, head %d, records %d to %d, pruned %d, fenced %v, closed %v",
 				r.index, r.ready(), r.bad, s.Head.Size, tree.Base, tree.Size(), s.Pruned, s.Fenced, s.End != nil)
 		}

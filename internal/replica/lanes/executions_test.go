@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -78,7 +79,7 @@ func (s script) sealAt(i int, closing bool) error {
 }
 
 func (s script) holds(i int) uint64 {
-	state, _ := s.replica(i).boot.shelf.Lane(s.lane)
+	state, _ := s.replica(i).boot.shelf.Lane(s.Lane())
 	return state.Head.Size
 }
 
@@ -115,9 +116,9 @@ func TestAnAckDoesNotOutliveItsDisk(t *testing.T) {
 	s.wait()
 	s.want(s.replica(B).ready() && s.holds(B) == 0, "B should have caught up, from two replicas that lack the batch")
 	s.append(0, C)
-	s.want(s.holds(C) == 3 && s.committed == 0, "the tap would release on C's copy alone")
+	s.want(s.holds(C) == 3 && s.Committed() == 0, "the tap would release on C's copy alone")
 	s.append(0, B, C)
-	s.want(s.committed == 3, "the tap should have sent the batch to B again")
+	s.want(s.Committed() == 3, "the tap should have sent the batch to B again")
 }
 
 func TestABlobsAckDoesNotOutliveItsDisk(t *testing.T) {
@@ -139,7 +140,7 @@ func TestABlobsAckDoesNotOutliveItsDisk(t *testing.T) {
 func TestTwoEmptyReplicasDoNotVouchForEachOther(t *testing.T) {
 	s := newScript(t, 5)
 	s.append(3, A, B, C)
-	s.want(s.committed == 3, "three of five should commit")
+	s.want(s.Committed() == 3, "three of five should commit")
 	s.reach(s.node)
 	s.reach(C)
 	s.wipe(A)
@@ -155,7 +156,7 @@ func TestADeadTapsLastBatchCannotTurnUpAfterTheClose(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(300, A, B, C)
 	s.append(4, C)
-	late, _ := s.replica(C).boot.shelf.Lane(s.lane)
+	late, _ := s.replica(C).boot.shelf.Lane(s.Lane())
 	s.simLane.kill()
 	s.reach(C)
 	must(t, s.sealAt(A, true))
@@ -188,7 +189,7 @@ func TestAFencedTapCommitsNothingMore(t *testing.T) {
 	s.reach(C, A, B)
 	s.wait()
 	s.append(1, A, B, C)
-	s.want(s.committed == 3 && s.err(s.cluster.now) == ErrFenced, "the fence did not survive a power cut")
+	s.want(s.Committed() == 3 && s.Err(s.cluster.now) == lanewriter.ErrFenced, "the fence did not survive a power cut")
 }
 
 func TestOneCutOffReplicaDoesNotFindALaneSilent(t *testing.T) {
@@ -199,7 +200,7 @@ func TestOneCutOffReplicaDoesNotFindALaneSilent(t *testing.T) {
 	heartbeat()
 	silence := func() (silent time.Duration) {
 		must(t, s.on(C, func(b *boot) error {
-			all, err := b.silences(context.Background(), []audit.LaneID{s.lane})
+			all, err := b.silences(context.Background(), []audit.LaneID{s.Lane()})
 			silent = slices.Max(append(all, 0))
 			return err
 		}))
@@ -219,11 +220,11 @@ func TestARefusedTapIsNotSilent(t *testing.T) {
 		r.boot.Admit = func(audit.LaneID) error { return errors.New("the seal is overdue") }
 	}
 	s.append(1, A, B, C)
-	s.want(s.err(s.cluster.now) == ErrNoMajority && s.holds(A) == 0, "the tap should refuse")
-	s.want(s.replica(A).boot.silence(s.lane) < time.Second, "time for which it was refused counts as silence")
+	s.want(s.Err(s.cluster.now) == lanewriter.ErrNoMajority && s.holds(A) == 0, "the tap should refuse")
+	s.want(s.replica(A).boot.silence(s.Lane()) < time.Second, "time for which it was refused counts as silence")
 	s.replica(A).boot.Admit, s.replica(B).boot.Admit = nil, nil
 	s.wait()
-	s.want(s.err(s.cluster.now) == nil && s.committed == 1, "the tap should resume by itself")
+	s.want(s.Err(s.cluster.now) == nil && s.Committed() == 1, "the tap should resume by itself")
 }
 
 func TestWipedReplicasDoNotStartAfresh(t *testing.T) {
@@ -297,7 +298,7 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 		"on the disk": func(_ script, r *replica) { r.disk.Flip(tiles(r), 8*(tile.Bytes+5000)) },
 		"in memory, under a good checksum": func(s script, r *replica) {
 			// Blind to the next tile, Mend takes any copy.
-			_, tree := r.boot.shelf.Lane(s.lane)
+			_, tree := r.boot.shelf.Lane(s.Lane())
 			data, _ := tree.Tile(1)
 			data[5000] ^= 1
 			r.disk.Flip(tiles(r), 8*2*tile.Bytes)
@@ -346,13 +347,13 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	s.append(300, A, B, C)
 	s.replica(A).disk.SetFree(0) // something else took even the reserve, in the middle of a batch
 	s.append(600, A, B, C)
-	s.want(s.committed == 900, "one full disk should fail nothing")
+	s.want(s.Committed() == 900, "one full disk should fail nothing")
 
 	const left = 10 << 10
 	s.replica(B).disk.SetFree(left)
 	s.wait()
 	s.append(600, A, B, C)
-	s.want(s.committed == 900 && s.err(s.cluster.now) == ErrNoMajority, "with two full disks the tap should refuse")
+	s.want(s.Committed() == 900 && s.Err(s.cluster.now) == lanewriter.ErrNoMajority, "with two full disks the tap should refuse")
 	s.want(s.on(C, func(b *boot) error { return b.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
 	free, _, _ := s.replica(B).disk.Space()
 	s.want(free == left, "lanes ate into the ledger's reserve")
@@ -361,7 +362,7 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	s.replica(B).disk.SetFree(1 << 30)
 	s.tending = true
 	s.wait()
-	s.want(s.committed == 1500, "the tap should resume by itself")
+	s.want(s.Committed() == 1500, "the tap should resume by itself")
 	must(t, s.sealAt(A, false))
 	for i := range 3 {
 		s.readAll(i)
@@ -402,7 +403,7 @@ func TestAClonedKeyIsCaughtAndDoesNotStopSealing(t *testing.T) {
 
 			s.want(len(s.forks) > 0, "no fork was reported")
 			must(t, s.forks[0].Verify(s.keys.Accord))
-			s.want(clone.committed <= uint64(tc.shared), "the clone committed records")
+			s.want(clone.Committed() <= uint64(tc.shared), "the clone committed records")
 			s.reach(A)
 			must(t, s.sealAt(C, true))
 			s.reach(A, B, C)
@@ -451,7 +452,7 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	for i := range 3 {
 		s.want(files(i) == 0 && len(s.replica(i).boot.shelf.Lanes()) == 0, "an expired lane is still kept")
 	}
-	s.want(s.fenced, "a forgotten lane took a batch")
+	s.want(s.Fenced(), "a forgotten lane took a batch")
 }
 
 func TestAWipedReplicaServesBeforeItHasBundlesThatAreSafeWithoutIt(t *testing.T) {

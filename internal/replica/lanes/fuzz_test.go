@@ -28,8 +28,9 @@ func FuzzMessages(f *testing.F) {
 		c.after = func() {}
 		return c, l
 	}
-	_, l := setUp(f)
-	head, id := l.batches[0].head, wireID(l.lane)
+	c, l := setUp(f)
+	held, _ := c.replicas[0].boot.shelf.Lane(l.Lane())
+	head, id := audit.Marshal(&held.Head), wireID(l.Lane())
 	for _, m := range []proto.Message{
 		&pb.Batch{Head: head, From: 299, Records: l.history.records[299].Append(nil)},
 		&pb.Ack{Status: pb.Ack_BEHIND, Size: 2, Boots: []uint64{1, 2, 3}},
@@ -58,12 +59,12 @@ func FuzzMessages(f *testing.F) {
 			r.spawn(func() { b.answer(context.Background(), q) })
 		}
 		if ack := new(pb.Ack); proto.Unmarshal(data, ack) == nil {
-			l.ack(0, ack, c.now)
+			l.Ack(0, ack, c.now)
 			c.write(l, 1)
 		}
 		c.run(200 * time.Millisecond)
-		state, tree := b.shelf.Lane(l.lane)
-		if tree.Root() != l.rootAt(tree.Size()) || state.Head.Verify(keys.Accord) != nil || state.Head == (audit.Head{Lane: l.lane}) {
+		state, tree := b.shelf.Lane(l.Lane())
+		if tree.Root() != l.rootAt(tree.Size()) || state.Head.Verify(keys.Accord) != nil || state.Head == (audit.Head{Lane: l.Lane()}) {
 			t.Fatal("the lane has changed")
 		}
 	})

@@ -55,8 +55,7 @@ type Hooks struct {
 type limits struct {
 	journal   int64  // bytes reserved for each of the journal's files
 	excerpt   uint64 // records in one message
-	backlog   uint64 // committed records that a writer keeps for a replica that lags
 	blobBytes int    // bytes of blobs in one message, but for its last
 }
 
-var usualLimits = limits{journal: 16 << 20, excerpt: 16 << 10, backlog: 16 << 10, blobBytes: 4 << 20}
+var usualLimits = limits{journal: 16 << 20, excerpt: 16 << 10, blobBytes: 4 << 20}

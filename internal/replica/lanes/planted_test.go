@@ -12,8 +12,8 @@ import (
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"commit at a minority", "sender.go", "held[len(held)/2])", "held[len(held)/2+1])"},
-		{"keep an ack from an old boot", "sender.go", "f.held > 0 && f.boot < id", "false && f.boot < id"},
+		{"commit at a minority", "../../tap/lanewriter/sender.go", "held[len(held)/2])", "held[len(held)/2+1])"},
+		{"keep an ack from an old boot", "../../tap/lanewriter/sender.go", "f.held > 0 && f.boot < id", "false && f.boot < id"},
 		{"count an answer from an old boot", "majority.go", "r.Boots[r.from] < latest[r.from]", "false"},
 		{"reply before the sync", "answer.go", "return boots, b.shelf.Sync()", "return boots, nil"},
 		{"acknowledge before catching up", "answer.go", "if !b.ready() {", "if false {"},

@@ -95,11 +95,11 @@ func TestAFailedWriteIsRepairedWithoutTheOtherReplicas(t *testing.T) {
 	s.replica(A).disk.SetFree(0)
 	was.shelf.Snapshot()
 	s.append(600, A, B)
-	s.want(was.shelf.Err() != nil && s.committed == 300, "a write should have failed, and nothing more be committed")
+	s.want(was.shelf.Err() != nil && s.Committed() == 300, "a write should have failed, and nothing more be committed")
 
 	s.replica(A).disk.SetFree(1 << 30)
 	s.wait()
-	s.want(s.replica(A).boot == was && s.committed == 900, "the tap should resume, with the third replica still dead")
+	s.want(s.replica(A).boot == was && s.Committed() == 900, "the tap should resume, with the third replica still dead")
 	must(t, s.sealAt(A, false))
 	s.reach(A)
 	s.readAll(A)
@@ -175,5 +175,5 @@ func TestAFullReplicaStillTakesWhatLeadsToFreeingIt(t *testing.T) {
 	s.tending = true
 	s.append(3, A, B, C)
 	s.wait()
-	s.want(s.committed == 9, "the tap should resume once the epoch's blobs are deleted")
+	s.want(s.Committed() == 9, "the tap should resume once the epoch's blobs are deleted")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 )
 
 // TestALargeStore logs what size costs: five million records, and a year of hourly bundles.
@@ -26,7 +27,7 @@ func TestALargeStore(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		t.Logf("%s: %v; then %d MB of heap for three replicas and a writer", what, time.Since(start).Round(time.Millisecond), stats.HeapAlloc>>20)
 	}
-	w, h := NewWriter(t.Context(), r.Self("tap-0"), firstLane), new(history)
+	w, h := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane), new(history)
 	for _, n := range []int{records / 10, records * 9 / 10} {
 		timed(fmt.Sprint("appending ", n, " records"), func() {
 			for range n / 5000 {

@@ -107,14 +107,14 @@ func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
 // serveClients does what a tap does.
 func (s *schedule) serveClients(tap int) {
 	switch l := s.writers[tap]; {
-	case l.dead || l.fenced || l.ended:
-		if !l.fenced && !l.dead && s.chance(0.9) {
+	case l.dead || l.Fenced() || l.ended:
+		if !l.Fenced() && !l.dead && s.chance(0.9) {
 			s.write(l, 1) // it has not heard yet
 			break
 		}
 		l.kill()
-		s.writers[tap] = s.open(tap, l.lane.Number+1)
-	case !s.idle && l.err(s.now) == nil && s.now >= l.resumes:
+		s.writers[tap] = s.open(tap, l.Lane().Number+1)
+	case !s.idle && l.Err(s.now) == nil && s.now >= l.resumes:
 		s.write(l, pick(s.world, 1, 1, 2, 5, 20, 150))
 	}
 	s.in(s.upTo(400*time.Millisecond), func() { s.serveClients(tap) })
@@ -179,7 +179,7 @@ func (s *schedule) read(b *boot, l *simLane) error {
 	case errors.Is(err, ErrPruned) && index < l.pruned:
 		return nil
 	case errors.Is(err, ErrPruned) || errors.Is(err, ErrFenced) || err == nil && (proof.Index != index || proof.Record != want):
-		s.fatalf("record %d of %s reads as record %d, with error %v", index, l.lane, proof.Index, err)
+		s.fatalf("record %d of %s reads as record %d, with error %v", index, l.Lane(), proof.Index, err)
 	}
 	return err
 }
@@ -341,7 +341,7 @@ func (s *schedule) isolateTap(*replica) {
 
 func (s *schedule) killTap(*replica) {
 	if l := pick(s.world, s.writers[:]...); s.chance(0.3) {
-		s.log("the writer of %s is killed", l.lane)
+		s.log("the writer of %s is killed", l.Lane())
 		l.kill()
 	} else {
 		l.resumes = max(l.resumes, s.now+s.span())
@@ -369,7 +369,7 @@ func (s *schedule) recover() {
 		r.spawn(func() {
 			for _, l := range s.lanes {
 				if err := s.read(r.boot, l); err != nil {
-					s.fatalf("after the last fault, replica %d cannot read %s: %v%s", r.index, l.lane, err, s.describe(l))
+					s.fatalf("after the last fault, replica %d cannot read %s: %v%s", r.index, l.Lane(), err, s.describe(l))
 				}
 			}
 			reads++
@@ -393,8 +393,8 @@ func (c *cluster) fsck(r *replica) error {
 
 func (s *schedule) unhealed() error {
 	for _, l := range s.writers {
-		if l.dead || l.err(s.now) != nil || l.ended || l.last().Size < l.spine.Size || l.committed < l.spine.Size {
-			return fmt.Errorf("%s has %d records, of which %d are committed and %d sealed", l.lane, l.spine.Size, l.committed, l.last().Size)
+		if l.dead || l.Err(s.now) != nil || l.ended || l.last().Size < l.Size() || l.Committed() < l.Size() {
+			return fmt.Errorf("%s has %d records, of which %d are committed and %d sealed", l.Lane(), l.Size(), l.Committed(), l.last().Size)
 		}
 	}
 	for _, r := range s.replicas {
@@ -402,9 +402,9 @@ func (s *schedule) unhealed() error {
 			return fmt.Errorf("replica %d has not caught up", r.index)
 		}
 		for _, l := range s.lanes {
-			state, _ := r.boot.shelf.Lane(l.lane)
+			state, _ := r.boot.shelf.Lane(l.Lane())
 			if !slices.Contains(s.writers[:], l) && state.End == nil || state.Head != l.last() && !state.Gone() {
-				return fmt.Errorf("replica %d has %s at %d, and not as it was sealed, at %d", r.index, l.lane, state.Head.Size, l.last().Size)
+				return fmt.Errorf("replica %d has %s at %d, and not as it was sealed, at %d", r.index, l.Lane(), state.Head.Size, l.last().Size)
 			}
 		}
 		for _, b := range s.blobs {

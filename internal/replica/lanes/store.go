@@ -357,3 +357,14 @@ func Check(dir string, a *audit.Accord) (Report, error) {
 	r, err := logstore.Check(folder(dir), a)
 	return Report{r.Lanes, r.Records, bytes, append(r.Problems, inBlobs...)}, err
 }
+
+// tick is how often a store does its periodic work.
+const tick = 50 * time.Millisecond
+
+// signal wakes whoever waits on c, unless a signal is already pending.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/disk/disktest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -92,7 +93,7 @@ func (h *history) more(n int) ([]audit.Record, audit.Tally) {
 }
 
 // commit appends n records and waits for them, through any spell without a majority.
-func commit(t *testing.T, w *Writer, h *history, n int) {
+func commit(t *testing.T, w *lanewriter.Writer, h *history, n int) {
 	t.Helper()
 	size := w.Append(h.more(n)) + uint64(n)
 	nodetest.Eventually(t, "the records commit", func() bool { return w.Wait(t.Context(), size) == nil })
@@ -112,7 +113,7 @@ var firstLane = audit.LaneID{Tap: "tap-0", Number: 1}
 
 func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
-	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 	for _, n := range []int{1, 2, 300, 40000, 5} {
 		commit(t, w, h, n)
 	}
@@ -139,13 +140,13 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 
 func TestAWriterRefusesWithoutAMajorityAndResumes(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
-	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 	commit(t, w, h, 10)
 	r.stops[0]()
 	commit(t, w, h, 10)
 	r.stops[1]()
 	w.Append(h.more(1))
-	if err := w.Wait(t.Context(), 21); err != ErrNoMajority || w.Err() != ErrNoMajority {
+	if err := w.Wait(t.Context(), 21); err != lanewriter.ErrNoMajority || w.Err() != lanewriter.ErrNoMajority {
 		t.Fatalf("with one replica of three, Wait gives %v and Err %v", err, w.Err())
 	}
 	must(t, w.Wait(t.Context(), 20))
@@ -158,16 +159,14 @@ func TestAWriterRefusesWithoutAMajorityAndResumes(t *testing.T) {
 
 func TestAWriterKeepsLittleForADeadReplicaWhichCatchesUpAnyway(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
-	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 	r.stops[2]()
 	must(t, os.RemoveAll(r.stores[2].self.Dir))
 	for range 20 {
 		commit(t, w, h, 3000)
 	}
-	w.mu.Lock()
-	kept, batches := len(w.sender.records)/audit.RecordSize, len(w.sender.batches)
-	w.mu.Unlock()
-	if uint64(kept) > usualLimits.backlog || batches > 1 {
+	kept, batches := w.Kept()
+	if uint64(kept) > lanewriter.DefaultLimits.Backlog || batches > 1 {
 		t.Errorf("the writer keeps %d committed records in %d batches", kept, batches)
 	}
 
@@ -184,7 +183,7 @@ func TestAWriterKeepsLittleForADeadReplicaWhichCatchesUpAnyway(t *testing.T) {
 
 func TestAStoreStartsOverWhenItsFolderVanishes(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
-	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 	commit(t, w, h, 1000)
 	was := r.stores[0].boot.Load()
 	must(t, os.Rename(r.stores[0].self.Dir, filepath.Join(t.TempDir(), "gone")))
@@ -196,11 +195,11 @@ func TestAStoreStartsOverWhenItsFolderVanishes(t *testing.T) {
 
 func TestAFenceStopsTheWriter(t *testing.T) {
 	r, h := newRig(t, 5, Hooks{}), new(history)
-	w := NewWriter(t.Context(), r.Self("tap-0"), firstLane)
+	w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 	commit(t, w, h, 7)
 	head := r.cut(4, Edge{Previous: audit.Head{Lane: firstLane}, Fence: true})
 	w.Append(h.more(1))
-	nodetest.Eventually(t, "the writer hears of it", func() bool { return w.Wait(t.Context(), 8) == ErrFenced })
+	nodetest.Eventually(t, "the writer hears of it", func() bool { return w.Wait(t.Context(), 8) == lanewriter.ErrFenced })
 	if _, committed := w.Sizes(); head.Size != 7 || committed != 7 {
 		t.Fatalf("fenced at %d, with %d committed", head.Size, committed)
 	}
@@ -248,17 +247,17 @@ func TestThousandsOfBlobs(t *testing.T) {
 func TestBadBatchesAreRejected(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
 	good := func() *pb.Batch {
-		s := newSender(firstLane, 3, r.Self("tap-0").Sign, usualLimits)
-		s.add(h.records, h.tally, 0)
-		return s.next(0, 0)
+		s := lanewriter.NewSender(firstLane, 3, r.Self("tap-0").Sign, lanewriter.DefaultLimits)
+		s.Add(h.records, h.tally, 0)
+		return s.Next(0, 0)
 	}
 	h.more(3)
 	miscount := func(change func([]audit.Record, *audit.Tally)) func(*pb.Batch) {
 		records, tally := new(history).more(3)
 		change(records, &tally)
-		s := newSender(firstLane, 3, r.Self("tap-0").Sign, usualLimits)
-		s.add(records, tally, 0)
-		signed := s.next(0, 0)
+		s := lanewriter.NewSender(firstLane, 3, r.Self("tap-0").Sign, lanewriter.DefaultLimits)
+		s.Add(records, tally, 0)
+		signed := s.Next(0, 0)
 		return func(b *pb.Batch) { b.Head, b.Records = signed.Head, signed.Records }
 	}
 	send := func(from string, batch *pb.Batch) (*pb.Ack, error) {

@@ -19,7 +19,7 @@ var (
 type Excerpt struct {
 	From    uint64
 	Records []byte
-	Start   []byte       // the spine at From, if the sender has pruned what the receiver lacks
+	Start   []byte       // the compact range at From, if the sender has pruned what the receiver lacks
 	Proof   []audit.Hash // from the end of Records to the head, if they stop short of it
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/merkle"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
@@ -22,20 +23,20 @@ var accord = audit.Hash{1}
 
 // A writer makes batches. The shelf leaves signatures to its caller, so they have none.
 type writer struct {
-	lane  audit.LaneID
-	spine tile.Spine
+	lane   audit.LaneID
+	hashes merkle.CompactRange
 }
 
 func (w *writer) head() *audit.Head {
-	return &audit.Head{Lane: w.lane, Size: w.spine.Size, Root: w.spine.Root()}
+	return &audit.Head{Lane: w.lane, Size: w.hashes.Size, Root: w.hashes.Root()}
 }
 
 func (w *writer) commit(s *Shelf, n int) error {
-	from, records := w.spine.Size, make([]byte, 0, n*audit.RecordSize)
+	from, records := w.hashes.Size, make([]byte, 0, n*audit.RecordSize)
 	for i := range uint64(n) {
 		records = (&audit.Record{Number: from + i}).Append(records)
 	}
-	w.spine.Add(records)
+	w.hashes.Add(records)
 	if _, err := s.Append(w.head(), from, records); err != nil {
 		return err
 	}
@@ -68,11 +69,11 @@ func TestAFailureAtEveryWrite(t *testing.T) {
 						return false
 					}
 					if synced.Head = *w.head(); step%2 == 1 {
-						s.Mark(w.lane, Marks{Pruned: w.spine.Size / 2})
+						s.Mark(w.lane, Marks{Pruned: w.hashes.Size / 2})
 						if s.Sweep() != nil {
 							return false
 						}
-						synced.Pruned, err = w.spine.Size/2, s.Snapshot()
+						synced.Pruned, err = w.hashes.Size/2, s.Snapshot()
 					}
 				}
 			}
@@ -115,7 +116,7 @@ func TestAppendsGoOnThroughSnapshots(t *testing.T) {
 	s = open(t, d)
 	for _, w := range writers {
 		if state, _ := s.Lane(w.lane); state.Head != *w.head() || len(s.Scan()) > 0 {
-			t.Fatalf("lane %s came back with %d of %d records", w.lane, state.Head.Size, w.spine.Size)
+			t.Fatalf("lane %s came back with %d of %d records", w.lane, state.Head.Size, w.hashes.Size)
 		}
 	}
 }
@@ -198,7 +199,7 @@ func FuzzBatches(f *testing.F) {
 		if err := w.commit(s, int(from%4)); err != nil {
 			t.Fatal(err)
 		}
-		w.spine.Add(records[:len(records)/audit.RecordSize*audit.RecordSize])
+		w.hashes.Add(records[:len(records)/audit.RecordSize*audit.RecordSize])
 		head := w.head()
 		head.Tally.Totals = audit.Totals{Exchanges: exchanges, Bytes: bytes}
 		s.Append(head, from, records)
@@ -235,7 +236,7 @@ func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
 	if err := w.commit(s, tile.Records+1); err != nil {
 		t.Fatal(err)
 	}
-	s.Mark(w.lane, Marks{Pruned: w.spine.Size}) // so its file holds only expired records, for now
+	s.Mark(w.lane, Marks{Pruned: w.hashes.Size}) // so its file holds only expired records, for now
 	fill := sync.OnceValue(func() error { return w.commit(s, tile.Records) })
 	d.before = func(string) error { return fill() }
 	if err := errors.Join(s.Sweep(), fill()); err != nil || len(s.Scan()) > 0 {

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/merkle"
 )
 
 // hashes serves tlog from a tree, reading each tile once.
@@ -44,17 +45,17 @@ func (h hashes) subtree(level int, n uint64) (audit.Hash, error) {
 	case end > h.Size():
 		return audit.Hash{}, fmt.Errorf("lane %s has only %d records", h.lane, h.Size())
 	case h.Size()>>level == n+1 && (level >= height || start/Records == h.Size()/Records):
-		return h.spine.last[level], nil
+		return h.compact.Last[level], nil
 	case level < height:
 		tile, err := h.tile(start / Records)
 		if err != nil {
 			return audit.Hash{}, err
 		}
-		var s Spine
-		s.Add(tile[spineBytes:][start%Records*audit.RecordSize:][:audit.RecordSize<<level])
+		var s merkle.CompactRange
+		s.Add(tile[headerBytes:][start%Records*audit.RecordSize:][:audit.RecordSize<<level])
 		return s.Root(), nil
 	}
-	// It is in every spine from its own end until the next subtree at its level is complete.
+	// It is in every compact range from its own end until the next subtree at its level is complete.
 	at := max(end, h.Base)
 	if at>>level != n+1 {
 		return audit.Hash{}, ErrPruned
@@ -63,7 +64,7 @@ func (h hashes) subtree(level int, n uint64) (audit.Hash, error) {
 	if err != nil {
 		return audit.Hash{}, err
 	}
-	return spineHash(tile, level), nil
+	return headerHash(tile, level), nil
 }
 
 // RootAt returns the root at a size from Base to Size.
@@ -108,7 +109,7 @@ func (t *Tree) Search(size uint64, past func(*audit.Record) bool) (index uint64,
 			tile, err = h.tile(at / Records)
 		}
 		if err == nil {
-			record, err = audit.ParseRecord(tile[spineBytes:][at%Records*audit.RecordSize:][:audit.RecordSize])
+			record, err = audit.ParseRecord(tile[headerBytes:][at%Records*audit.RecordSize:][:audit.RecordSize])
 		}
 		return err != nil || past(&record)
 	})

@@ -11,10 +11,11 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/merkle"
 )
 
 const (
-	fullBytes = spineBytes + Records*audit.RecordSize
+	fullBytes = headerBytes + Records*audit.RecordSize
 
 	// Bytes is the size of a stored tile.
 	Bytes = fullBytes + 4
@@ -42,7 +43,7 @@ type Tree struct {
 
 	disk    disk.Disk
 	lane    audit.LaneID
-	spine   Spine
+	compact merkle.CompactRange
 	unsaved [][]byte // the full tiles just before the tail that are not on disk yet
 	tail    []byte   // the last tile, which is never full; nil in an empty tree
 }
@@ -51,10 +52,10 @@ type Tree struct {
 func New(d disk.Disk, lane audit.LaneID) Tree { return Tree{disk: d, lane: lane} }
 
 // Size returns the number of records ever added.
-func (t *Tree) Size() uint64 { return t.spine.Size }
+func (t *Tree) Size() uint64 { return t.compact.Size }
 
 // Root returns the root at Size.
-func (t *Tree) Root() audit.Hash { return t.spine.Root() }
+func (t *Tree) Root() audit.Hash { return t.compact.Root() }
 
 // Full returns the numbers of the full tiles: from first up to, and without, end.
 func (t *Tree) Full() (first, end uint64) { return t.Base / Records, t.Size() / Records }
@@ -62,18 +63,18 @@ func (t *Tree) Full() (first, end uint64) { return t.Base / Records, t.Size() / 
 // Tail returns the last tile, from which Resume makes the same tree again.
 func (t *Tree) Tail() []byte {
 	if t.tail == nil {
-		return new(Spine).newTile()
+		return newTile(new(merkle.CompactRange))
 	}
 	return t.tail
 }
 
 // Resume returns the tree that ends with tail, a partial tile, as its tile number n.
 func (t *Tree) Resume(n uint64, tail []byte) (Tree, error) {
-	records := len(tail) - spineBytes
+	records := len(tail) - headerBytes
 	if n > MaxSize/Records || records < 0 || len(tail) >= fullBytes || records%audit.RecordSize != 0 {
 		return Tree{}, errors.New("not a partial tile")
 	}
-	return Tree{Base: min(t.Base, n*Records), disk: t.disk, lane: t.lane, spine: spineAfter(n, tail), tail: slices.Clone(tail)}, nil
+	return Tree{Base: min(t.Base, n*Records), disk: t.disk, lane: t.lane, compact: rangeAfter(n, tail), tail: slices.Clone(tail)}, nil
 }
 
 // Prefix returns the tree as it was at an earlier size. The result may be extended.
@@ -82,17 +83,17 @@ func (t *Tree) Prefix(size uint64) (Tree, error) {
 	if err != nil {
 		return Tree{}, err
 	}
-	return t.Resume(size/Records, tile[:spineBytes+int(size%Records)*audit.RecordSize])
+	return t.Resume(size/Records, tile[:headerBytes+int(size%Records)*audit.RecordSize])
 }
 
 // Extend adds encoded records, in memory.
 func (t *Tree) Extend(records []byte) {
 	for t.tail = t.Tail(); len(records) > 0; {
 		n := min(len(records), fullBytes-len(t.tail))
-		t.spine.Add(records[:n])
+		t.compact.Add(records[:n])
 		t.tail, records = append(t.tail, records[:n]...), records[n:]
 		if len(t.tail) == fullBytes {
-			t.unsaved, t.tail = append(t.unsaved, t.tail), t.spine.newTile()
+			t.unsaved, t.tail = append(t.unsaved, t.tail), newTile(&t.compact)
 		}
 	}
 }
@@ -180,13 +181,13 @@ func (t *Tree) Tile(n uint64) ([]byte, error) {
 	return t.read(n)
 }
 
-// Start returns the spine at Base, as an empty tile for Resume.
+// Start returns the compact range at Base, as an empty tile for Resume.
 func (t *Tree) Start() ([]byte, error) {
 	tile, err := t.read(t.Base / Records)
 	if err != nil {
 		return nil, err
 	}
-	return tile[:spineBytes], nil
+	return tile[:headerBytes], nil
 }
 
 // Range returns the encoded records from one index up to another, at most Size.
@@ -198,7 +199,7 @@ func (t *Tree) Range(from, to uint64) ([]byte, error) {
 			return nil, err
 		}
 		n := min(to-from, Records-from%Records)
-		records = append(records, tile[spineBytes:][from%Records*audit.RecordSize:][:n*audit.RecordSize]...)
+		records = append(records, tile[headerBytes:][from%Records*audit.RecordSize:][:n*audit.RecordSize]...)
 		from += n
 	}
 	return records, nil
@@ -217,8 +218,8 @@ func (t *Tree) Verify(n uint64) error {
 // leadsOn reports whether tile n agrees with the next one, or that one is unreadable.
 func (t *Tree) leadsOn(n uint64, tile []byte) bool {
 	next, err := t.read(n + 1)
-	after := spineAfter(n, tile)
-	return err != nil || bytes.HasPrefix(next, after.newTile())
+	after := rangeAfter(n, tile)
+	return err != nil || bytes.HasPrefix(next, newTile(&after))
 }
 
 // Mend durably replaces tile n by another replica's copy, and reports whether the copy fitted.

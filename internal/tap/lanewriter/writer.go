@@ -1,7 +1,14 @@
-package lanes
+// Package lanewriter is the tap's side of the lane protocol. It sends a lane's records to every
+// replica, and reports them committed once a majority has synced them. There is no leader, so
+// losing a replica causes no pause.
+//
+// [Sender] holds the rules, and [Writer] adds the sockets and the clock. The replicas' side, and
+// the simulation that runs both sides together, are in internal/replica/lanes.
+package lanewriter
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,32 +20,38 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// tick is how often timeouts are looked at. No batch waits for it.
+var (
+	// ErrNoMajority means that records have waited too long for a majority. They may still commit.
+	ErrNoMajority = errors.New("no majority of replicas is answering")
+	// ErrFenced means that the lane takes no more records, so the tap must open its next lane.
+	ErrFenced = errors.New("the lane is fenced")
+)
+
+// tick is how often timeouts are checked. No batch waits for it.
 const tick = 50 * time.Millisecond
 
-// A Writer appends to one lane, which must never have had another. It is safe for concurrent use.
-// It sends to every replica, and goes on at a majority, so losing one costs no pause.
+// A Writer appends to one lane, which must never have had another writer. It is safe for concurrent use.
 type Writer struct {
 	start time.Time
 	err   atomic.Pointer[error] // changed only under mu
 
 	mu      sync.Mutex
-	sender  *sender
+	sender  *Sender
 	ended   error
 	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
 	streams []stream
 }
 
-// A stream is the way to one replica. It is zero while there is none.
+// A stream is the connection to one replica. It is zero while disconnected.
 type stream struct {
-	pipe   *rpc.Stream
+	conn   *rpc.Stream
 	hangUp context.CancelFunc
 }
 
-// NewWriter starts a writer, which runs until ctx ends or the lane is fenced.
-func NewWriter(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
+// New starts a writer, which runs until ctx ends or the lane is fenced.
+func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 	replicas := self.Accord().Names(audit.Replica)
-	w := &Writer{start: time.Now(), sender: newSender(id, len(replicas), self.Sign, usualLimits), streams: make([]stream, len(replicas))}
+	w := &Writer{start: time.Now(), sender: NewSender(id, len(replicas), self.Sign, DefaultLimits), streams: make([]stream, len(replicas))}
 	w.err.Store(new(error))
 	ctx, cancel := context.WithCancel(ctx)
 	for i, name := range replicas {
@@ -52,14 +65,15 @@ func NewWriter(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 }
 
 // Append adds records, with the tally that holds after them, and returns the index of the first.
-// It copies them and never waits for the network. No head, and so no epoch, falls among them.
+// It copies them and never waits for the network. No head is signed in the middle of them, so they all fall in one epoch.
+//
 // They are kept until they are committed, so the caller must stop admitting work when Err says so.
 func (w *Writer) Append(records []audit.Record, tally audit.Tally) (first uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	first, now := w.sender.spine.Size, time.Since(w.start)
+	first, now := w.sender.Size(), time.Since(w.start)
 	if len(records) > 0 {
-		w.sender.add(records, tally, now)
+		w.sender.Add(records, tally, now)
 		w.send(now)
 	}
 	return first
@@ -97,7 +111,14 @@ func (w *Writer) Err() error { return *w.err.Load() }
 func (w *Writer) Sizes() (appended, committed uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.sender.spine.Size, w.sender.committed
+	return w.sender.Size(), w.sender.committed
+}
+
+// Kept returns how many records and signed batches the writer holds in memory.
+func (w *Writer) Kept() (records, batches int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.sender.records) / audit.RecordSize, len(w.sender.batches)
 }
 
 // InStep returns how many replicas are acknowledging promptly. Any beyond a majority are slack.
@@ -113,23 +134,16 @@ func (w *Writer) InStep() (n int) {
 	return n
 }
 
-// send posts whatever is due. The sender's window limits what a pipe has to queue. The caller holds mu.
+// send posts whatever is due. The sender's window limits what a stream has to queue. The caller holds mu.
 func (w *Writer) send(now time.Duration) {
 	for i, s := range w.streams {
-		for s.pipe != nil && w.sender.due(i, now) {
-			s.pipe.Post(w.sender.next(i, now))
+		for s.conn != nil && w.sender.due(i, now) {
+			s.conn.Post(w.sender.Next(i, now))
 		}
 	}
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
-// step changes the sender, and tells whomever that concerns.
+// step applies a change to the sender, sends whatever is then due, and wakes the callers of Wait.
 func (w *Writer) step(change func(now time.Duration)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -138,7 +152,7 @@ func (w *Writer) step(change func(now time.Duration)) {
 	w.send(now)
 	err := w.ended
 	if err == nil {
-		err = w.sender.err(now)
+		err = w.sender.Err(now)
 	}
 	if err != w.Err() {
 		w.err.Store(new(err))
@@ -151,6 +165,7 @@ func (w *Writer) step(change func(now time.Duration)) {
 	}
 }
 
+// watch closes stalled streams and keeps Err up to date, until ctx ends or the lane is fenced.
 func (w *Writer) watch(ctx context.Context) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -163,7 +178,7 @@ func (w *Writer) watch(ctx context.Context) {
 		}
 		w.step(func(now time.Duration) {
 			for i := range w.streams {
-				if w.sender.stalled(i, now) {
+				if w.sender.Stalled(i, now) {
 					w.streams[i].hangUp()
 				}
 			}
@@ -175,16 +190,16 @@ func (w *Writer) watch(ctx context.Context) {
 func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string) {
 	for ctx.Err() == nil {
 		call, hangUp := context.WithCancel(ctx)
-		if pipe, err := self.RPC.Stream(call, name, pb.Lanes_Append_FullMethodName); err == nil {
-			w.step(func(time.Duration) { w.streams[i] = stream{pipe, hangUp} })
-			for ack := new(pb.Ack); pipe.RecvMsg(ack) == nil; {
-				w.step(func(now time.Duration) { w.sender.ack(i, ack, now) })
+		if conn, err := self.RPC.Stream(call, name, pb.Lanes_Append_FullMethodName); err == nil {
+			w.step(func(time.Duration) { w.streams[i] = stream{conn, hangUp} })
+			for ack := new(pb.Ack); conn.RecvMsg(ack) == nil; {
+				w.step(func(now time.Duration) { w.sender.Ack(i, ack, now) })
 			}
 		}
 		hangUp()
 		w.step(func(time.Duration) {
 			w.streams[i] = stream{}
-			w.sender.broke(i)
+			w.sender.Disconnected(i)
 		})
 		sleep.For(ctx, retryAfter)
 	}

@@ -1,12 +1,42 @@
-package lanes
+package lanewriter
 
 import (
+	"slices"
+	"sort"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
+
+// A clock is simulated time, with the events that are scheduled in it.
+type clock struct {
+	now    time.Duration
+	events []event // earliest first
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+// in schedules do after d, behind any other event for the same instant.
+func (c *clock) in(d time.Duration, do func()) {
+	i := sort.Search(len(c.events), func(i int) bool { return c.events[i].at > c.now+d })
+	c.events = slices.Insert(c.events, i, event{c.now + d, do})
+}
+
+// run lets d pass.
+func (c *clock) run(d time.Duration) {
+	end := c.now + d
+	for len(c.events) > 0 && c.events[0].at <= end {
+		next := c.events[0]
+		c.events, c.now = c.events[1:], next.at
+		next.do()
+	}
+	c.now = end
+}
 
 // paced gives a sender a record every millisecond for ten seconds. Replicas are a round trip away, and
 // take work for each batch, from the second second on. It returns the mean wait, and the batches sent.
@@ -17,32 +47,32 @@ func paced(roundTrip, work time.Duration) (wait time.Duration, batches int) {
 // pacedSince is paced, on a lane that had one commit after another round trip, some time before.
 func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration, batches int) {
 	const records = 10_000
-	w := &world{after: func() {}}
-	s := newSender(firstLane, 3, func(audit.Statement) {}, usualLimits)
+	w := new(clock)
+	s := NewSender(audit.LaneID{Tap: "tap-0", Number: 1}, 3, func(audit.Statement) {}, DefaultLimits)
 	var busy [3]time.Duration
 	trip := before
 	var send func()
 	send = func() {
 		for i := range busy {
-			for batch := s.next(i, w.now); batch != nil; batch = s.next(i, w.now) {
+			for batch := s.Next(i, w.now); batch != nil; batch = s.Next(i, w.now) {
 				if batches++; w.now > time.Second {
 					busy[i] = max(busy[i], w.now) + work
 				}
 				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Boots: []uint64{1, 1, 1}}
-				w.in(max(busy[i]-w.now, 0)+trip, func() { s.ack(i, ack, w.now); send() })
+				w.in(max(busy[i]-w.now, 0)+trip, func() { s.Ack(i, ack, w.now); send() })
 			}
 		}
 	}
 	if ago > 0 {
-		s.add(make([]audit.Record, 1), audit.Tally{}, w.now)
+		s.Add(make([]audit.Record, 1), audit.Tally{}, w.now)
 		send()
 		w.run(ago)
 	}
 	trip = roundTrip
 	for range records {
-		s.add(make([]audit.Record, 1), audit.Tally{}, w.now)
+		s.Add(make([]audit.Record, 1), audit.Tally{}, w.now)
 		send()
-		wait += time.Duration(s.spine.Size-s.committed) * time.Millisecond
+		wait += time.Duration(s.Size()-s.committed) * time.Millisecond
 		w.run(time.Millisecond)
 	}
 	return wait / records, batches / len(busy)

@@ -1,0 +1,48 @@
+// Package merkle computes the root of a lane's RFC 6962 tree as records are appended, in constant memory.
+// A tap uses it to sign its lane's head, and a replica to check that head.
+package merkle
+
+import (
+	"math/bits"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// Levels is the height of the tallest tree.
+const Levels = 40
+
+// A CompactRange holds the few hashes that are needed to append to a tree and to compute its root.
+// The zero value is that of the empty tree.
+//
+// A tree of Size leaves consists of one complete subtree for each bit that is set in Size.
+// For example, 6 leaves are a subtree of 4 and a subtree of 2.
+type CompactRange struct {
+	Size uint64
+	// Last[i] is the root of the latest complete subtree of 2^i leaves.
+	Last [Levels]audit.Hash
+}
+
+// Add appends encoded records, each as one leaf.
+func (r *CompactRange) Add(records []byte) {
+	for ; len(records) > 0; records = records[audit.RecordSize:] {
+		// As in binary addition, the new leaf merges with a subtree for each trailing 1 bit of Size.
+		hash, level := audit.LeafHash(records[:audit.RecordSize]), 0
+		for ; r.Size>>level&1 == 1; level++ {
+			r.Last[level], hash = hash, audit.NodeHash(r.Last[level], hash)
+		}
+		r.Last[level] = hash
+		r.Size++
+	}
+}
+
+// Root returns the tree's root. That of the empty tree is the zero hash.
+func (r *CompactRange) Root() audit.Hash {
+	if r.Size == 0 {
+		return audit.Hash{}
+	}
+	root := r.Last[bits.TrailingZeros64(r.Size)]
+	for rest := r.Size & (r.Size - 1); rest != 0; rest &= rest - 1 {
+		root = audit.NodeHash(r.Last[bits.TrailingZeros64(rest)], root)
+	}
+	return root
+}

@@ -1,0 +1,49 @@
+// Package tile keeps one lane's RFC 6962 tree on disk, in constant memory.
+//
+// Records are stored 256 to a tile. A tile has a header, then its records, then a checksum. The header
+// is the tree's compact range just before the tile's first record. That has three uses: any hash that a
+// proof needs is one read away, each tile can be checked against the next one's header, and everything
+// before a tile can be deleted with no further work.
+package tile
+
+import (
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/merkle"
+)
+
+const (
+	height = 8
+	levels = merkle.Levels
+
+	// Records is how many records make a tile.
+	Records = 1 << height
+	// MaxSize bounds a lane: half a year at 40,000 records a second through one tap.
+	MaxSize = 1<<levels - 1
+
+	headerBytes = (levels - height) * len(audit.Hash{})
+)
+
+// newTile returns the header of the tile that follows r, whose size must be a multiple of Records.
+// The levels within a tile are left out, since nothing after the tile's end depends on them.
+func newTile(r *merkle.CompactRange) []byte {
+	tile := make([]byte, 0, Bytes)
+	for level := height; level < levels; level++ {
+		tile = append(tile, r.Last[level][:]...)
+	}
+	return tile
+}
+
+// rangeAfter returns the compact range at the end of tile number n, which may be partial.
+func rangeAfter(n uint64, tile []byte) merkle.CompactRange {
+	r := merkle.CompactRange{Size: n * Records}
+	for level := height; level < levels; level++ {
+		r.Last[level] = headerHash(tile, level)
+	}
+	r.Add(tile[headerBytes:])
+	return r
+}
+
+// headerHash returns the hash that a tile's header holds for the given level of the tree.
+func headerHash(tile []byte, level int) audit.Hash {
+	return audit.Hash(tile[(level-height)*len(audit.Hash{}):])
+}

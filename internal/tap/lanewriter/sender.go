@@ -1,0 +1,274 @@
+package lanewriter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/merkle"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+const (
+	// maxWindow is how many batches may be in flight to one replica.
+	maxWindow = 4
+
+	// The record of the fastest commit grows by 1/fastestDecay of the time that passes: a millisecond
+	// each second. Otherwise, after a nearby site is lost, the distant majority that remains would be
+	// taken for a busy one for ever.
+	fastestDecay = 1000
+
+	retryAfter  = 100 * time.Millisecond  // the pause before resending to a replica that could not take a batch
+	refuseAfter = 1300 * time.Millisecond // how long a record may wait for a majority before the tap refuses requests
+	redialAfter = 3 * time.Second         // how long a replica may leave a batch unanswered before its stream is closed
+)
+
+// Limits bound a Sender's messages and memory. Simulations shrink them, so that short runs reach them.
+type Limits struct {
+	Batch   uint64 // records that may gather before they are signed as a batch
+	Backlog uint64 // committed records that are kept for a replica that lags
+}
+
+// DefaultLimits are those of a real tap.
+var DefaultLimits = Limits{Batch: 16 << 10, Backlog: 16 << 10}
+
+// A Sender is the protocol of a [Writer] with no I/O and no clock: records and acknowledgements go in,
+// and batches come out. Each method's now is the time since the lane was opened. It is not safe for
+// concurrent use.
+//
+// It keeps the records from index base to the end of the lane. Those are all the records that are not
+// committed, and at most Limits.Backlog that are. A replica that falls further behind than that
+// copies what it lacks from the other replicas.
+type Sender struct {
+	limits Limits
+	lane   audit.LaneID
+	sign   func(audit.Statement)
+
+	tree      merkle.CompactRange // of every record added
+	tally     audit.Tally
+	base      uint64 // the index of the first record in records
+	records   []byte
+	committed uint64        // how many records a majority has synced
+	batches   []batch       // the last committed batch (at first an empty one), then every later batch
+	gathering time.Duration // when the first record after the last batch came
+	fenced    bool
+
+	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
+	measured        time.Duration // when latest was measured
+
+	boots    []uint64 // each replica's highest known incarnation number
+	replicas []follower
+}
+
+// A batch is a size at which the sender signed a head.
+type batch struct {
+	size   uint64
+	head   []byte
+	since  time.Duration // when its first record came
+	signed time.Duration // when it was signed
+}
+
+// A follower is what the sender knows of one replica.
+type follower struct {
+	held, boot uint64 // the highest size that it has acknowledged, and its incarnation at the time
+
+	next    uint64        // the first record not sent to it
+	lost    bool          // next is unknown, so probe with an empty batch once nothing is in flight
+	flying  int           // batches not yet answered
+	waiting time.Duration // since when an answer has been due
+	pause   time.Duration // until when to send nothing
+}
+
+// NewSender returns the sender of an empty lane. It signs heads by calling sign.
+func NewSender(lane audit.LaneID, replicas int, sign func(audit.Statement), l Limits) *Sender {
+	return &Sender{limits: l, lane: lane, sign: sign, batches: []batch{{}}, boots: make([]uint64, replicas), replicas: make([]follower, replicas)}
+}
+
+// Lane returns the lane that the sender writes.
+func (s *Sender) Lane() audit.LaneID { return s.lane }
+
+// Size returns how many records have been added.
+func (s *Sender) Size() uint64 { return s.tree.Size }
+
+// Committed returns how many records a majority of replicas has synced.
+func (s *Sender) Committed() uint64 { return s.committed }
+
+// Fenced reports whether the lane will never take another record.
+func (s *Sender) Fenced() bool { return s.fenced }
+
+// signed returns the size of the latest signed head.
+func (s *Sender) signed() uint64 { return s.batches[len(s.batches)-1].size }
+
+// Add appends records. No head is ever signed in the middle of them, so they all fall in one epoch.
+func (s *Sender) Add(records []audit.Record, tally audit.Tally, now time.Duration) {
+	if s.tree.Size == s.signed() {
+		s.gathering = now
+	}
+	start := len(s.records)
+	for i := range records {
+		s.records = records[i].Append(s.records)
+	}
+	s.tree.Add(s.records[start:])
+	if s.tally = tally; s.tree.Size-s.signed() >= s.limits.Batch {
+		s.signBatch(now)
+	}
+}
+
+// signBatch signs a head that covers every record added so far.
+func (s *Sender) signBatch(now time.Duration) {
+	head := audit.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Tally: s.tally}
+	s.sign(&head)
+	s.batches = append(s.batches, batch{head.Size, audit.Marshal(&head), s.gathering, now})
+}
+
+// due reports whether Next would return a batch for replica i.
+func (s *Sender) due(i int, now time.Duration) bool {
+	f := &s.replicas[i]
+	switch {
+	case s.fenced || s.tree.Size == 0 || f.flying >= s.window() || now < f.pause:
+		return false
+	case f.lost:
+		return f.flying == 0
+	}
+	return f.next < s.signed() || s.maySign(now)
+}
+
+// window returns how many batches may be on their way at once. While it is full, records gather into
+// the next batch, so batches grow with the load and no timer is needed.
+//
+// Several batches hide the distance to the replicas. But each costs them a signature check, so when
+// commits are slow because replicas are busy, a second batch would only lengthen their queue.
+func (s *Sender) window() int {
+	if s.latest >= 2*s.fastest {
+		return 1
+	}
+	return maxWindow
+}
+
+// maySign reports whether to start a new batch. It spaces a window's batches evenly over the round trip,
+// because batches that were sent together would save no more waiting than a single one.
+func (s *Sender) maySign(now time.Duration) bool {
+	open := len(s.batches) - 1
+	return s.tree.Size > s.signed() && (open == 0 || open < s.window() && now-s.batches[open].signed >= s.fastest/maxWindow)
+}
+
+// Next returns what to send to replica i now, if anything. One signature serves every replica,
+// and one that lags gets several batches as one.
+func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
+	if !s.due(i, now) {
+		return nil
+	}
+	f := &s.replicas[i]
+	if s.signed() == 0 || !f.lost && f.next == s.signed() {
+		s.signBatch(now)
+	}
+	if f.flying++; f.flying == 1 {
+		f.waiting = now
+	}
+	last := len(s.batches) - 1
+	if f.lost {
+		return &pb.Batch{Head: s.batches[last].head, From: s.signed()}
+	}
+	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.limits.Batch {
+		last--
+	}
+	from, b := f.next, s.batches[last]
+	f.next = b.size
+	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*audit.RecordSize : (b.size-s.base)*audit.RecordSize]}
+}
+
+// Ack takes replica i's answer to the oldest batch in flight to it.
+func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
+	f, status := &s.replicas[i], ack.Status
+	f.flying, f.waiting = max(f.flying-1, 0), now
+	if len(ack.Boots) == len(s.boots) {
+		s.hear(ack.Boots)
+	}
+	if status == pb.Ack_HELD && (len(ack.Boots) != len(s.boots) || ack.Boots[i] < s.boots[i]) {
+		status = pb.Ack_LATER
+	}
+	if status == pb.Ack_FENCED || ack.Size > s.signed() { // a longer lane means that another process is writing with our key
+		s.fenced = true
+		return
+	}
+
+	next, known := ack.Size, false
+	switch status {
+	case pb.Ack_HELD:
+		f.held, f.boot, known = max(f.held, ack.Size), ack.Boots[i], true
+		s.commit(now)
+	case pb.Ack_BEHIND:
+		f.lost, known = true, next < s.signed()
+	case pb.Ack_DIVERGED:
+		// The replica holds a different history. Send it all our records, from which it may be able to prove the fork.
+		f.lost, f.pause, next, known = true, now+retryAfter, s.base, s.base < s.signed()
+	default:
+		f.lost = true
+	}
+	if f.lost && f.flying == 0 {
+		if known && next >= s.base {
+			f.lost, f.next = false, next
+		} else {
+			f.pause = now + retryAfter
+		}
+	}
+}
+
+// hear merges a replica's list of incarnation numbers into ours. If some replica has restarted since
+// it acknowledged, its acknowledgement is discarded, because it may have come back with an older disk.
+func (s *Sender) hear(boots []uint64) {
+	for i, id := range boots {
+		s.boots[i] = max(s.boots[i], id)
+		if f := &s.replicas[i]; f.held > 0 && f.boot < id {
+			f.held, f.lost = 0, true
+		}
+	}
+}
+
+// commit advances the committed size to what a majority holds, and frees the records that are no longer needed.
+func (s *Sender) commit(now time.Duration) {
+	held := make([]uint64, 0, 5)
+	for i := range s.replicas {
+		held = append(held, s.replicas[i].held)
+	}
+	slices.Sort(held)
+	s.committed = max(s.committed, held[len(held)/2])
+	for len(s.batches) > 1 && s.batches[1].size <= s.committed {
+		s.batches = slices.Delete(s.batches, 0, 1)
+		s.latest, s.fastest = now-s.batches[0].signed, s.fastest+(now-s.measured)/fastestDecay
+		if s.measured == 0 || s.latest < s.fastest {
+			s.fastest = s.latest
+		}
+		s.measured = now
+	}
+	base := max(s.base, held[0], s.committed-min(s.committed, s.limits.Backlog))
+	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
+	for i := range s.replicas {
+		if f := &s.replicas[i]; f.next < base {
+			f.lost = true
+		}
+	}
+}
+
+// Stalled reports whether the stream to replica i should be given up.
+func (s *Sender) Stalled(i int, now time.Duration) bool {
+	return s.replicas[i].flying > 0 && now-s.replicas[i].waiting > redialAfter
+}
+
+// Disconnected notes that the stream to replica i has ended, with whatever was in flight on it.
+func (s *Sender) Disconnected(i int) { s.replicas[i].flying, s.replicas[i].lost = 0, true }
+
+// Err says why the tap must refuse, if it must.
+func (s *Sender) Err(now time.Duration) error {
+	oldest := s.gathering
+	if len(s.batches) > 1 {
+		oldest = s.batches[1].since
+	}
+	switch {
+	case s.fenced:
+		return ErrFenced
+	case s.committed < s.tree.Size && now-oldest > refuseAfter:
+		return ErrNoMajority
+	}
+	return nil
+}

@@ -1,0 +1,235 @@
+package tap
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/tap/lanewriter"
+	"github.com/tapseal/tapseal/link"
+)
+
+const (
+	// heartbeat is how often an idle tap appends a record, to show the replicas that it is alive.
+	heartbeat = 250 * time.Millisecond
+
+	// maxOpen limits the exchanges on one connection, cancelled ones included, whatever capacity its gateway claims.
+	maxOpen = audit.MaxPieces
+
+	// A gateway that has been silent for quietAfter gets new exchanges only if no other can take them.
+	// After deadAfter it gets none.
+	quietAfter = 4 * link.Pulse
+	deadAfter  = 40 * link.Pulse
+)
+
+// A session is the life of one lane, with the gateway connections and exchanges that the lane records.
+// They all end when the session does.
+type session struct {
+	*tap
+	id          audit.LaneID
+	writer      *lanewriter.Writer
+	started     time.Time
+	connections sync.WaitGroup
+
+	// mu batch admissions and appends, so that the counters in a signed head describe exactly the records under it.
+	mu       sync.Mutex
+	counters audit.Tally
+	open     list.List // of *exchange, oldest first
+	conns    []*conn   // in the accord's order of preference
+	lastConn uint32
+	ended    []link.Ended // recently closed connections; see announce
+	appended bool         // whether any record was appended since the last heartbeat
+}
+
+// An exchange is one request and its answer. It is open from its admission until its record is
+// appended to the lane, even if its client has gone.
+type exchange struct {
+	call     *openai.Call
+	number   uint64
+	conn     *conn
+	salt     audit.Salt
+	input    int // bytes in the prompt
+	stream   bool
+	admitted time.Time
+
+	// Guarded by session.mu.
+	inOpen    *list.Element // nil once it has its record
+	cancelled audit.Ending  // why the tap asked the gateway to stop, or Open if it has not
+
+	// Owned by the connection's receiver.
+	transcript  *link.Transcript
+	tokensLeft  int
+	size        uint32 // bytes of text so far
+	first, last uint64 // the frames that hold its first and its latest piece
+	checked     uint64 // the latest frame in which check saw it, to catch two pieces in one frame
+
+	// Owned by the connection's releaser.
+	failed bool // a piece was held back, so no later one may be released
+}
+
+func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
+	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
+	for rank, gateway := range t.self.Node().Gateways {
+		s.connections.Go(func() {
+			for ctx.Err() == nil {
+				s.connect(ctx, gateway, rank)
+			}
+		})
+	}
+	return s
+}
+
+// admit numbers an exchange and queues its request for a gateway.
+func (s *session) admit(x *exchange, request *link.Exchange) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.pick()
+	if c == nil {
+		return openai.ErrUnavailable
+	}
+	if len(c.open) >= int(c.capacity.Load()) || c.queued > maxQueued {
+		return openai.ErrOverloaded
+	}
+	s.counters.Admitted++
+	s.counters.AdmittedBytes += uint64(x.input)
+	x.number, x.conn, x.inOpen = s.counters.Admitted, c, s.open.PushBack(x)
+	request.Number = x.number
+	c.open[x.number] = x
+	c.batch.Start = append(c.batch.Start, request)
+	c.queued += x.input + len(request.Authorization)
+	c.wake()
+	return nil
+}
+
+// pick returns the connection for a new exchange, or nil. It prefers the first healthy
+// gateway over spreading the load, because that makes frames large, and the costs of retaining
+// and committing are per frame.
+func (s *session) pick() *conn {
+	var fallback *conn
+	now := time.Since(s.started)
+	for _, c := range s.conns {
+		quiet := now - time.Duration(c.heard.Load())
+		if quiet < quietAfter && !c.refusing.Load() {
+			return c
+		}
+		if quiet < deadAfter && (fallback == nil || fallback.refusing.Load()) {
+			fallback = c
+		}
+	}
+	return fallback
+}
+
+// cancel asks the gateway to end the exchange, and notes why for its record.
+func (x *exchange) cancel(why audit.Ending) {
+	x.conn.session.mu.Lock()
+	defer x.conn.session.mu.Unlock()
+	x.cancelLocked(why)
+}
+
+func (x *exchange) cancelLocked(why audit.Ending) {
+	if x.inOpen != nil && x.cancelled == audit.Open {
+		x.cancelled = why
+		x.conn.batch.Cancel = append(x.conn.batch.Cancel, x.number)
+		x.conn.wake()
+	}
+}
+
+var errNoGateway = errors.New("no gateway is serving")
+
+func (s *session) ready() error {
+	if err := s.writer.Err(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if c := s.pick(); c == nil || c.refusing.Load() {
+		return errNoGateway
+	}
+	return nil
+}
+
+// maintain appends heartbeats, cancels exchanges that are too old, and logs when the tap starts or
+// stops refusing requests. It returns when the lane is fenced or ctx ends.
+func (s *session) maintain(ctx context.Context) error {
+	tick := time.NewTicker(heartbeat)
+	defer tick.Stop()
+	refusing := errNoGateway
+	for first := true; ; first = false {
+		err := s.writer.Err()
+		if errors.Is(err, lanewriter.ErrFenced) {
+			return err
+		}
+		if now := s.ready(); now != refusing {
+			refusing = now
+			if refusing != nil {
+				s.self.Log.Warn("refusing requests", "reason", now)
+			} else {
+				s.self.Log.Info("serving", "lane", s.id)
+			}
+		}
+		s.mu.Lock()
+		// While there is no majority, the writer keeps resending, so more heartbeats would only pile up.
+		if first || err == nil && !s.appended {
+			s.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
+		}
+		s.appended = false
+		s.expire()
+		s.mu.Unlock()
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// expire cancels the exchanges that are older than the accord allows. If a gateway ignores that,
+// its connection is closed, which ends them. The caller holds s.mu.
+func (s *session) expire() {
+	limit := s.self.Accord().Policy.MaxAge.Duration
+	for e := s.open.Front(); e != nil; e = e.Next() {
+		x := e.Value.(*exchange)
+		age := time.Since(x.admitted)
+		if age < limit {
+			return
+		}
+		x.cancelLocked(audit.OverAge)
+		if age > limit+audit.CancelTime {
+			x.conn.drop(errors.New("the gateway did not end an over-age exchange"))
+		}
+	}
+}
+
+// add makes a connection available for new exchanges.
+func (s *session) add(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns = append(s.conns, c)
+	slices.SortFunc(s.conns, func(x, y *conn) int { return x.rank - y.rank })
+	c.tell(s.ended...)
+}
+
+// announce tells all gateways, including those that connect later, that a connection has closed.
+// The vaults need to hear that before they can prune the connection's last data, and its own
+// gateway may be dead. The caller holds s.mu.
+func (s *session) announce(over *conn) {
+	const remembered = 16
+	e := link.Ended{Conn: over.number, Limit: s.counters.Admitted + 1}
+	s.ended = append(s.ended[max(0, len(s.ended)+1-remembered):], e)
+	for _, c := range s.conns {
+		c.tell(e)
+	}
+}
+
+// tell queues notices of closed connections for the gateway. The caller holds session.mu.
+func (c *conn) tell(ended ...link.Ended) {
+	c.batch.Ended = append(c.batch.Ended, ended...)
+	if len(ended) > 0 {
+		c.wake()
+	}
+}
