@@ -50,3 +50,31 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why did the tests take nine minutes on two cores? | Processor time as much as waiting; they now take a little over five |
+
+## Words that have changed
+
+Entries are left as they were written. The older ones use these words, and paths from before the [new layout](layout.md).
+
+| Then | Now | Then | Now |
+|---|---|---|---|
+| abridge | header compression | nap | high-resolution sleep |
+| book | the ledger's state | notes | metadata |
+| boot, boot id | incarnation, its number | orders | request batch |
+| disguise | probe template | parcel | queued shard |
+| duty, chore | background task | patience | timeout |
+| ending | finish reason | pipe | framed stream |
+| excerpt | record range | place | placement |
+| excuse | deadline extension | pulse | heartbeat |
+| holding | index entry | puzzled | has unknown lanes |
+| horizon | GC watermark | ration | quota |
+| image | persistent state | rota | schedule |
+| insist | retry | shelf | log store |
+| lack | non-inclusion proof | shift | session |
+| lend | serve | sieve | demultiplexing listener |
+| life | run id | spine | compact range |
+| marks | flags | stamp | timestamp |
+| member | Raft store | steward | coordinator |
+| mend | repair | tally | counters |
+| moment | failpoint | tend | anti-entropy |
+| pace (of reveals) | reveal progress | track | stream |
+| turnout | participation | turns | fair queue |

@@ -31,7 +31,7 @@ func within(name string, trees ...string) bool {
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
 		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
-		"internal/disk", "internal/failpoint", "internal/rpc", "internal/sleep",
+		"internal/disk", "internal/failpoint", "internal/merkle", "internal/rpc", "internal/sleep",
 		"proto/lanepb", "proto/memberpb", "proto/replicapb",
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
