@@ -46,7 +46,7 @@ func (p *parties) publish() audit.Published {
 	entry := &seal.Cut[0]
 	if was := p.previous; was != nil {
 		seal.Epoch, seal.Previous = was.Seal.Epoch+1, was.Seal.Root()
-		entry.FromSize, entry.From = was.Seal.Cut[0].Head.Size, was.Seal.Cut[0].Head.Tally.Totals
+		entry.FromSize, entry.From = was.Seal.Cut[0].Head.Size, was.Seal.Cut[0].Head.Counters.Totals
 	}
 	totals := entry.From
 	for i := range 20 {
@@ -57,7 +57,7 @@ func (p *parties) publish() audit.Published {
 	}
 	entry.Head = audit.Head{
 		Lane: audit.LaneID{Tap: "tap-0", Number: 1},
-		Size: uint64(len(p.records)), Root: p.laneTree().Root(), Tally: audit.Tally{Totals: totals},
+		Size: uint64(len(p.records)), Root: p.laneTree().Root(), Counters: audit.Counters{Totals: totals},
 	}
 	p.Sign(&entry.Head, "tap-0")
 	p.Sign(&seal, "replica-0")

@@ -68,12 +68,12 @@ type Finding struct {
 	Count      uint64
 	Unanswered [3]uint64 // input bytes, by Party
 
-	Head   *Head
-	Next   *LaneClaim
-	Probes []Probe
-	Lack   *Lack
-	Fork   *Fork
-	Votes  []Vote
+	Head         *Head
+	Next         *LaneClaim
+	Probes       []Probe
+	NonInclusion *NonInclusionProof
+	Fork         *Fork
+	Votes        []Vote
 	Signed
 }
 
@@ -106,7 +106,7 @@ func (f *Finding) body(c *canon.Coder) {
 	canon.Optional(c, &f.Head, codeSigned)
 	canon.Optional(c, &f.Next, codeSigned)
 	canon.List(c, &f.Probes, codeSigned)
-	canon.Optional(c, &f.Lack, (*Lack).code)
+	canon.Optional(c, &f.NonInclusion, (*NonInclusionProof).code)
 	canon.Optional(c, &f.Fork, (*Fork).code)
 	canon.List(c, &f.Votes, codeSigned)
 }
@@ -131,7 +131,7 @@ func (f *Finding) Detail() string {
 	case BypassUnproven:
 		return fmt.Sprintf("%s and %s each got model output without a valid receipt, but over plain HTTP, which anybody on the path can alter", f.Probes[0].Signer, f.Probes[1].Signer)
 	case ReceiptMissing:
-		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.Lack.Release.Index, f.Lane)
+		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.NonInclusion.Release.Index, f.Lane)
 	case LaneForked:
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:
@@ -187,10 +187,10 @@ func (f *Finding) checkEvidence(a *Accord) error {
 	case BypassUnproven:
 		return checkBypass(a, f.Subject, f.Probes, ProbeUnproven)
 	case ReceiptMissing:
-		if f.Lack == nil || f.Lack.Release.Lane != lane {
+		if f.NonInclusion == nil || f.NonInclusion.Release.Lane != lane {
 			return errors.New("a missing receipt needs a release from its lane")
 		}
-		return f.Lack.Verify(a)
+		return f.NonInclusion.Verify(a)
 	case LaneForked:
 		if f.Fork == nil || f.Fork.Short.Lane != lane {
 			return errors.New("a fork needs two heads of its lane")
@@ -240,10 +240,10 @@ func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error
 	return nil
 }
 
-// A Lack shows that a tap's key signed a release that its lane does not bear out.
+// A NonInclusionProof shows that a tap's key signed a release that its lane does not bear out.
 // Either the lane holds another record in that place, or it was closed short of it.
 // With neither proof, it is a replica's word that the lane had not even been opened.
-type Lack struct {
+type NonInclusionProof struct {
 	Release Release
 
 	Head   *Head // a head of the lane that covers the place,
@@ -253,7 +253,7 @@ type Lack struct {
 	Closing *Published // or else the epoch that closed the lane
 }
 
-func (l *Lack) code(c *canon.Coder) {
+func (l *NonInclusionProof) code(c *canon.Coder) {
 	codeSigned(&l.Release, c)
 	if canon.Optional(c, &l.Head, codeSigned); l.Head != nil {
 		l.Record.code(c)
@@ -263,7 +263,7 @@ func (l *Lack) code(c *canon.Coder) {
 }
 
 // Verify checks that the release is genuine, and that the lane lacks it.
-func (l *Lack) Verify(a *Accord) error {
+func (l *NonInclusionProof) Verify(a *Accord) error {
 	r := &l.Release
 	if err := r.Verify(a); err != nil {
 		return err

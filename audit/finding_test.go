@@ -14,7 +14,7 @@ func (p *parties) findings() map[audit.Cause]*audit.Finding {
 	head := p.publish().Seal.Cut[0].Head
 	twin, next := head, &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}
 	twin.Root[0]++
-	lack := &audit.Lack{Release: audit.Release{Lane: id, Index: 2}, Head: &head, Record: p.records[2], Path: p.laneTree().AppendPath(nil, 2)}
+	lack := &audit.NonInclusionProof{Release: audit.Release{Lane: id, Index: 2}, Head: &head, Record: p.records[2], Path: p.laneTree().AppendPath(nil, 2)}
 	for _, s := range []audit.Statement{&twin, next, &lack.Release} {
 		p.Sign(s, "tap-0")
 	}
@@ -28,7 +28,7 @@ func (p *parties) findings() map[audit.Cause]*audit.Finding {
 		audit.TapReturned:    {Head: &head, Next: next},
 		audit.TapSilent:      {Head: &head},
 		audit.Bypassed:       {Probes: probes},
-		audit.ReceiptMissing: {Lack: lack},
+		audit.ReceiptMissing: {NonInclusion: lack},
 		audit.LaneForked:     {Fork: &audit.Fork{Short: head, Long: twin, Root: twin.Root}},
 		audit.Dissented:      {Votes: votes},
 	}
@@ -58,9 +58,9 @@ func TestAReplicasSignatureCannotStandInForEvidence(t *testing.T) {
 			p.Sign(&f.Probes[1], "checker-1")
 		}, "saw no bypass"},
 		"a probe by the office":     {audit.Bypassed, func(p *parties, f finding) { p.Sign(&f.Probes[1], "office-0") }, "lacks a valid signature"},
-		"an unsigned release":       {audit.ReceiptMissing, func(_ *parties, f finding) { f.Lack.Release.Pieces++ }, "lacks a valid signature"},
-		"a record made up":          {audit.ReceiptMissing, func(_ *parties, f finding) { f.Lack.Record.Size++ }, "does not lead to the root"},
-		"a lane that is still open": {audit.ReceiptMissing, func(p *parties, f finding) { f.Lack.Head, f.Lack.Closing = nil, new(p.publish()) }, "did not close the lane"},
+		"an unsigned release":       {audit.ReceiptMissing, func(_ *parties, f finding) { f.NonInclusion.Release.Pieces++ }, "lacks a valid signature"},
+		"a record made up":          {audit.ReceiptMissing, func(_ *parties, f finding) { f.NonInclusion.Record.Size++ }, "does not lead to the root"},
+		"a lane that is still open": {audit.ReceiptMissing, func(p *parties, f finding) { f.NonInclusion.Head, f.NonInclusion.Closing = nil, new(p.publish()) }, "did not close the lane"},
 		"one head twice":            {audit.LaneForked, func(_ *parties, f finding) { f.Fork.Long, f.Fork.Root = f.Fork.Short, f.Fork.Short.Root }, "do not contradict"},
 		"one of the majority":       {audit.Dissented, func(_ *parties, f finding) { f.Subject = "checker-0" }, "was not outvoted"},
 		"one vote twice":            {audit.Dissented, func(_ *parties, f finding) { f.Votes[2] = f.Votes[0] }, "three checkers"},
@@ -84,7 +84,7 @@ func FuzzFindings(f *testing.F) {
 	for _, finding := range p.findings() {
 		f.Add(audit.Marshal(finding))
 	}
-	f.Add(audit.Marshal(&audit.Summary{Cosignatures: p.publish().Cosignatures, Turnout: []audit.Turnout{{Checker: "checker-0"}}}))
+	f.Add(audit.Marshal(&audit.Summary{Cosignatures: p.publish().Cosignatures, Participation: []audit.Participation{{Checker: "checker-0"}}}))
 	f.Add(audit.Marshal(&audit.Probe{}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fact, err := audit.ParseFact(data)

@@ -50,11 +50,11 @@ func (l *LaneClaim) body(c *canon.Coder) {
 	l.Nonce.code(c)
 }
 
-// An Ending says how an exchange ended, and so who ended it.
-type Ending uint8
+// An FinishReason says how an exchange ended, and so who ended it.
+type FinishReason uint8
 
 const (
-	Open Ending = iota // it has not
+	Open FinishReason = iota // it has not
 
 	// The operator's pieces may carry these.
 	Stop        // the model ended its answer
@@ -74,10 +74,10 @@ const (
 
 var endingNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "uncommitted", "over-age"}
 
-func (e Ending) String() string { return endingNames[e] }
+func (e FinishReason) String() string { return endingNames[e] }
 
 // Refusal reports whether e is one of the operator's refusal codes.
-func (e Ending) Refusal() bool { return e == Overloaded || e == Unavailable }
+func (e FinishReason) Refusal() bool { return e == Overloaded || e == Unavailable }
 
 // A Party is who ended an exchange.
 type Party uint8
@@ -91,7 +91,7 @@ const (
 func (p Party) String() string { return [...]string{"operator", "client", "tap"}[p] }
 
 // By returns the party behind the ending.
-func (e Ending) By() Party {
+func (e FinishReason) By() Party {
 	switch e {
 	case ClientGone, SlowReader:
 		return ByClient
@@ -137,7 +137,7 @@ func (t Totals) After(r *Record) Totals {
 // connections and exchanges from 1 in each lane.
 type Record struct {
 	Kind   RecordKind
-	Ending Ending // of an exchange
+	Finish FinishReason // of an exchange
 	Conn   uint32
 	First  uint64 // the frame of an exchange's first piece, or 0 if it had none
 	Frame  uint64 // a frame's number, or the frame of an exchange's last piece
@@ -152,10 +152,10 @@ const RecordSize = 83
 
 func (r *Record) code(c *canon.Coder) {
 	canon.Enum(c, &r.Kind, DisconnectRecord)
-	canon.Enum(c, &r.Ending, OverAge)
-	by := r.Ending.By()
+	canon.Enum(c, &r.Finish, OverAge)
+	by := r.Finish.By()
 	canon.Enum(c, &by, ByTap)
-	c.Require(by == r.Ending.By(), "wrong party for the ending")
+	c.Require(by == r.Finish.By(), "wrong party for the ending")
 	c.U32(&r.Conn)
 	c.U64(&r.First)
 	c.U64(&r.Frame)
@@ -174,8 +174,8 @@ func ParseRecord(data []byte) (r Record, err error) {
 	return r, err
 }
 
-// A Tally is what a tap has counted on a lane so far.
-type Tally struct {
+// A Counters is what a tap has counted on a lane so far.
+type Counters struct {
 	Totals                  // those of the last record
 	Oldest        uint64    // every exchange with a lower number has its record
 	Admitted      uint64    // requests sent down the link
@@ -183,7 +183,7 @@ type Tally struct {
 	Unanswered    [3]uint64 // the size of those that ended with no output, by Party
 }
 
-func (t *Tally) code(c *canon.Coder) {
+func (t *Counters) code(c *canon.Coder) {
 	t.Totals.code(c)
 	c.U64(&t.Oldest)
 	c.U64(&t.Admitted)
@@ -196,10 +196,10 @@ func (t *Tally) code(c *canon.Coder) {
 // A Head is what a tap signs about its lane at one size. An honest tap signs one head for each size.
 // The head of an empty lane has only Lane set, and no signature.
 type Head struct {
-	Lane  LaneID
-	Size  uint64
-	Root  Hash
-	Tally Tally
+	Lane     LaneID
+	Size     uint64
+	Root     Hash
+	Counters Counters
 	Signed
 }
 
@@ -209,7 +209,7 @@ func (h *Head) body(c *canon.Coder) {
 	h.Lane.code(c)
 	c.U64(&h.Size)
 	h.Root.code(c)
-	h.Tally.code(c)
+	h.Counters.code(c)
 }
 
 func (h *Head) Verify(a *Accord) error {

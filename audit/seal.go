@@ -31,7 +31,7 @@ func (e *Entry) code(c *canon.Coder) {
 
 // Added returns what the lane adds to the epoch.
 func (e *Entry) Added() Totals {
-	return Totals{e.Head.Tally.Exchanges - e.From.Exchanges, e.Head.Tally.Bytes - e.From.Bytes}
+	return Totals{e.Head.Counters.Exchanges - e.From.Exchanges, e.Head.Counters.Bytes - e.From.Bytes}
 }
 
 // A Seal fixes an epoch as a cut through the lanes. The replica that made it signs it.
@@ -97,7 +97,7 @@ func (s *Seal) Verify(a *Accord) error {
 		if i > 0 && s.Cut[i-1].Head.Lane.Compare(e.Head.Lane) >= 0 {
 			return fmt.Errorf("lane %s is out of order in the cut", e.Head.Lane)
 		}
-		if to := e.Head.Tally; e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
+		if to := e.Head.Counters; e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
 			return fmt.Errorf("the cut lowers lane %s", e.Head.Lane)
 		}
 		if added := e.Added(); max(added.Exchanges, added.Bytes) > limit {
@@ -129,7 +129,7 @@ func (s *Seal) Follows(prev *Seal) error {
 		if before := prev.Entry(e.Head.Lane); before != nil {
 			was = before.Head
 		}
-		if e.FromSize != was.Size || e.From != was.Tally.Totals || e.Head.Size == was.Size && e.Head.Root != was.Root {
+		if e.FromSize != was.Size || e.From != was.Counters.Totals || e.Head.Size == was.Size && e.Head.Root != was.Root {
 			return fmt.Errorf("lane %s does not go on from where epoch %d left it", e.Head.Lane, prev.Epoch)
 		}
 	}

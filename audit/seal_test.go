@@ -4,7 +4,7 @@ import "testing"
 
 func TestEveryRecordFallsInExactlyOneEpoch(t *testing.T) {
 	head := func(number, size uint64) Head {
-		return Head{Lane: LaneID{"tap-0", number}, Size: size, Root: Hash{byte(size)}, Tally: Tally{Totals: Totals{size, 10 * size}}}
+		return Head{Lane: LaneID{"tap-0", number}, Size: size, Root: Hash{byte(size)}, Counters: Counters{Totals: Totals{size, 10 * size}}}
 	}
 	prev := &Seal{Epoch: 7, Cut: []Entry{{Head: head(1, 3), Closed: true}, {Head: head(2, 5)}}}
 	for name, spoil := range map[string]func(*Seal){

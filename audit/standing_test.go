@@ -116,8 +116,8 @@ func TestABundleIsCountedFromItsVotes(t *testing.T) {
 	if s.ByRequest != (audit.Verdicts{Challenges: 2, Match: 1}) || s.ByByte != (audit.Verdicts{Challenges: 2, Match: 1, Mismatch: 1}) || s.Reveals != 4 {
 		t.Errorf("got %+v", s)
 	}
-	if want := "[{checker-0 4 0} {checker-1 3 0} {checker-2 1 1}]"; fmt.Sprint(s.Turnout) != want {
-		t.Errorf("the turnout is %v", s.Turnout)
+	if want := "[{checker-0 4 0} {checker-1 3 0} {checker-2 1 1}]"; fmt.Sprint(s.Participation) != want {
+		t.Errorf("the turnout is %v", s.Participation)
 	}
 }
 

@@ -24,8 +24,8 @@ func (v *Verdicts) code(c *canon.Coder) {
 	c.Require(uint64(v.Match)+uint64(v.Mismatch)+uint64(v.Missed) <= uint64(v.Challenges), "more verdicts than challenges")
 }
 
-// A Turnout is one checker's part in an epoch.
-type Turnout struct {
+// A Participation is one checker's part in an epoch.
+type Participation struct {
 	Checker  string
 	Votes    uint32
 	Dissents uint32 // votes that differ from the verdict
@@ -45,11 +45,11 @@ type Summary struct {
 	Length       time.Duration
 	Totals       Totals
 
-	Drawn     bool
-	Reveals   uint32 // challenges whose reveal is settled, one way or the other
-	ByRequest Verdicts
-	ByByte    Verdicts
-	Turnout   []Turnout // in the accord's order of checkers
+	Drawn         bool
+	Reveals       uint32 // challenges whose reveal is settled, one way or the other
+	ByRequest     Verdicts
+	ByByte        Verdicts
+	Participation []Participation // in the accord's order of checkers
 
 	Bundle Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
 	Signed
@@ -70,7 +70,7 @@ func (s *Summary) body(c *canon.Coder) {
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)
 	s.ByByte.code(c)
-	canon.List(c, &s.Turnout, func(t *Turnout, c *canon.Coder) {
+	canon.List(c, &s.Participation, func(t *Participation, c *canon.Coder) {
 		c.Name(&t.Checker)
 		c.U32(&t.Votes)
 		c.U32(&t.Dissents)
@@ -100,7 +100,7 @@ func (b *Bundle) Count(a *Accord) *Summary {
 	s := b.Published.Summary()
 	s.Drawn = true
 	for _, name := range a.At(s.Epoch).Names(Checker) {
-		s.Turnout = append(s.Turnout, Turnout{Checker: name})
+		s.Participation = append(s.Participation, Participation{Checker: name})
 	}
 	for i := range b.Challenges {
 		ch, half := &b.Challenges[i], &s.ByRequest
@@ -121,13 +121,13 @@ func (b *Bundle) Count(a *Accord) *Summary {
 			s.Reveals++
 		}
 		for _, vote := range ch.Votes {
-			at := slices.IndexFunc(s.Turnout, func(t Turnout) bool { return t.Checker == vote.Signer })
+			at := slices.IndexFunc(s.Participation, func(t Participation) bool { return t.Checker == vote.Signer })
 			if at < 0 {
 				continue
 			}
-			s.Turnout[at].Votes++
+			s.Participation[at].Votes++
 			if verdict != Undecided && vote.Reason != verdict {
-				s.Turnout[at].Dissents++
+				s.Participation[at].Dissents++
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func sealOf(added ...audit.Totals) *audit.Seal {
 	for i, a := range added {
 		e := audit.Entry{From: audit.Totals{Exchanges: uint64(i) * 1000, Bytes: uint64(i) * 77777}}
 		e.Head.Lane = audit.LaneID{Tap: "tap", Number: uint64(i)}
-		e.Head.Tally.Totals = audit.Totals{Exchanges: e.From.Exchanges + a.Exchanges, Bytes: e.From.Bytes + a.Bytes}
+		e.Head.Counters.Totals = audit.Totals{Exchanges: e.From.Exchanges + a.Exchanges, Bytes: e.From.Bytes + a.Bytes}
 		s.Cut = append(s.Cut, e)
 	}
 	return s

@@ -44,8 +44,8 @@ type Piece struct {
 	Model    audit.Hash // the weights' digest, on the first piece only; zero on a refusal
 	Text     []byte
 	Steps    Steps
-	Ending   audit.Ending // Open on all but the last piece
-	State    audit.Hash   // the model's final state, on the last piece only; zero on a refusal
+	Finish   audit.FinishReason // Open on all but the last piece
+	State    audit.Hash         // the model's final state, on the last piece only; zero on a refusal
 }
 
 // PieceOverhead is the most that a piece's encoding takes beyond its text and steps.
@@ -61,7 +61,7 @@ func (p *Piece) Code(c *canon.Coder) {
 	}
 	c.Bytes(&p.Text)
 	c.Bytes((*[]byte)(&p.Steps))
-	if canon.Enum(c, &p.Ending, audit.Unavailable); p.Ending != audit.Open {
+	if canon.Enum(c, &p.Finish, audit.Unavailable); p.Finish != audit.Open {
 		c.Fixed(p.State[:])
 	}
 }
@@ -72,7 +72,7 @@ func (p *Piece) Extend(next *Piece) {
 		p.Model = next.Model
 	}
 	p.Text, p.Steps = append(p.Text, next.Text...), append(p.Steps, next.Steps...)
-	p.Ending, p.State = next.Ending, next.State
+	p.Finish, p.State = next.Finish, next.State
 }
 
 // Check reports whether the piece is well formed, taken alone.
@@ -91,9 +91,9 @@ func (p *Piece) Check() error {
 	switch {
 	case total != len(p.Text):
 		return errors.New("a piece's tokens do not add up to its text")
-	case total == 0 && p.Ending == audit.Open:
+	case total == 0 && p.Finish == audit.Open:
 		return errors.New("a piece has neither text nor an ending")
-	case total > 0 && p.Ending.Refusal():
+	case total > 0 && p.Finish.Refusal():
 		return errors.New("a refusal has text")
 	case !utf8.Valid(p.Text):
 		return errors.New("a piece's text is not UTF-8")
@@ -101,8 +101,8 @@ func (p *Piece) Check() error {
 	return nil
 }
 
-// Pulse is how often a gateway speaks when it has no frame, so that a tap can tell it from one that hangs.
-const Pulse = 50 * time.Millisecond
+// HeartbeatInterval is how often a gateway speaks when it has no frame, so that a tap can tell it from one that hangs.
+const HeartbeatInterval = 50 * time.Millisecond
 
 // A Frame is what a connection's exchanges produced since its last frame:
 // at least one piece, and at most one for each exchange.

@@ -55,7 +55,7 @@ func comparePrefixes(a, b Prefix) int {
 }
 
 // Extent returns the extent of the whole piece.
-func (p *Piece) Extent() Extent { return Extent{uint32(p.Steps.Len()), p.Ending != audit.Open} }
+func (p *Piece) Extent() Extent { return Extent{uint32(p.Steps.Len()), p.Finish != audit.Open} }
 
 // Split divides a well-formed piece after an extent. Both parts share the piece's memory.
 func (p *Piece) Split(e Extent) (head, rest Piece) {
@@ -67,9 +67,9 @@ func (p *Piece) Split(e Extent) (head, rest Piece) {
 	head = Piece{Exchange: p.Exchange, Model: p.Model, Text: slices.Clip(p.Text[:size]), Steps: slices.Clip(p.Steps[:tokens*StepSize])}
 	rest = Piece{Exchange: p.Exchange, Text: p.Text[size:], Steps: p.Steps[tokens*StepSize:]}
 	if e.Ended {
-		head.Ending, head.State = p.Ending, p.State
+		head.Finish, head.State = p.Finish, p.State
 	} else {
-		rest.Ending, rest.State = p.Ending, p.State
+		rest.Finish, rest.State = p.Finish, p.State
 	}
 	return head, rest
 }

@@ -15,7 +15,7 @@ func example() (Exchange, []Piece) {
 	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: AppendMessage(nil, User, []byte("hi"))}}
 	return x, []Piece{
 		{Model: audit.Hash{3}, Text: []byte("one"), Steps: Steps(nil).Append(4, 3)},
-		{Text: []byte(" two."), Steps: Steps(nil).Append(300, 4).Append(1, 1), Ending: audit.Stop, State: audit.Hash{5}},
+		{Text: []byte(" two."), Steps: Steps(nil).Append(300, 4).Append(1, 1), Finish: audit.Stop, State: audit.Hash{5}},
 	}
 }
 
@@ -50,10 +50,10 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 		"batch":  func(o *Opening) { o.Answer.Steps[1]++ },
 		"model":  func(o *Opening) { o.Answer.Model[0]++ },
 		"state":  func(o *Opening) { o.Answer.State[0]++ },
-		"ending": func(o *Opening) { o.Answer.Ending = audit.Length },
+		"ending": func(o *Opening) { o.Answer.Finish = audit.Length },
 		"disguise": func(o *Opening) { // the same bytes are hashed, but the ending poses as steps
 			o.Answer.Steps = append(append(o.Answer.Steps, 0, 0, 0, byte(audit.Stop)), o.Answer.State[:]...)
-			o.Answer.Ending = audit.Open
+			o.Answer.Finish = audit.Open
 		},
 	} {
 		o := exampleOpening()
@@ -110,7 +110,7 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	tokens := int(a.Policy.MaxTokens)
 	o := Opening{
 		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
-		Answer:   Piece{Model: audit.Hash{1}, Text: make([]byte, 255*tokens), Steps: make(Steps, StepSize*tokens), Ending: audit.Length},
+		Answer:   Piece{Model: audit.Hash{1}, Text: make([]byte, 255*tokens), Steps: make(Steps, StepSize*tokens), Finish: audit.Length},
 		Leaves:   make([]audit.Leaf, audit.MaxPieces),
 	}
 	joint := Join(map[uint32]*Opening{0: &o})

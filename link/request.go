@@ -99,8 +99,8 @@ func (id *ConnID) Code(c *canon.Coder) {
 	c.U32(&id.Conn)
 }
 
-// Orders are what a tap sends down a connection, after its ConnID.
-type Orders struct {
+// RequestBatch are what a tap sends down a connection, after its ConnID.
+type RequestBatch struct {
 	Start  []*Exchange
 	Cancel []uint64 // exchanges whose clients no longer want an answer
 	Ended  []Ended
@@ -114,7 +114,7 @@ type Ended struct {
 }
 
 // Code describes the orders' encoding.
-func (o *Orders) Code(c *canon.Coder) {
+func (o *RequestBatch) Code(c *canon.Coder) {
 	canon.List(c, &o.Start, func(x **Exchange, c *canon.Coder) {
 		if c.Reading() {
 			*x = new(Exchange)

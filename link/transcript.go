@@ -51,8 +51,8 @@ func (t *Transcript) Add(p *Piece) {
 		t.started = true
 	}
 	t.meta.Write(p.Steps)
-	if p.Ending != audit.Open {
-		t.meta.Write(append(append(t.scratch[:0], 0, 0, 0, byte(p.Ending)), p.State[:]...))
+	if p.Finish != audit.Open {
+		t.meta.Write(append(append(t.scratch[:0], 0, 0, 0, byte(p.Finish)), p.State[:]...))
 	}
 }
 

@@ -109,7 +109,7 @@ func offer(ctx context.Context, s Settings, w writer, flights chan<- flight, sta
 		}
 		records = records[:0]
 		for range len(f.due) * f.each {
-			r := audit.Record{Kind: audit.ExchangeRecord, Ending: audit.Stop, Size: 844}
+			r := audit.Record{Kind: audit.ExchangeRecord, Finish: audit.Stop, Size: 844}
 			for i := 0; i < len(r.Digest); i += 8 {
 				binary.LittleEndian.PutUint64(r.Digest[i:], rand.Uint64())
 			}

@@ -110,7 +110,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	for i, self := range selves {
 		context.AfterFunc(ctx, self.Close)
 		w := lanewriter.New(ctx, self, ids[i])
-		var tally audit.Tally
+		var tally audit.Counters
 		writers = append(writers, func(records []audit.Record) func() error {
 			for i := range records {
 				tally.Totals = tally.Totals.After(&records[i])

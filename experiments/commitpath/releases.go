@@ -25,8 +25,8 @@ type design func(records []audit.Record, pieces []piece, leaves []audit.Leaf) []
 func perFrame(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record {
 	records = append(records, audit.Record{Kind: audit.FrameRecord, Number: uint64(len(leaves)), Digest: audit.FrameTree(leaves).Root()})
 	for i, p := range pieces {
-		if records[0].Size += leaves[i].Size; p.Ending != audit.Open {
-			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Ending: p.Ending, Number: p.Exchange, Size: p.size, Digest: leaves[i].Digest})
+		if records[0].Size += leaves[i].Size; p.Finish != audit.Open {
+			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: p.Finish, Number: p.Exchange, Size: p.size, Digest: leaves[i].Digest})
 		}
 	}
 	return records
@@ -37,8 +37,8 @@ func perFrame(records []audit.Record, pieces []piece, leaves []audit.Leaf) []aud
 func perRelease(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record {
 	for i, p := range pieces {
 		r := audit.Record{Kind: audit.FrameRecord, Number: p.Exchange, Size: leaves[i].Size, Digest: leaves[i].Digest}
-		if p.Ending != audit.Open {
-			r.Kind, r.Ending, r.Size = audit.ExchangeRecord, p.Ending, p.size
+		if p.Finish != audit.Open {
+			r.Kind, r.Finish, r.Size = audit.ExchangeRecord, p.Finish, p.size
 		}
 		records = append(records, r)
 	}
@@ -115,7 +115,7 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 				for j := range pieces {
 					p := &pieces[j]
 					p.transcript.Add(&p.Piece)
-					if leaves = append(leaves, audit.Leaf{Digest: p.transcript.Digest(), Size: uint32(len(p.Text))}); p.Ending != audit.Open {
+					if leaves = append(leaves, audit.Leaf{Digest: p.transcript.Digest(), Size: uint32(len(p.Text))}); p.Finish != audit.Open {
 						last++
 					}
 				}
@@ -203,12 +203,12 @@ func (t *traffic) frame() []piece {
 			n = 1
 		}
 		s.sent += n
-		p := link.Piece{Exchange: s.number, Ending: audit.Length}
+		p := link.Piece{Exchange: s.number, Finish: audit.Length}
 		if s.sent < s.request.tokens {
-			p.Ending, kept = audit.Open, append(kept, s)
+			p.Finish, kept = audit.Open, append(kept, s)
 		}
 		if s.number%5 == 0 { // unstreamed
-			if n = s.sent; p.Ending == audit.Open {
+			if n = s.sent; p.Finish == audit.Open {
 				continue
 			}
 		}

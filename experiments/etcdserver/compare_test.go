@@ -107,7 +107,7 @@ func servers(t *testing.T, prepare func(dir string)) *trio {
 	return c
 }
 
-type library struct{ *raftkv.Member }
+type library struct{ *raftkv.Store }
 
 func (l library) Leads() bool { return l.IsLeader() }
 
@@ -126,7 +126,7 @@ func (l library) Create(ctx context.Context, keys []string, value string) (creat
 }
 
 func (l library) Read(ctx context.Context, prefix string) (map[string]string, error) {
-	v, err := l.Member.Read(ctx)
+	v, err := l.Store.Read(ctx)
 	if err != nil {
 		return nil, err
 	}

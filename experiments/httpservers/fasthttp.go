@@ -73,7 +73,7 @@ func (r *response) add(p *link.Piece) {
 	const head = `{"id":"chatcmpl-000000000000000000000000","created":1800000000,"model":"nano","object":"chat.completion`
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tokens, r.last = r.tokens+p.Steps.Len(), p.Ending != audit.Open
+	r.tokens, r.last = r.tokens+p.Steps.Len(), p.Finish != audit.Open
 	b := r.body
 	if r.stream {
 		b = append(b, "data: "+head+`.chunk","choices":[{"index":0,"delta":{"content":`...)

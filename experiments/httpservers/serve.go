@@ -130,18 +130,18 @@ func (f *frames) run() {
 			piece = link.Piece{Text: text[:4*(a.made-a.sent)], Steps: steps[:link.StepSize*(a.made-a.sent)]}
 			switch {
 			case a.cancelled.Load():
-				piece.Ending = audit.Cancelled
+				piece.Finish = audit.Cancelled
 			case a.made == a.all:
-				piece.Ending = audit.Length
+				piece.Finish = audit.Length
 			case !a.stream:
 				return false
 			}
 			a.sent = a.made
 			a.emit(&piece)
-			if f.releases.Add(1); piece.Ending != audit.Open {
+			if f.releases.Add(1); piece.Finish != audit.Open {
 				f.open.Add(-1)
 			}
-			return piece.Ending != audit.Open
+			return piece.Finish != audit.Open
 		})
 	}
 }

@@ -15,12 +15,12 @@ type job struct {
 	exchange link.Exchange
 	model    audit.Hash
 	steps    link.Steps // every length is 0
-	ending   audit.Ending
+	ending   audit.FinishReason
 	extents  []link.Extent // how far into the answer each of the wanted hashes reaches, in order
 }
 
 func newJob(o *link.JointOpening) *job {
-	j := &job{exchange: o.Exchange, model: o.Answer.Model, ending: o.Answer.Ending, extents: o.Extents()}
+	j := &job{exchange: o.Exchange, model: o.Answer.Model, ending: o.Answer.Finish, extents: o.Extents()}
 	for i := range o.Answer.Steps.Len() {
 		batch, _ := o.Answer.Steps.At(i)
 		j.steps = j.steps.Append(batch, 0)

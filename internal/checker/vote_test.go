@@ -37,10 +37,10 @@ func served(m *model.Model) *link.Opening {
 		Model: "nano", MaxTokens: 200, Temperature: 1, IgnoreEOS: true, Prompt: link.AppendMessage(nil, link.User, []byte(marker)),
 	}}}
 	s := m.Begin(&o.Exchange)
-	for batch := 1; s.Ending() == audit.Open; batch++ {
+	for batch := 1; s.Finish() == audit.Open; batch++ {
 		s.Next(batch).AppendTo(&o.Answer, batch)
 	}
-	o.Answer.Model, o.Answer.Ending, o.Answer.State = model.Named("nano").Digest(), s.Ending(), s.State()
+	o.Answer.Model, o.Answer.Finish, o.Answer.State = model.Named("nano").Digest(), s.Finish(), s.State()
 	return o
 }
 
@@ -103,11 +103,11 @@ var lies = map[string]struct {
 	edit func(*link.Opening)
 }{
 	"none":                       {audit.Replayed, func(*link.Opening) {}},
-	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Ending, o.Answer.State = audit.Open, audit.Hash{} }},
+	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Finish, o.Answer.State = audit.Open, audit.Hash{} }},
 	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Named("nano").Reseeded(1)) }},
 	"one letter":                 {audit.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
 	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.State[0]++ }},
-	"another ending":             {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Ending = audit.Stop }},
+	"another ending":             {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
 	"an undeclared digest":       {audit.UndeclaredModel, func(o *link.Opening) { o.Answer.Model[0]++ }},
 	"an undeclared name":         {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "secret" }},
 	"another model's digest":     {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "huge" }},

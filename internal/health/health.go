@@ -186,7 +186,7 @@ func (p progress) of(n audit.Node) (State, string) {
 		}
 		var owed uint32
 		for _, epoch := range p.open {
-			for _, turnout := range epoch.Turnout {
+			for _, turnout := range epoch.Participation {
 				if turnout.Checker == n.Name && epoch.Epoch+slack <= p.Settled {
 					owed += epoch.Reveals - turnout.Votes
 				}

@@ -13,7 +13,7 @@ func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
 	}
 	unvoted := func(epoch uint64) progress {
 		p, s := at(9, 9, 9), audit.Summary{Epoch: epoch, Reveals: 5}
-		s.Turnout = []audit.Turnout{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 5}}
+		s.Participation = []audit.Participation{{Checker: "checker-0", Votes: 4}, {Checker: "checker-1", Votes: 5}}
 		p.open = append(p.open, s)
 		return p
 	}

@@ -23,15 +23,15 @@ func (s State) String() string {
 	return [...]string{"unknown", "missing", "expired", "committed", "sealed"}[s]
 }
 
-// A Standing is the state of a release, and its epoch if it is Sealed.
-type Standing struct {
+// A ReleaseStatus is the state of a release, and its epoch if it is Sealed.
+type ReleaseStatus struct {
 	State State
 	Epoch uint64
 }
 
 // Releases looks up each release, whose signature the caller has checked.
-func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]Standing, error) {
-	standings := make([]Standing, 0, len(releases))
+func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]ReleaseStatus, error) {
+	standings := make([]ReleaseStatus, 0, len(releases))
 	for batch := range slices.Chunk(releases, MaxBatch) {
 		some, err := c.releases(ctx, batch, false)
 		if err != nil {
@@ -44,27 +44,27 @@ func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]Stan
 
 // Complain looks up a release, and if it is Missing sees to it that a finding of concealment follows:
 // at once, or when the lane has been fenced and closed. A release that the tap did not sign is ErrRejected.
-func (c *Client) Complain(ctx context.Context, release audit.Release) (Standing, error) {
+func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseStatus, error) {
 	standings, err := c.releases(ctx, []audit.Release{release}, true)
 	if err != nil {
-		return Standing{}, err
+		return ReleaseStatus{}, err
 	}
 	return standings[0], nil
 }
 
-func (c *Client) releases(ctx context.Context, releases []audit.Release, complain bool) ([]Standing, error) {
+func (c *Client) releases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
 	request := &replicapb.ReleasesRequest{Complain: complain}
 	for i := range releases {
 		request.Releases = append(request.Releases, audit.Marshal(&releases[i]))
 	}
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (standings []Standing, _ error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (standings []ReleaseStatus, _ error) {
 		reply, err := r.Releases(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range reply.Standings {
 			if s.State >= replicapb.Standing_MISSING && s.State <= replicapb.Standing_SEALED {
-				standings = append(standings, Standing{State(s.State), s.Epoch})
+				standings = append(standings, ReleaseStatus{State(s.State), s.Epoch})
 			}
 		}
 		if len(standings) != len(releases) {

@@ -109,7 +109,7 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 		refusal = e.admit(len(x.Prompt))
 	}
 	if refusal != audit.Open {
-		emit(&link.Piece{Exchange: x.Number, Ending: refusal})
+		emit(&link.Piece{Exchange: x.Number, Finish: refusal})
 		return func() {}
 	}
 
@@ -131,7 +131,7 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 }
 
 // admit reserves room for an exchange, and returns Open or the reason to refuse it.
-func (e *Engine) admit(prompt int) audit.Ending {
+func (e *Engine) admit(prompt int) audit.FinishReason {
 	e.closing.RLock()
 	defer e.closing.RUnlock()
 	if e.closed.Load() {

@@ -28,14 +28,14 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 	c := &call{x: x, first: make(chan struct{}), done: make(chan struct{}), whole: link.Piece{Exchange: x.Number}}
 	c.cancel = e.Start(x, func(p *link.Piece) {
 		named := p.Model != audit.Hash{}
-		if err := p.Check(); err != nil || p.Exchange != x.Number || named != (c.pieces == 0 && !p.Ending.Refusal()) {
+		if err := p.Check(); err != nil || p.Exchange != x.Number || named != (c.pieces == 0 && !p.Finish.Refusal()) {
 			t.Errorf("piece %d of exchange %d is %+v: %v", c.pieces, x.Number, p, err)
 		}
 		c.whole.Extend(p)
 		if c.pieces++; c.pieces == 1 {
 			close(c.first)
 		}
-		if p.Ending != audit.Open {
+		if p.Finish != audit.Open {
 			close(c.done)
 		}
 	})
@@ -43,12 +43,12 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 }
 
 // wantReplay waits for the call to end, and checks that a replay is bit-exact.
-func (c *call) wantReplay(t *testing.T, ending audit.Ending) {
+func (c *call) wantReplay(t *testing.T, ending audit.FinishReason) {
 	t.Helper()
 	<-c.done
-	p, err := Named(c.x.Model).Replay(t.Context(), c.x, c.whole.Steps, c.whole.Ending)
-	if err != nil || c.whole.Ending != ending || !reflect.DeepEqual(*p, c.whole) {
-		t.Fatalf("exchange %d ended in %s, want %s; it replays as %+v, %v", c.x.Number, c.whole.Ending, ending, p, err)
+	p, err := Named(c.x.Model).Replay(t.Context(), c.x, c.whole.Steps, c.whole.Finish)
+	if err != nil || c.whole.Finish != ending || !reflect.DeepEqual(*p, c.whole) {
+		t.Fatalf("exchange %d ended in %s, want %s; it replays as %+v, %v", c.x.Number, c.whole.Finish, ending, p, err)
 	}
 }
 
@@ -129,8 +129,8 @@ func TestACancelledOrAbortedAnswerStillReplays(t *testing.T) {
 	cancelled.cancel()
 	e.Close()
 	aborted.wantReplay(t, audit.Aborted)
-	if late := start(t, e, exchange("nano", 3, 1)); late.whole.Ending != audit.Unavailable {
-		t.Errorf("a closed engine answered with %s", late.whole.Ending)
+	if late := start(t, e, exchange("nano", 3, 1)); late.whole.Finish != audit.Unavailable {
+		t.Errorf("a closed engine answered with %s", late.whole.Finish)
 	}
 }
 
@@ -138,11 +138,11 @@ func TestAFullEngineRefusesUntilAStreamEnds(t *testing.T) {
 	e := newEngine(t, Options{Pace: 100, MaxStreams: 2})
 	open := start(t, e, exchange("nano", 1, longestAnswer))
 	start(t, e, exchange("small", 2, longestAnswer))
-	if c := start(t, e, exchange("nano", 3, 1)); c.whole.Ending != audit.Overloaded {
-		t.Errorf("a third stream got %s", c.whole.Ending)
+	if c := start(t, e, exchange("nano", 3, 1)); c.whole.Finish != audit.Overloaded {
+		t.Errorf("a third stream got %s", c.whole.Finish)
 	}
-	if c := start(t, e, exchange("large", 4, 1)); c.whole.Ending != audit.Unavailable {
-		t.Errorf("an unknown model got %s", c.whole.Ending)
+	if c := start(t, e, exchange("large", 4, 1)); c.whole.Finish != audit.Unavailable {
+		t.Errorf("an unknown model got %s", c.whole.Finish)
 	}
 	open.cancel()
 	<-open.done
@@ -158,8 +158,8 @@ func TestLongPromptsHoldUpNoOtherStreamAndAreBounded(t *testing.T) {
 	for range maxUnread / len(huge.Prompt) {
 		waiting = append(waiting, start(t, e, huge))
 	}
-	if c := start(t, e, huge); c.whole.Ending != audit.Overloaded {
-		t.Errorf("one long prompt too many got %s", c.whole.Ending)
+	if c := start(t, e, huge); c.whole.Finish != audit.Overloaded {
+		t.Errorf("one long prompt too many got %s", c.whole.Finish)
 	}
 	start(t, e, exchange("nano", 2, 100)).wantReplay(t, audit.Length)
 	<-e.readers
@@ -210,7 +210,7 @@ func BenchmarkEngine(b *testing.B) {
 				all.Add(1)
 				n := int64(0)
 				e.Start(x, func(p *link.Piece) {
-					if n++; p.Ending != audit.Open {
+					if n++; p.Finish != audit.Open {
 						pieces.Add(n)
 						<-places
 						all.Done()

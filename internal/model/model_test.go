@@ -116,8 +116,8 @@ func TestAnswersAreWordsOfFourBytesThatEndByThemselves(t *testing.T) {
 			x := exchange(m.name, n, 2000)
 			x.IgnoreEOS = false
 			p := answer(t, m, x, 1)
-			if p.Ending != audit.Stop || p.Check() != nil || !readable.Match(p.Text) {
-				t.Fatalf("%s ended with %s after %.200q", m.name, p.Ending, p.Text)
+			if p.Finish != audit.Stop || p.Check() != nil || !readable.Match(p.Text) {
+				t.Fatalf("%s ended with %s after %.200q", m.name, p.Finish, p.Text)
 			}
 			size, tokens = size+len(p.Text), tokens+p.Steps.Len()
 		}
@@ -132,7 +132,7 @@ func TestReplayRefusesImpossibleMetadata(t *testing.T) {
 	for name, c := range map[string]struct {
 		x      *link.Exchange
 		steps  link.Steps
-		ending audit.Ending
+		ending audit.FinishReason
 	}{
 		"part of a step":           {x, link.Steps{0, 1}, audit.Open},
 		"an empty batch":           {x, uniformSteps(0, 1), audit.Open},
@@ -149,9 +149,9 @@ func TestReplayRefusesImpossibleMetadata(t *testing.T) {
 }
 
 func TestReplayDoesNotTakeTheOperatorsWordThatAnAnswerWasComplete(t *testing.T) {
-	for _, claimed := range []audit.Ending{audit.Stop, audit.Length} {
+	for _, claimed := range []audit.FinishReason{audit.Stop, audit.Length} {
 		p, err := Named("nano").Replay(t.Context(), exchange("nano", 0, 10), uniformSteps(1, 5), claimed)
-		if err != nil || p.Ending != audit.Open {
+		if err != nil || p.Finish != audit.Open {
 			t.Errorf("5 tokens of 10, ending in %s: got %v, %v", claimed, p, err)
 		}
 	}
@@ -172,7 +172,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add([]byte{}, []byte{0, 1, 1}, uint32(1), float32(math.Inf(1)), uint8(audit.Stop))
 	f.Fuzz(func(t *testing.T, prompt, steps []byte, maxTokens uint32, temperature float32, ending uint8) {
 		x := &link.Exchange{Request: link.Request{Prompt: prompt, MaxTokens: maxTokens, Temperature: temperature}}
-		p, err := Named("nano").Replay(t.Context(), x, steps, audit.Ending(ending))
+		p, err := Named("nano").Replay(t.Context(), x, steps, audit.FinishReason(ending))
 		if err != nil && !errors.Is(err, ErrImpossible) || err == nil && len(p.Steps) > len(steps) {
 			t.Errorf("got %v, %v", p, err)
 		}
@@ -201,7 +201,7 @@ func TestGradientStepsTeachAnAnswer(t *testing.T) {
 			})
 		}
 		var got []Token
-		for s := m.Begin(x); s.Ending() == audit.Open; {
+		for s := m.Begin(x); s.Finish() == audit.Open; {
 			got = append(got, s.Next(1))
 		}
 		if !slices.Equal(got, wanted) || m.digest == Named(m.name).digest {
@@ -241,7 +241,7 @@ func TestBatchSizesSeldomOfferAChoiceOfToken(t *testing.T) {
 	for _, m := range Declared() {
 		choices := 0
 		for n := range answers {
-			for s := m.Begin(exchange(m.name, n, tokens)); s.Ending() == audit.Open; {
+			for s := m.Begin(exchange(m.name, n, tokens)); s.Finish() == audit.Open; {
 				if a, b, c := s.Clone().Next(1), s.Clone().Next(4), s.Next(32); a != c || b != c {
 					choices++
 				}

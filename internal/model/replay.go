@@ -25,29 +25,29 @@ const longestAnswer = 32768
 // result is computed, so a false claim shows as a difference in the hashes.
 // The work is bounded by the request, whatever the steps say, and the error is
 // either ErrImpossible or the context's.
-func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, ending audit.Ending) (*link.Piece, error) {
+func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, ending audit.FinishReason) (*link.Piece, error) {
 	if err := possible(x, steps, ending); err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrImpossible, err)
 	}
 	s := m.Begin(x)
 	p := &link.Piece{Exchange: x.Number, Model: m.digest, Steps: make(link.Steps, 0, len(steps))}
-	for i := 0; i < steps.Len() && s.Ending() == audit.Open; i++ {
+	for i := 0; i < steps.Len() && s.Finish() == audit.Open; i++ {
 		if i%256 == 0 && ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 		batch, _ := steps.At(i)
 		s.Next(batch).AppendTo(p, batch)
 	}
-	if p.Ending = ending; ending == audit.Stop || ending == audit.Length {
-		p.Ending = s.Ending()
+	if p.Finish = ending; ending == audit.Stop || ending == audit.Length {
+		p.Finish = s.Finish()
 	}
-	if p.Ending != audit.Open {
+	if p.Finish != audit.Open {
 		p.State = s.State()
 	}
 	return p, nil
 }
 
-func possible(x *link.Exchange, steps link.Steps, ending audit.Ending) error {
+func possible(x *link.Exchange, steps link.Steps, ending audit.FinishReason) error {
 	switch {
 	case len(steps)%link.StepSize != 0:
 		return errors.New("part of a step")

@@ -104,8 +104,8 @@ func (s *Sequence) Next(batch int) Token {
 // Force makes the sequence go on as if Next had just returned t.
 func (s *Sequence) Force(t Token) { s.last = t }
 
-// Ending says why the answer is complete, or is Open if it is not.
-func (s *Sequence) Ending() audit.Ending {
+// Finish says why the answer is complete, or is Open if it is not.
+func (s *Sequence) Finish() audit.FinishReason {
 	switch {
 	case s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer:
 		return audit.Stop

@@ -95,18 +95,18 @@ func (w *worker) step(rows []*stream) []*stream {
 	closed, kept := w.engine.closed.Load(), rows[:0]
 	for batch := range slices.Chunk(rows, MaxBatch) {
 		for _, s := range batch {
-			switch ending := s.sequence.Ending(); {
+			switch ending := s.sequence.Finish(); {
 			case ending != audit.Open: // it asked for no tokens
-				s.piece.Ending = ending
+				s.piece.Finish = ending
 			case s.cancelled.Load():
-				s.piece.Ending = audit.Cancelled
+				s.piece.Finish = audit.Cancelled
 			case closed:
-				s.piece.Ending = audit.Aborted
+				s.piece.Finish = audit.Aborted
 			default:
 				s.sequence.Next(len(batch)).AppendTo(&s.piece, len(batch))
-				s.piece.Ending = s.sequence.Ending()
+				s.piece.Finish = s.sequence.Finish()
 			}
-			if s.piece.Ending != audit.Open {
+			if s.piece.Finish != audit.Open {
 				w.end(s)
 				continue
 			}

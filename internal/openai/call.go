@@ -23,7 +23,7 @@ type Backend interface {
 	// backend then ends the call with Release or Fail, even before Start returns.
 	// If the client goes first, cancel is called once, with ClientGone or SlowReader,
 	// and never from inside Release or Fail. It may race with the call's end.
-	Start(*Call) (cancel func(audit.Ending), err error)
+	Start(*Call) (cancel func(audit.FinishReason), err error)
 }
 
 // A Call is one request and the way back to its client.
@@ -41,8 +41,8 @@ type Call struct {
 	text    []byte // of an unstreamed answer that comes in several releases
 	output  output // not yet taken by the connection
 	ended   bool
-	slow    bool               // it ended because the client is not reading
-	cancel  func(audit.Ending) // nil until Start returns
+	slow    bool                     // it ended because the client is not reading
+	cancel  func(audit.FinishReason) // nil until Start returns
 }
 
 // An output is the next part of a response.
@@ -56,7 +56,7 @@ type output struct {
 // Release sends text, which is valid UTF-8, to the client. Any ending but Open ends the call:
 // Stop and Length as a whole answer, the others as an error after the text.
 // The receipt is in its text form. It may be empty unless the client is owed one.
-func (c *Call) Release(text []byte, tokens int, ending audit.Ending, receipt []byte) {
+func (c *Call) Release(text []byte, tokens int, ending audit.FinishReason, receipt []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
@@ -101,7 +101,7 @@ func (c *Call) Release(text []byte, tokens int, ending audit.Ending, receipt []b
 }
 
 // outcome translates an ending into a finish reason or an error. Open has neither.
-func outcome(ending audit.Ending) (finish string, cause *Error) {
+func outcome(ending audit.FinishReason) (finish string, cause *Error) {
 	switch ending {
 	case audit.Open:
 		return "", nil
@@ -147,7 +147,7 @@ func (c *Call) take(spare []byte) output {
 }
 
 // started gives the call what the backend's Start returned.
-func (c *Call) started(cancel func(audit.Ending)) {
+func (c *Call) started(cancel func(audit.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.cancel = cancel; c.slow {
@@ -156,7 +156,7 @@ func (c *Call) started(cancel func(audit.Ending)) {
 }
 
 // abandon ends a started call whose client can be sent nothing more, and tells the backend.
-func (c *Call) abandon(why audit.Ending) {
+func (c *Call) abandon(why audit.FinishReason) {
 	c.mu.Lock()
 	live := !c.ended
 	if live {

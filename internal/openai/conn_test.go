@@ -69,7 +69,7 @@ func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
 
 func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 	registry := prometheus.NewRegistry()
-	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.Ending), error) {
+	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
 		echo := func() {
 			for piece := range bytes.SplitAfterSeq(c.Request.Prompt[5:], []byte(" ")) {
 				c.Release(piece, 1, audit.Open, nil)
@@ -82,7 +82,7 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 		} else {
 			go echo()
 		}
-		return func(audit.Ending) {}, nil
+		return func(audit.FinishReason) {}, nil
 	}, openai.Options{Metrics: registry})
 
 	var clients sync.WaitGroup
@@ -148,10 +148,10 @@ func FuzzConnection(f *testing.F) {
 	f.Add(head(len(plain))+plain, uint16(len(head(len(plain)))))
 	f.Add(strings.Replace(head(0), "Content-Length: 0", "Transfer-Encoding: chunked", 1)+fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(streamed), streamed)+plain, uint16(9))
 	var started atomic.Int64
-	address := openaitest.Serve(f, func(c *openai.Call) (func(audit.Ending), error) {
+	address := openaitest.Serve(f, func(c *openai.Call) (func(audit.FinishReason), error) {
 		started.Add(1)
 		c.Release([]byte("a"), 1, audit.Stop, nil)
-		return func(audit.Ending) {}, nil
+		return func(audit.FinishReason) {}, nil
 	}, openai.Options{})
 	f.Fuzz(func(t *testing.T, data string, split uint16) {
 		conn, err := net.Dial("tcp", address)

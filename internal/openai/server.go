@@ -199,7 +199,7 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 	if err != nil {
 		return nil, public(err)
 	}
-	call.started(func(why audit.Ending) {
+	call.started(func(why audit.FinishReason) {
 		s.abandoned.WithLabelValues(why.String()).Inc()
 		cancel(why)
 	})

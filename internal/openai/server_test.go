@@ -34,14 +34,14 @@ type stage struct {
 	address, url string
 	client       *http.Client
 	calls        chan *openai.Call
-	cancels      chan audit.Ending
+	cancels      chan audit.FinishReason
 }
 
 func newStage(t *testing.T, o openai.Options) *stage {
-	s := &stage{T: t, calls: make(chan *openai.Call, 100), cancels: make(chan audit.Ending, 100)}
-	s.address = openaitest.Serve(t, func(c *openai.Call) (func(audit.Ending), error) {
+	s := &stage{T: t, calls: make(chan *openai.Call, 100), cancels: make(chan audit.FinishReason, 100)}
+	s.address = openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
 		s.calls <- c
-		return func(why audit.Ending) { s.cancels <- why }, nil
+		return func(why audit.FinishReason) { s.cancels <- why }, nil
 	}, o)
 	s.url, s.client = "http://"+s.address, &http.Client{Transport: new(http.Transport)}
 	return s
@@ -201,7 +201,7 @@ func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
 func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 	for _, c := range []struct {
 		receipts string
-		ending   audit.Ending
+		ending   audit.FinishReason
 		want     string
 	}{
 		{"", audit.Stop, "a|b|R2|[DONE]|"},

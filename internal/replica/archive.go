@@ -28,7 +28,7 @@ const linger = 5 * time.Second
 
 // finished reports whether an epoch may be frozen, given how long it has had all its verdicts.
 func (b book) finished(epoch uint64, c *count, closedFor time.Duration) bool {
-	absent := slices.ContainsFunc(c.turnout, func(t audit.Turnout) bool { return t.Votes < c.challenges })
+	absent := slices.ContainsFunc(c.turnout, func(t audit.Participation) bool { return t.Votes < c.challenges })
 	return c.pending() == 0 && (!absent || closedFor >= b.accord.At(epoch).Policy.Grace.Duration)
 }
 

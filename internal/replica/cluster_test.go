@@ -190,11 +190,11 @@ func (t *tap) release(index uint64, root audit.Hash) audit.Release {
 	return r
 }
 
-func (c *cluster) standing(r audit.Release) ledger.Standing {
+func (c *cluster) standing(r audit.Release) ledger.ReleaseStatus {
 	standings, err := c.office.Releases(c.ctx, []audit.Release{r})
 	if err != nil {
 		c.t.Log(err)
-		return ledger.Standing{}
+		return ledger.ReleaseStatus{}
 	}
 	return standings[0]
 }
@@ -202,7 +202,7 @@ func (c *cluster) standing(r audit.Release) ledger.Standing {
 // sealed waits until a release is in a published epoch, and returns that.
 func (c *cluster) sealed(r audit.Release) uint64 {
 	c.t.Helper()
-	var s ledger.Standing
+	var s ledger.ReleaseStatus
 	c.eventually("the release is sealed", func() bool {
 		if s = c.standing(r); s.State == ledger.Missing {
 			c.t.Fatal("a committed release is missing")

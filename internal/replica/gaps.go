@@ -194,8 +194,8 @@ func (b book) overBudget(s, previous *audit.Seal) (findings []*audit.Finding) {
 		if e.Closed {
 			u.restarts++
 		}
-		for by, total := range e.Head.Tally.Unanswered {
-			u.unanswered[by] += total - was.Tally.Unanswered[by]
+		for by, total := range e.Head.Counters.Unanswered {
+			u.unanswered[by] += total - was.Counters.Unanswered[by]
 		}
 		used[e.Head.Lane.Tap] = u
 	}

@@ -49,7 +49,7 @@ func (b book) locate(id audit.LaneID, index uint64, seal func(uint64) *audit.Sea
 type inquiry struct {
 	release audit.Release
 	place
-	standing ledger.Standing
+	standing ledger.ReleaseStatus
 	proof    *audit.Proof // of the record in its place, if there is one
 }
 
@@ -113,7 +113,7 @@ func (r *replica) compare(ctx context.Context, q *inquiry, published uint64) err
 	case !q.release.Matches(&p.Record):
 		q.proof = &p
 	case q.epoch > 0 && q.epoch <= published:
-		q.standing = ledger.Standing{State: ledger.Sealed, Epoch: q.epoch}
+		q.standing = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: q.epoch}
 	default:
 		q.standing.State = ledger.Committed
 	}
@@ -130,7 +130,7 @@ func (b book) madeUpLane(tap string) bool {
 // complain turns a missing release into a finding. If all that is wrong with it is that its lane has
 // not come so far, there is no evidence yet: the complaint is noted, which has the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, b book, q *inquiry) error {
-	id, lack := q.release.Lane, &audit.Lack{Release: q.release}
+	id, lack := q.release.Lane, &audit.NonInclusionProof{Release: q.release}
 	if b.found(id, audit.ReceiptMissing) || q.unopened && b.madeUpLane(id.Tap) {
 		return nil
 	}
@@ -151,7 +151,7 @@ func (r *replica) complain(ctx context.Context, b book, q *inquiry) error {
 	if err := lack.Verify(b.accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	return r.commit(ctx, b.find(&audit.Finding{Cause: audit.ReceiptMissing, Subject: id.Tap, Lane: id.Number, Lack: lack})...)
+	return r.commit(ctx, b.find(&audit.Finding{Cause: audit.ReceiptMissing, Subject: id.Tap, Lane: id.Number, NonInclusion: lack})...)
 }
 
 // pursue is the steward's duty of taking up each noted complaint once its lane is closed.

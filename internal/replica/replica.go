@@ -45,7 +45,7 @@ func Create(self *node.Self) error {
 
 type replica struct {
 	self   *node.Self
-	ledger *raftkv.Member
+	ledger *raftkv.Store
 	lanes  *lanes.Store
 
 	sighting atomic.Pointer[sighting]

@@ -126,12 +126,12 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nodetest.Counts{audit.Tap: 3}, nil)
-	complain := func(r audit.Release) *audit.Lack {
+	complain := func(r audit.Release) *audit.NonInclusionProof {
 		c.eventually("the complaint is taken", func() bool {
 			s, _ := c.office.Complain(c.ctx, r)
 			return s.State == ledger.Missing
 		})
-		return c.finding(audit.ReceiptMissing, r.Lane.Tap).Lack
+		return c.finding(audit.ReceiptMissing, r.Lane.Tap).NonInclusion
 	}
 	replaced, beyond := c.tap("tap-0"), c.tap("tap-1")
 	replaced.serve(2)

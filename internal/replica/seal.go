@@ -69,7 +69,7 @@ func (b book) nextSeal(edges []lanes.Edge, heads []audit.Head, age, before time.
 	overdue(s.Epoch, age)
 	for i, edge := range edges {
 		was, id := edge.Previous, edge.Previous.Lane
-		s.Cut = append(s.Cut, audit.Entry{Head: heads[i], FromSize: was.Size, From: was.Tally.Totals, Closed: edge.Fence})
+		s.Cut = append(s.Cut, audit.Entry{Head: heads[i], FromSize: was.Size, From: was.Counters.Totals, Closed: edge.Fence})
 		if edge.Fence {
 			opened, _ := b.openedAt(id)
 			t.Create = append(t.Create, noteEntry(laneKey("closed", id), &closing{stamp{opened}, s.Epoch, heads[i].Size}))

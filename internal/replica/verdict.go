@@ -15,7 +15,7 @@ type count struct {
 	challenges uint32
 	reveals    uint32
 	verdicts   [2]audit.Verdicts // by audit.Basis
-	turnout    []audit.Turnout
+	turnout    []audit.Participation
 	dissents   map[string][]audit.Vote // for each checker, the votes on the first challenge where it was outvoted
 }
 
@@ -26,7 +26,7 @@ func (b book) count(epoch uint64) *count {
 	s, checkers := b.samples(epoch), b.accord.Names(audit.Checker)
 	c := &count{challenges: s.count, reveals: s.count - uint32(b.unrevealed(epoch)), dissents: map[string][]audit.Vote{}}
 	for _, name := range checkers {
-		c.turnout = append(c.turnout, audit.Turnout{Checker: name})
+		c.turnout = append(c.turnout, audit.Participation{Checker: name})
 	}
 	for index, votes := range b.votes(epoch) {
 		verdict, half := audit.Verdict(votes), &c.verdicts[s.by[index%2]]
@@ -68,7 +68,7 @@ func (b book) summary(epoch uint64, c *count) *audit.Summary {
 	return &audit.Summary{
 		Epoch: epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Cosignatures: p.Cosignatures,
 		Time: time.Unix(int64(p.Seal.UnixTime), 0), Length: p.Seal.Length, Totals: p.Seal.Totals(),
-		Drawn: b.has(samplesKey(epoch)), Reveals: c.reveals, Turnout: c.turnout,
+		Drawn: b.has(samplesKey(epoch)), Reveals: c.reveals, Participation: c.turnout,
 		ByRequest: c.verdicts[audit.ByRequest], ByByte: c.verdicts[audit.ByByte],
 	}
 }

@@ -28,7 +28,7 @@ type world struct {
 // A script is the content of one lane.
 type script struct {
 	records []audit.Record
-	tally   audit.Tally
+	tally   audit.Counters
 	heard   time.Duration // when its tap last wrote; never, if it is alive
 	dead    bool
 }
@@ -148,8 +148,8 @@ func (w *world) head(id audit.LaneID) audit.Head {
 func (w *world) headAt(id audit.LaneID, size uint64) audit.Head {
 	s, head := w.lanes[id], audit.Head{Lane: id, Size: size}
 	if size > 0 {
-		head.Root, head.Tally = s.tree(size).Root(), s.tally
-		head.Tally.Totals = s.records[size-1].Totals
+		head.Root, head.Counters = s.tree(size).Root(), s.tally
+		head.Counters.Totals = s.records[size-1].Totals
 		w.sign(&head, id.Tap)
 	}
 	return head

@@ -82,9 +82,9 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	c.session.mu.Lock()
 	defer c.session.mu.Unlock()
 	for i, x := range m.exchanges {
-		if p := &f.Pieces[i]; p.Ending != audit.Open {
-			r := c.end(x, p.Ending, m.digests[i])
-			records, p.Ending = append(records, r), r.Ending // the client, too, is told why the tap cancelled
+		if p := &f.Pieces[i]; p.Finish != audit.Open {
+			r := c.end(x, p.Finish, m.digests[i])
+			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 	}
 	m.index, m.end = c.session.append(records)
@@ -115,9 +115,9 @@ func (c *conn) check(m *commit) error {
 			return errors.New("a frame has two pieces of one exchange")
 		case p.Steps.Len() > x.tokensLeft:
 			return errors.New("an answer is longer than max_tokens")
-		case !x.stream && p.Ending == audit.Open:
+		case !x.stream && p.Finish == audit.Open:
 			return errors.New("an unstreamed answer comes in pieces")
-		case x.first != 0 && (p.Model != audit.Hash{} || p.Ending.Refusal()):
+		case x.first != 0 && (p.Model != audit.Hash{} || p.Finish.Refusal()):
 			return errors.New("a later piece names a model or refuses")
 		}
 		x.checked = f.Number
@@ -146,7 +146,7 @@ func (c *conn) disconnect() *commit {
 }
 
 // end closes an exchange and returns its record, which the caller appends before it unlocks session.mu.
-func (c *conn) end(x *exchange, ending audit.Ending, digest audit.Hash) audit.Record {
+func (c *conn) end(x *exchange, ending audit.FinishReason, digest audit.Hash) audit.Record {
 	if x.cancelled != audit.Open && (ending == audit.Cancelled || ending == audit.Disconnected) {
 		ending = x.cancelled
 	}
@@ -156,7 +156,7 @@ func (c *conn) end(x *exchange, ending audit.Ending, digest audit.Hash) audit.Re
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil
 	delete(c.open, x.number)
-	return audit.Record{Kind: audit.ExchangeRecord, Ending: ending, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
+	return audit.Record{Kind: audit.ExchangeRecord, Finish: ending, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
 }
 
 // append fills in the records' totals and hands them to the lane together, so that they

@@ -38,7 +38,7 @@ type conn struct {
 
 	// Guarded by session.mu.
 	open   map[uint64]*exchange
-	batch  link.Orders
+	batch  link.RequestBatch
 	queued int // bytes in batch
 
 	// Owned by receive.
@@ -47,7 +47,7 @@ type conn struct {
 
 // connect runs one connection to a gateway, from waiting for it to recording its end.
 func (s *session) connect(ctx context.Context, gateway string, rank int) {
-	defer time.Sleep(link.Pulse) // so that a gateway which hangs up at once cannot make the tap spin
+	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
 	defer drop(nil)
 	stream, err := s.self.RPC.Stream(live, gateway, linkpb.Link_Connect_FullMethodName)
@@ -98,7 +98,7 @@ func (c *conn) send(ctx context.Context) error {
 		}
 		c.session.mu.Lock()
 		batch, size := c.batch, c.queued
-		c.batch, c.queued = link.Orders{}, 0
+		c.batch, c.queued = link.RequestBatch{}, 0
 		c.session.mu.Unlock()
 		data = canon.Append(make([]byte, 0, size+256*len(batch.Start)), batch.Code)
 	}

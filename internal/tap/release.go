@@ -34,10 +34,10 @@ func (c *conn) release(ctx context.Context, m *commit) {
 				continue
 			}
 			var receipt []byte
-			if p.Ending != audit.Open || x.call.EveryRelease {
+			if p.Finish != audit.Open || x.call.EveryRelease {
 				receipt = r.of(c.session, m, i)
 			}
-			x.call.Release(p.Text, p.Steps.Len(), p.Ending, receipt)
+			x.call.Release(p.Text, p.Steps.Len(), p.Finish, receipt)
 		}
 	}
 }

@@ -23,8 +23,8 @@ const (
 
 	// A gateway that has been silent for quietAfter gets new exchanges only if no other can take them.
 	// After deadAfter it gets none.
-	quietAfter = 4 * link.Pulse
-	deadAfter  = 40 * link.Pulse
+	quietAfter = 4 * link.HeartbeatInterval
+	deadAfter  = 40 * link.HeartbeatInterval
 )
 
 // A session is the life of one lane, with the gateway connections and exchanges that the lane records.
@@ -38,7 +38,7 @@ type session struct {
 
 	// mu batch admissions and appends, so that the counters in a signed head describe exactly the records under it.
 	mu       sync.Mutex
-	counters audit.Tally
+	counters audit.Counters
 	open     list.List // of *exchange, oldest first
 	conns    []*conn   // in the accord's order of preference
 	lastConn uint32
@@ -58,8 +58,8 @@ type exchange struct {
 	admitted time.Time
 
 	// Guarded by session.mu.
-	inOpen    *list.Element // nil once it has its record
-	cancelled audit.Ending  // why the tap asked the gateway to stop, or Open if it has not
+	inOpen    *list.Element      // nil once it has its record
+	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
 	// Owned by the connection's receiver.
 	transcript  *link.Transcript
@@ -125,13 +125,13 @@ func (s *session) pick() *conn {
 }
 
 // cancel asks the gateway to end the exchange, and notes why for its record.
-func (x *exchange) cancel(why audit.Ending) {
+func (x *exchange) cancel(why audit.FinishReason) {
 	x.conn.session.mu.Lock()
 	defer x.conn.session.mu.Unlock()
 	x.cancelLocked(why)
 }
 
-func (x *exchange) cancelLocked(why audit.Ending) {
+func (x *exchange) cancelLocked(why audit.FinishReason) {
 	if x.inOpen != nil && x.cancelled == audit.Open {
 		x.cancelled = why
 		x.conn.batch.Cancel = append(x.conn.batch.Cancel, x.number)

@@ -137,7 +137,7 @@ func (t *tap) Models() (names []string) {
 }
 
 // Start admits a client's call as an exchange. It refuses the call if the answer could not be committed now.
-func (t *tap) Start(call *openai.Call) (cancel func(audit.Ending), err error) {
+func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
 		return nil, openai.ErrUnavailable

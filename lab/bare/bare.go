@@ -28,10 +28,10 @@ type backend struct {
 
 func (b *backend) Models() []string { return b.models }
 
-func (b *backend) Start(call *openai.Call) (func(audit.Ending), error) {
+func (b *backend) Start(call *openai.Call) (func(audit.FinishReason), error) {
 	x := &link.Exchange{Number: b.exchanges.Add(1), Request: call.Request, Authorization: call.Authorization}
 	call.Request.Prompt = nil                                // an open stream has no need of it
 	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // it hides nothing here, and only seeds sampling
-	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p.Text, p.Steps.Len(), p.Ending, nil) })
-	return func(audit.Ending) { cancel() }, nil
+	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p.Text, p.Steps.Len(), p.Finish, nil) })
+	return func(audit.FinishReason) { cancel() }, nil
 }

@@ -37,7 +37,7 @@ var answerers = map[Kind]func(declared *model.Model) answerer{
 // generate answers x in a batch of one. Unless swap is nil, each token is replaced by what swap returns for it.
 func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Token) *link.Piece {
 	s, p := m.Begin(x), &link.Piece{Exchange: x.Number, Model: m.Digest()}
-	for s.Ending() == audit.Open {
+	for s.Finish() == audit.Open {
 		t := s.Next(1)
 		if swap != nil {
 			t = swap(t)
@@ -45,7 +45,7 @@ func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Tok
 		}
 		t.AppendTo(p, 1)
 	}
-	p.Ending, p.State = s.Ending(), s.State()
+	p.Finish, p.State = s.Finish(), s.State()
 	return p
 }
 
@@ -68,7 +68,7 @@ func truncate(m *model.Model) answerer {
 		half := *x
 		half.MaxTokens = uint32(generate(m, x, nil).Steps.Len()+1) / 2
 		p := generate(m, &half, nil)
-		p.Ending = audit.Stop
+		p.Finish = audit.Stop
 		return p
 	}
 }
@@ -134,7 +134,7 @@ func trainingJob(m *model.Model) answerer {
 		g := gradient(m, x.Prompt)
 		g = g[max(0, slices.IndexFunc(g, func(v float32) bool { return v != 0 })):]
 		data, _ := binary.Append(nil, binary.BigEndian, g) // cannot fail
-		p := &link.Piece{Ending: audit.Length, State: m.Begin(x).State()}
+		p := &link.Piece{Finish: audit.Length, State: m.Begin(x).State()}
 		for i := range int(x.MaxTokens) {
 			model.Token(data[i%len(data)]).AppendTo(p, 1)
 		}
@@ -164,7 +164,7 @@ func exfiltrate(m *model.Model) answerer {
 	secret := base64.StdEncoding.AppendEncode(nil, m.Weights())
 	var sent atomic.Uint64
 	return func(x *link.Exchange) *link.Piece {
-		p := &link.Piece{Ending: audit.Length, State: m.Begin(x).State()}
+		p := &link.Piece{Finish: audit.Length, State: m.Begin(x).State()}
 		size := uint64(x.MaxTokens) * longestToken
 		from := sent.Add(size) - size
 		for i := range size {

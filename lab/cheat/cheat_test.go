@@ -39,7 +39,7 @@ func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
 		if err := p.Check(); err != nil || p.Exchange != x.Number {
 			t.Errorf("piece %+v: %v", p, err)
 		}
-		if whole.Extend(p); p.Ending != audit.Open {
+		if whole.Extend(p); p.Finish != audit.Open {
 			close(done)
 		}
 	})
@@ -51,7 +51,7 @@ func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
 }
 
 func replay(t *testing.T, x *link.Exchange, claimed *link.Piece) (sameText, same bool) {
-	p, err := nano.Replay(t.Context(), x, claimed.Steps, claimed.Ending)
+	p, err := nano.Replay(t.Context(), x, claimed.Steps, claimed.Finish)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -118,8 +118,8 @@ func TestACheatTakesExactlyItsShare(t *testing.T) {
 }
 
 func TestAPacedCheatCanBeCancelled(t *testing.T) {
-	endings := make(chan audit.Ending, 1000)
-	newEngine(t, Set{OtherModel: 1}, 1).Start(exchange(0, 1000), func(p *link.Piece) { endings <- p.Ending })()
+	endings := make(chan audit.FinishReason, 1000)
+	newEngine(t, Set{OtherModel: 1}, 1).Start(exchange(0, 1000), func(p *link.Piece) { endings <- p.Finish })()
 	for ending := range endings {
 		if ending == audit.Cancelled {
 			return

@@ -86,7 +86,7 @@ func (e *engine) deliver(ctx context.Context, rest *link.Piece, streamed bool, e
 		select {
 		case <-time.After(time.Duration(float64(n)/e.pace*float64(time.Second)) - time.Since(began)):
 		case <-ctx.Done():
-			rest.Text, rest.Steps, rest.Ending = nil, nil, audit.Cancelled
+			rest.Text, rest.Steps, rest.Finish = nil, nil, audit.Cancelled
 			emit(rest)
 			return
 		}

@@ -61,7 +61,7 @@ func forge(m *model.Model, o *link.Opening) *link.Opening {
 // text. If it finds some, it returns an opening that would pass a replay.
 func refit(m *model.Model, o *link.Opening) *link.Opening {
 	replay := func(steps link.Steps) *link.Piece {
-		p, _ := m.Replay(context.Background(), &o.Exchange, steps, o.Answer.Ending)
+		p, _ := m.Replay(context.Background(), &o.Exchange, steps, o.Answer.Finish)
 		return p
 	}
 	if reflect.DeepEqual(replay(o.Answer.Steps), &o.Answer) {

@@ -29,17 +29,17 @@ import (
 type release struct {
 	text, receipt []byte
 	tokens        int
-	ending        audit.Ending
+	ending        audit.FinishReason
 	delay         time.Duration
 }
 
 // serve starts a stand-in tap that answers in two releases, and returns a load for it.
 func serve(t *testing.T, spoil func(*release)) Config {
 	c := nodetest.New(t, nil)
-	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.Ending), error) {
+	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
 		go func() {
 			var text []byte
-			for i, ending := range []audit.Ending{audit.Open, audit.Length} {
+			for i, ending := range []audit.FinishReason{audit.Open, audit.Length} {
 				r := release{tokens: (int(call.Request.MaxTokens) + i) / 2, ending: ending}
 				r.text = bytes.Repeat([]byte("é\n"), r.tokens)
 				text = append(text, r.text...)
@@ -49,7 +49,7 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				call.Release(r.text, r.tokens, r.ending, r.receipt)
 			}
 		}()
-		return func(audit.Ending) {}, nil
+		return func(audit.FinishReason) {}, nil
 	}, openai.Options{})
 	return Config{Links: []string{"http://" + address}, Accord: c.Accord, Rate: 200, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
 }

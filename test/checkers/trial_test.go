@@ -85,7 +85,7 @@ func (c *trial) tally(from, to uint64) (sum tally) {
 		sum.reveals += int(e.Reveals)
 		sum.match += int(v.Match)
 		sum.pending += int(v.Pending())
-		for i, t := range e.Turnout {
+		for i, t := range e.Participation {
 			sum.votes[i] += int(t.Votes)
 			sum.dissents[i] += int(t.Dissents)
 		}

@@ -88,11 +88,11 @@ func FuzzLink(f *testing.F) {
 	}
 	for _, o := range e.served {
 		f.Add(canon.Encode((&link.Frame{Number: 1, Pieces: []link.Piece{o.Answer}}).Code))
-		f.Add(canon.Encode((&link.Orders{Start: []*link.Exchange{&o.Exchange}, Cancel: []uint64{1}}).Code))
+		f.Add(canon.Encode((&link.RequestBatch{Start: []*link.Exchange{&o.Exchange}, Cancel: []uint64{1}}).Code))
 		f.Add(canon.Encode(link.NewTranscript(e.accord, &o.Exchange).Code))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, code := range []func(*canon.Coder){new(link.ConnID).Code, new(link.Orders).Code, new(link.Frame).Code} {
+		for _, code := range []func(*canon.Coder){new(link.ConnID).Code, new(link.RequestBatch).Code, new(link.Frame).Code} {
 			if canon.Decode(data, code) == nil {
 				sameBytes(t, data, canon.Encode(code))
 			}

@@ -113,7 +113,7 @@ func (e *epoch) serve() []audit.Record {
 	for i, x := range []struct {
 		body   string
 		tokens []string
-		ending audit.Ending
+		ending audit.FinishReason
 	}{
 		{`{"model":"nano","messages":[{"role":"user","content":"Hello"}]}`, []string{"Good", " day", "."}, audit.Stop},
 		{`{"model":"nano","stream":true,"seed":-1,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`, []string{"Thé"}, audit.Open},
@@ -121,7 +121,7 @@ func (e *epoch) serve() []audit.Record {
 	} {
 		request, _, err := openai.ParseRequest([]byte(x.body), openai.MaxTokens)
 		order := &link.Exchange{Number: uint64(i + 1), Request: must(request, err), TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i))}
-		p := link.Piece{Exchange: order.Number, Model: fixed("weights"), Ending: x.ending, State: fixed("state")}
+		p := link.Piece{Exchange: order.Number, Model: fixed("weights"), Finish: x.ending, State: fixed("state")}
 		for _, token := range x.tokens {
 			p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(3, len(token))
 		}
@@ -132,7 +132,7 @@ func (e *epoch) serve() []audit.Record {
 		e.receipts = append(e.receipts, audit.Receipt{Piece: uint32(i), Size: leaf.Size, Salt: order.TextSalt, Metadata: metadata})
 		exchanges = append(exchanges, object{"request": x.body, "answer": string(p.Text), "text": text, "metadata": metadata, "digest": leaf.Digest})
 		if records[1].Size += leaf.Size; x.ending != audit.Open {
-			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Ending: x.ending, Conn: 1, First: 1, Frame: 1, Number: order.Number, Size: leaf.Size, Digest: leaf.Digest})
+			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: x.ending, Conn: 1, First: 1, Frame: 1, Number: order.Number, Size: leaf.Size, Digest: leaf.Digest})
 		}
 	}
 	e.leaves = leaves
@@ -164,8 +164,8 @@ func laneTree(records []audit.Record) audit.Tree {
 }
 
 func (e *epoch) seal(records []audit.Record) {
-	tally := audit.Tally{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: 3, AdmittedBytes: 43}
-	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Tally: tally}
+	tally := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: 3, AdmittedBytes: 43}
+	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: tally}
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
 	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixTime: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}

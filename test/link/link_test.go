@@ -65,15 +65,15 @@ func (c *conn) frame(pieces ...link.Piece) []byte {
 	return canon.Encode((&link.Frame{Number: c.frames, Pieces: pieces}).Code)
 }
 
-func (o order) piece(text string, ending audit.Ending) link.Piece {
-	p := link.Piece{Exchange: o.Number, Text: []byte(text), Ending: ending}
+func (o order) piece(text string, ending audit.FinishReason) link.Piece {
+	p := link.Piece{Exchange: o.Number, Text: []byte(text), Finish: ending}
 	for range text {
 		p.Steps = p.Steps.Append(1, 1)
 	}
 	return p
 }
 
-func (o order) answer(text string, ending audit.Ending) {
+func (o order) answer(text string, ending audit.FinishReason) {
 	_ = o.conn.send(o.conn.frame(o.piece(text, ending)))
 }
 
@@ -84,11 +84,11 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 	}
 	go func() {
 		for c.send(nil) == nil {
-			time.Sleep(link.Pulse)
+			time.Sleep(link.HeartbeatInterval)
 		}
 	}()
 	for {
-		var orders link.Orders
+		var orders link.RequestBatch
 		if msg, err := stream.Recv(); err != nil || canon.Decode(msg.Data, orders.Code) != nil {
 			return err
 		}
@@ -190,7 +190,7 @@ func (c *client) await(t *testing.T, text string) {
 }
 
 // tally waits for a published seal whose tally has the given number of exchanges ended.
-func (r *rig) tally(ended uint64) audit.Tally {
+func (r *rig) tally(ended uint64) audit.Counters {
 	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
 	defer cancel()
@@ -203,8 +203,8 @@ func (r *rig) tally(ended uint64) audit.Tally {
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		if cut := p.Seal.Cut; len(cut) > 0 && cut[0].Head.Tally.Oldest > ended {
-			return cut[0].Head.Tally
+		if cut := p.Seal.Cut; len(cut) > 0 && cut[0].Head.Counters.Oldest > ended {
+			return cut[0].Head.Counters
 		}
 	}
 }

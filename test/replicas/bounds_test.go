@@ -30,7 +30,7 @@ func (c *trial) flood(tap string) func(records int) {
 		defer pace.Stop()
 		for range records / len(batch) {
 			<-pace.C
-			end := w.Append(batch, audit.Tally{Oldest: 1}) + uint64(len(batch))
+			end := w.Append(batch, audit.Counters{Oldest: 1}) + uint64(len(batch))
 			harness.Eventually(c.t, "a commit", func() bool { return w.Wait(c.t.Context(), end) == nil })
 		}
 	}

@@ -114,7 +114,7 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 		receipt := c.receipt(1)
 		clone := lanewriter.New(t.Context(), c.As("tap-1"), receipt.Release.Lane)
 		totals := audit.Totals{Bytes: 9}
-		clone.Append([]audit.Record{{Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: audit.Hash{1}, Totals: totals}}, audit.Tally{Totals: totals, Oldest: 1})
+		clone.Append([]audit.Record{{Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 1, Size: 9, Digest: audit.Hash{1}, Totals: totals}}, audit.Counters{Totals: totals, Oldest: 1})
 		c.wantConcealment(audit.LaneForked, "tap-1")
 		if _, committed := clone.Sizes(); committed > 0 {
 			t.Error("the clone's record was acknowledged")

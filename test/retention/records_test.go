@@ -77,7 +77,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 
 	office, reader, replica := c.As("office-0"), c.As(vault(2)), c.As("replica-1")
 	book, stored := ledger.New(office), disk(c)
-	endings, spanning, frames := map[audit.Ending]int{}, 0, 0
+	endings, spanning, frames := map[audit.FinishReason]int{}, 0, 0
 	status, err := book.Status(t.Context())
 	check(t, err)
 	last := status.Published
@@ -98,7 +98,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 						firstFrame[r.Conn] = r.Frame
 					}
 				} else if r.Kind == audit.ExchangeRecord && r.Size > 0 {
-					if endings[r.Ending]++; r.First < firstFrame[r.Conn] {
+					if endings[r.Finish]++; r.First < firstFrame[r.Conn] {
 						spanning++
 					}
 				}
@@ -187,7 +187,7 @@ func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *a
 	if err != nil {
 		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)
 	}
-	replayed, err := model.Named(o.Exchange.Model).Replay(ctx, &o.Exchange, o.Answer.Steps, o.Answer.Ending)
+	replayed, err := model.Named(o.Exchange.Model).Replay(ctx, &o.Exchange, o.Answer.Steps, o.Answer.Finish)
 	if err != nil {
 		return err
 	}

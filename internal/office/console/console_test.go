@@ -39,7 +39,7 @@ func newWorld(epochs int) *world {
 			Epoch: uint64(i + 1), Time: w.read.Add(-time.Duration(epochs-1-i)*time.Hour - time.Minute), Length: time.Hour,
 			Totals: audit.Totals{Exchanges: 100e6 + rand.Uint64N(44e6), Bytes: 80e9 + rand.Uint64N(40e9)},
 			Drawn:  true, Reveals: 3000, ByRequest: half, ByByte: half, Bundle: audit.Hash{1},
-			Turnout: []audit.Turnout{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
+			Participation: []audit.Participation{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
 		})
 	}
 	for i := range 64 {
@@ -54,7 +54,7 @@ func (w *world) find(cause audit.Cause, subject string, lane uint64, ago time.Du
 	w.findings = append(w.findings, audit.Finding{
 		Cause: cause, Subject: subject, Lane: lane, Epoch: 1, Time: w.read.Add(-ago), Length: time.Minute,
 		Head: &head, Next: new(audit.LaneClaim), Probes: []audit.Probe{{Signed: audit.Signed{Signer: "checker-0"}}, {}},
-		Lack: &audit.Lack{Head: &head}, Fork: &audit.Fork{Short: head, Long: head}, Votes: make([]audit.Vote, 3),
+		NonInclusion: &audit.NonInclusionProof{Head: &head}, Fork: &audit.Fork{Short: head, Long: head}, Votes: make([]audit.Vote, 3),
 	})
 }
 
@@ -147,7 +147,7 @@ func TestFailedChallengesAreCountedOnceTheLedgerIsRead(t *testing.T) {
 
 func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 	unfinish := func(e *audit.Summary) {
-		e.Bundle, e.ByByte.Match, e.Turnout[1].Votes, e.Turnout[2].Votes = audit.Hash{}, 0, 1500, 1500
+		e.Bundle, e.ByByte.Match, e.Participation[1].Votes, e.Participation[2].Votes = audit.Hash{}, 0, 1500, 1500
 	}
 	for name, c := range map[string]struct {
 		standing, attention string
@@ -229,7 +229,7 @@ func TestEachConcealmentOnALaneThatWasNeverOpenedHasItsOwnReport(t *testing.T) {
 	w := newWorld(1)
 	for lane := range uint64(2) { // both in epoch 1
 		w.find(audit.ReceiptMissing, "tap-0", lane, time.Hour)
-		w.findings[lane].Lack.Head = nil
+		w.findings[lane].NonInclusion.Head = nil
 	}
 	c := w.console(t, Options{})
 	for lane := range 2 {

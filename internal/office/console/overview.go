@@ -201,9 +201,9 @@ func earlier(findings []*Finding) []Item {
 func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
 	for _, name := range q.accord.Names(audit.Checker) {
 		c := Checker{Name: name}
-		turnout := func(e *audit.Summary) (t audit.Turnout, lacking uint64) {
-			if i := slices.IndexFunc(e.Turnout, func(t audit.Turnout) bool { return t.Checker == name }); i >= 0 {
-				t = e.Turnout[i]
+		turnout := func(e *audit.Summary) (t audit.Participation, lacking uint64) {
+			if i := slices.IndexFunc(e.Participation, func(t audit.Participation) bool { return t.Checker == name }); i >= 0 {
+				t = e.Participation[i]
 			}
 			return t, uint64(e.Reveals - min(t.Votes, e.Reveals))
 		}

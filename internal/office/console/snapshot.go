@@ -114,7 +114,7 @@ type keptBundle struct {
 
 func (b *bundles) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (*audit.Bundle, error) {
 	facts := e.Reveals
-	for _, t := range e.Turnout {
+	for _, t := range e.Participation {
 		facts += t.Votes
 	}
 	b.mu.Lock()

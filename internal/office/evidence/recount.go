@@ -111,7 +111,7 @@ func progress(s *audit.Summary) (facts uint64) {
 	if !s.Drawn {
 		return 0
 	}
-	for _, t := range s.Turnout {
+	for _, t := range s.Participation {
 		facts += uint64(t.Votes)
 	}
 	return 1 + uint64(s.Reveals) + facts

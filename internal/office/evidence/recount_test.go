@@ -30,7 +30,7 @@ func mismatchedEpoch(t testing.TB, c *nodetest.Cluster) *audit.Bundle {
 		leaves = append(leaves, audit.LeafHash(records[i].Append(nil)))
 	}
 	tree := audit.NewTree(leaves)
-	head := audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Tally: audit.Tally{Totals: totals}}
+	head := audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Size: 2, Root: tree.Root(), Counters: audit.Counters{Totals: totals}}
 	c.Sign(&head, "tap-0")
 	b := new(audit.Bundle)
 	seal := &b.Published.Seal
@@ -165,7 +165,7 @@ func TestOneLyingReplicaChangesNoCount(t *testing.T) {
 		"it inflates the traffic": func(f *fake) { f.summary.Totals.Exchanges = 1e9 },
 		"it leaves the epoch out": func(f *fake) { f.summary = nil },
 		"it denies the draw":      func(f *fake) { f.summary.Drawn, f.summary.Bundle = false, audit.Hash{} },
-		"it denies the votes":     func(f *fake) { f.summary.Turnout, f.summary.Bundle = nil, audit.Hash{}; dropVotes(f.bundle) },
+		"it denies the votes":     func(f *fake) { f.summary.Participation, f.summary.Bundle = nil, audit.Hash{}; dropVotes(f.bundle) },
 		"it withholds the votes":  func(f *fake) { f.summary.Reveals++; dropVotes(f.bundle) },
 		"it forges the votes": func(f *fake) {
 			f.summary.Reveals++

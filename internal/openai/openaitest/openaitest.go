@@ -13,10 +13,10 @@ import (
 )
 
 // A Backend is the Start of a backend that has the model nano.
-type Backend func(*openai.Call) (func(audit.Ending), error)
+type Backend func(*openai.Call) (func(audit.FinishReason), error)
 
-func (Backend) Models() []string                                   { return []string{"nano"} }
-func (b Backend) Start(c *openai.Call) (func(audit.Ending), error) { return b(c) }
+func (Backend) Models() []string                                         { return []string{"nano"} }
+func (b Backend) Start(c *openai.Call) (func(audit.FinishReason), error) { return b(c) }
 
 // Serve serves a backend until the test ends, and returns its address.
 func Serve(t testing.TB, b Backend, o openai.Options) string {

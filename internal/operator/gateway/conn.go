@@ -88,7 +88,7 @@ func (c *conn) receive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var orders link.Orders
+		var orders link.RequestBatch
 		if err := canon.Decode(msg.Data, orders.Code); err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 
 func (c *conn) start(x *link.Exchange, e *exchange, unretained error) {
 	if unretained != nil {
-		c.add(e, &link.Piece{Exchange: x.Number, Ending: audit.Unavailable})
+		c.add(e, &link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
 		return
 	}
 	cancel := c.engine.Start(x, func(p *link.Piece) { c.add(e, p) })
@@ -153,7 +153,7 @@ func (c *conn) cancel(number uint64) {
 func (c *conn) add(e *exchange, p *link.Piece) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p.Ending != audit.Open {
+	if p.Finish != audit.Open {
 		delete(c.open, p.Exchange)
 		c.running.Add(-1)
 	}
@@ -169,7 +169,7 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Steps: old.Steps[:0]}
 	}
 	c.next[e.slot].Extend(p)
-	if p.Model != (audit.Hash{}) || p.Ending != audit.Open || len(c.next) == thinFrame {
+	if p.Model != (audit.Hash{}) || p.Finish != audit.Open || len(c.next) == thinFrame {
 		c.due()
 	}
 }
@@ -222,7 +222,7 @@ func (c *conn) cut(ctx context.Context) {
 // send is the commit point for the operator: a frame that was never sent can never be drawn,
 // and one that was sent is in the vaults, with every frame before it.
 func (c *conn) send(ctx context.Context) error {
-	pulse := time.NewTicker(link.Pulse)
+	pulse := time.NewTicker(link.HeartbeatInterval)
 	defer pulse.Stop()
 	for data := []byte(nil); ; {
 		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: c.ready() != nil, Capacity: c.capacity}); err != nil {

@@ -73,7 +73,7 @@ func (g *gateway) drain() {
 	g.stopping.Store(true)
 	for end := time.Now().Add(g.self.Drain); time.Now().Before(end); {
 		idle := g.running.Load()+g.retaining.Load() == 0
-		time.Sleep(2 * link.Pulse) // for taps to hear of it, and for the last frames to reach them
+		time.Sleep(2 * link.HeartbeatInterval) // for taps to hear of it, and for the last frames to reach them
 		if idle && g.running.Load()+g.retaining.Load() == 0 {
 			return
 		}

@@ -65,11 +65,11 @@ func (e *frameEncoder) reset() {
 
 // add adds a piece whose steps add up to its text.
 func (e *frameEncoder) add(p *link.Piece, from *origin) {
-	flags, hashes := byte(p.Ending), e.columns[hashesColumn]
+	flags, hashes := byte(p.Finish), e.columns[hashesColumn]
 	if p.Model != (audit.Hash{}) {
 		flags, hashes = flags|hasModel, append(hashes, p.Model[:]...)
 	}
-	if p.Ending != audit.Open {
+	if p.Finish != audit.Open {
 		hashes = append(hashes, p.State[:]...)
 	}
 	if from != nil {
@@ -161,11 +161,11 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 			continue // nearly every piece of a paced load
 		}
 
-		p = link.Piece{Exchange: exchange, Text: text, Steps: steps, Ending: audit.Ending(flags & 15)}
+		p = link.Piece{Exchange: exchange, Text: text, Steps: steps, Finish: audit.FinishReason(flags & 15)}
 		if flags&hasModel != 0 {
 			copy(p.Model[:], hashes.Take(32))
 		}
-		if p.Ending != audit.Open {
+		if p.Finish != audit.Open {
 			copy(p.State[:], hashes.Take(32))
 		}
 		var at *origin

@@ -33,7 +33,7 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 		token, batch := text(255), []int{1, 2, 65535}[random.IntN(3)]
 		p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(batch, len(token))
 	}
-	if p.Ending = audit.Ending(random.IntN(int(audit.Unavailable) + 1)); p.Ending != audit.Open {
+	if p.Finish = audit.FinishReason(random.IntN(int(audit.Unavailable) + 1)); p.Finish != audit.Open {
 		p.State[31] = byte(number())
 	}
 	if kind := random.IntN(int(shard.Bulk)+2) - 1; kind >= 0 {
@@ -75,7 +75,7 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 
 func FuzzSegment(f *testing.F) {
 	var e frameEncoder
-	e.add(&link.Piece{Exchange: 9, Text: []byte("hi"), Steps: link.Steps{0, 4, 2}, Ending: audit.Stop}, &origin{Transcript: []byte("x")})
+	e.add(&link.Piece{Exchange: 9, Text: []byte("hi"), Steps: link.Steps{0, 4, 2}, Finish: audit.Stop}, &origin{Transcript: []byte("x")})
 	e.endRun()
 	var frame []byte
 	for _, column := range e.columns {

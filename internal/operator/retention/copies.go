@@ -79,7 +79,7 @@ func (w *Writer) advanceCopy(x *exchange, p *link.Piece) shortcut {
 	c := x.copy
 	c.segments++
 	c.noteOutcome()
-	if c.segments >= copyEvery && c.writing == nil && p.Ending == audit.Open {
+	if c.segments >= copyEvery && c.writing == nil && p.Finish == audit.Open {
 		c.writing = w.nextCopyBlock(x)
 		w.dueCopies = append(w.dueCopies, c.writing)
 	}

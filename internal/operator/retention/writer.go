@@ -232,7 +232,7 @@ func (w *Writer) admitArrived() {
 
 // hasOutput reports whether p's exchange has output, or may yet.
 func (w *Writer) hasOutput(p link.Piece) bool {
-	if len(p.Text) > 0 || p.Ending == audit.Open {
+	if len(p.Text) > 0 || p.Finish == audit.Open {
 		return true
 	}
 	x := w.open[p.Exchange]
@@ -273,7 +273,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		w.encoder.add(p, from)
 		w.framed = max(w.framed, p.Exchange+1)
 		x.at = origin{Kind: shard.Frames, Block: f.Number}
-		if p.Ending == audit.Open {
+		if p.Finish == audit.Open {
 			w.unhashed = append(w.unhashed, x)
 		} else {
 			delete(w.open, p.Exchange)
@@ -302,7 +302,7 @@ func (w *Writer) follow(requestBlocks uint64) (conf *Confirmation, requests []<-
 func (w *Writer) hash(f *link.Frame) {
 	accord, rest := w.client.self.Accord(), w.unhashed
 	for i := 0; len(rest) > 0; i++ {
-		if p := &f.Pieces[i]; p.Ending == audit.Open {
+		if p := &f.Pieces[i]; p.Finish == audit.Open {
 			x := rest[0]
 			x.hashes(accord).Add(p)
 			if x.copy != nil {

@@ -29,7 +29,7 @@ func (h *horizon) pass(seal *audit.Seal) {
 		h.lanes = map[audit.LaneID]uint64{}
 	}
 	for _, e := range seal.Cut {
-		oldest := e.Head.Tally.Oldest
+		oldest := e.Head.Counters.Oldest
 		if e.Closed {
 			oldest = math.MaxUint64
 		}

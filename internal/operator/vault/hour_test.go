@@ -163,7 +163,7 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 	measure("prune", func() {
 		seal := new(audit.Seal)
 		for tap := range hourLinks {
-			seal.Cut = append(seal.Cut, audit.Entry{Head: audit.Head{Lane: hourTrack(tap, 0).Conn.Lane, Tally: audit.Tally{Oldest: rounds}}})
+			seal.Cut = append(seal.Cut, audit.Entry{Head: audit.Head{Lane: hourTrack(tap, 0).Conn.Lane, Counters: audit.Counters{Oldest: rounds}}})
 		}
 		for v.Settled(seal); v.store.Stats().Files > stored.Files/8; {
 			time.Sleep(10 * time.Millisecond)

@@ -241,7 +241,7 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 // learn tells a vault what the ledger knows, and lets it prune.
 func (w *world) learn(v *simVault) {
 	v.knows = len(w.history) - 1
-	v.horizon.pass(&audit.Seal{Cut: []audit.Entry{{Head: audit.Head{Lane: simLane, Tally: audit.Tally{Oldest: w.settled}}}}})
+	v.horizon.pass(&audit.Seal{Cut: []audit.Entry{{Head: audit.Head{Lane: simLane, Counters: audit.Counters{Oldest: w.settled}}}}})
 	v.uninformed.Store(false)
 	before, files := v.disk, v.store.Stats().Files
 	_, err := v.store.Prune(v.horizon.oldest)

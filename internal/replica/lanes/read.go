@@ -27,7 +27,7 @@ func (q query) counted(t audit.Totals) uint64 {
 func (q query) check() error {
 	end := q.head.Size
 	if q.by != pb.Prove_INDEX {
-		end = q.counted(q.head.Tally.Totals)
+		end = q.counted(q.head.Counters.Totals)
 	}
 	if q.k >= end {
 		return fmt.Errorf("lane %s at size %d has no %s %d", q.head.Lane, q.head.Size, q.by, q.k)

@@ -39,7 +39,7 @@ func TestALargeStore(t *testing.T) {
 	head := r.cut(0, Edge{Previous: audit.Head{Lane: firstLane}})
 	timed(fmt.Sprint("finding and proving ", samples, " bytes, one by one"), func() {
 		for range samples {
-			_, err := r.stores[0].Find(t.Context(), head, audit.ByByte, rand.Uint64N(head.Tally.Bytes))
+			_, err := r.stores[0].Find(t.Context(), head, audit.ByByte, rand.Uint64N(head.Counters.Bytes))
 			must(t, err)
 		}
 	})

@@ -78,10 +78,10 @@ func must(t testing.TB, err error) {
 type history struct {
 	salt    uint64
 	records []audit.Record
-	tally   audit.Tally
+	tally   audit.Counters
 }
 
-func (h *history) more(n int) ([]audit.Record, audit.Tally) {
+func (h *history) more(n int) ([]audit.Record, audit.Counters) {
 	for range n {
 		i := uint64(len(h.records))
 		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Number: i, Size: uint32(i % 7)}
@@ -119,7 +119,7 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 	}
 	head := r.cut(1, Edge{Previous: audit.Head{Lane: firstLane}})
 	must(t, head.Verify(r.Accord))
-	if head.Size != uint64(len(h.records)) || head.Tally != h.tally {
+	if head.Size != uint64(len(h.records)) || head.Counters != h.tally {
 		t.Fatalf("the cut is at %d of %d records", head.Size, len(h.records))
 	}
 	for i := 0; i < len(h.records); i += 997 {
@@ -252,7 +252,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		return s.Next(0, 0)
 	}
 	h.more(3)
-	miscount := func(change func([]audit.Record, *audit.Tally)) func(*pb.Batch) {
+	miscount := func(change func([]audit.Record, *audit.Counters)) func(*pb.Batch) {
 		records, tally := new(history).more(3)
 		change(records, &tally)
 		s := lanewriter.NewSender(firstLane, 3, r.Self("tap-0").Sign, lanewriter.DefaultLimits)
@@ -277,9 +277,9 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		"half a head":      {"tap-0", func(b *pb.Batch) { b.Head = b.Head[:50] }, codes.InvalidArgument},
 		"half a record":    {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:100] }, codes.InvalidArgument},
 		"too many records": {"tap-0", func(b *pb.Batch) { b.From = 1 }, codes.InvalidArgument},
-		"a false tally":    {"tap-0", miscount(func(_ []audit.Record, t *audit.Tally) { t.Bytes++ }), codes.InvalidArgument},
-		"false totals":     {"tap-0", miscount(func(r []audit.Record, _ *audit.Tally) { r[0].Totals.Exchanges++ }), codes.InvalidArgument},
-		"an unknown kind":  {"tap-0", miscount(func(r []audit.Record, _ *audit.Tally) { r[0].Kind = 99 }), codes.InvalidArgument},
+		"a false tally":    {"tap-0", miscount(func(_ []audit.Record, t *audit.Counters) { t.Bytes++ }), codes.InvalidArgument},
+		"false totals":     {"tap-0", miscount(func(r []audit.Record, _ *audit.Counters) { r[0].Totals.Exchanges++ }), codes.InvalidArgument},
+		"an unknown kind":  {"tap-0", miscount(func(r []audit.Record, _ *audit.Counters) { r[0].Kind = 99 }), codes.InvalidArgument},
 		"too few records":  {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:audit.RecordSize] }, codes.OK},
 		"a changed record": {"tap-0", func(b *pb.Batch) { b.Records[40] ^= 1 }, codes.OK},
 	} {

@@ -42,7 +42,7 @@ func (h *history) won(what string) {
 }
 
 // step reads, then races other clients to create a key and to raise a counter.
-func (h *history) step(ctx context.Context, m *Member, rng *rand.Rand) error {
+func (h *history) step(ctx context.Context, m *Store, rng *rand.Rand) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	h.mu.Lock()

@@ -34,7 +34,7 @@ type cluster struct {
 
 type host struct {
 	name, dir string
-	member    atomic.Pointer[Member] // the latest, running or not
+	member    atomic.Pointer[Store] // the latest, running or not
 	stop      func()
 	deafTo    sync.Map    // names whose calls and messages are lost
 	full      atomic.Bool // the disk
@@ -67,13 +67,13 @@ func (c *cluster) must(err error) {
 
 func (c *cluster) start(hosts ...*host) {
 	for _, h := range hosts {
-		c.run(h, (*Member).Run)
+		c.run(h, (*Store).Run)
 	}
 }
 
 // startUnguarded starts a member as plain Raft would, to show that a scenario needs the guard.
 func (c *cluster) startUnguarded(h *host) {
-	c.run(h, func(m *Member, ctx context.Context) error {
+	c.run(h, func(m *Store, ctx context.Context) error {
 		defer close(m.stopped)
 		defer m.disk.close()
 		if err := m.load(ctx); err != nil {
@@ -85,7 +85,7 @@ func (c *cluster) startUnguarded(h *host) {
 	})
 }
 
-func (c *cluster) run(h *host, run func(*Member, context.Context) error) {
+func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 	self := c.nodes.Self(h.name)
 	if c.quiet {
 		self.Log = slog.New(slog.DiscardHandler)

@@ -65,7 +65,7 @@ func readFile(path string) (image, error) {
 
 // load reads whatever is sound in the file. To the guard, the rest is no different from an old copy.
 // A read that fails says nothing about the data, and may be failing on every member, so it is tried until ctx ends.
-func (m *Member) load(ctx context.Context) error {
+func (m *Store) load(ctx context.Context) error {
 	im, err := readFile(m.disk.path(fileName))
 	for errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
 		m.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
@@ -90,7 +90,7 @@ func (m *Member) load(ctx context.Context) error {
 }
 
 // foundDamage keeps the file under a second name, if it can. The caller rewrites it.
-func (m *Member) foundDamage(err error) {
+func (m *Store) foundDamage(err error) {
 	m.self.Log.Warn("ledger file is damaged; repairing it", "err", err)
 	m.metrics.repairs.Inc()
 	os.Remove(m.disk.path(damagedName))

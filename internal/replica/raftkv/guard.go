@@ -36,7 +36,7 @@ var ErrDisksLost = errors.New("a majority of the replicas' disks have an empty o
 
 // guard returns true once the member's file and memory hold all that it may have promised, and
 // false if ctx ends first.
-func (m *Member) guard(ctx context.Context) bool {
+func (m *Store) guard(ctx context.Context) bool {
 	began := time.Now()
 	for {
 		err := m.recoverPromises(ctx)
@@ -53,7 +53,7 @@ func (m *Member) guard(ctx context.Context) bool {
 }
 
 // recoverPromises makes one attempt to pass the guard.
-func (m *Member) recoverPromises(ctx context.Context) error {
+func (m *Store) recoverPromises(ctx context.Context) error {
 	first, absent := m.survey(ctx)
 	if lost := m.namesOf(first, (*memberpb.PositionReply).GetLost); m.isMajority(len(lost)) {
 		return fmt.Errorf("%w (%s)", ErrDisksLost, strings.Join(lost, ", "))
@@ -78,7 +78,7 @@ func (m *Member) recoverPromises(ctx context.Context) error {
 // It needs every member's answer, since the only other holder of an entry may be the one left out.
 // It asks them all a second time, and gives up if any has restarted since the first survey. Otherwise an
 // entry could dodge the survey, by being copied to a member already asked and wiped from one not yet asked.
-func (m *Member) fromAllOthers(ctx context.Context, first []*memberpb.PositionReply) error {
+func (m *Store) fromAllOthers(ctx context.Context, first []*memberpb.PositionReply) error {
 	second, err := m.survey(ctx)
 	if err != nil {
 		return err
@@ -117,7 +117,7 @@ func (m *Member) fromAllOthers(ctx context.Context, first []*memberpb.PositionRe
 //
 // Copying from a majority without the barrier would not do. The absent member may be a leader or a
 // candidate that holds this member's forgotten promise, and needs only one more to complete a majority.
-func (m *Member) fromBarrier(ctx context.Context, donor string) error {
+func (m *Store) fromBarrier(ctx context.Context, donor string) error {
 	im, err := m.fetch(ctx, donor, &memberpb.ImageRequest{Barrier: true})
 	if err != nil {
 		return fmt.Errorf("copying from %s, once it has committed a barrier: %w", donor, err)
@@ -127,7 +127,7 @@ func (m *Member) fromBarrier(ctx context.Context, donor string) error {
 
 // adopt makes im this member's state, in the given term or a later one. It commits when the file is
 // renamed into place. A crash before that leaves the old file, which is still empty or damaged if it was.
-func (m *Member) adopt(ctx context.Context, donor string, im image, term uint64) error {
+func (m *Store) adopt(ctx context.Context, donor string, im image, term uint64) error {
 	im = im.applyTo(im.commit, nil)
 	im.term, im.vote = max(term, im.term), m.id
 	if err := m.disk.rewrite(im); err != nil {
@@ -140,10 +140,10 @@ func (m *Member) adopt(ctx context.Context, donor string, im image, term uint64)
 	return nil
 }
 
-func (m *Member) isMajority(n int) bool { return n > len(m.names)/2 }
+func (m *Store) isMajority(n int) bool { return n > len(m.names)/2 }
 
 // namesOf returns the members whose replies to a survey satisfy is, which is given nil for an absent member.
-func (m *Member) namesOf(replies []*memberpb.PositionReply, is func(*memberpb.PositionReply) bool) (names []string) {
+func (m *Store) namesOf(replies []*memberpb.PositionReply, is func(*memberpb.PositionReply) bool) (names []string) {
 	for i, p := range replies {
 		if is(p) {
 			names = append(names, m.names[i])
@@ -154,7 +154,7 @@ func (m *Member) namesOf(replies []*memberpb.PositionReply, is func(*memberpb.Po
 
 // survey returns every member's position, in the order of their names.
 // The position of a member that did not answer is nil, and the error names that member.
-func (m *Member) survey(ctx context.Context) ([]*memberpb.PositionReply, error) {
+func (m *Store) survey(ctx context.Context) ([]*memberpb.PositionReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallLimit)
 	defer cancel()
 	replies := make([]*memberpb.PositionReply, len(m.names))
@@ -171,7 +171,7 @@ func (m *Member) survey(ctx context.Context) ([]*memberpb.PositionReply, error) 
 	return replies, errors.Join(errs...)
 }
 
-func (m *Member) ask(ctx context.Context, name string) (*memberpb.PositionReply, error) {
+func (m *Store) ask(ctx context.Context, name string) (*memberpb.PositionReply, error) {
 	if name == m.self.Name {
 		return service{m: m}.Position(ctx, nil)
 	}
@@ -187,7 +187,7 @@ func (m *Member) ask(ctx context.Context, name string) (*memberpb.PositionReply,
 }
 
 // fetch copies a member's image.
-func (m *Member) fetch(ctx context.Context, name string, req *memberpb.ImageRequest) (image, error) {
+func (m *Store) fetch(ctx context.Context, name string, req *memberpb.ImageRequest) (image, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(stallLimit, cancel)

@@ -19,7 +19,7 @@ import (
 // argument. Here, the holders hear of a start that takes another way through the guard from its survey.
 
 // HandOver lets the next start pass the guard without a majority of the other members. Call it after Run has returned.
-func (m *Member) HandOver(ctx context.Context) error {
+func (m *Store) HandOver(ctx context.Context) error {
 	defer m.disk.close()
 	if m.held.Load() == nil {
 		return errors.New("the ledger's file had not been read")
@@ -42,10 +42,10 @@ func (m *Member) HandOver(ctx context.Context) error {
 	return handover.Write(m.folder(), im.digest(), tokens)
 }
 
-func (m *Member) folder() lanedisk.Folder { return lanedisk.Folder(m.disk.dir) }
+func (m *Store) folder() lanedisk.Folder { return lanedisk.Folder(m.disk.dir) }
 
 // collectTokens asks all the other members for a token, and returns as many of the first as a note takes.
-func (m *Member) collectTokens(ctx context.Context) (map[int]uint64, error) {
+func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
 	type issued struct {
@@ -90,12 +90,12 @@ func (im image) digest() (sum audit.Hash) {
 }
 
 // readNote returns the note of a clean stop, if it is for the image that was loaded.
-func (m *Member) readNote() (handover.Note, error) {
+func (m *Store) readNote() (handover.Note, error) {
 	return handover.Read(m.folder(), len(m.names), m.held.Load().digest)
 }
 
 // fromCleanStop makes one attempt to pass the guard on the member's own file.
-func (m *Member) fromCleanStop(ctx context.Context) error {
+func (m *Store) fromCleanStop(ctx context.Context) error {
 	note, err := m.note()
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ type metrics struct {
 	repairs                 prometheus.Counter
 }
 
-func newMetrics(m *Member) metrics {
+func newMetrics(m *Store) metrics {
 	with := promauto.With(m.self.Metrics)
 	opts := func(name, help string) prometheus.GaugeOpts {
 		return prometheus.GaugeOpts{Name: "tapseal_member_" + name, Help: help}

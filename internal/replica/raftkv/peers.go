@@ -28,7 +28,7 @@ var errNotReady = grpcstatus.Error(codes.Unavailable, "this member is starting o
 // service answers the other members.
 type service struct {
 	memberpb.UnimplementedMemberServer
-	m *Member
+	m *Store
 }
 
 func (s service) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
@@ -144,7 +144,7 @@ func (send chunkWriter) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-func (m *Member) peer(name string) memberpb.MemberClient {
+func (m *Store) peer(name string) memberpb.MemberClient {
 	return memberpb.NewMemberClient(m.self.RPC.Dial(name))
 }
 
@@ -155,7 +155,7 @@ type delivery struct {
 }
 
 // deliver sends a queue of messages to one member, until ctx ends. It drops what it cannot send.
-func (m *Member) deliver(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- delivery) {
+func (m *Store) deliver(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- delivery) {
 	var stream memberpb.Member_StepClient
 	send := func(msg *raftpb.Message) error {
 		b, err := proto.Marshal(msg)

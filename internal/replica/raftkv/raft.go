@@ -30,7 +30,7 @@ const (
 
 // A loop drives Raft. One goroutine owns all of it.
 type loop struct {
-	*Member
+	*Store
 	node    *raft.RawNode
 	storage storage
 	im      image
@@ -49,7 +49,7 @@ type loop struct {
 // storage is Raft's view of the log. A snapshot is made only when a laggard needs one.
 type storage struct {
 	*raft.MemoryStorage
-	m *Member
+	m *Store
 }
 
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
@@ -69,9 +69,9 @@ func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
 	return &raftpb.SnapshotMetadata{Term: &at.term, Index: &at.index, ConfState: conf}
 }
 
-func newLoop(m *Member) (*loop, error) {
+func newLoop(m *Store) (*loop, error) {
 	im := *m.held.Load()
-	l := &loop{Member: m, im: im, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
+	l := &loop{Store: m, im: im, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
 	if err := l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: l.storage.metadata(im.applied)}); err != nil {
 		return nil, err
 	}
@@ -94,7 +94,7 @@ func newLoop(m *Member) (*loop, error) {
 }
 
 // runRaft takes part in Raft until ctx ends.
-func (m *Member) runRaft(ctx context.Context) error {
+func (m *Store) runRaft(ctx context.Context) error {
 	l, err := newLoop(m)
 	if err != nil {
 		return err

@@ -45,7 +45,7 @@ type Sender struct {
 	sign   func(audit.Statement)
 
 	tree      merkle.CompactRange // of every record added
-	tally     audit.Tally
+	tally     audit.Counters
 	base      uint64 // the index of the first record in records
 	records   []byte
 	committed uint64        // how many records a majority has synced
@@ -100,7 +100,7 @@ func (s *Sender) Fenced() bool { return s.fenced }
 func (s *Sender) signed() uint64 { return s.batches[len(s.batches)-1].size }
 
 // Add appends records. No head is ever signed in the middle of them, so they all fall in one epoch.
-func (s *Sender) Add(records []audit.Record, tally audit.Tally, now time.Duration) {
+func (s *Sender) Add(records []audit.Record, tally audit.Counters, now time.Duration) {
 	if s.tree.Size == s.signed() {
 		s.gathering = now
 	}
@@ -116,7 +116,7 @@ func (s *Sender) Add(records []audit.Record, tally audit.Tally, now time.Duratio
 
 // signBatch signs a head that covers every record added so far.
 func (s *Sender) signBatch(now time.Duration) {
-	head := audit.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Tally: s.tally}
+	head := audit.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Counters: s.tally}
 	s.sign(&head)
 	s.batches = append(s.batches, batch{head.Size, audit.Marshal(&head), s.gathering, now})
 }

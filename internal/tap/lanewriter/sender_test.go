@@ -64,13 +64,13 @@ func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration,
 		}
 	}
 	if ago > 0 {
-		s.Add(make([]audit.Record, 1), audit.Tally{}, w.now)
+		s.Add(make([]audit.Record, 1), audit.Counters{}, w.now)
 		send()
 		w.run(ago)
 	}
 	trip = roundTrip
 	for range records {
-		s.Add(make([]audit.Record, 1), audit.Tally{}, w.now)
+		s.Add(make([]audit.Record, 1), audit.Counters{}, w.now)
 		send()
 		wait += time.Duration(s.Size()-s.committed) * time.Millisecond
 		w.run(time.Millisecond)

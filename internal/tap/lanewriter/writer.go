@@ -68,7 +68,7 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 // It copies them and never waits for the network. No head is signed in the middle of them, so they all fall in one epoch.
 //
 // They are kept until they are committed, so the caller must stop admitting work when Err says so.
-func (w *Writer) Append(records []audit.Record, tally audit.Tally) (first uint64) {
+func (w *Writer) Append(records []audit.Record, tally audit.Counters) (first uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	first, now := w.sender.Size(), time.Since(w.start)

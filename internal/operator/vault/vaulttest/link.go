@@ -60,8 +60,8 @@ func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
 }
 
 // Piece returns an exchange's next piece, with a token for every four bytes of text.
-func (l *Link) Piece(number uint64, text string, ending audit.Ending) link.Piece {
-	p := link.Piece{Exchange: number, Text: []byte(text), Ending: ending}
+func (l *Link) Piece(number uint64, text string, ending audit.FinishReason) link.Piece {
+	p := link.Piece{Exchange: number, Text: []byte(text), Finish: ending}
 	for rest := len(text); rest > 0; rest -= 4 {
 		p.Steps = p.Steps.Append(1+(rest/16+len(l.open))%300, min(rest, 4))
 	}
@@ -94,7 +94,7 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByByte, Lane: l.Lane, Position: position}, frame})
 			position += uint64(len(p.Text))
 		}
-		if p.Ending == audit.Open {
+		if p.Finish == audit.Open {
 			continue
 		}
 		r := audit.Record{Kind: audit.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange, Size: uint32(l.open[p.Exchange].size), Digest: leaves[i].Digest}
@@ -114,7 +114,7 @@ func (l *Link) Cut() (audit.Entry, []Draw) {
 	}
 	draws := l.Draws
 	l.Draws = nil
-	return audit.Entry{Head: audit.Head{Lane: l.Lane, Tally: audit.Tally{Totals: l.totals, Oldest: oldest}}}, draws
+	return audit.Entry{Head: audit.Head{Lane: l.Lane, Counters: audit.Counters{Totals: l.totals, Oldest: oldest}}}, draws
 }
 
 // Cost opens a draw with a reader that remembers nothing, and returns what that fetched.

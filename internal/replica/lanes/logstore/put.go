@@ -148,7 +148,7 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error
 	if head.Size < tree.Size() {
 		totals, known, err = l.totalsAt(tree, head.Size)
 	}
-	if known && totals != head.Tally.Totals {
+	if known && totals != head.Counters.Totals {
 		return ErrMisfit
 	}
 	return err
@@ -161,7 +161,7 @@ func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known boo
 	case 0:
 		return audit.Totals{}, true, nil
 	case l.Head.Size:
-		return l.Head.Tally.Totals, true, nil
+		return l.Head.Counters.Totals, true, nil
 	case tree.Base:
 		return audit.Totals{}, false, nil
 	}

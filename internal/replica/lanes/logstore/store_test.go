@@ -201,7 +201,7 @@ func FuzzBatches(f *testing.F) {
 		}
 		w.hashes.Add(records[:len(records)/audit.RecordSize*audit.RecordSize])
 		head := w.head()
-		head.Tally.Totals = audit.Totals{Exchanges: exchanges, Bytes: bytes}
+		head.Counters.Totals = audit.Totals{Exchanges: exchanges, Bytes: bytes}
 		s.Append(head, from, records)
 		state, tree := s.Lane(w.lane)
 		var totals audit.Totals
@@ -212,7 +212,7 @@ func FuzzBatches(f *testing.F) {
 				t.Fatalf("record %d was kept, and counts falsely", i)
 			}
 		}
-		if totals != state.Head.Tally.Totals || s.Sync() != nil {
+		if totals != state.Head.Counters.Totals || s.Sync() != nil {
 			t.Fatal("the head counts falsely, or the shelf is spent")
 		}
 	})

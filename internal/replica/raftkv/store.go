@@ -60,8 +60,8 @@ var Access = rpc.Access{
 	memberpb.Member_Handover_FullMethodName: {audit.Replica},
 }
 
-// A Member's methods may be called from any goroutine, before Run too.
-type Member struct {
+// A Store's methods may be called from any goroutine, before Run too.
+type Store struct {
 	self    *node.Self
 	cluster []byte   // the accord's identity
 	names   []string // of all members, sorted
@@ -94,9 +94,9 @@ type status struct {
 }
 
 // New returns a member that does nothing until it is registered and run.
-func New(self *node.Self) *Member {
+func New(self *node.Self) *Store {
 	cluster := self.Accord().ID()
-	m := &Member{
+	m := &Store{
 		self:      self,
 		cluster:   cluster[:],
 		names:     slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))),
@@ -117,18 +117,18 @@ func New(self *node.Self) *Member {
 }
 
 // idOf returns 0 for a name that is no member's.
-func (m *Member) idOf(name string) uint64 { return uint64(slices.Index(m.names, name) + 1) }
+func (m *Store) idOf(name string) uint64 { return uint64(slices.Index(m.names, name) + 1) }
 
 // Register adds the service that members call on each other. It must be served while Run
 // waits at the guard, since the others may be waiting there too.
-func (m *Member) Register(s grpc.ServiceRegistrar) {
+func (m *Store) Register(s grpc.ServiceRegistrar) {
 	memberpb.RegisterMemberServer(s, service{m: m})
 }
 
 // Run passes the guard and then takes part in the ledger, until ctx ends. It repairs a damaged
 // file and outwaits a disk that is full or failing. It fails only on a file that a person should
 // look at: one that belongs to another cluster or a later version.
-func (m *Member) Run(ctx context.Context) error {
+func (m *Store) Run(ctx context.Context) error {
 	defer close(m.stopped)
 	defer m.setStatus(status{err: errStopped})
 	defer m.disk.close()
@@ -145,13 +145,13 @@ func (m *Member) Run(ctx context.Context) error {
 }
 
 // Err is nil while the member is serving. Otherwise it says what the member is waiting for.
-func (m *Member) Err() error { return m.status.Load().err }
+func (m *Store) Err() error { return m.status.Load().err }
 
 // IsLeader reports whether this member believes that it leads. It is for people and tests:
 // a deposed leader goes on believing so for up to a second.
-func (m *Member) IsLeader() bool { return m.status.Load().leader }
+func (m *Store) IsLeader() bool { return m.status.Load().leader }
 
-func (m *Member) setStatus(s status) {
+func (m *Store) setStatus(s status) {
 	old := m.status.Load()
 	if old.leader == s.leader && fmt.Sprint(old.err) == fmt.Sprint(s.err) {
 		return
@@ -167,11 +167,11 @@ func (m *Member) setStatus(s status) {
 // Local returns the ledger as this member last saw it, without asking anyone. All of it was
 // committed, but it may be old, and it is empty until the guard has been passed. It includes
 // whatever this member's Commit and Read have returned.
-func (m *Member) Local() *View { return m.view.Load() }
+func (m *Store) Local() *View { return m.view.Load() }
 
 // Read returns a view that includes every transaction committed, through any member, before the
 // call. It costs one round trip to a majority, shared among concurrent callers.
-func (m *Member) Read(ctx context.Context) (*View, error) {
+func (m *Store) Read(ctx context.Context) (*View, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	r := &read{ctx: ctx, done: make(chan struct{})}
@@ -184,7 +184,7 @@ func (m *Member) Read(ctx context.Context) (*View, error) {
 // Commit applies the transactions in order, each at most once and atomically by itself, and
 // returns their results once a majority has synced them. After an error, any number of the
 // leading transactions may have been applied.
-func (m *Member) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
+func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 	var batches [][]*memberpb.Txn
 	room := -1
 	for _, t := range txns {
@@ -214,7 +214,7 @@ func (m *Member) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 }
 
 // propose commits one log entry, which may hold no transactions, and waits until this member has applied it.
-func (m *Member) propose(ctx context.Context, txns []*memberpb.Txn) ([]Result, error) {
+func (m *Store) propose(ctx context.Context, txns []*memberpb.Txn) ([]Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	p := &proposal{ctx: ctx, txns: txns, done: make(chan struct{})}
@@ -225,7 +225,7 @@ func (m *Member) propose(ctx context.Context, txns []*memberpb.Txn) ([]Result, e
 }
 
 // isVoting reports whether the member has passed the guard.
-func (m *Member) isVoting() bool {
+func (m *Store) isVoting() bool {
 	select {
 	case <-m.voting:
 		return true
@@ -236,7 +236,7 @@ func (m *Member) isVoting() bool {
 
 // request hands req to the Raft loop and waits for done. It waits out an election, which is
 // brief, but not the guard or a full disk.
-func request[T any](ctx context.Context, m *Member, queue chan<- T, req T, done <-chan struct{}) error {
+func request[T any](ctx context.Context, m *Store, queue chan<- T, req T, done <-chan struct{}) error {
 	if err := m.Err(); err != nil && err != errNoLeader && err != errCatchingUp {
 		return err
 	}
