@@ -255,7 +255,8 @@ type NonInclusionProof struct {
 
 func (l *NonInclusionProof) code(c *canon.Coder) {
 	codeSigned(&l.Release, c)
-	if canon.Optional(c, &l.Head, codeSigned); l.Head != nil {
+	canon.Optional(c, &l.Head, codeSigned)
+	if l.Head != nil {
 		l.Record.code(c)
 		canon.List(c, &l.Path, (*Hash).code)
 	}

@@ -33,7 +33,8 @@ func (p *parties) findings() map[audit.Cause]*audit.Finding {
 		audit.Dissented:      {Votes: votes},
 	}
 	for cause, f := range findings {
-		if f.Cause, f.Subject, f.Lane, f.Epoch = cause, "tap-0", 1, 1; cause == audit.Dissented {
+		f.Cause, f.Subject, f.Lane, f.Epoch = cause, "tap-0", 1, 1
+		if cause == audit.Dissented {
 			f.Subject, f.Lane = "checker-1", 0
 		}
 		p.Sign(f, "replica-0")

@@ -81,7 +81,8 @@ func (s *Summary) body(c *canon.Coder) {
 // codeTime codes milliseconds since 1970, as a signed number.
 func codeTime(c *canon.Coder, t *time.Time) {
 	ms := t.UnixMilli()
-	if canon.I64(c, &ms); c.Reading() {
+	canon.I64(c, &ms)
+	if c.Reading() {
 		*t = time.UnixMilli(ms).UTC()
 	}
 }

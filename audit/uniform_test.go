@@ -116,7 +116,8 @@ func TestTheDrawIsUniformAcrossLanesOfVeryDifferentSizes(t *testing.T) {
 			}
 		}
 		// The test must be able to see a small bias.
-		if sizes[2] *= 1.1; fits(lanes, sizes) {
+		sizes[2] *= 1.1
+		if fits(lanes, sizes) {
 			t.Errorf("by %s: a tenth more weight on one lane went unnoticed", by)
 		}
 	}

@@ -55,13 +55,15 @@ const PieceOverhead = 82
 func (p *Piece) Code(c *canon.Coder) {
 	c.U64(&p.Exchange)
 	first := p.Model != audit.Hash{}
-	if c.Bool(&first); first {
+	c.Bool(&first)
+	if first {
 		c.Fixed(p.Model[:])
 		c.Require(p.Model != audit.Hash{}, "empty model digest")
 	}
 	c.Bytes(&p.Text)
 	c.Bytes((*[]byte)(&p.Steps))
-	if canon.Enum(c, &p.Finish, audit.Unavailable); p.Finish != audit.Open {
+	canon.Enum(c, &p.Finish, audit.Unavailable)
+	if p.Finish != audit.Open {
 		c.Fixed(p.State[:])
 	}
 }

@@ -48,7 +48,8 @@ func (r *Request) settings(c *canon.Coder) {
 	c.Name(&r.Model)
 	c.U32(&r.MaxTokens)
 	bits := math.Float32bits(r.Temperature)
-	if c.U32(&bits); c.Reading() {
+	c.U32(&bits)
+	if c.Reading() {
 		r.Temperature = math.Float32frombits(bits)
 		c.Require(0 <= r.Temperature && r.Temperature <= 2, "temperature out of range")
 	}
@@ -121,7 +122,8 @@ func (o *RequestBatch) Code(c *canon.Coder) {
 		}
 		(*x).Code(c)
 		authorization := []byte((*x).Authorization)
-		if c.Bytes(&authorization); c.Reading() {
+		c.Bytes(&authorization)
+		if c.Reading() {
 			(*x).Authorization = string(authorization)
 		}
 	})

@@ -73,7 +73,8 @@ func (t *Transcript) Code(c *canon.Coder) {
 		if !c.Reading() {
 			state, _ = (*h).(encoding.BinaryMarshaler).MarshalBinary() // cannot fail
 		}
-		if c.Bytes(&state); c.Reading() {
+		c.Bytes(&state)
+		if c.Reading() {
 			*h = sha256.New()
 			c.Require((*h).(encoding.BinaryUnmarshaler).UnmarshalBinary(state) == nil, "bad hash state")
 		}

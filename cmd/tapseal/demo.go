@@ -101,7 +101,8 @@ func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) erro
 		defer stop()
 		fmt.Printf("   %d processes are serving; the console is at %s\n", len(m.Nodes), m.Console)
 		d.manifest = m
-		if d.self, outcome = (askFlags{Dir: d.up.Dir}).self(); outcome == nil {
+		d.self, outcome = (askFlags{Dir: d.up.Dir}).self()
+		if outcome == nil {
 			defer d.self.Close()
 			outcome = do(ctx)
 		}

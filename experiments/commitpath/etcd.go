@@ -29,7 +29,8 @@ func serveEtcd(ctx context.Context, s Settings, index int, dir string) error {
 			return err
 		}
 		peer := url.URL{Scheme: "http", Host: netip.AddrPortFrom(at.Addr(), at.Port()+1).String()}
-		if members = append(members, fmt.Sprintf("member-%d=%s", i, &peer)); i == index {
+		members = append(members, fmt.Sprintf("member-%d=%s", i, &peer))
+		if i == index {
 			c.ListenPeerUrls, c.ListenClientUrls = []url.URL{peer}, []url.URL{{Scheme: "http", Host: addr}}
 		}
 	}
@@ -132,7 +133,8 @@ func (w *etcdWriter) run(ctx context.Context, member int) {
 		for ; ctx.Err() == nil; member = (member + 1) % len(w.members) {
 			attempt, cancel := context.WithTimeout(ctx, w.patience)
 			_, err := w.members[member].Put(attempt, key, value)
-			if cancel(); err == nil {
+			cancel()
+			if err == nil {
 				close(done)
 				break
 			}

@@ -32,7 +32,8 @@ func newAccord(s Settings) (*audit.Accord, error) {
 		for i := range counts[role] {
 			n := audit.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role}
 			n.Addr = n.Name + ".invalid:1"
-			switch n.Key = secrets(n.Name).Public(); role {
+			n.Key = secrets(n.Name).Public()
+			switch role {
 			case audit.Replica:
 				n.Addr = s.Replicas[i]
 			case audit.Tap:

@@ -25,7 +25,8 @@ type design func(records []audit.Record, pieces []piece, leaves []audit.Leaf) []
 func perFrame(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record {
 	records = append(records, audit.Record{Kind: audit.FrameRecord, Number: uint64(len(leaves)), Digest: audit.FrameTree(leaves).Root()})
 	for i, p := range pieces {
-		if records[0].Size += leaves[i].Size; p.Finish != audit.Open {
+		records[0].Size += leaves[i].Size
+		if p.Finish != audit.Open {
 			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: p.Finish, Number: p.Exchange, Size: p.size, Digest: leaves[i].Digest})
 		}
 	}
@@ -54,7 +55,8 @@ func (c releasesCmd) Run(ctx context.Context, s Settings) error {
 	fmt.Printf("%-12s %6s %10s %10s %10s %11s %8s %8s\n", "a record per", "pace", "pieces/req", "records/req", "tap us/req", "replica us/req", "p50 ms", "p99 ms")
 	var requests []request
 	for prompt, tokens := range load.Prompts(1) {
-		if requests = append(requests, request{prompt, tokens}); len(requests) == 5003 {
+		requests = append(requests, request{prompt, tokens})
+		if len(requests) == 5003 {
 			break
 		}
 	}
@@ -76,7 +78,8 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 	defer os.RemoveAll(s.Dir)
 	running, replicas, err := startServers("lanes", s)
 	defer running.stop()
-	if s.Replicas = replicas; err != nil {
+	s.Replicas = replicas
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -109,13 +112,15 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 			for due := time.Duration(0); due < s.Duration; due += round {
 				time.Sleep(due - time.Since(start))
 				pieces, last := links[i].frame(), 0.0
-				if leaves = leaves[:0]; len(pieces) == 0 {
+				leaves = leaves[:0]
+				if len(pieces) == 0 {
 					continue
 				}
 				for j := range pieces {
 					p := &pieces[j]
 					p.transcript.Add(&p.Piece)
-					if leaves = append(leaves, audit.Leaf{Digest: p.transcript.Digest(), Size: uint32(len(p.Text))}); p.Finish != audit.Open {
+					leaves = append(leaves, audit.Leaf{Digest: p.transcript.Digest(), Size: uint32(len(p.Text))})
+					if p.Finish != audit.Open {
 						last++
 					}
 				}
@@ -208,7 +213,8 @@ func (t *traffic) frame() []piece {
 			p.Finish, kept = audit.Open, append(kept, s)
 		}
 		if s.number%5 == 0 { // unstreamed
-			if n = s.sent; p.Finish == audit.Open {
+			n = s.sent
+			if p.Finish == audit.Open {
 				continue
 			}
 		}

@@ -170,7 +170,8 @@ func retry(limit time.Duration, f func(context.Context) error) {
 	for ; ; time.Sleep(5 * time.Millisecond) {
 		ctx, cancel := context.WithTimeout(context.Background(), limit)
 		err := f(ctx)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 	}
@@ -202,7 +203,8 @@ func TestTrial(t *testing.T) {
 	var leader store
 	var follower int
 	for i, s := range c.stores {
-		if read(s, "none"); s.Leads() {
+		read(s, "none")
+		if s.Leads() {
 			leader, follower = s, (i+1)%3
 		}
 	}

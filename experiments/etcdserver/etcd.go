@@ -115,7 +115,8 @@ func (m *Member) Rejoin(ctx context.Context, others ...*Member) error {
 		if err != nil {
 			return err
 		}
-		if term = max(term, l.state.GetTerm()); donor == nil || slices.Compare(l.reach(), best.reach()) > 0 {
+		term = max(term, l.state.GetTerm())
+		if donor == nil || slices.Compare(l.reach(), best.reach()) > 0 {
 			donor, best = other, l
 		}
 	}

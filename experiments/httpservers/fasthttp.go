@@ -44,7 +44,8 @@ func serveFastHTTP(l net.Listener, engine link.Engine) error {
 		}
 		ctx.SetBodyStreamWriter(func(w *bufio.Writer) {
 			for {
-				if _, _ = w.Write(body); last {
+				_, _ = w.Write(body)
+				if last {
 					return
 				}
 				if w.Flush() != nil {
@@ -80,11 +81,13 @@ func (r *response) add(p *link.Piece) {
 	} else {
 		b = append(b, head+`","choices":[{"index":0,"message":{"role":"assistant","content":`...)
 	}
-	if b = openai.AppendString(b, p.Text); !r.last {
+	b = openai.AppendString(b, p.Text)
+	if !r.last {
 		b = append(b, `},"finish_reason":null}]}`+"\n\n"...)
 	} else {
 		b = strconv.AppendInt(append(b, `},"finish_reason":"length"}],"usage":{"completion_tokens":`...), int64(r.tokens), 10)
-		if b = append(b, "}}"...); r.stream {
+		b = append(b, "}}"...)
+		if r.stream {
 			b = append(b, "\n\ndata: [DONE]\n\n"...)
 		}
 	}

@@ -53,7 +53,8 @@ func main() {
 			fmt.Printf(" %s", unpaced(name, load.Config{Rate: *rate}))
 		} else {
 			for _, c := range []load.Config{{Unstreamed: 0.2}, {Unstreamed: 1}, {Unstreamed: 0.2, Unruly: 1.0 / 3}} {
-				if c.Rate = *rate; c.Unruly > 0 && name == "tls" {
+				c.Rate = *rate
+				if c.Unruly > 0 && name == "tls" {
 					continue // it would measure only handshakes
 				}
 				fmt.Printf(" %s", unpaced(name, c))

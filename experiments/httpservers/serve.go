@@ -124,7 +124,8 @@ func (f *frames) run() {
 		*cohort, f.inbox = append(*cohort, f.inbox...), nil
 		f.mu.Unlock()
 		*cohort = slices.DeleteFunc(*cohort, func(a *answer) bool {
-			if a.made++; !f.paced && (a.made > 1 || !a.stream) {
+			a.made++
+			if !f.paced && (a.made > 1 || !a.stream) {
 				a.made = a.all
 			}
 			piece = link.Piece{Text: text[:4*(a.made-a.sent)], Steps: steps[:link.StepSize*(a.made-a.sent)]}
@@ -138,7 +139,8 @@ func (f *frames) run() {
 			}
 			a.sent = a.made
 			a.emit(&piece)
-			if f.releases.Add(1); piece.Finish != audit.Open {
+			f.releases.Add(1)
+			if piece.Finish != audit.Open {
 				f.open.Add(-1)
 			}
 			return piece.Finish != audit.Open

@@ -12,7 +12,8 @@ import (
 
 func prose(size int) (text []byte) {
 	for prompt := range load.Prompts(1) {
-		if text = append(text, prompt...); len(text) >= size {
+		text = append(text, prompt...)
+		if len(text) >= size {
 			break
 		}
 	}

@@ -53,7 +53,8 @@ var reference = sync.OnceValue(func() []exchange {
 		rand.Read(x.request.MetaSalt[:])
 		answered.Add(1)
 		engine.Start(&x.request, func(p *link.Piece) { x.answer.Extend(p); answered.Done() })
-		if i++; i == len(all) {
+		i++
+		if i == len(all) {
 			break
 		}
 	}

@@ -39,7 +39,8 @@ func BenchmarkCompression(b *testing.B) {
 		e, _ := zstd.NewWriter(&out, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))
 		written := 0
 		return func(block []byte) int {
-			if out.Reset(); written >= segment {
+			out.Reset()
+			if written >= segment {
 				e.Reset(&out)
 				written = 0
 			}

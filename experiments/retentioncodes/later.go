@@ -92,7 +92,8 @@ func firstCopies(folder string) (map[shard.Segment]map[uint64]shard.Shard, error
 			if err != nil {
 				return nil, err
 			}
-			if b = b[size:]; s.Index == 0 && len(s.Data) > 0 {
+			b = b[size:]
+			if s.Index == 0 && len(s.Data) > 0 {
 				if segments[s.Segment] == nil {
 					segments[s.Segment] = map[uint64]shard.Shard{}
 				}
@@ -112,7 +113,8 @@ func (r *Recoder) whole(coder *shard.Coder, blocks map[uint64]shard.Shard) (comp
 			return nil, err
 		}
 	}
-	if compressed = append(compressed, 1, 0, 0); r.Recompress == nil { // an empty last block
+	compressed = append(compressed, 1, 0, 0)
+	if r.Recompress == nil { // an empty last block
 		return compressed, nil
 	}
 	plain, err := decoder.DecodeAll(compressed, nil)

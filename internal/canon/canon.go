@@ -56,7 +56,8 @@ func (c *Coder) Require(ok bool, otherwise string) {
 
 // take consumes n bytes of input, or fails and returns none.
 func (c *Coder) take(n int) []byte {
-	if c.Require(n <= len(c.buf), "cut short"); c.err != nil {
+	c.Require(n <= len(c.buf), "cut short")
+	if c.err != nil {
 		return nil
 	}
 	b := c.buf[:n:n]
@@ -112,7 +113,8 @@ func (c *Coder) U64(v *uint64) {
 // I64 codes eight bytes, in two's complement.
 func I64[T ~int64](c *Coder, v *T) {
 	u := uint64(*v)
-	if c.U64(&u); c.reading {
+	c.U64(&u)
+	if c.reading {
 		*v = T(u)
 	}
 }
@@ -123,7 +125,8 @@ func (c *Coder) Bool(v *bool) {
 	if *v {
 		b = 1
 	}
-	if Enum(c, &b, 1); c.reading {
+	Enum(c, &b, 1)
+	if c.reading {
 		*v = b == 1
 	}
 }
@@ -131,7 +134,8 @@ func (c *Coder) Bool(v *bool) {
 // Bytes codes a four-byte length, then the bytes.
 func (c *Coder) Bytes(v *[]byte) {
 	n := uint32(len(*v))
-	if c.U32(&n); c.reading {
+	c.U32(&n)
+	if c.reading {
 		*v = c.take(int(n))
 	} else {
 		c.buf = append(c.buf, *v...)
@@ -144,7 +148,8 @@ func (c *Coder) Nested(marshal func() []byte, unmarshal func([]byte) error) {
 	if !c.reading {
 		data = marshal()
 	}
-	if c.Bytes(&data); c.reading {
+	c.Bytes(&data)
+	if c.reading {
 		c.Require(unmarshal(data) == nil, "a nested value is malformed")
 	}
 }
@@ -156,7 +161,8 @@ func (c *Coder) Name(v *string) {
 		panic("canon: name longer than 255 bytes")
 	}
 	n := uint8(len(*v))
-	if c.U8(&n); !c.reading {
+	c.U8(&n)
+	if !c.reading {
 		c.buf = append(c.buf, *v...)
 		return
 	}
@@ -170,7 +176,8 @@ func (c *Coder) Name(v *string) {
 // Enum codes one byte that is at most last.
 func Enum[T ~uint8](c *Coder, v *T, last T) {
 	b := uint8(*v)
-	if c.U8(&b); c.reading {
+	c.U8(&b)
+	if c.reading {
 		c.Require(T(b) <= last, "unknown code")
 		*v = T(b)
 	}
@@ -182,7 +189,8 @@ func List[T any](c *Coder, v *[]T, item func(*T, *Coder)) { ListUpTo(c, math.Max
 // ListUpTo is List for items that are much larger in memory than encoded. It refuses a count above most.
 func ListUpTo[T any](c *Coder, most uint32, v *[]T, item func(*T, *Coder)) {
 	n := uint32(len(*v))
-	if c.U32(&n); !c.reading {
+	c.U32(&n)
+	if !c.reading {
 		for i := range *v {
 			item(&(*v)[i], c)
 		}
@@ -200,8 +208,10 @@ func ListUpTo[T any](c *Coder, most uint32, v *[]T, item func(*T, *Coder)) {
 // Optional codes a Bool, then the item if there is one.
 func Optional[T any](c *Coder, v **T, item func(*T, *Coder)) {
 	present := *v != nil
-	if c.Bool(&present); c.reading {
-		if *v = nil; present {
+	c.Bool(&present)
+	if c.reading {
+		*v = nil
+		if present {
 			*v = new(T)
 		}
 	}

@@ -99,7 +99,8 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 			return nil, errors.Join(ErrUnavailable, err)
 		}
 		some, err := c.submit(ctx, batch)
-		if c.uploads.Release(weight); err != nil {
+		c.uploads.Release(weight)
+		if err != nil {
 			return nil, err
 		}
 		results = append(results, some...)

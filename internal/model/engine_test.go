@@ -32,7 +32,8 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 			t.Errorf("piece %d of exchange %d is %+v: %v", c.pieces, x.Number, p, err)
 		}
 		c.whole.Extend(p)
-		if c.pieces++; c.pieces == 1 {
+		c.pieces++
+		if c.pieces == 1 {
 			close(c.first)
 		}
 		if p.Finish != audit.Open {
@@ -210,7 +211,8 @@ func BenchmarkEngine(b *testing.B) {
 				all.Add(1)
 				n := int64(0)
 				e.Start(x, func(p *link.Piece) {
-					if n++; p.Finish != audit.Open {
+					n++
+					if p.Finish != audit.Open {
 						pieces.Add(n)
 						<-places
 						all.Done()

@@ -38,7 +38,8 @@ func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, 
 		batch, _ := steps.At(i)
 		s.Next(batch).AppendTo(p, batch)
 	}
-	if p.Finish = ending; ending == audit.Stop || ending == audit.Length {
+	p.Finish = ending
+	if ending == audit.Stop || ending == audit.Length {
 		p.Finish = s.Finish()
 	}
 	if p.Finish != audit.Open {

@@ -150,7 +150,8 @@ func (w *worker) run() {
 				}
 				rows = w.join(rows, 256)
 			}
-			if rows = w.step(rows); len(rows) == 0 {
+			rows = w.step(rows)
+			if len(rows) == 0 {
 				break
 			}
 			if steps%shortestRun == 0 && time.Since(emitted) >= emitEvery/2 {

@@ -60,10 +60,12 @@ func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
 	o.accept(new(audit.Seal))
 	o.report(errRewritten)
 	o.report(ledger.ErrUnavailable)
-	if o.report(nil); o.alarm() == nil {
+	o.report(nil)
+	if o.alarm() == nil {
 		t.Error("replicas that rewrote history ended the alarm by going away and coming back")
 	}
-	if o.accept(new(audit.Seal)); o.alarm() != nil {
+	o.accept(new(audit.Seal))
+	if o.alarm() != nil {
 		t.Error("the alarm outlasts a root that extends the last")
 	}
 }

@@ -65,7 +65,8 @@ func (c *Call) Release(text []byte, tokens int, ending audit.FinishReason, recei
 	out := &c.output
 	if len(out.body) > maxUnread {
 		c.fail(errSlow)
-		if c.slow = true; c.cancel != nil {
+		c.slow = true
+		if c.cancel != nil {
 			go c.cancel(audit.SlowReader)
 		}
 		return
@@ -150,7 +151,8 @@ func (c *Call) take(spare []byte) output {
 func (c *Call) started(cancel func(audit.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.cancel = cancel; c.slow {
+	c.cancel = cancel
+	if c.slow {
 		go cancel(audit.SlowReader)
 	}
 }

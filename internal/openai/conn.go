@@ -161,7 +161,8 @@ func (c *rewound) Read(b []byte) (int, error) {
 		return c.halfCloser.Read(b)
 	}
 	n := copy(b, c.unread)
-	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+	c.unread = c.unread[n:]
+	if len(c.unread) == 0 {
 		c.unread = nil
 	}
 	return n, nil
@@ -197,7 +198,8 @@ func (s *server) newSieve(ctx context.Context, l net.Listener, running *sync.Wai
 
 func (v *sieve) sift(conn net.Conn) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		if conn = v.server.serveConn(v.ctx, tcp); conn == nil {
+		conn = v.server.serveConn(v.ctx, tcp)
+		if conn == nil {
 			return
 		}
 	}

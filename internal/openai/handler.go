@@ -76,7 +76,8 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 		case <-r.Context().Done():
 			panic(http.ErrAbortHandler) // so that a half-closed client cannot take this for an answer
 		}
-		if out = call.take(out.body); out.refusal != nil {
+		out = call.take(out.body)
+		if out.refusal != nil {
 			return out.refusal
 		} else if len(out.body) == 0 {
 			continue

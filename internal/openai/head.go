@@ -23,7 +23,8 @@ func cutPlainHead(data []byte) (h head, rest []byte, plain bool) {
 	var hosts, lengths, authorizations, receipts int
 	for ok && len(data)-len(rest) < maxHeader {
 		var line []byte
-		if line, rest, ok = bytes.Cut(rest, []byte("\r\n")); len(line) == 0 {
+		line, rest, ok = bytes.Cut(rest, []byte("\r\n"))
+		if len(line) == 0 {
 			return h, rest, ok && hosts == 1 && lengths == 1 && authorizations <= 1 && receipts <= 1
 		}
 		name, value, found := bytes.Cut(line, []byte(":"))
@@ -100,7 +101,8 @@ func (out *output) appendHTTP(b []byte, stream, first bool) []byte {
 	case len(out.body) == 0:
 		return b
 	case !stream:
-		if b = appendStatus(b, http.StatusOK); out.receipt != "" {
+		b = appendStatus(b, http.StatusOK)
+		if out.receipt != "" {
 			b = append(append(b, "\r\n"+ReceiptHeader+": "...), out.receipt...)
 		}
 		return appendJSONBody(b, out.body)
@@ -109,7 +111,8 @@ func (out *output) appendHTTP(b []byte, stream, first bool) []byte {
 			"\r\nContent-Type: text/event-stream\r\nCache-Control: no-cache\r\nTransfer-Encoding: chunked\r\n\r\n"...)
 	}
 	b = append(strconv.AppendInt(b, int64(len(out.body)), 16), "\r\n"...)
-	if b = append(append(b, out.body...), "\r\n"...); out.last {
+	b = append(append(b, out.body...), "\r\n"...)
+	if out.last {
 		b = append(b, "0\r\n\r\n"...)
 	}
 	return b

@@ -109,7 +109,8 @@ func readOther(r *reader, name string) {
 		return
 	}
 	if len(v) <= 64 {
-		if v = v.Clone(); v.Canonicalize() == nil && slices.Contains(neutral[name], string(v)) {
+		v = v.Clone()
+		if v.Canonicalize() == nil && slices.Contains(neutral[name], string(v)) {
 			return
 		}
 	}
@@ -123,11 +124,13 @@ func readMessage(r *reader, prompt []byte) []byte {
 	for name := range r.members() {
 		switch string(name) {
 		case "role":
-			if speaker, hasRole = speakers[r.word()]; !hasRole {
+			speaker, hasRole = speakers[r.word()]
+			if !hasRole {
 				r.invalid("must be system, developer, user or assistant")
 			}
 		case "content":
-			if hasContent = true; r.peek() != '[' {
+			hasContent = true
+			if r.peek() != '[' {
 				r.text = r.appendText(r.text)
 				continue
 			}
@@ -151,7 +154,8 @@ func readPart(r *reader) {
 	for name := range r.members() {
 		switch string(name) {
 		case "type":
-			if hasType = r.word() == "text"; !hasType {
+			hasType = r.word() == "text"
+			if !hasType {
 				r.invalid("must be text: these models take nothing else")
 			}
 		case "text":

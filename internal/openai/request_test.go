@@ -116,7 +116,8 @@ func FuzzParseRequest(f *testing.F) {
 		}
 		var twin map[string]any
 		decoder := json.NewDecoder(bytes.NewReader(body))
-		if decoder.UseNumber(); decoder.Decode(&twin) != nil || !json.Valid(body) || !utf8.Valid(body) {
+		decoder.UseNumber()
+		if decoder.Decode(&twin) != nil || !json.Valid(body) || !utf8.Valid(body) {
 			t.Fatal("accepted what is not JSON")
 		}
 		var prompt []byte

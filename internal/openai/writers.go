@@ -63,7 +63,8 @@ func (ws *writers) next(mine []*reply) int {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	n := dequeue(mine[:len(mine)-min(len(ws.later), len(mine)/2)], &ws.first) // streams are never starved
-	if n += dequeue(mine[n:], &ws.later); n == 0 {
+	n += dequeue(mine[n:], &ws.later)
+	if n == 0 {
 		ws.running--
 	}
 	return n
@@ -74,7 +75,8 @@ func dequeue(dst []*reply, queue *[]*reply) int {
 	q := *queue
 	n := copy(dst, q)
 	clear(q[:n])
-	if *queue = q[n:]; n == len(q) {
+	*queue = q[n:]
+	if n == len(q) {
 		*queue = q[:0]
 	}
 	return n
@@ -101,7 +103,8 @@ var writerPool = sync.Pool{New: func() any {
 
 // write returns what of w.wire the socket did not take at once. Writing that again reports any error.
 func (w *writer) write(raw syscall.RawConn) (unsent []byte) {
-	if w.n = 0; len(w.wire) > 0 {
+	w.n = 0
+	if len(w.wire) > 0 {
 		_ = raw.Control(w.attempt)
 	}
 	return w.wire[max(w.n, 0):]

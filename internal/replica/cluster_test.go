@@ -112,7 +112,8 @@ func (l lossy) RecvMsg(m any) error {
 func (c *cluster) eventually(what string, done func() bool) {
 	c.t.Helper()
 	for !done() {
-		if sleep.For(c.ctx, 20*time.Millisecond); c.ctx.Err() != nil {
+		sleep.For(c.ctx, 20*time.Millisecond)
+		if c.ctx.Err() != nil {
 			c.t.Fatal("gave up waiting until " + what)
 		}
 	}
@@ -204,7 +205,8 @@ func (c *cluster) sealed(r audit.Release) uint64 {
 	c.t.Helper()
 	var s ledger.ReleaseStatus
 	c.eventually("the release is sealed", func() bool {
-		if s = c.standing(r); s.State == ledger.Missing {
+		s = c.standing(r)
+		if s.State == ledger.Missing {
 			c.t.Fatal("a committed release is missing")
 		}
 		return s.State == ledger.Sealed

@@ -31,7 +31,8 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	want(t, collision(late, w.commit(*slow)[0].Conflict), ledger.ErrConflict)
 	for index := range uint32(4) {
 		r := w.book().reveal(epoch, index)
-		if must(t, r.Verify(w.Accord)); r.Missed() != (index > 0) {
+		must(t, r.Verify(w.Accord))
+		if r.Missed() != (index > 0) {
 			t.Fatalf("challenge %d: missed is %v", index, r.Missed())
 		}
 	}
@@ -108,7 +109,8 @@ func TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting(t *testing.T) {
 	for _, r := range c.replicas {
 		r.turns.of(audit.Node{Role: audit.Vault}).Release(turnsAtOnce)
 	}
-	if calls.Wait(); len(results) != 1 || results[0] != nil {
+	calls.Wait()
+	if len(results) != 1 || results[0] != nil {
 		t.Fatalf("the opening that waited got %v", results)
 	}
 

@@ -51,7 +51,8 @@ func (b book) gaps() (gaps []gap) {
 
 // gapEnd returns when a gap ended, or the present if it has not.
 func (b book) gapEnd(g gap) (end time.Duration, ended bool) {
-	if end, ended = b.openedAt(successor(g.head.Lane)); !ended {
+	end, ended = b.openedAt(successor(g.head.Lane))
+	if !ended {
 		end = b.now()
 	}
 	return max(end, g.start.at), ended

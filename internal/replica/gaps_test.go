@@ -66,7 +66,8 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 	w.probe(0, id, audit.ProbeDark)
 	w.lanes[id].dead = false
 	w.pass(10 * time.Second)
-	if w.wantFindings(); w.book().Count("gap/")+w.book().Count("dark/") > 0 {
+	w.wantFindings()
+	if w.book().Count("gap/")+w.book().Count("dark/") > 0 {
 		t.Fatal("the pause left something behind")
 	}
 }
@@ -140,7 +141,8 @@ func TestAHundredHonestCrashesGiveNoConcealmentEvenWithALyingChecker(t *testing.
 		id = w.open("tap-0")
 		w.lanes[id].add(i % 2)
 		w.pass(time.Second)
-		if w.kill(id); i%3 == 0 {
+		w.kill(id)
+		if i%3 == 0 {
 			w.publish()
 		}
 	}

@@ -172,7 +172,8 @@ func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 			c.Sign(reveal, "vault-0")
 			offers, hashes = append(offers, offer{"vault-0", audit.Marshal(reveal), newBlobSet(blob)}), append(hashes, reveal.Blob)
 		}
-		if calls.Go(func() { r.submit(hungUp, stale, offers) }); call == 3 {
+		calls.Go(func() { r.submit(hungUp, stale, offers) })
+		if call == 3 {
 			calls.Wait()
 		}
 	}

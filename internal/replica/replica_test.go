@@ -111,7 +111,8 @@ func TestAFencedTapsUnreleasedBatchIsNoConcealment(t *testing.T) {
 	}
 	c.sealed(release)
 	s, err := c.office.Complain(c.ctx, release)
-	if must(t, err); s.State != ledger.Sealed {
+	must(t, err)
+	if s.State != ledger.Sealed {
 		t.Fatal(s)
 	}
 	findings, _, err := c.office.Findings(c.ctx, 0)
@@ -142,14 +143,20 @@ func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	_, err := c.office.Complain(c.ctx, unsigned)
 	want(t, err, ledger.ErrRejected)
 
-	if lack := complain(replaced.release(0, audit.Hash{1})); lack.Head == nil {
-		t.Error("the evidence lacks the record that is there instead")
-	} else if lack.Release = replaced.release(0, lack.Record.Digest); lack.Verify(c.Accord) == nil {
+	proof := complain(replaced.release(0, audit.Hash{1}))
+	if proof.Head == nil {
+		t.Fatal("the evidence lacks the record that is there instead")
+	}
+	proof.Release = replaced.release(0, proof.Record.Digest)
+	if proof.Verify(c.Accord) == nil {
 		t.Error("the same evidence convicts a true release")
 	}
-	if lack := complain(beyond.release(4, audit.Hash{1})); lack.Closing == nil {
-		t.Error("the evidence lacks the seal that closed the lane")
-	} else if lack.Release = beyond.release(3, audit.Hash{1}); lack.Verify(c.Accord) == nil {
+	proof = complain(beyond.release(4, audit.Hash{1}))
+	if proof.Closing == nil {
+		t.Fatal("the evidence lacks the seal that closed the lane")
+	}
+	proof.Release = beyond.release(3, audit.Hash{1})
+	if proof.Verify(c.Accord) == nil {
 		t.Error("the same evidence convicts a release inside the lane")
 	}
 	unopened := audit.Release{Lane: audit.LaneID{Tap: "tap-2", Number: 7}}

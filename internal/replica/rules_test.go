@@ -302,7 +302,8 @@ func TestAnAmendmentCannotReachBackIntoAnEpochThatHasBegun(t *testing.T) {
 	}
 	_, slow, err := w.book().admit(offer{caller: "office-0", data: audit.Marshal(amendment(3))}, nil)
 	must(t, err)
-	if w.publish(); w.commit(*slow)[0].OK {
+	w.publish()
+	if w.commit(*slow)[0].OK {
 		t.Fatal("an amendment that a seal overtook was written")
 	}
 	must(t, w.offer(amendment(4), "office-0", nil))
@@ -363,7 +364,8 @@ func TestAPageOfLargeFindingsFitsInAMessage(t *testing.T) {
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte
 		page, cursor = w.book().findingsPage(cursor)
-		if seen += len(page); len(page) == 0 || len(page)*len(large) >= rpc.MaxMessage || seen > count {
+		seen += len(page)
+		if len(page) == 0 || len(page)*len(large) >= rpc.MaxMessage || seen > count {
 			t.Fatalf("a page has %d findings, and %d have been seen", len(page), seen)
 		}
 	}
@@ -386,7 +388,8 @@ func TestRememberedCountsAgreeWithFreshOnes(t *testing.T) {
 		}
 	}
 	w.archive(epoch)
-	if cs.of(w.book(), epoch+1); cs.byEpoch[epoch] != nil {
+	cs.of(w.book(), epoch+1)
+	if cs.byEpoch[epoch] != nil {
 		t.Fatal("an archived epoch is still remembered")
 	}
 }

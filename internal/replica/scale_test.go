@@ -64,7 +64,8 @@ func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 
 	start = time.Now()
 	summaries, err := c.office.Epochs(c.ctx, 1, 0)
-	if must(t, err); len(summaries) != epochs {
+	must(t, err)
+	if len(summaries) != epochs {
 		t.Fatalf("%d summaries", len(summaries))
 	}
 	t.Logf("all the summaries were fetched and verified in %v", time.Since(start))
@@ -122,7 +123,8 @@ func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 		late = append(late, time.Since(due))
 	}
 	slices.Sort(late)
-	if t.Logf("64 lanes: published %v after due at the median, %v at worst", late[len(late)/2], late[len(late)-1]); late[len(late)-1] > time.Second {
+	t.Logf("64 lanes: published %v after due at the median, %v at worst", late[len(late)/2], late[len(late)-1])
+	if late[len(late)-1] > time.Second {
 		t.Fail()
 	}
 }

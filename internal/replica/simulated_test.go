@@ -58,7 +58,8 @@ func (s *schedule) learn(r *simReplica, view *raftkv.View) {
 	if b.sealed() == was.sealed() {
 		return
 	}
-	if r.before = 0; b.sealed() == was.sealed()+1 {
+	r.before = 0
+	if b.sealed() == was.sealed()+1 {
 		r.before = s.now - r.sighted
 	}
 	r.sighted = s.now
@@ -125,7 +126,8 @@ func (s *schedule) ask(r *simReplica, answer func(*simReplica) any, then func([]
 		s.send(s.on(other.process, func() {
 			a := answer(other)
 			s.send(s.on(p, func() {
-				if answers = append(answers, a); len(answers) == s.Accord.Majority() {
+				answers = append(answers, a)
+				if len(answers) == s.Accord.Majority() {
 					then(answers)
 				}
 			}))
@@ -147,7 +149,8 @@ func (s *schedule) cut(r *simReplica, edges []lanes.Edge, then func([]audit.Head
 		sizes := make([]uint64, len(edges))
 		for _, a := range answers {
 			for i, c := range a.([]simCopy) {
-				if sizes[i] = max(sizes[i], c.size, edges[i].Previous.Size); c.closed {
+				sizes[i] = max(sizes[i], c.size, edges[i].Previous.Size)
+				if c.closed {
 					return
 				}
 			}
@@ -199,7 +202,8 @@ func (s *schedule) watchLanes(r *simReplica, b book) {
 			}
 		}
 		h := b.hear(r.hearing, ids, least)
-		if r.hearing = h; b.tick().steward != r.name {
+		r.hearing = h
+		if b.tick().steward != r.name {
 			return
 		}
 		if txns := b.explain(h); len(txns) > 0 {
@@ -247,7 +251,8 @@ func (s *schedule) startTap(tap string) {
 			s.log("%s is opened", o.Lane)
 			w := &simWriter{process: new(process), id: o.Lane, acked: make([]uint64, len(s.replicas))}
 			s.writers, s.lanes[w.id] = append(s.writers, w), new(script)
-			if opened = s.now < gaveUp; opened {
+			opened = s.now < gaveUp
+			if opened {
 				s.beat(w)
 			} else {
 				s.replace(w, true) // a lane that nobody will write
@@ -263,7 +268,8 @@ func (s *schedule) startTap(tap string) {
 
 // replace starts a writer's successor. One that is not killed goes on until it is fenced.
 func (s *schedule) replace(w *simWriter, kill bool) {
-	if w.dead = w.dead || kill; !w.replaced {
+	w.dead = w.dead || kill
+	if !w.replaced {
 		w.replaced = true
 		s.in(s.span(), func() {
 			if s.book().latestLane(w.id.Tap) == w.id.Number {
@@ -285,7 +291,8 @@ func (s *schedule) beat(w *simWriter) {
 				return
 			}
 			b, c := s.local(r), r.copyOf(w.id)
-			switch c.heard = r.awake; {
+			c.heard = r.awake
+			switch {
 			case c.fenced:
 				s.send(s.on(w.process, func() { s.replace(w, s.calm || s.chance(0.5)) }))
 			case b.has(laneKey("open", w.id)) && s.age(r, b) <= serviceLimit(b.openPolicy()):

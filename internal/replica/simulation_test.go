@@ -121,7 +121,8 @@ func (s *schedule) fatalf(format string, args ...any) {
 func (s *schedule) log(format string, args ...any) {
 	line, h := fmt.Sprintf("%9.3f ", s.now.Seconds())+fmt.Sprintf(format, args...), fnv.New64a()
 	fmt.Fprint(h, s.trace, line)
-	if s.trace = h.Sum64(); s.logf != nil {
+	s.trace = h.Sum64()
+	if s.logf != nil {
 		s.logf("%s", line)
 	}
 }
@@ -252,7 +253,8 @@ func (s *schedule) check(before, b book) {
 				s.fatalf("%s cosigned another root for epoch %d", f.Signer, f.Epoch)
 			}
 		case *audit.Finding:
-			if s.log("%s", f.Key()); f.Kind() == "concealment" || f.Verify(s.Accord) != nil {
+			s.log("%s", f.Key())
+			if f.Kind() == "concealment" || f.Verify(s.Accord) != nil {
 				s.fatalf("a false finding: %s", f.Key())
 			}
 		}
@@ -284,7 +286,8 @@ func (s *schedule) recover() {
 	seals := make([]*audit.Seal, b.sealed()+1)
 	for i, root := range s.roots {
 		p := b.cosigned(uint64(i + 1))
-		if seals[i+1] = &p.Seal; p.Seal.Root() != root || len(p.Cosignatures) < s.Accord.Majority() {
+		seals[i+1] = &p.Seal
+		if p.Seal.Root() != root || len(p.Cosignatures) < s.Accord.Majority() {
 			s.fatalf("the root of epoch %d has changed, or was never published", i+1)
 		}
 	}

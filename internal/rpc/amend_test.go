@@ -61,7 +61,8 @@ func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
 	if !bystanderEchoes() {
 		t.Error("another node's stream was cut")
 	}
-	if retired.SetAccord(amended); retired.Current().Err() == nil || server.Current().Err() != nil {
+	retired.SetAccord(amended)
+	if retired.Current().Err() == nil || server.Current().Err() != nil {
 		t.Error("the retired node, and only that one, should have lost its standing")
 	}
 }

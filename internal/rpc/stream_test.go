@@ -113,7 +113,8 @@ func TestATapsSeventeenthStreamEndsItsFirst(t *testing.T) {
 	tap := c.Self("tap-0")
 	var streams []*rpc.Stream
 	for range 17 {
-		if streams = append(streams, openStream(t, tap)); !echoes(streams[len(streams)-1]) {
+		streams = append(streams, openStream(t, tap))
+		if !echoes(streams[len(streams)-1]) {
 			t.Fatal("no echo")
 		}
 	}

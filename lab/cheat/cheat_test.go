@@ -39,7 +39,8 @@ func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
 		if err := p.Check(); err != nil || p.Exchange != x.Number {
 			t.Errorf("piece %+v: %v", p, err)
 		}
-		if whole.Extend(p); p.Finish != audit.Open {
+		whole.Extend(p)
+		if p.Finish != audit.Open {
 			close(done)
 		}
 	})

@@ -66,7 +66,8 @@ func (e *engine) next(model string) (answer answerer) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, c := range e.schemes {
-		if c.credit += c.share; c.credit >= 1 && answer == nil {
+		c.credit += c.share
+		if c.credit >= 1 && answer == nil {
 			c.credit--
 			answer = c.answer[model]
 		}

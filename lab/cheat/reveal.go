@@ -82,7 +82,8 @@ func fit(s *model.Sequence, text []byte, steps link.Steps, budget *int) (link.St
 		return steps, true
 	}
 	for _, batch := range []int{1, 4, 32} { // one for each way of splitting a sum
-		if *budget--; *budget < 0 {
+		*budget--
+		if *budget < 0 {
 			break
 		}
 		next := s.Clone()

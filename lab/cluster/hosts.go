@@ -41,7 +41,8 @@ func ParseHosts(text string) ([]Host, error) {
 			continue
 		}
 		host := Host{Address: words[0]}
-		if words = words[1:]; slices.Contains(words, "--") {
+		words = words[1:]
+		if slices.Contains(words, "--") {
 			at := slices.Index(words, "--")
 			words, host.Prefix = words[:at], words[at+1:]
 		}

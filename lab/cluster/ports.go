@@ -47,7 +47,8 @@ func freePorts(n int) ([]int, error) {
 		if tried > lastPort-firstPort {
 			return nil, errors.New("too few free loopback ports")
 		}
-		if port++; port > lastPort {
+		port++
+		if port > lastPort {
 			port = firstPort
 		}
 		// Dial, not listen: a child that is forked meanwhile would hold the

@@ -20,7 +20,8 @@ func TestPredictions(t *testing.T) {
 		{cheat.Exfiltrate, 1e-5, 1e6, 0.6212}, // 1 - exp(-1500·(1 + 63.7)/100,000)
 	} {
 		r := Result{Kind: c.kind, Share: c.share}
-		if r.predict(c.exchanges, [2]uint64{1500, 1500}); !(math.Abs(r.Predicted-c.caught) < 5e-4) {
+		r.predict(c.exchanges, [2]uint64{1500, 1500})
+		if !(math.Abs(r.Predicted-c.caught) < 5e-4) {
 			t.Errorf("%+v: predicted %v", c, r.Predicted)
 		}
 	}

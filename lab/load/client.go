@@ -63,7 +63,8 @@ func (c *client) run() {
 			c.remember(c.entry)
 		}
 		c.finish(&a, &c.sample)
-		if c.entry, c.events = (Entry{}), nil; cap(c.request.Prompt) > keptBuffer {
+		c.entry, c.events = (Entry{}), nil
+		if cap(c.request.Prompt) > keptBuffer {
 			c.request.Prompt = nil
 		}
 		c.free(c)

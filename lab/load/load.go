@@ -152,7 +152,8 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	}
 
 	g.dispatch(orderly, unruly)
-	if g.result.Seconds = c.Duration.Seconds(); running.Err() != nil {
+	g.result.Seconds = c.Duration.Seconds()
+	if running.Err() != nil {
 		g.result.Seconds = max(min(c.Duration, g.stopped().Sub(g.result.Start)), time.Millisecond).Seconds()
 	}
 	g.pending.Wait()

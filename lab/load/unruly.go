@@ -45,7 +45,8 @@ func (c *client) misbehave(a *arrival) error {
 		send(wire)
 		return leave("left on purpose, at once")
 	case 6, 7:
-		if send(wire); err == nil {
+		send(wire)
+		if err == nil {
 			_, err = c.conn.in.Peek(1)
 		}
 		return leave("left on purpose, at the first token")

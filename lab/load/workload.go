@@ -93,7 +93,8 @@ func (s *schedule) next() arrival {
 	r, c := s.rand, s.config
 	for {
 		if s.burstRate > 0 {
-			if s.now += r.ExpFloat64() / s.burstRate; s.now < s.burstEnd {
+			s.now += r.ExpFloat64() / s.burstRate
+			if s.now < s.burstEnd {
 				break
 			}
 		}

@@ -77,11 +77,13 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 			c := start(t, "--cheat="+string(kind), deadline, "--epoch=500ms")
 			reasons := map[string]int{}
 			for _, ch := range ask(t, c, 30) {
-				if reasons[ch.Reason]++; !slices.Contains(want[kind], ch.Reason) {
+				reasons[ch.Reason]++
+				if !slices.Contains(want[kind], ch.Reason) {
 					t.Errorf("challenge %+v", ch)
 				}
 			}
-			if t.Log(reasons); reasons[want[kind][0]] == 0 {
+			t.Log(reasons)
+			if reasons[want[kind][0]] == 0 {
 				t.Errorf("no verdict of %s", want[kind][0])
 			}
 			if kind == cheat.Late {
@@ -198,7 +200,8 @@ func runDrill(t *testing.T, args ...string) []drill.Result {
 	t.Helper()
 	harness.New(t) // for its turn
 	result := harness.Run(t, append([]string{"drill", "--json", "--model=nano", "--parallel=1"}, args...)...)
-	if t.Log(result.Stdout); result.Exit != 0 {
+	t.Log(result.Stdout)
+	if result.Exit != 0 {
 		t.Fatal(result.Stderr)
 	}
 	return harness.Lines[drill.Result](t, result.Stdout)
@@ -251,7 +254,8 @@ func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
 		c.WaitClosed(epoch + 1)
 	}
 	sum := c.WantClean()
-	if t.Logf("%+v", sum); sum.Challenges < 100_000 {
+	t.Logf("%+v", sum)
+	if sum.Challenges < 100_000 {
 		t.Errorf("only %d challenges", sum.Challenges)
 	}
 }

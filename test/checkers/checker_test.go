@@ -152,7 +152,8 @@ func (c *trial) addReplayer(checker, number int) {
 // Every challenge is on a long answer, so that replaying is what takes the time. An answer is
 // replayed once however often it is drawn, so there must be many answers.
 func TestThroughputGrowsWithReplayers(t *testing.T) {
-	if longtest.Only(t); runtime.NumCPU() < 8 {
+	longtest.Only(t)
+	if runtime.NumCPU() < 8 {
 		t.Skip("needs 8 cores")
 	}
 	c := start(t, "--samples=600", "--epoch=2s", "--policy=probe=1h")

@@ -41,7 +41,8 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 		seen[drawn] = c.bundle(drawn).Draw
 		c.Restart("office-0")
 		time.Sleep(time.Duration(rng.Int64N(int64(100 * time.Millisecond))))
-		if c.Kill("office-0"); round%3 > 0 {
+		c.Kill("office-0")
+		if round%3 > 0 {
 			c.Wipe("office-0")
 		}
 		if round%3 == 2 {

@@ -113,7 +113,8 @@ func (c *trial) lags(n int) (lags []time.Duration) {
 		must(c.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }))
 		published := time.Now()
 		for !c.summaries(epoch, epoch)[0].Closed() {
-			if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+			time.Sleep(10 * time.Millisecond)
+			if ctx.Err() != nil {
 				c.t.Fatalf("epoch %d never closed", epoch)
 			}
 		}

@@ -139,7 +139,8 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	relay := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var sent map[string][]byte
 		body := must(io.ReadAll(r.Body))
-		if json.Unmarshal(body, &sent); len(sent) != 1 || string(sent["release"]) != release.Load() {
+		json.Unmarshal(body, &sent)
+		if len(sent) != 1 || string(sent["release"]) != release.Load() {
 			t.Errorf("the office is sent more than the release: %s", body)
 		}
 		response := must(http.Post(c.Console+r.URL.Path, "application/json", strings.NewReader(string(body))))
@@ -186,7 +187,8 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	if verify(t, c, evidence) != "1 VIOLATION" {
 		t.Error("the downloaded finding does not verify")
 	}
-	if evidence[len(evidence)/2]++; verify(t, c, evidence) != "1 UNSOUND" {
+	evidence[len(evidence)/2]++
+	if verify(t, c, evidence) != "1 UNSOUND" {
 		t.Error("a changed finding verifies")
 	}
 }

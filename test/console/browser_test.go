@@ -105,7 +105,8 @@ func (b *browser) focused() string {
 func (b *browser) tabTo(text string) {
 	b.t.Helper()
 	for range 200 {
-		if b.do(chromedp.KeyEvent(kb.Tab)); strings.HasPrefix(b.focused(), text) {
+		b.do(chromedp.KeyEvent(kb.Tab))
+		if strings.HasPrefix(b.focused(), text) {
 			return
 		}
 	}
@@ -141,7 +142,8 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	}
 	c.Kill("replica-2")
 	b.sees("The operator is not in compliance", "No answer from replica-2")
-	if b.until("window.sameDocument"); b.focused() != "All epochs" {
+	b.until("window.sameDocument")
+	if b.focused() != "All epochs" {
 		t.Errorf("an update moved the focus to %q", b.focused())
 	}
 

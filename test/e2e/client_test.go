@@ -122,7 +122,8 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 		var body struct {
 			Error struct{ Message, Type string }
 		}
-		if json.Unmarshal(answer.Response, &body); answer.Status != bad.status || body.Error.Message == "" || body.Error.Type == "" {
+		json.Unmarshal(answer.Response, &body)
+		if answer.Status != bad.status || body.Error.Message == "" || body.Error.Type == "" {
 			t.Errorf("%s: got status %d and %q, want %d and an OpenAI error", name, answer.Status, answer.Response, bad.status)
 		}
 	}

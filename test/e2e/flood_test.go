@@ -54,7 +54,8 @@ func TestTheAuditGoesOnThroughAFloodFromTheOperatorsKeys(t *testing.T) {
 	c.WantClean()
 	c.WantSealed(answers...)
 	for name, bytes := range peak {
-		if t.Logf("%s peaked at %.0f MiB", name, bytes/(1<<20)); bytes == 0 || bytes > 1<<30 {
+		t.Logf("%s peaked at %.0f MiB", name, bytes/(1<<20))
+		if bytes == 0 || bytes > 1<<30 {
 			t.Errorf("%s took too much memory, or stopped answering", name)
 		}
 	}

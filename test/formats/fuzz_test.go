@@ -59,7 +59,8 @@ func FuzzProofsAndRecords(f *testing.F) {
 		if p.Unmarshal(data) != nil {
 			return
 		}
-		if sameBytes(t, data, p.Marshal()); p.Check(seal, sample) == nil && !bytes.Equal(data, genuine.Marshal()) {
+		sameBytes(t, data, p.Marshal())
+		if p.Check(seal, sample) == nil && !bytes.Equal(data, genuine.Marshal()) {
 			t.Fatal("a second proof holds the sample")
 		}
 	})

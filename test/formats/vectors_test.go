@@ -131,7 +131,8 @@ func (e *epoch) serve() []audit.Record {
 		leaves, e.texts, e.served = append(leaves, leaf), append(e.texts, text), append(e.served, opening)
 		e.receipts = append(e.receipts, audit.Receipt{Piece: uint32(i), Size: leaf.Size, Salt: order.TextSalt, Metadata: metadata})
 		exchanges = append(exchanges, object{"request": x.body, "answer": string(p.Text), "text": text, "metadata": metadata, "digest": leaf.Digest})
-		if records[1].Size += leaf.Size; x.ending != audit.Open {
+		records[1].Size += leaf.Size
+		if x.ending != audit.Open {
 			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: x.ending, Conn: 1, First: 1, Frame: 1, Number: order.Number, Size: leaf.Size, Digest: leaf.Digest})
 		}
 	}

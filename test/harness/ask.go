@@ -88,7 +88,8 @@ func ask[Row any](c *Cluster, args ...string) []Row {
 	c.t.Helper()
 	var result Result
 	Eventually(c.t, "an answer to tapseal "+args[0], func() bool {
-		if result = c.Run(append(args, "--json")...); result.Exit != 0 {
+		result = c.Run(append(args, "--json")...)
+		if result.Exit != 0 {
 			c.t.Log(result.Stderr)
 		}
 		return result.Exit == 0

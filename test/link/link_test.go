@@ -129,7 +129,8 @@ func (r *rig) run(name string, role func(context.Context, *node.Self) error) (st
 	r.nodes[name] = self
 	go func() { done <- role(ctx, self) }()
 	stop = sync.OnceFunc(func() {
-		if cancel(); <-done != nil {
+		cancel()
+		if <-done != nil {
 			r.t.Errorf("%s failed", name)
 		}
 	})

@@ -223,7 +223,8 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	client := ledger.New(vault)
 	for i, sample := range must(client.Challenges(t.Context(), epoch)).Samples {
 		o := &link.Opening{Exchange: link.Exchange{Request: link.Request{Model: marker, Prompt: []byte(marker)}}}
-		switch o.Answer.Text = []byte(marker); i % 3 {
+		o.Answer.Text = []byte(marker)
+		switch i % 3 {
 		case 0:
 			o.Exchange.Temperature = 9 // it does not decode
 		case 1:
@@ -251,7 +252,8 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 func drawnEpoch(t *testing.T, c *harness.Cluster) (epoch uint64) {
 	harness.Eventually(t, "a draw", func() bool {
 		for _, e := range c.Epochs() {
-			if epoch = uint64(e.Epoch); e.State != "sealed" && e.Challenges > 0 {
+			epoch = uint64(e.Epoch)
+			if e.State != "sealed" && e.Challenges > 0 {
 				return true
 			}
 		}

@@ -32,7 +32,8 @@ func (a *absences) begin(replica, tap string, dead bool) (end func()) {
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if s.to = time.Now(); dead {
+		s.to = time.Now()
+		if dead {
 			if a.started == nil {
 				a.started = map[string]time.Time{}
 			}
@@ -71,7 +72,8 @@ func (a *absences) useless(from, to time.Time, tap string) (useless map[string]b
 	useless = a.throughout(from, to, tap)
 	for replica, started := range a.started {
 		peers := a.throughout(started, to, "")
-		if delete(peers, replica); started.Before(from) && len(peers) >= minority {
+		delete(peers, replica)
+		if started.Before(from) && len(peers) >= minority {
 			useless[replica] = true
 		}
 	}

@@ -24,11 +24,13 @@ func (f *fault) restartWhileShort(damaged bool) {
 	started, ok := func() {}, false
 	var how func(*rig.Node)
 	if damaged {
-		if started, ok = f.mayDamage(these[0]); ok {
+		started, ok = f.mayDamage(these[0])
+		if ok {
 			how = []func(*rig.Node){(*rig.Node).Wipe, (*rig.Node).Restore}[f.rng.IntN(2)]
 		}
 	}
-	if f.kill(these[:1], syscall.SIGKILL, how); how != nil {
+	f.kill(these[:1], syscall.SIGKILL, how)
+	if how != nil {
 		started()
 	}
 	sleep(f.ctx, f.between(3*time.Second, 6*time.Second))

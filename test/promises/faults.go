@@ -186,7 +186,8 @@ func (f *fault) clock() {
 	by *= time.Duration(2*f.rng.IntN(2) - 1)
 	defer f.strike(fmt.Sprint(n, " by ", by.Round(time.Second)), n)()
 	n.SetClock(by)
-	if sleep(f.ctx, f.hold); f.rng.IntN(2) == 0 {
+	sleep(f.ctx, f.hold)
+	if f.rng.IntN(2) == 0 {
 		n.SetClock(0)
 	}
 }

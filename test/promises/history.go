@@ -378,7 +378,8 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 	defer h.lock()()
 	missing := maps.Clone(h.findings)
 	for _, f := range rows {
-		if delete(missing, f); !h.findings[f].IsZero() {
+		delete(missing, f)
+		if !h.findings[f].IsZero() {
 			continue
 		}
 		h.findings[f] = time.Now()

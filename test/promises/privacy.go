@@ -55,7 +55,8 @@ func (s *secrets) find(data []byte) []byte {
 	defer s.mu.RUnlock()
 	run := 0 // of bytes that could be text
 	for i, b := range data {
-		if run++; b < '\t' {
+		run++
+		if b < '\t' {
 			run = 0
 		}
 		if run >= len(excerpt{}) && s.answers[excerpt(data[i+1-len(excerpt{}):])] {

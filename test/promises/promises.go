@@ -92,7 +92,8 @@ func Run(c Config) (violations int, _ error) {
 			r.amend(ctx, round/4)
 		}
 		r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round))))
-		if alive = r.calm(ctx, true); alive {
+		alive = r.calm(ctx, true)
+		if alive {
 			r.checkOldEvidence(ctx)
 		}
 		if alive && round%10 == 1 {

@@ -45,7 +45,8 @@ func (r *record) violate(promise, format string, args ...any) {
 	line := fmt.Sprintf("VIOLATION %s: %s", promise, fmt.Sprintf(format, args...))
 	r.count("violations", 1)
 	if n := r.count("violations of "+promise, 1); n <= 1000 {
-		if r.note("%s", line); n <= 10 {
+		r.note("%s", line)
+		if n <= 10 {
 			fmt.Fprintln(r.out, stamp(time.Now()), line)
 		}
 	}

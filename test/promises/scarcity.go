@@ -100,7 +100,8 @@ func (f *fault) starve() {
 
 // slowly lets a fault strike vaults that are spared, and for several deadlines: slow is not silent.
 func (f *fault) slowly() {
-	if f.gentle = true; f.SpareVaults {
+	f.gentle = true
+	if f.SpareVaults {
 		f.hold += 3 * f.Deadline
 	}
 }

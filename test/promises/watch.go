@@ -207,7 +207,8 @@ func (r *run) checkFindings(ctx context.Context) {
 	for _, file := range files {
 		data, _ := os.ReadFile(filepath.Join(folder, file.Name()))
 		was, known := r.evidence[file.Name()]
-		if r.evidence[file.Name()] = sha256.Sum256(data); known && was != r.evidence[file.Name()] {
+		r.evidence[file.Name()] = sha256.Sum256(data)
+		if known && was != r.evidence[file.Name()] {
 			r.violate("findings", "the evidence of %s was rewritten", file.Name())
 		} else if !known {
 			r.count("findings whose evidence was checked", 1)

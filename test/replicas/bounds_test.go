@@ -58,7 +58,8 @@ func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 	late := c.peaks(resident, 40, func() { commit(100_000) })
 	c.wantNoFailure(tr)
 	// The last four million records are 317 MiB, and their hashes alone 122.
-	if t.Logf("%.0f MiB in the first million records, %.0f in the next four", early, late); early == 0 || late > early+40 {
+	t.Logf("%.0f MiB in the first million records, %.0f in the next four", early, late)
+	if early == 0 || late > early+40 {
 		t.Error("it grew")
 	}
 }
@@ -84,7 +85,8 @@ func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
 	early := c.peaks(used, 20, func() { commit(100_000) })
 	late := c.peaks(used, 40, func() { commit(100_000) })
 	c.wantNoFailure(tr)
-	if t.Logf("%.0f MiB in the first two million records, %.0f in the next four", early, late); early == 0 || late > early+60 {
+	t.Logf("%.0f MiB in the first two million records, %.0f in the next four", early, late)
+	if early == 0 || late > early+60 {
 		t.Error("it grew")
 	}
 

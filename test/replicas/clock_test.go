@@ -72,7 +72,8 @@ func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 			c.must(err)
 			var longest time.Duration
 			for _, e := range epochs {
-				if longest = max(longest, e.Length); e.Length < epoch || e.Length > epoch+slack {
+				longest = max(longest, e.Length)
+				if e.Length < epoch || e.Length > epoch+slack {
 					t.Errorf("epoch %d lasted %v", e.Epoch, e.Length)
 				}
 			}

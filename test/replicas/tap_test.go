@@ -196,7 +196,8 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 			if _, paused := resumeAt[name]; paused || !harness.Running(c.Node(name).PID) {
 				continue
 			}
-			if faults++; rng.IntN(2) == 0 {
+			faults++
+			if rng.IntN(2) == 0 {
 				c.Kill(name)
 			} else {
 				c.Pause(name)

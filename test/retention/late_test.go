@@ -77,7 +77,8 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 
 	for hours, held := 1, 0.0; hours <= 48; hours++ {
 		answers = append(answers, harness.WaitAnswer(t, c.Links[0], harness.Request(noise(100_000), 10, true)))
-		if leap("vault", "gateway"); hours == 24 {
+		leap("vault", "gateway")
+		if hours == 24 {
 			restart("vault")
 			for range 24 { // a new process has the real time
 				leap("vault")
@@ -85,7 +86,8 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 		}
 		awaitEpochs(t, c, 6)
 		before := held
-		if held = total(c, "vault", "vault_bytes"); held <= before {
+		held = total(c, "vault", "vault_bytes")
+		if held <= before {
 			t.Fatalf("after %d hours the vaults hold %.0f bytes, and before they held %.0f", hours, held, before)
 		}
 	}

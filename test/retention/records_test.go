@@ -94,11 +94,13 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 					challenges.Go(func() error { return challenge(t.Context(), reader, sample, &r) })
 				}
 				if r.Kind == audit.FrameRecord {
-					if frames++; firstFrame[r.Conn] == 0 {
+					frames++
+					if firstFrame[r.Conn] == 0 {
 						firstFrame[r.Conn] = r.Frame
 					}
 				} else if r.Kind == audit.ExchangeRecord && r.Size > 0 {
-					if endings[r.Finish]++; r.First < firstFrame[r.Conn] {
+					endings[r.Finish]++
+					if r.First < firstFrame[r.Conn] {
 						spanning++
 					}
 				}
@@ -191,7 +193,8 @@ func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *a
 	if err != nil {
 		return err
 	}
-	if o.Answer = *replayed; !o.Opens(reader.Accord(), sample, r) {
+	o.Answer = *replayed
+	if !o.Opens(reader.Accord(), sample, r) {
 		return errors.New("a replay differs from what was committed")
 	}
 	return nil

@@ -153,7 +153,8 @@ func (d *Disk) Flip(name string, bit int) {
 	defer d.mu.Unlock()
 	if f := d.cached[name]; f != nil && len(f.cached) > 0 {
 		i := bit / 8 % len(f.cached)
-		if f.cached[i] ^= 1 << (bit % 8); i < len(f.durable) {
+		f.cached[i] ^= 1 << (bit % 8)
+		if i < len(f.durable) {
 			f.durable[i] ^= 1 << (bit % 8)
 		}
 	}

@@ -278,7 +278,8 @@ func TestAYearOfEpochsIsQuick(t *testing.T) {
 	for query := "?limit=1000"; query != ""; {
 		page := get[EpochList](t, c, "/epochs"+query)
 		for _, e := range page.Epochs {
-			if seen++; e.Epoch != uint64(8761-seen) {
+			seen++
+			if e.Epoch != uint64(8761-seen) {
 				t.Fatalf("epoch %d is in place %d", e.Epoch, seen)
 			}
 		}
@@ -356,7 +357,8 @@ func TestTheWebhookGetsEachFindingThroughFailuresAndRestarts(t *testing.T) {
 	refuse := "tap-returned/tap-0/1"
 	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var f Finding
-		if json.NewDecoder(r.Body).Decode(&f); f.ID == refuse {
+		json.NewDecoder(r.Body).Decode(&f)
+		if f.ID == refuse {
 			w.WriteHeader(http.StatusInternalServerError)
 		} else {
 			taken = append(taken, f.ID)

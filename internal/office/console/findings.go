@@ -126,7 +126,8 @@ func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding
 	}
 	for _, f := range all {
 		if f.cause == audit.TapSilent.String() {
-			if f.SettledBy = settled[audit.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]; f.SettledBy != "" {
+			f.SettledBy = settled[audit.LaneID{Tap: f.Subject, Number: f.recorded.Lane}]
+			if f.SettledBy != "" {
 				f.Severity = Notice
 			}
 		}

@@ -26,7 +26,8 @@ func FuzzAddresses(f *testing.F) {
 	f.Fuzz(func(t *testing.T, address string) {
 		do := func(r *http.Request) *httptest.ResponseRecorder {
 			w := httptest.NewRecorder()
-			if handler.ServeHTTP(w, r); strings.Contains(w.Header().Get("Content-Type"), "html") && strings.Contains(w.Body.String(), markup) {
+			handler.ServeHTTP(w, r)
+			if strings.Contains(w.Header().Get("Content-Type"), "html") && strings.Contains(w.Body.String(), markup) {
 				t.Fatal("markup reached a page")
 			}
 			if to := w.Header().Get("Location"); strings.HasPrefix(to, "//") || strings.HasPrefix(to, `/\`) || strings.HasPrefix(to, "http") {

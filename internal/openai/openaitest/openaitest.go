@@ -29,7 +29,8 @@ func Serve(t testing.TB, b Backend, o openai.Options) string {
 	done := make(chan error)
 	go func() { done <- openai.Serve(ctx, l, b, o) }()
 	t.Cleanup(func() {
-		if stop(); <-done != nil {
+		stop()
+		if <-done != nil {
 			t.Error("the server failed")
 		}
 	})

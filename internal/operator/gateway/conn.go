@@ -53,7 +53,8 @@ type exchange struct {
 
 // stop cancels the exchange, now or once the engine has it. The caller holds conn.mu.
 func (e *exchange) stop() {
-	if e.cancelled = true; e.cancel != nil {
+	e.cancelled = true
+	if e.cancel != nil {
 		e.cancel()
 	}
 }
@@ -136,7 +137,8 @@ func (c *conn) start(x *link.Exchange, e *exchange, unretained error) {
 	cancel := c.engine.Start(x, func(p *link.Piece) { c.add(e, p) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.cancel = cancel; e.cancelled {
+	e.cancel = cancel
+	if e.cancelled {
 		cancel()
 	}
 }
@@ -161,7 +163,8 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		return
 	}
 	if e.slot >= len(c.next) || c.next[e.slot].Exchange != p.Exchange {
-		if e.slot = len(c.next); e.slot == 0 {
+		e.slot = len(c.next)
+		if e.slot == 0 {
 			c.thin.Reset(thinPatience)
 		}
 		c.next = slices.Grow(c.next, 1)[:e.slot+1]
@@ -231,11 +234,13 @@ func (c *conn) send(ctx context.Context) error {
 		select {
 		case f := <-c.frames:
 			err := f.confirmed.Wait(ctx)
-			if c.retaining.Add(-1); err != nil {
+			c.retaining.Add(-1)
+			if err != nil {
 				return err
 			}
 			c.rounds.observe(time.Since(f.sent), c.running.Load())
-			if c.retained(f.cut); f.last {
+			c.retained(f.cut)
+			if f.last {
 				<-c.slots
 			}
 			data = f.data

@@ -134,7 +134,8 @@ func (c *Client) followAccord() {
 	r := &ring{accord: accord, number: shard.RingsOf(accord).Current()}
 	for _, name := range accord.Names(audit.Vault) {
 		v := unlisted[name]
-		if delete(unlisted, name); v == nil {
+		delete(unlisted, name)
+		if v == nil {
 			v = c.connect(name)
 		}
 		r.vaults = append(r.vaults, v)

@@ -152,7 +152,8 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 			if run == 0 {
 				batch, run = batches.Number(), batches.Number()
 			}
-			if run, size = run-1, size+uint64(length); want {
+			run, size = run-1, size+uint64(length)
+			if want {
 				steps = steps.Append(int(batch), int(length))
 			}
 		}

@@ -33,11 +33,13 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 		token, batch := text(255), []int{1, 2, 65535}[random.IntN(3)]
 		p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(batch, len(token))
 	}
-	if p.Finish = audit.FinishReason(random.IntN(int(audit.Unavailable) + 1)); p.Finish != audit.Open {
+	p.Finish = audit.FinishReason(random.IntN(int(audit.Unavailable) + 1))
+	if p.Finish != audit.Open {
 		p.State[31] = byte(number())
 	}
 	if kind := random.IntN(int(shard.Bulk)+2) - 1; kind >= 0 {
-		if from = (&origin{Kind: shard.Kind(kind), Block: number()}); from.Kind == shard.Frames {
+		from = (&origin{Kind: shard.Kind(kind), Block: number()})
+		if from.Kind == shard.Frames {
 			if random.IntN(2) == 0 {
 				from.Copy = shortcut{Block: number(), Through: number()}
 			}
@@ -56,7 +58,8 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 		e.reset()
 		for range 1 + random.IntN(20) {
 			p, from := randomEntry(random)
-			if e.add(&p, from); wanted(p.Exchange) {
+			e.add(&p, from)
+			if wanted(p.Exchange) {
 				want = append(want, entry{canon.Encode(p.Code), from})
 			}
 		}

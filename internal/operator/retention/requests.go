@@ -34,7 +34,8 @@ func background(s *segment) *requestSegment {
 func (r *requestSegment) add(x *link.Exchange) {
 	const settings = 100 // about what an exchange takes besides its prompt
 	r.gathered, r.pending = append(r.gathered, x), true
-	if r.size += settings + len(x.Prompt); r.size-r.handed >= handOver {
+	r.size += settings + len(x.Prompt)
+	if r.size-r.handed >= handOver {
 		r.handOver(func(*segment) {})
 	}
 }

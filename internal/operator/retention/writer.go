@@ -120,7 +120,8 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 		w.requests = background(w.client.begin(w.segment(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
 	}
 	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
-	if w.requests.add(request); w.requests.full() {
+	w.requests.add(request)
+	if w.requests.full() {
 		w.endRequests()
 	}
 	return nil
@@ -290,7 +291,8 @@ func (w *Writer) follow(requestBlocks uint64) (conf *Confirmation, requests []<-
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if requestBlocks > w.requestBlock {
-		if w.cutRequests(); w.requests.over(w.client, 0) {
+		w.cutRequests()
+		if w.requests.over(w.client, 0) {
 			w.endRequests()
 		}
 	}

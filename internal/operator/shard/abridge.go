@@ -72,7 +72,8 @@ func (a *Abridger) Parse(b []byte) (Shard, int, error) {
 	if s.Padding >= s.Shape.Data || s.Block-s.Segment.Start >= MaxBlocks {
 		return Shard{}, 0, ErrDamaged
 	}
-	if a.scratch = s.Append(a.scratch[:0]); string(a.scratch[1:5]) != string(p.checksum) {
+	a.scratch = s.Append(a.scratch[:0])
+	if string(a.scratch[1:5]) != string(p.checksum) {
 		return Shard{}, 0, ErrDamaged
 	}
 	return s, p.size, nil

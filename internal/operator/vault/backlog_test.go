@@ -13,11 +13,13 @@ func TestTheOldestEpochIsOpenedFirst(t *testing.T) {
 		if len(p) > 0 {
 			t.Fatalf("waiter %d went out of turn", i)
 		}
-		if b.leave(opener); len(p) == 0 || <-p != opener {
+		b.leave(opener)
+		if len(p) == 0 || <-p != opener {
 			t.Fatalf("waiter %d did not get the opener", i)
 		}
 	}
-	if b.leave(opener); <-b.join(9) == opener {
+	b.leave(opener)
+	if <-b.join(9) == opener {
 		t.Fatal("an idle vault kept the plaintext that it had read")
 	}
 }

@@ -30,7 +30,8 @@ func TestRevealCostAndMemoryDoNotFollowTheEpoch(t *testing.T) {
 				number, _ := l.Ask([]byte(words(r, 100)))
 				pieces[i] = l.Piece(number, words(r, 20), audit.Stop)
 			}
-			if last = l.Send(pieces...); frame%16 == 0 {
+			last = l.Send(pieces...)
+			if frame%16 == 0 {
 				confirm(t, last)
 			}
 			if _, draws := l.Cut(); len(drawn) < (frame+1)*samples/frames {

@@ -69,7 +69,8 @@ func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 				Placement: shard.Placement{First: uint32((hourVaults - index) % hourVaults)},
 			}
 			shards = append(shards, s.Append(nil))
-			if s.Data = nil; block+1 == start+blocks {
+			s.Data = nil
+			if block+1 == start+blocks {
 				shards = append(shards, s.Append(nil))
 			}
 		}
@@ -104,7 +105,8 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 	}
 	var shards [][]byte
 	for block := range rounds {
-		if shards = appendRound(shards, block, data); len(shards) > 2000 || block == rounds-1 {
+		shards = appendRound(shards, block, data)
+		if len(shards) > 2000 || block == rounds-1 {
 			if err := v.store.Put(shards...); err != nil {
 				b.Fatal(err)
 			}

@@ -132,7 +132,8 @@ func (c *cluster) start(r *replica) {
 		})
 	}
 	b, err := s.open(c.rand.Uint64())
-	if r.process, r.boot, r.fresh = p, b, true; err != nil {
+	r.process, r.boot, r.fresh = p, b, true
+	if err != nil {
 		again(err)
 		return
 	}
@@ -155,7 +156,8 @@ func (c *cluster) start(r *replica) {
 		}
 		c.log("replica %d has caught up as boot %d", r.index, b.id.Load())
 		for {
-			if p.sleep(c.upTo(2 * tendEvery)); c.tending {
+			p.sleep(c.upTo(2 * tendEvery))
+			if c.tending {
 				b.tend(context.Background())
 			}
 		}
@@ -179,13 +181,15 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 			p.sleep(c.upTo(1500 * time.Millisecond))
 		}
 		a, err := b.answer(context.Background(), q)
-		if p.sleep(c.upTo(time.Millisecond)); err == nil {
+		p.sleep(c.upTo(time.Millisecond))
+		if err == nil {
 			a.Boots, err = b.settle()
 		}
 		if err != nil {
 			a = nil
 		}
-		if answer(a); c.onReply != nil {
+		answer(a)
+		if c.onReply != nil {
 			c.onReply(r, slow)
 		}
 	})
@@ -237,7 +241,8 @@ func (c *cluster) send(l *simLane) {
 func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch) {
 	carry := func(way, from, to int, receiver *process, do func()) {
 		d, ok := c.transit(from, to)
-		if s.lost[way] = s.lost[way] || !ok; !s.lost[way] {
+		s.lost[way] = s.lost[way] || !ok
+		if !s.lost[way] {
 			s.arrives[way] = max(s.arrives[way], receiver.resumes, c.now+d) + 1
 			receiver.in(s.arrives[way]-c.now, do)
 		}
@@ -301,7 +306,8 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 		if head.Verify(c.keys.Accord) != nil || head.Root != l.rootAt(head.Size) {
 			c.fatalf("%s is cut at a head that its writer did not make", l.Lane())
 		}
-		if l.sealed, l.ended = append(l.sealed, head), edges[i].Fence; l.ended {
+		l.sealed, l.ended = append(l.sealed, head), edges[i].Fence
+		if l.ended {
 			b.mark([]audit.Head{head}, closing)
 		}
 	}

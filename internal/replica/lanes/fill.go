@@ -139,10 +139,12 @@ func (b *boot) offer(head *audit.Head, p logstore.Excerpt) (_ pb.Holding, have u
 func (b *boot) mend(ctx context.Context, d tile.Damage) (mended, sole bool) {
 	_, tree := b.shelf.Lane(d.Lane)
 	lacking := 0
-	if mended = tree.Verify(d.Tile) == nil; !mended { // it may have been pruned since
+	mended = tree.Verify(d.Tile) == nil
+	if !mended { // it may have been pruned since
 		q := &pb.Question{Kind: &pb.Question_Tile{Tile: &pb.Tile{Lane: wireID(d.Lane), Number: d.Tile}}}
 		for r := range b.ask(ctx, b.others(), q, briefly) {
-			if mended, _ = b.shelf.Mend(d, r.Data); mended {
+			mended, _ = b.shelf.Mend(d, r.Data)
+			if mended {
 				b.counts.mended.Add(1)
 				break
 			}

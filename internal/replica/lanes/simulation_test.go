@@ -228,7 +228,8 @@ func (s *schedule) span() time.Duration {
 
 func (s *schedule) restart(r *replica) {
 	s.log("replica %d is killed", r.index)
-	if s.crash(r); s.chance(0.7) {
+	s.crash(r)
+	if s.chance(0.7) {
 		r.disk.LosePower(s.rand)
 	}
 	was := r.process
@@ -266,7 +267,8 @@ func (s *schedule) tamper(r *replica) {
 	if s.spoil(r) {
 		s.log("replica %d gets an old or empty disk", r.index)
 		s.restart(r)
-		if r.disk = disktest.New(); len(s.backups[r.index]) > 0 && s.chance(0.5) {
+		r.disk = disktest.New()
+		if len(s.backups[r.index]) > 0 && s.chance(0.5) {
 			r.disk = pick(s.world, s.backups[r.index]...).Copy()
 		}
 	}
@@ -353,7 +355,8 @@ func (s *schedule) recover() {
 	s.log("the faults end")
 	s.calm, s.tending, s.onReply, s.slow, s.loss, s.dawdle = true, true, nil, nil, 0, 0
 	for _, r := range s.replicas {
-		if r.disk.FailAfter(-1, false); r.bad && !r.fresh && r.boot != nil {
+		r.disk.FailAfter(-1, false)
+		if r.bad && !r.fresh && r.boot != nil {
 			s.restart(r) // the way in which this test knows that a disk is good again
 		}
 	}
@@ -375,7 +378,8 @@ func (s *schedule) recover() {
 			reads++
 		})
 	}
-	if s.run(2 * time.Second); reads < len(s.replicas) {
+	s.run(2 * time.Second)
+	if reads < len(s.replicas) {
 		s.fatalf("after the last fault, a read hangs")
 	}
 	for _, r := range s.replicas {

@@ -57,7 +57,8 @@ func (w *world) log(format string, args ...any) {
 	line := fmt.Sprintf("%9.3f ", w.now.Seconds()) + fmt.Sprintf(format, args...)
 	h := fnv.New64a()
 	fmt.Fprint(h, w.trace, line)
-	if w.trace = h.Sum64(); w.logf != nil {
+	w.trace = h.Sum64()
+	if w.logf != nil {
 		w.logf("%s", line)
 	}
 }
@@ -224,7 +225,8 @@ func (w wire) ask(_ context.Context, to []int, q *pb.Question, patience time.Dur
 				return
 			}
 			r := inbox[0]
-			if inbox = inbox[1:]; r.Answer != nil && !yield(r) {
+			inbox = inbox[1:]
+			if r.Answer != nil && !yield(r) {
 				return
 			}
 		}

@@ -137,7 +137,8 @@ func randomFaults(t *testing.T, n, rounds int) {
 			if i < n/2 {
 				fault = []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
 			}
-			switch done[fault]++; fault {
+			done[fault]++
+			switch fault {
 			case "old copy":
 				c.restore(h, backups[h][rng.IntN(len(backups[h]))])
 			case "wipe":

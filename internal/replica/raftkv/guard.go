@@ -162,7 +162,8 @@ func (m *Store) survey(ctx context.Context) ([]*memberpb.PositionReply, error) {
 	var group sync.WaitGroup
 	for i, name := range m.names {
 		group.Go(func() {
-			if replies[i], errs[i] = m.ask(ctx, name); errs[i] != nil {
+			replies[i], errs[i] = m.ask(ctx, name)
+			if errs[i] != nil {
 				errs[i] = fmt.Errorf("waiting for %s (start it, with an empty folder if need be): %w", name, errs[i])
 			}
 		})

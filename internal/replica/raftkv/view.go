@@ -63,7 +63,8 @@ func (v *View) Last(prefix string) (last Entry, ok bool) {
 		end = end[:len(end)-1]
 	}
 	visit := func(e *Entry) bool {
-		if ok = strings.HasPrefix(e.Key, prefix); ok {
+		ok = strings.HasPrefix(e.Key, prefix)
+		if ok {
 			last = *e
 		}
 		return !ok && e.Key > prefix

@@ -49,7 +49,8 @@ func TestAYearOfHourlyEpochsStaysSmall(t *testing.T) {
 			t.Errorf("it came back at revision %d, not %d", got, v.Revision())
 		}
 		took := time.Since(began)
-		if t.Logf("wiped %v: rejoined in %v", wiped, took); took > 10*time.Second {
+		t.Logf("wiped %v: rejoined in %v", wiped, took)
+		if took > 10*time.Second {
 			t.Error("too slow")
 		}
 	}

@@ -109,7 +109,8 @@ func (s *Sender) Add(records []audit.Record, tally audit.Counters, now time.Dura
 		s.records = records[i].Append(s.records)
 	}
 	s.tree.Add(s.records[start:])
-	if s.tally = tally; s.tree.Size-s.signed() >= s.limits.Batch {
+	s.tally = tally
+	if s.tree.Size-s.signed() >= s.limits.Batch {
 		s.signBatch(now)
 	}
 }
@@ -162,7 +163,8 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	if s.signed() == 0 || !f.lost && f.next == s.signed() {
 		s.signBatch(now)
 	}
-	if f.flying++; f.flying == 1 {
+	f.flying++
+	if f.flying == 1 {
 		f.waiting = now
 	}
 	last := len(s.batches) - 1

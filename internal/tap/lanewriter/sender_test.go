@@ -55,7 +55,8 @@ func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration,
 	send = func() {
 		for i := range busy {
 			for batch := s.Next(i, w.now); batch != nil; batch = s.Next(i, w.now) {
-				if batches++; w.now > time.Second {
+				batches++
+				if w.now > time.Second {
 					busy[i] = max(busy[i], w.now) + work
 				}
 				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Boots: []uint64{1, 1, 1}}

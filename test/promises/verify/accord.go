@@ -99,7 +99,8 @@ func (a *Accord) signs(epoch uint64, role, signer string, message, signature []b
 	var tried []byte
 	for _, t := range slices.Backward(a.since(epoch)) {
 		if key := t.keys[node{signer, role}]; key != nil && !bytes.Equal(key, tried) {
-			if tried = key; ed25519.Verify(key, message, signature) {
+			tried = key
+			if ed25519.Verify(key, message, signature) {
 				return true
 			}
 		}

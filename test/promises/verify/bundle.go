@@ -86,7 +86,8 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	if r.bool() {
 		previous = a.published(r)
 	}
-	if b.Seal = a.published(r); r.err == nil {
+	b.Seal = a.published(r)
+	if r.err == nil {
 		r.err = b.Follows(previous)
 	}
 	if r.err != nil {
@@ -99,12 +100,14 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 		if r.err != nil {
 			break
 		}
-		if a.judge(r, b.Epoch, i, &c); r.err != nil {
+		a.judge(r, b.Epoch, i, &c)
+		if r.err != nil {
 			return nil, fmt.Errorf("%w: challenge %d: %v", ErrVerdict, i, r.err)
 		}
 		b.Challenges = append(b.Challenges, c)
 	}
-	if a.signed(r, body, b.Epoch, "bundle", "replica"); r.end() != nil {
+	a.signed(r, body, b.Epoch, "bundle", "replica")
+	if r.end() != nil {
 		return nil, fmt.Errorf("%w: %v", ErrDraw, r.err)
 	}
 	return b, nil
@@ -265,7 +268,8 @@ func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 	r.require(r.bool(), "it has no reveal")
 	body, revealer := r.at, "vault"
 	r.require(r.u64() == epoch && r.u32() == index, "its reveal is another's")
-	if c.Blob = r.hash(); c.Blob == (Hash{}) {
+	c.Blob = r.hash()
+	if c.Blob == (Hash{}) {
 		revealer = "replica"
 	}
 	a.signed(r, body, epoch, "reveal", revealer)
@@ -275,9 +279,11 @@ func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 	r.each(func() {
 		v := a.vote(r)
 		r.require(v.on == subject{epoch, index, c.Blob}, "a vote is for another reveal")
-		if r.require(v.signer > last, "votes are out of order, or repeated"); r.err == nil {
+		r.require(v.signer > last, "votes are out of order, or repeated")
+		if r.err == nil {
 			last, c.Votes[v.signer] = v.signer, v.reason
-			if given[v.reason]++; given[v.reason] == 2 {
+			given[v.reason]++
+			if given[v.reason] == 2 {
 				c.Verdict = v.reason
 			}
 		}

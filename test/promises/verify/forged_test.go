@@ -64,7 +64,8 @@ func FuzzOpeningsFindingsAndAmendments(f *testing.F) {
 			a.opens(b, i, data)
 		}
 		a.Finding(data)
-		if a.amendment(&reader{data: data}); a.Amendments() > 0 {
+		a.amendment(&reader{data: data})
+		if a.Amendments() > 0 {
 			t.Fatal("an amendment was forged")
 		}
 	})
@@ -124,7 +125,8 @@ func TestAFindingNeedsItsEvidence(t *testing.T) {
 		if err := a.Finding(sound); err != nil {
 			t.Error(err)
 		}
-		if sound[len(sound)-1] ^= 1; a.Finding(sound) == nil {
+		sound[len(sound)-1] ^= 1
+		if a.Finding(sound) == nil {
 			t.Error("accepted a finding that no replica signed")
 		}
 	}

@@ -50,7 +50,8 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	answer, steps := r.bytes(), r.bytes()
 	ends := []int{0} // the length of the text after each number of tokens
 	for step := range slices.Chunk(steps, 3) {
-		if r.require(len(step) == 3 && step[0]|step[1] != 0 && step[2] != 0, "a step is malformed"); r.err == nil {
+		r.require(len(step) == 3 && step[0]|step[1] != 0 && step[2] != 0, "a step is malformed")
+		if r.err == nil {
 			ends = append(ends, ends[len(ends)-1]+int(step[2]))
 		}
 	}

@@ -33,7 +33,8 @@ func (r *reader) require(ok bool, otherwise string) {
 }
 
 func (r *reader) take(n int) []byte {
-	if r.require(n <= len(r.data)-r.at, "cut short"); r.err != nil {
+	r.require(n <= len(r.data)-r.at, "cut short")
+	if r.err != nil {
 		return make([]byte, n)
 	}
 	r.at += n
@@ -49,7 +50,8 @@ func (r *reader) since(from int) []byte { return r.data[from:r.at] }
 
 func (r *reader) bytes() []byte {
 	n := int(r.u32())
-	if r.require(n <= len(r.data)-r.at, "cut short"); r.err != nil {
+	r.require(n <= len(r.data)-r.at, "cut short")
+	if r.err != nil {
 		return nil
 	}
 	return r.take(n)

@@ -98,7 +98,8 @@ func (a *Accord) Receipt(receipt string, request, text []byte) (Receipt, error) 
 	message, signature := append(a.domain("release"), r.since(0)...), r.take(64)
 	slot := &a.releases[release.Index%uint64(len(a.releases))]
 	if known := slot.Load(); known == nil || *known != string(r.since(0)) {
-		if r.require(a.signs(anyEpoch, "tap", release.Lane.Tap, message, signature), "the release's signature is wrong"); r.err == nil {
+		r.require(a.signs(anyEpoch, "tap", release.Lane.Tap, message, signature), "the release's signature is wrong")
+		if r.err == nil {
 			slot.Store(new(string(r.since(0))))
 		}
 	}

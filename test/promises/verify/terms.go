@@ -91,7 +91,8 @@ func (a *Accord) amendment(r *reader) {
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r.require(1 <= number && number <= uint64(len(a.terms)), "an amendment is out of turn"); r.err != nil {
+	r.require(1 <= number && number <= uint64(len(a.terms)), "an amendment is out of turn")
+	if r.err != nil {
 		return
 	}
 	if number < uint64(len(a.terms)) {
@@ -102,7 +103,8 @@ func (a *Accord) amendment(r *reader) {
 	office := before.keys[node{signer, "office"}]
 	r.require(from > before.from, "an amendment applies no later than the last")
 	r.require(ed25519.Verify(before.operator, agreed, agreement), "the operator did not agree to an amendment")
-	if r.require(office != nil && ed25519.Verify(office, message, signature), "the office did not sign an amendment"); r.err == nil {
+	r.require(office != nil && ed25519.Verify(office, message, signature), "the office did not sign an amendment")
+	if r.err == nil {
 		a.terms = append(a.terms, t)
 	}
 }

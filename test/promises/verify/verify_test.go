@@ -92,7 +92,8 @@ func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {
 	}
 	for _, bad := range v.Invalid {
 		_, err := a.Bundle(unhex(bad.Bundle))
-		if t.Logf("%s: %v", bad.Why, err); err == nil {
+		t.Logf("%s: %v", bad.Why, err)
+		if err == nil {
 			t.Errorf("accepted a bundle with %s", bad.Why)
 		}
 	}

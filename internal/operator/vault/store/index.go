@@ -54,7 +54,8 @@ func newIndex() *index { return &index{sections: map[sectionName]*section{}} }
 func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.Holding, began bool) {
 	name := sectionOf(s.Segment)
 	in := x.sections[name]
-	if began = in == nil; began {
+	began = in == nil
+	if began {
 		in = new(section)
 		x.sections[name] = in
 	}

@@ -63,7 +63,8 @@ func (s *Store) remove(f *file) error {
 	}
 	for size, rate := f.size, s.freeRate(); size > 0; {
 		step := min(size, rate/40, freeStep)
-		if size -= step; handle.Truncate(size) != nil {
+		size -= step
+		if handle.Truncate(size) != nil {
 			break
 		}
 		time.Sleep(time.Duration(step) * time.Second / time.Duration(rate))

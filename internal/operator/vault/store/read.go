@@ -82,7 +82,8 @@ func (s *Store) section(f *file, name sectionName) []*vaultpb.Holding {
 	if !ok {
 		s.mu.Unlock()
 		found, _ = s.holdings(f, name, 0)
-		if s.mu.Lock(); len(found) > 0 {
+		s.mu.Lock()
+		if len(found) > 0 {
 			s.recent.add(in, found)
 		}
 	}
@@ -161,7 +162,8 @@ func (h held) read(file io.ReaderAt, track shard.Track, through uint64, yield fu
 	var run []byte // of the file, from runAt
 	var runAt int64
 	for i, block := range h.Blocks {
-		if header.Block = h.Start + uint64(block); header.Block > through {
+		header.Block = h.Start + uint64(block)
+		if header.Block > through {
 			continue
 		}
 		at, end := int64(h.Offsets[i]), h.end(i)
@@ -233,7 +235,8 @@ func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Posi
 	}
 	f := s.files[i]
 	next = Position{f.number, uint32(f.size)}
-	if more = f != s.active; more {
+	more = f != s.active
+	if more {
 		next = Position{File: f.number + 1}
 	}
 	names, dropped := slices.Collect(maps.Keys(f.index.sections)), s.dropped

@@ -18,7 +18,8 @@ func unsynced(t *testing.T, dir string) (pages uint64) {
 		}
 		var stat unix.Cachestat_t
 		err = unix.Cachestat(uint(f.Fd()), &unix.CachestatRange{}, &stat, 0)
-		if f.Close(); err != nil {
+		f.Close()
+		if err != nil {
 			t.Skip("this kernel does not tell which pages are unsynced:", err)
 		}
 		pages += stat.Dirty + stat.Writeback

@@ -49,7 +49,8 @@ func (s *Store) Reread() (err error) {
 		s.mu.Unlock()
 		if handle, missing := openToRead(s.path(f, shardsSuffix)); missing == nil {
 			_, still := handle.ReadAt(make([]byte, 1), failed)
-			if handle.Close(); still == nil || still == io.EOF {
+			handle.Close()
+			if still == nil || still == io.EOF {
 				err = errors.Join(err, s.recheck(f))
 			}
 		}

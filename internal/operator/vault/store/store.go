@@ -134,7 +134,8 @@ func (s *Store) adopt(f *file) error {
 func (s *Store) note(written *shard.Shard, offset int64, size int) {
 	f := s.active
 	h, began := f.index.add(written, offset, size)
-	if f.spans.add(written.Segment.Track, h); began {
+	f.spans.add(written.Segment.Track, h)
+	if began {
 		name := sectionOf(written.Segment)
 		s.holders[name] = append(s.holders[name], f)
 	}
@@ -143,7 +144,8 @@ func (s *Store) note(written *shard.Shard, offset int64, size int) {
 // setIndex gives a finished file another index. The caller holds mu.
 func (s *Store) setIndex(f *file, x *index) {
 	for name := range f.index.sections {
-		if s.holders[name] = slices.DeleteFunc(s.holders[name], func(g *file) bool { return g == f }); len(s.holders[name]) == 0 {
+		s.holders[name] = slices.DeleteFunc(s.holders[name], func(g *file) bool { return g == f })
+		if len(s.holders[name]) == 0 {
 			delete(s.holders, name)
 		}
 	}

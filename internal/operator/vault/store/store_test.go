@@ -228,11 +228,13 @@ func TestWhatIsMisreadOnceIsNeitherPrunedNorForgotten(t *testing.T) {
 		s := open(t, dir)
 		b, err := os.ReadFile(shards)
 		err = errors.Join(err, os.WriteFile(shards, make([]byte, len(b)), 0o600), os.Truncate(index, 0))
-		if meanwhile(s); s.Stats().Losses != 1 {
+		meanwhile(s)
+		if s.Stats().Losses != 1 {
 			t.Errorf("%s did not tell repair", name)
 		}
 		err = errors.Join(err, os.WriteFile(shards, b, 0o600), s.SaveIndexes(), prune(s, 0))
-		if scrub(s); err != nil || len(blocks(s, 4)) != 5 {
+		scrub(s)
+		if err != nil || len(blocks(s, 4)) != 5 {
 			t.Errorf("after %s it gives blocks %v: %v", name, blocks(s, 4), err)
 		}
 		s.Close()
@@ -336,7 +338,8 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 	for start := uint64(0); start < 20*sectionBlocks; {
 		blocks := 1 + r.Uint64N([]uint64{10, 300, 3 * sectionBlocks}[r.IntN(3)])
 		s := shard.Shard{Segment: shard.Segment{Track: track, Start: start}, Limit: 1, Shape: shard.ShapeFor(9), Data: make([]byte, 60)}
-		if start += blocks; r.IntN(3) == 0 {
+		start += blocks
+		if r.IntN(3) == 0 {
 			continue // it went to other vaults
 		}
 		for s.Block = s.Segment.Start; s.Block < start; s.Block++ {
@@ -354,7 +357,8 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 		var encoded [][]byte
 		var want, got []uint64 // blocks, and for an end mark the block's complement
 		for _, one := range batch {
-			if encoded, want = append(encoded, one.Append(nil)), append(want, one.Block); one.Data == nil {
+			encoded, want = append(encoded, one.Append(nil)), append(want, one.Block)
+			if one.Data == nil {
 				want[len(want)-1] = ^one.Block
 			}
 		}
@@ -378,7 +382,8 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 			}
 		}
 		slices.Sort(want)
-		if slices.Sort(got); !slices.Equal(got, want) {
+		slices.Sort(got)
+		if !slices.Equal(got, want) {
 			t.Fatalf("after storing %v, the inventory goes on with %v", want, got)
 		}
 	}

@@ -98,7 +98,8 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 			continue
 		}
 		r := audit.Record{Kind: audit.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange, Size: uint32(l.open[p.Exchange].size), Digest: leaves[i].Digest}
-		if delete(l.open, p.Exchange); r.Size > 0 {
+		delete(l.open, p.Exchange)
+		if r.Size > 0 {
 			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByRequest, Lane: l.Lane, Position: l.totals.Exchanges}, r})
 			l.totals = l.totals.After(&r)
 		}

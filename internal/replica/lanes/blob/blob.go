@@ -71,7 +71,8 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 			if errors.Is(err, errVersion) || disk.Inconclusive(err) {
 				return nil, nil, err
 			}
-			if problems = append(problems, err); disk.MayPass(err) {
+			problems = append(problems, err)
+			if disk.MayPass(err) {
 				fmt.Sscanf(file, "%d.", &epoch)
 				s.index(epoch, file, nil) // for a scrub to try again
 				continue
@@ -92,7 +93,8 @@ func (s *Store) index(epoch uint64, pack string, items []item) {
 		e = &epochBlobs{packs: map[string][]item{}, unread: map[string]bool{}, byHash: map[audit.Hash]item{}, freed: map[audit.Hash]bool{}}
 		s.epochs[epoch] = e
 	}
-	if e.packs[pack] = items; items == nil {
+	e.packs[pack] = items
+	if items == nil {
 		e.unread[pack] = true
 	} else {
 		delete(e.unread, pack)
@@ -324,7 +326,8 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 		e.sum = audit.Hash{}
 		delete(e.byHash, hash)
 	}
-	if e.unread[p.File] = true; !unread {
+	e.unread[p.File] = true
+	if !unread {
 		delete(e.unread, p.File)
 		delete(e.packs, p.File)
 	}

@@ -132,13 +132,15 @@ func TestASpellOfReadErrorsCostsNoBlob(t *testing.T) {
 		starting, asked := run&1 > 0, run&2 > 0
 		d, s, file := filled(t)
 		var err error
-		if d.FailReads("", syscall.EIO); starting {
+		d.FailReads("", syscall.EIO)
+		if starting {
 			s, _, err = Open(d)
 		}
 		if _, damaged, _ := s.Scrub(Pack{1, file}); err != nil || !damaged || len(s.List(1)) > 0 {
 			t.Fatalf("what cannot be read would not be copied again: %v", err)
 		}
-		if d.FailReads("", nil); !asked {
+		d.FailReads("", nil)
+		if !asked {
 			s.Scrub(Pack{1, file})
 		} else if _, ok := s.Get(1, sha256.Sum256(three[0])); !ok {
 			t.Errorf("starting %v: the blob must wait for a scrub", starting)

@@ -28,7 +28,8 @@ const (
 )
 
 func (e *entry) code(c *canon.Coder) {
-	if canon.Enum(c, &e.kind, notesEntry); e.kind == notesEntry {
+	canon.Enum(c, &e.kind, notesEntry)
+	if e.kind == notesEntry {
 		c.Bool(&e.notes.Genesis)
 		c.U64(&e.notes.Dropped)
 		canon.List(c, &e.notes.Boots, func(id *uint64, c *canon.Coder) { c.U64(id) })

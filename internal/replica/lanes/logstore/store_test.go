@@ -68,7 +68,8 @@ func TestAFailureAtEveryWrite(t *testing.T) {
 					if err != nil || w.commit(s, n) != nil {
 						return false
 					}
-					if synced.Head = *w.head(); step%2 == 1 {
+					synced.Head = *w.head()
+					if step%2 == 1 {
 						s.Mark(w.lane, Marks{Pruned: w.hashes.Size / 2})
 						if s.Sweep() != nil {
 							return false
@@ -208,7 +209,8 @@ func FuzzBatches(f *testing.F) {
 		for i := range state.Head.Size {
 			data, _ := tree.Range(i, i+1)
 			r, err := audit.ParseRecord(data)
-			if totals = totals.After(&r); err != nil || r.Totals != totals {
+			totals = totals.After(&r)
+			if err != nil || r.Totals != totals {
 				t.Fatalf("record %d was kept, and counts falsely", i)
 			}
 		}

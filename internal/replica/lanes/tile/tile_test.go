@@ -31,7 +31,8 @@ func TestATreeAgreesWithOneHeldWhole(t *testing.T) {
 			record := audit.Record{Number: uint64(len(leaves)), Frame: r.Uint64()}
 			all, leaves = record.Append(all), append(leaves, audit.LeafHash(record.Append(nil)))
 		}
-		if tree.Extend(all[had:]); r.IntN(2) == 0 {
+		tree.Extend(all[had:])
+		if r.IntN(2) == 0 {
 			must(tree.Save())
 			tree = must(tree.Resume(tree.Size()/Records, tree.Tail()))
 			if r.IntN(8) == 0 {
