@@ -13,6 +13,10 @@ import (
 // watches every second, and readers poll. Anything older counts as an outage that is still going on.
 const CoverageLag = 5 * time.Second
 
+// restartGrace is how long a link's silence may have lasted before it withholds the claim. Watches show a
+// quick restart only once it is over, when the tap is recording again. The time still counts as not recorded.
+const restartGrace = 2 * time.Second
+
 // CoverageEvidence is what [AssessCoverage] works from. The caller has verified every signature.
 // The lists are for the inspection's whole life, whatever the period.
 type CoverageEvidence struct {
@@ -37,6 +41,8 @@ type CoverageClaim struct {
 	From    time.Time      `json:"from,omitzero"`
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
+
+	firstEpoch uint64 // that of the period's start, by the replicas' watches, or 0
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -79,15 +85,18 @@ func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 // Only a concealment finding violates the claim. Nothing that depends on a clock, or that an
 // outage of the inspection can cause, makes it worse than unconfirmed.
 func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
-	c := CoverageClaim{Links: []LinkCoverage{}}
-	doubts := c.measure(a, e)
-	firstEpoch := uint64(len(e.Epochs)-len(EpochsSince(e.Epochs, e.From))) + 1
+	all := newWitnesses(e.Watches)
+	c := CoverageClaim{Links: []LinkCoverage{}, firstEpoch: all.openEpoch(a, e.From.Add(-e.Skew))}
+	doubts := c.measure(a, all, e)
+	period := c.EpochsSince(e.Epochs, e.From)
+	firstEpoch := uint64(len(e.Epochs)-len(period)) + 1
 	c.countProbes(a, e.Reports, firstEpoch)
 
 	concealed, found := coverageFindings(a, e, firstEpoch)
 	doubts = slices.Concat(doubts, c.gapDoubts(a), found)
 	if !c.Through.IsZero() {
 		doubts = append(doubts, c.probeDoubts(a, e.Reports, firstEpoch)...)
+		doubts = append(doubts, unprobedStretches(a, e.Reports, period)...)
 	}
 	switch {
 	case len(concealed) > 0:
@@ -104,10 +113,21 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	return c
 }
 
+// EpochsSince returns the epochs of the claim's period, which starts at t, given all the published epochs.
+//
+// It starts with the first epoch that ended after t. A seal's date is the word of one replica, which could
+// backdate it to hide an epoch. So it starts earlier if a majority's watches say that an earlier epoch was still open.
+func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
+	i := slices.IndexFunc(epochs, func(e *Summary) bool { return e.Time.After(t) || e.Epoch == c.firstEpoch })
+	if i < 0 {
+		return nil
+	}
+	return epochs[i:]
+}
+
 // measure lays the timeline out on the reader's clock, and fills in each link's gaps and share.
 // It returns a sentence if that cannot be done reliably.
-func (c *CoverageClaim) measure(a *Accord, e CoverageEvidence) (doubts []string) {
-	all := newWitnesses(e.Watches)
+func (c *CoverageClaim) measure(a *Accord, all witnesses, e CoverageEvidence) (doubts []string) {
 	spans := all.spans(a)
 	if len(spans) == 0 {
 		for _, tap := range a.Names(Tap) {
@@ -235,7 +255,7 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	for _, l := range c.Links {
 		for _, g := range l.Gaps {
 			switch {
-			case g.Cause == LinkSilent && g.Ongoing:
+			case g.Cause == LinkSilent && g.Ongoing && g.length() > restartGrace:
 				silent = append(silent, l.Tap)
 			case g.Cause == InspectionDown && g.Ongoing:
 				downNow = g.length()

@@ -96,6 +96,7 @@ func TestCoverageIsNeverBetterThanItsEvidence(t *testing.T) {
 			in.find(audit.TapReturned)
 			in.run(10)
 		}},
+		"a tap is restarting":                     {holds, 1, "", func(in *inspection) { in.run(1, "tap-1") }},
 		"a replica crashes":                       {holds, 3, "", func(in *inspection) { in.away["replica-0"] = true; in.down(3); in.run(100) }},
 		"a checker is dead":                       {holds, 0, "", func(in *inspection) { in.away["checker-0"] = true; in.run(1000) }},
 		"one checker is blind":                    {holds, 0, "", func(in *inspection) { in.fail(100, "checker-0") }},

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -75,6 +77,59 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 		doubts = append(doubts, "Too few probes have got a receipt from "+listNames(seldom)+" to show that a bypass would be seen.")
 	}
 	return doubts
+}
+
+// unprobedStretches returns a sentence if some link went for many whole epochs without giving receipts
+// to two checkers. Counts over the whole period would let a day without checkers vanish in a good month.
+func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []string {
+	// A link may be dark for its gap budget. After that, a running checker lets 20 mean
+	// intervals pass without a probe only twice in a billion times.
+	const intervals = 20
+
+	type stretch struct {
+		length  time.Duration
+		checker string // the only one that has had a receipt during it, if any
+	}
+	byEpoch := map[uint64][]*ProbeReport{}
+	for _, r := range reports {
+		byEpoch[r.Epoch] = append(byEpoch[r.Epoch], r)
+	}
+	var (
+		terms     *Accord
+		taps      []string
+		stretches []stretch // one for each of taps
+		longest   time.Duration
+	)
+	unprobed := map[string]bool{}
+	for _, e := range period {
+		if now := a.At(e.Epoch); now != terms {
+			terms, taps = now, now.Names(Tap)
+			stretches = make([]stretch, len(taps))
+		}
+		p := &terms.Policy
+		for i, tap := range taps {
+			s := &stretches[i]
+			s.length = saturatingAdd(s.length, max(e.Length, p.Epoch.Duration)) // a seal's length is one replica's word
+			for _, r := range byEpoch[e.Epoch] {
+				if r.Links[i].Receipted == 0 {
+					continue
+				}
+				if s.checker != "" && s.checker != r.Signer {
+					*s = stretch{}
+					break
+				}
+				s.checker = r.Signer
+			}
+			if s.length > p.GapBudget.Duration+intervals*p.Probe.Duration {
+				unprobed[tap], longest = true, max(longest, s.length)
+			}
+		}
+	}
+	if len(unprobed) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("For %s, fewer than two checkers got a receipt from %s, so a bypass could not have been proved.",
+		roundSpan(longest), listNames(slices.Collect(maps.Keys(unprobed))))}
 }
 
 // unprobedLinks returns the links for which a checker's probes are failing now, or failed for longer

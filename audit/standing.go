@@ -161,7 +161,7 @@ func Assess(a *Accord, e Evidence) Standing {
 }
 
 func assessAnswers(a *Accord, e Evidence) AnswersClaim {
-	period := EpochsSince(e.Epochs, e.From)
+	period := e.Coverage.EpochsSince(e.Epochs, e.From)
 	due := Due(a, period, e.Read)
 	c := AnswersClaim{BadShare: 1}
 	for _, epoch := range period[len(due):] {
@@ -207,16 +207,6 @@ func challenges(n uint64) string {
 		return "1 challenge"
 	}
 	return fmt.Sprintf("%d challenges", n)
-}
-
-// EpochsSince returns the epochs from the first that ended after t.
-// Their times need not rise, because the replicas' clocks differ.
-func EpochsSince(epochs []*Summary, t time.Time) []*Summary {
-	i := slices.IndexFunc(epochs, func(e *Summary) bool { return e.Time.After(t) })
-	if i < 0 {
-		return nil
-	}
-	return epochs[i:]
 }
 
 // Due returns the epochs that a bound must cover. It stops before the first epoch that is still

@@ -11,8 +11,8 @@ import (
 //
 // Watches are lined up by ledger time, so the replicas' clocks need not agree. Only differences between
 // two readings of one clock are used, and of those the median, so that one wrong clock changes nothing.
-// Where there is no middle value, the longer one is taken: a wrong clock may then exaggerate an outage,
-// but it cannot hide one.
+// Where there is no middle value, the less favourable one is taken: the longer for an outage, and the
+// shorter for recorded time. A wrong clock may then exaggerate an outage, but it cannot hide one.
 
 const (
 	// nearby is how close, in ledger time, a replica's watches must come to both ends of an outage for its
@@ -117,6 +117,12 @@ func upperMedian[T cmp.Ordered](values []T) T {
 	return values[len(values)/2]
 }
 
+// lowerMedian sorts its argument, which must not be empty.
+func lowerMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
 // outage returns the real time between two ledger times, each of which a majority watched.
 func (all witnesses) outage(from, to time.Duration) time.Duration {
 	var lengths []time.Duration
@@ -149,7 +155,8 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	for _, w := range watches {
 		lengths, epochs = append(lengths, w.real(ledger)), append(epochs, w.Epoch)
 	}
-	s := span{length: upperMedian(lengths), terms: a.At(upperMedian(epochs)), watched: true}
+	// Recorded time that is too long would raise every share, and push earlier outages out of the period.
+	s := span{length: max(lowerMedian(lengths), 0), terms: a.At(upperMedian(epochs)), watched: true}
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
 	}
@@ -162,7 +169,7 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 			}
 		}
 		if saw < majority {
-			s.silent = append(s.silent, tap)
+			s.silent, s.length = append(s.silent, tap), upperMedian(lengths)
 		}
 	}
 	return s
@@ -192,6 +199,25 @@ func (all witnesses) spans(a *Accord) (spans []span) {
 		}
 	}
 	return spans
+}
+
+// openEpoch returns the epoch that was open at a time by the replicas' clocks, or an earlier one.
+// It is the median of what the replicas last said before then, so one of them cannot make it later.
+func (all witnesses) openEpoch(a *Accord, t time.Time) uint64 {
+	said := map[string]uint64{}
+	for _, own := range all {
+		for _, w := range own {
+			if w.Start.After(t) {
+				break
+			}
+			said[w.Signer] = w.Epoch
+		}
+	}
+	var epochs []uint64
+	for _, replica := range a.Names(Replica) {
+		epochs = append(epochs, max(said[replica], 1))
+	}
+	return lowerMedian(epochs)
 }
 
 // LastWatched returns the last moment that a majority of replicas watched, in ledger time

@@ -13,10 +13,10 @@ import (
 // records signed by every tap but those in Silent kept arriving. It pairs ledger time, on which all
 // replicas agree, with the replica's own clocks, so that a reader can work out real time.
 //
-// A replica rewrites its latest watch as it grows. It starts another when Silent changes, and after
-// any interruption. Time that no majority's watches cover counts as not recorded.
+// A replica rewrites its latest watch as it grows. It starts another when Silent changes, at each seal, and
+// after any interruption. Time that no majority's watches cover counts as not recorded.
 type Watch struct {
-	Epoch      uint64        // one that was open meanwhile; the watch is about the taps of its terms
+	Epoch      uint64        // the one that was open meanwhile; the watch is about the taps of its terms
 	From, To   time.Duration // ledger time
 	Length     time.Duration // from From to To, by the replica's monotonic clock
 	Start, End time.Time     // From and To, by the replica's wall clock

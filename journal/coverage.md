@@ -25,7 +25,7 @@ A replica's **watch** says that between two ledger times, which lasted so long b
 Growth is better evidence than hearing the tap: replicas that are full, or whose seal is overdue, hear a tap and refuse its records.
 
 Watches are lined up by ledger time, on which all replicas agree. Inside a watch, the monotonic clock gives the length. Across an outage no process may have
-survived, so each replica's wall clock is compared with its own earlier reading, and the median is taken. With only two clocks we take the longer, so a wrong clock can
+survived, so each replica's wall clock is compared with its own earlier reading, and the median is taken. With only two clocks we take the longer for an outage, and the shorter for recorded time, so a wrong clock can
 exaggerate an outage but cannot hide one. `TestOneWrongClockNeverHidesAnOutage` tries 1,000 histories in which one clock is stepped by up to a day at every turn.
 
 Two simpler ideas fail on paper. Subtracting ledger time from real time counts drift as an outage, because a tick does not count the time that it takes to commit.
@@ -52,13 +52,27 @@ To find that out quickly, a checker that starts probes each link eight times as 
 | A link's gaps within the length of an epoch | `gap_budget`, in real time. Also a quarter of the period, or 10-second epochs would allow 29 s dark in every 40 |
 | The inspection being down | Twice `silence`, which is 10 s: enough for an election, and not for a lost majority |
 | Probes failing on a running link | `gap_budget`, once they work again |
+| Fewer than two checkers getting receipts from a link | `gap_budget` and 20 probe intervals, counted in whole epochs |
+| A silence that is still going on | 2 s, because watches show a quick restart only once it is over |
 
 An outage of 11 s showed as 11.7 s when every process was paused, 12.3 s when two replicas were killed, and 12.7 s when the cluster was stopped and started.
 The excess is the restart, and the last second of watches, which a crash loses. These are single runs on a 32-core machine shared with other jobs
 (`TAPSEAL_LONG=1 go test -v ./test/coverage`). With a year of hourly epochs on 64 links, the console's default overview now takes 83 ms to make, and the whole year 300 ms.
 
+## What a second review found
+
+The first version could still be made greener in four ways. Each has a test in `audit/liar_test.go` or `internal/replica/coverage_test.go`.
+
+| What was done | What the office saw | The fix |
+|---|---|---|
+| One replica overstated the length of its latest watch, which often only a bare majority covers | An outage of 329 s left the last hour, and the share was 100% | Of two lengths of recorded time, the shorter counts |
+| One replica backdated the seals that it made | "Compliant", with 100 mismatches, even for the whole life | Watches end at each seal, and a period starts no later than the epoch that a majority says was open |
+| One replica claimed to have watched through an outage, and the other two saw it on different sides of one tick | An outage of 60 s showed as 0.25 s | A watch that follows an interruption leaves out its first nanosecond, so the honest replicas' holes overlap |
+| Two or three checkers were down for ten minutes of an hour | "Probes found no way around a tap" | Receipts are checked over each run of epochs, and not only over the whole period |
+
 ## What it cannot show
 
+- Checkers that are all away for less than a whole epoch. Their reports do not say when in the epoch they probed.
 - A pause of less than 1.5 s in one lane, or of less than 2 s in the ledger. Only the routine probes cover those.
 - An outage across which two replicas' clocks were both set back.
 - A tap that is recording while traffic goes around it. That is for probes.

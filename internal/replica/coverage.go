@@ -77,7 +77,7 @@ type watcher struct {
 // observe extends the open watch to a new sample, or starts another watch.
 func (w *watcher) observe(s sample) {
 	previous := w.previous
-	if previous != nil && s.ledger == previous.ledger {
+	if previous != nil && s.ledger <= previous.ledger+time.Nanosecond { // too little for a watch
 		return
 	}
 	w.previous = &s
@@ -87,8 +87,14 @@ func (w *watcher) observe(s sample) {
 		return
 	}
 	silent := w.silent(&s)
-	if w.open == nil || !slices.Equal(silent, w.open.Silent) || s.terms != previous.terms || w.open.Length >= longestWatch {
-		w.open = &audit.Watch{Epoch: s.epoch, From: previous.ledger, Start: previous.wall, Silent: silent}
+	if w.open == nil || !slices.Equal(silent, w.open.Silent) || s.epoch != previous.epoch || w.open.Length >= longestWatch {
+		from := previous.ledger
+		if w.open == nil && from > 0 {
+			// Ledger time may have stood at this very value throughout an outage, and another replica's watch may
+			// end on it. Leaving out the first instant gives all honest replicas a hole in common, which no liar can bridge.
+			from += time.Nanosecond
+		}
+		w.open = &audit.Watch{Epoch: s.epoch, From: from, Start: previous.wall, Silent: silent}
 	}
 	w.open.To, w.open.End = s.ledger, s.wall
 	w.open.Length += s.uptime - previous.uptime

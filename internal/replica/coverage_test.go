@@ -75,6 +75,43 @@ func TestAWatchCoversOnlyWhatTheReplicaSaw(t *testing.T) {
 	}
 }
 
+func TestAWatchEndsAtEachSeal(t *testing.T) {
+	s := newSampler(t)
+	s.run(10*time.Second, true, true)
+	s.next.epoch++
+	s.run(10*time.Second, true, true)
+	if w := s.unsaved; len(w) != 2 || w[0].Epoch != 1 || w[1].Epoch != 2 || w[0].To != w[1].From {
+		t.Errorf("the watches are %+v", w)
+	}
+}
+
+// Of two honest replicas, one sees the last tick before an outage, and the other sees it only afterwards.
+// If their watches did not leave a common hole, the third could make a majority with each in turn.
+func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testing.T) {
+	early, late := newSampler(t), newSampler(t)
+	early.run(10*time.Second, true, true)
+	early.run(time.Minute, false, true)
+	early.run(10*time.Second, true, true)
+	late.run(10*time.Second-sampleEvery, true, true)
+	late.run(time.Minute, false, true)
+	late.run(10*time.Second+sampleEvery, true, true)
+
+	end := early.next.wall
+	watches := []*audit.Watch{{
+		Epoch: 1, To: early.next.ledger, Length: early.next.ledger, Start: end.Add(-early.next.ledger), End: end,
+		Signed: audit.Signed{Signer: "replica-2"},
+	}}
+	for signer, s := range map[string]*sampler{"replica-0": early, "replica-1": late} {
+		for _, w := range s.unsaved {
+			w.Signer = signer
+			watches = append(watches, w)
+		}
+	}
+	if c := audit.AssessCoverage(early.next.terms, audit.CoverageEvidence{Now: end, Watches: watches}); c.UnrecordedSeconds < 60 {
+		t.Errorf("an outage of a minute shows as %v s", c.UnrecordedSeconds)
+	}
+}
+
 func TestATapThatNeverAppendsIsNeverRecording(t *testing.T) {
 	s := newSampler(t)
 	s.run(10*time.Second, true, false)

@@ -86,7 +86,7 @@ func (w *world) observed() (o evidence.Observed) {
 	for i, to := range edges[1:] {
 		for replica := range 3 {
 			o.Watches = append(o.Watches, &audit.Watch{
-				Epoch: 1, From: edges[i], To: to, Length: to - edges[i], Start: start.Add(edges[i]), End: start.Add(to),
+				Epoch: uint64(edges[i]/time.Hour) + 1, From: edges[i], To: to, Length: to - edges[i], Start: start.Add(edges[i]), End: start.Add(to),
 				Silent: silent[edges[i]], Signed: audit.Signed{Signer: fmt.Sprint("replica-", replica)},
 			})
 		}

@@ -100,12 +100,12 @@ func (q *query) overview() (any, error) {
 		return nil, err
 	}
 	s := q.snapshot
-	epochs := audit.EpochsSince(s.Epochs, start)
 	findings := s.findings
 	if i := slices.IndexFunc(findings, func(f *Finding) bool { return !f.Time.After(start) }); i >= 0 {
 		findings = findings[:i]
 	}
 	standing := q.console.assess(s, start, q.now)
+	epochs := standing.Claims.Coverage.EpochsSince(s.Epochs, start)
 	p.From, p.To = standing.Claims.Coverage.From, q.now
 	if p.From.IsZero() {
 		p.From = q.now.Add(-q.accord.Policy.Epoch.Duration)

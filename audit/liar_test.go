@@ -1,0 +1,90 @@
+package audit_test
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// The last moment of a timeline is usually covered by a bare majority, even if every replica is running.
+func TestOneReplicaCannotStretchRecordedTime(t *testing.T) {
+	in := newInspection(t, 3)
+	in.run(100)
+	in.down(329)
+	in.run(100)
+	in.away["replica-2"] = true
+	in.run(1)
+	in.Watches[len(in.Watches)-1].Length = 365 * 24 * time.Hour
+	in.From = in.Now.Add(-time.Hour)
+
+	got := audit.AssessCoverage(in.accord, in.CoverageEvidence)
+	if got.State != audit.Unconfirmed || math.Abs(got.UnrecordedSeconds-329) > 0.01 || got.Links[0].Share > 0.38 {
+		t.Errorf("%s, with %v s unrecorded and a share of %v", got.State, got.UnrecordedSeconds, got.Links[0].Share)
+	}
+}
+
+// A seal's date and length are the word of the replica that made it.
+func TestBackdatedSealsCannotMoveAMismatchOutOfThePeriod(t *testing.T) {
+	for _, c := range []struct {
+		period time.Duration // 0 for the whole life
+		want   audit.Compliance
+	}{{0, audit.NotCompliant}, {time.Hour, audit.NotCompliant}, {55 * time.Second, audit.NotCompliant}, {35 * time.Second, audit.Compliant}} {
+		in := newInspection(t, 3)
+		for range 10 {
+			in.run(10)
+		}
+		for i, e := range in.Epochs {
+			half := audit.Verdicts{Challenges: 100, Match: 100}
+			e.Totals, e.Drawn, e.ByRequest, e.ByByte = audit.Totals{Exchanges: 1e4, Bytes: 1e7}, true, half, half
+			if i < 6 {
+				e.Time, e.Length = time.Time{}.AddDate(-1, 0, 0), 0
+			}
+		}
+		in.Epochs[5].ByByte = audit.Verdicts{Challenges: 100, Mismatch: 100} // it ended 40 s ago
+		for _, w := range in.Watches {
+			if w.Signer == "replica-0" {
+				w.Epoch = 10
+			}
+		}
+		if c.period > 0 {
+			in.From = in.Now.Add(-c.period)
+		}
+		s := audit.Assess(in.accord, audit.Evidence{From: in.From, Read: in.Now, Epochs: in.Epochs, Coverage: audit.AssessCoverage(in.accord, in.CoverageEvidence)})
+		if s.Overall != c.want {
+			t.Errorf("over %v the standing is %s, want %s: %s", c.period, s.Overall, c.want, s.Because)
+		}
+	}
+}
+
+func TestAStretchWithoutProbesDoesNotVanishInALongPeriod(t *testing.T) {
+	for name, c := range map[string]struct {
+		away   []string
+		epochs int
+		want   audit.ClaimState
+	}{
+		"all checkers, for ten minutes": {[]string{"checker-0", "checker-1", "checker-2"}, 60, audit.Unconfirmed},
+		"two checkers, for ten minutes": {[]string{"checker-0", "checker-1"}, 60, audit.Unconfirmed},
+		"one checker, for ten minutes":  {[]string{"checker-0"}, 60, audit.Holds},
+		"all checkers, for a restart":   {[]string{"checker-0", "checker-1", "checker-2"}, 2, audit.Holds},
+	} {
+		in := newInspection(t, 3)
+		for i := range 360 {
+			for _, checker := range in.accord.Names(audit.Checker) {
+				in.away[checker] = i >= 100 && i < 100+c.epochs && slices.Contains(c.away, checker)
+			}
+			in.run(10)
+		}
+		got := audit.AssessCoverage(in.accord, in.CoverageEvidence)
+		if got.State != c.want || c.want == audit.Unconfirmed && !strings.Contains(got.Because, "10m0s") {
+			t.Errorf("%s: %s: %s", name, got.State, got.Because)
+		}
+		in.From = in.Now.Add(-10 * time.Minute)
+		if got := audit.AssessCoverage(in.accord, in.CoverageEvidence); got.State != audit.Holds {
+			t.Errorf("%s, before the period: %s: %s", name, got.State, got.Because)
+		}
+	}
+}
