@@ -110,7 +110,7 @@ func (a *Accord) successor(t Terms) (*Accord, error) {
 const WidestStripe = 9
 
 // checkRing refuses a change of vaults that could lose what they hold. Nobody reads a retired vault, and a
-// confirmed write is only sure to survive one loss. Repair then needs a vault to rebuild on, and finds shards by their order.
+// confirmed write is only sure to survive one loss. Repair then needs a vault to rebuild on. Keeping the order keeps each vault's peers few.
 func checkRing(was, is []string) error {
 	shared := func(names, others []string) []string {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(others, name) })
@@ -121,7 +121,7 @@ func checkRing(was, is []string) error {
 	case len(is) < least:
 		return fmt.Errorf("an amendment must leave at least %d vaults, one for each shard of a stripe: add one in the place of the one that is retired", least)
 	case !slices.Equal(kept, shared(is, was)):
-		return errors.New("an amendment may not change the order of the vaults, by which they find each other's shards")
+		return errors.New("an amendment may not change the order of the vaults, which decides which of them share stripes")
 	}
 	return nil
 }

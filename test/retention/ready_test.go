@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -68,14 +70,54 @@ func TestWipingVaultsInTurnByReadinessAloneLosesNothing(t *testing.T) {
 	c.WantSealed(answers...)
 }
 
+// The office is away, so all that was served must outlast the loss of every disk. The three that
+// go at the end leave each block only shards that were rebuilt under load.
+func TestEveryVaultCanBeWipedUnderLoadByReadinessAlone(t *testing.T) {
+	longtest.Only(t)
+	c := harness.Start(t, "--taps=2", "--epoch=4s", "--samples=100", "--policy=probe=1000h")
+	c.Stop("office-0")
+	stop := c.StartLoad("--rate=500", "--seed=4", "--long=0.002")
+	awaitTraffic(t, c, 500)
+	for _, n := range c.Nodes("vault") {
+		c.Wipe(n.Name)
+		c.Restart(n.Name)
+		began := time.Now()
+		c.WaitReady(n.Name)
+		t.Logf("%s is ready after %.1f s, with %.1f MB", n.Name, time.Since(began).Seconds(), c.Metric(n.Name, "vault_bytes")/1e6)
+	}
+	wantAllAnswered(t, stop())
+	harness.Eventually(t, "the vaults to be green", func() bool {
+		_, well, _ := storedData(t, c)
+		return well
+	})
+	c.WaitRepaired(vault(8))
+	c.Wipe(vault(0), vault(1), vault(2))
+	c.Restart("office-0")
+	c.WantClean()
+}
+
 // What is written while two vaults are away is on seven, and bears one more loss, not three.
 func TestVaultsThatWereAwayAreNotGreenUntilTheyHaveWhatTheyMissed(t *testing.T) {
 	t.Parallel()
+	greenAfterAbsence(t, (*harness.Cluster).Kill, (*harness.Cluster).Restart)
+}
+
+func TestVaultsThatWerePausedAreNotGreenUntilTheyHaveWhatTheyMissed(t *testing.T) {
+	longtest.Variant(t)
+	t.Parallel()
+	greenAfterAbsence(t, (*harness.Cluster).Pause, (*harness.Cluster).Resume)
+}
+
+// greenAfterAbsence writes while two vaults are away, and kills two others as soon as status is green again.
+func greenAfterAbsence(t *testing.T, leave, comeBack func(*harness.Cluster, ...string)) {
 	c, _ := startUndrawn(t)
-	c.Kill(vault(0), vault(1))
+	leave(c, vault(0), vault(1))
+	c.Chat(100)
+	forgetBacklogs(c) // the new gateways reach neither vault, so nothing waits in their sockets
 	answers := c.Chat(100)
 	forgetBacklogs(c)
-	c.Restart(vault(0), vault(1))
+	harness.Eventually(t, "another vault to see the absence", func() bool { return c.Metric(vault(8), "vault_loss_margin") == 1 })
+	comeBack(c, vault(0), vault(1))
 	harness.Eventually(t, "the vaults to be green", func() bool {
 		_, well, _ := storedData(t, c)
 		return well

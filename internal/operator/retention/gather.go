@@ -3,7 +3,6 @@ package retention
 import (
 	"context"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -21,19 +20,13 @@ type Stripes map[uint64][]shard.Shard
 type Search struct {
 	Track  shard.Track
 	Blocks []uint64
-	// Likely, if set, names vaults to ask before the others. It is only a hint.
-	Likely []string
 	// Enough tells whether what has been found will do.
 	Enough func(Stripes) bool
 }
 
-const (
-	// likelyPatience is how long the likely vaults have before the others are asked too.
-	likelyPatience = 500 * time.Millisecond
-	// askAgain is the wait before a vault that failed or gave nothing is asked again, if another has yet to answer.
-	// One whose disk hangs never will, and must not hide that the others are back.
-	askAgain = 500 * time.Millisecond
-)
+// askAgain is the wait before a vault that failed or gave nothing is asked again, if another has yet to answer.
+// One whose disk hangs never will, and must not hide that the others are back.
+const askAgain = 500 * time.Millisecond
 
 // Gather returns as soon as it has enough, so a slow vault is not waited for, or else when
 // every vault has answered or ctx ends. Asking all of them means that nobody need remember
@@ -43,8 +36,6 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	defer cancel()
 	request := &vaultpb.ReadRequest{Track: s.Track.Append(nil), Blocks: s.Blocks}
 	names := self.Accord().Names(audit.Vault)
-	likely, askOthers := context.WithTimeout(ctx, likelyPatience)
-	defer askOthers()
 	type answer struct {
 		shards []shard.Shard
 		first  bool
@@ -52,9 +43,6 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	answers := make(chan answer)
 	for _, name := range names {
 		go func() {
-			if !slices.Contains(s.Likely, name) {
-				<-likely.Done()
-			}
 			for first := true; ctx.Err() == nil; first = false {
 				shards, err := ask(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), request)
 				select {
@@ -69,9 +57,6 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	}
 	stripes := Stripes{}
 	for answered := 0; answered < len(names); {
-		if answered == len(s.Likely) {
-			askOthers()
-		}
 		var a answer
 		select {
 		case a = <-answers:
@@ -87,7 +72,6 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 			}
 		}
 		if s.Enough(stripes) {
-			cancel() // before askOthers, so that they are not asked
 			break
 		}
 	}

@@ -1,6 +1,7 @@
 package vault_test
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -58,5 +59,18 @@ func TestAGatewayWithAnotherRetentionKeyRefusesRequests(t *testing.T) {
 	nodetest.Eventually(t, "the vaults to greet", func() bool { return log.Load() == 3 || client.Err() == nil })
 	if client.Err() == nil {
 		t.Error("it would serve what no vault can open")
+	}
+}
+
+// The earlier format has no placement. Read as this one it would look like damage, and be pruned as empty.
+func TestAVaultRefusesShardsOfTheEarlierFormat(t *testing.T) {
+	t.Parallel()
+	self := nodetest.New(t, nil).Self("vault-0")
+	folder := vault.Folder(self.Dir)
+	if err := errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "000000000000.shards"), []byte{0xA1}, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := vault.Open(self, 0); err == nil || !strings.Contains(err.Error(), "format 1") {
+		t.Errorf("opening it gives %v", err)
 	}
 }

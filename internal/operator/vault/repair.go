@@ -207,14 +207,14 @@ func readShards(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb
 	return shards, err
 }
 
-// conditions returns the rings by the latest accord, and the count of the disk's losses.
+// conditions returns the rings by the latest accord, the count of the disk's losses, and the end of the last pause.
 func (v *Vault) conditions() repair.Conditions {
 	accord, known := v.self.Accord(), v.rings.Load()
 	if known == nil || known.accord != accord {
 		known = &accordRings{accord, shard.RingsOf(accord)}
 		v.rings.Store(known)
 	}
-	return repair.Conditions{Rings: known.rings, Losses: v.store.Stats().Losses}
+	return repair.Conditions{Rings: known.rings, Losses: v.store.Stats().Losses, Resumed: v.pauses.check(time.Now())}
 }
 
 // report returns what the vault can claim now about itself and the stored data.

@@ -73,6 +73,7 @@ type schedule struct {
 	careful   bool
 	awaited   []*simVault // a careful operator harms no disk until it has seen each of these ready
 	lastFault time.Time
+	noLedger  bool // the vaults hear of no seal and no amendment
 }
 
 func simulate(t *testing.T, seed int, logf func(string, ...any)) {
@@ -136,7 +137,7 @@ func (s *schedule) tick() {
 		if v.holdings == nil || v.paused {
 			continue
 		}
-		if s.chance(0.08) {
+		if s.chance(0.08) && !s.noLedger {
 			s.learn(v)
 		}
 		for range s.rand.IntN(3) {
@@ -161,7 +162,7 @@ func (s *schedule) anyVault() *simVault { return s.vaults[s.rand.IntN(len(s.vaul
 // disturb begins or ends an absence. No disk suffers.
 func (s *schedule) disturb() {
 	s.lastFault = s.now
-	switch v := s.anyVault(); s.rand.IntN(12) {
+	switch v := s.anyVault(); s.rand.IntN(13) {
 	case 0, 1:
 		s.logf("%s is killed", v.name)
 		s.stop(v)
@@ -185,7 +186,18 @@ func (s *schedule) disturb() {
 		v.backup = v.dir + ".backup"
 		s.check(os.RemoveAll(v.backup))
 		s.check(os.CopyFS(v.backup, os.DirFS(v.dir)))
-	case 7, 8:
+	case 7:
+		s.logf("some vaults prune, and then the whole cluster restarts; the replicas stay away")
+		s.settled += s.rand.Uint64N(s.exchange-s.settled+1) / 2
+		for _, v := range s.vaults {
+			s.revive(v)
+			if s.chance(0.6) {
+				s.learn(v)
+			}
+			s.start(v)
+		}
+		s.noLedger = true
+	case 8, 9:
 		s.logf("%s is back", v.name)
 		s.revive(v)
 	default:
@@ -205,6 +217,7 @@ func (s *schedule) revive(v *simVault) {
 func (s *schedule) heal() {
 	s.logf("all are back")
 	s.lastFault = s.now
+	s.noLedger = false
 	clear(s.cut)
 	for _, v := range s.vaults {
 		s.revive(v)

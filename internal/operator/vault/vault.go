@@ -53,6 +53,7 @@ type Vault struct {
 	holdings
 	self     *node.Self
 	capacity int64
+	pauses   pauses
 	rings    atomic.Pointer[accordRings]
 	repaired atomic.Pointer[repair.State] // what repair last found
 
@@ -127,6 +128,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 	defer cancel()
 	repairer := newRepairer(v)
 	background.Go(func() { repairer.run(ctx) })
+	background.Go(func() { v.pauses.watch(ctx) })
 	background.Go(func() { v.upkeep(ctx) })
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })

@@ -44,10 +44,12 @@ type Store interface {
 	Refilling() bool
 }
 
-// Conditions are the facts that a round depends on. If either changes, what earlier rounds found no longer holds.
+// Conditions are the facts that a round depends on. If Rings or Losses changes, what earlier rounds found no longer holds.
 type Conditions struct {
 	Rings  *shard.Rings
 	Losses uint64 // counts the times that the vault's disk lost shards
+	// Resumed is when the vault's process last came back from a pause. It may have missed writes that no earlier round knows of.
+	Resumed time.Time
 }
 
 func (c Conditions) same(other Conditions) bool {

@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// MaxLag is how long a round's findings are believed. A vault that was paused or cut off for
+// MaxLag is how long a round's findings are believed. A vault whose repair hangs for
 // longer is not caught up until it has looked again. It allows for two rounds that each wait for a hung peer.
 const MaxLag = 7 * time.Second
 
@@ -68,7 +68,7 @@ type Report struct {
 // Report returns what the state still proves at a later time, and under the conditions of that time.
 func (s State) Report(now time.Time, c Conditions) Report {
 	r := Report{Behind: s.lacking, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
-	if !c.same(s.conditions) || r.Behind == nil && now.Sub(s.complete) > MaxLag {
+	if !c.same(s.conditions) || r.Behind == nil && (now.Sub(s.complete) > MaxLag || s.complete.Before(c.Resumed)) {
 		r.Behind = errComparing
 	}
 	holds := func(name string) bool { return s.sound[name] || name == s.self && r.Behind == nil }

@@ -1,0 +1,106 @@
+package repair
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/operator/shard"
+	"github.com/tapseal/tapseal/proto/vaultpb"
+)
+
+// The simulation in package vault tests the planner as a whole. These are the cases that it is too small or too quick for.
+
+// disk is a Store that holds no shards.
+type disk struct{ refilling bool }
+
+func (disk) Held(shard.Segment, int) ([]uint32, bool) { return nil, false }
+func (disk) Dead(shard.Segment, uint64) bool          { return false }
+func (d disk) Refilling() bool                        { return d.refilling }
+
+var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i"})}
+
+// A scene is vault "a" among peers that all answer. The last five have a shard of each of some one-block segments.
+type scene struct {
+	*Planner
+	now       time.Time
+	segments  uint64
+	marked    bool
+	refilling map[string]bool
+	attempts  map[uint64]int // by block
+}
+
+func (s *scene) round() Report {
+	s.now = s.now.Add(retryEvery)
+	for _, peer := range s.Begin(s.now, nine) {
+		page := &vaultpb.InventoryPage{Next: &vaultpb.Cursor{File: 1}, Informed: true, CaughtUp: true, Refilling: s.refilling[peer]}
+		for start := uint64(0); start < s.segments && peer >= "e" && s.Request(peer).From == nil; start++ {
+			h := &vaultpb.Holding{Track: shard.Track{}.Append(nil), Start: start, Limit: 1, Data: 6, Parity: 3, Blocks: []uint32{0}}
+			if s.marked {
+				h.End = start + 1
+			}
+			page.Holdings = append(page.Holdings, h)
+		}
+		s.Heard(peer, page)
+	}
+	for _, b := range s.Plan(s.now) {
+		for _, block := range b.Request().Blocks {
+			s.attempts[block]++
+			for _, peer := range b.Sources {
+				var held [][]byte
+				if peer >= "e" {
+					one := shard.Shard{Segment: shard.Segment{Start: block}, Block: block, Shape: shard.ShapeFor(9), Index: int(peer[0] - 'a'), Data: []byte{1}}
+					held = append(held, one.Append(nil))
+				}
+				b.Add(peer, held, true)
+			}
+		}
+		b.Rebuild()
+		s.Finish(b, true)
+	}
+	s.End()
+	return s.State().Report(s.now, nine)
+}
+
+func newScene(d disk, segments uint64) *scene {
+	return &scene{Planner: New("a", d), now: time.Unix(1, 0), segments: segments, attempts: map[uint64]int{}}
+}
+
+func TestFiveShardsAreALossOnlyIfTheBlockMayHaveBeenConfirmed(t *testing.T) {
+	for name, c := range map[string]struct {
+		marked, self, peer, lost bool
+	}{
+		"a torn write":                       {},
+		"a torn write, and one wiped vault":  {self: true},
+		"two wiped vaults could make seven":  {self: true, peer: true, lost: true},
+		"an end mark proves it was complete": {marked: true, lost: true},
+	} {
+		s := newScene(disk{refilling: c.self}, 1)
+		s.marked, s.refilling = c.marked, map[string]bool{"b": c.peer}
+		s.round()
+		s.round()
+		if r := s.round(); (r.Lost == 1) != c.lost || (r.Ready() == nil) == c.lost {
+			t.Errorf("%s: %+v", name, r)
+		}
+	}
+}
+
+func TestMoreLostSegmentsThanCanBeRememberedAreReportedAndTriedAgain(t *testing.T) {
+	s := newScene(disk{}, maxOwed+100)
+	s.marked = true
+	s.round()
+	if r := s.round(); r.Lost != maxOwed || r.Ready() == nil || len(s.owed) != maxOwed || s.attempts[maxOwed+99] != 2 {
+		t.Errorf("%+v, with %d segments remembered and %d attempts at the last", r, len(s.owed), s.attempts[maxOwed+99])
+	}
+}
+
+func TestARoundProvesNothingAfterAPause(t *testing.T) {
+	s := newScene(disk{}, 0)
+	if err := s.round().Ready(); err != nil {
+		t.Fatal(err)
+	}
+	resumed := nine
+	resumed.Resumed = s.now.Add(2 * time.Second)
+	if s.State().Report(resumed.Resumed, resumed).Ready() == nil {
+		t.Error("it is ready before it has looked again")
+	}
+}
