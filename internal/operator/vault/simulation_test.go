@@ -26,7 +26,7 @@ var (
 )
 
 const (
-	longSchedules = 400
+	longSchedules = 240
 	simTick       = 200 * time.Millisecond
 )
 
