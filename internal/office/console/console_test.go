@@ -189,6 +189,22 @@ func TestTheStandingIsNeverBetterThanTheEvidence(t *testing.T) {
 	}
 }
 
+func TestAnOutageOfTheInspectionIsDrawnAtItsRealLengthAndNeedsAttention(t *testing.T) {
+	c := newWorld(10).console(t, Options{})
+	observed := &c.snapshot.Load().Observed
+	observed.Watches = slices.DeleteFunc(observed.Watches, func(w *audit.Watch) bool { return w.From == 4*time.Hour })
+	o := get[Overview](t, c, "/overview")
+	if gaps := o.Links[63].Gaps; len(gaps) != 1 || gaps[0].Kind != inspectionDown || gaps[0].To.Sub(gaps[0].From) != time.Hour {
+		t.Errorf("the last link has the gaps %+v", gaps)
+	}
+	if o.Overall != audit.ComplianceUnconfirmed || len(o.Attention) != 1 || !strings.Contains(o.Attention[0].Detail, "down for 1h") {
+		t.Errorf("%s, with %+v", o.Overall, o.Attention)
+	}
+	if page := c.do("GET", "/", "").Body.String(); strings.Count(page, `<rect class="inspection-down" x="39.93%" width="9.98%"`) != 64 {
+		t.Error("the timelines do not all show the hour")
+	}
+}
+
 func TestAssuranceCountsPendingChallengesAsFailures(t *testing.T) {
 	w := newWorld(3)
 	w.epochs[2].ByRequest.Match, w.epochs[2].Bundle = 0, audit.Hash{}

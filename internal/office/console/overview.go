@@ -117,6 +117,10 @@ func (q *query) overview() (any, error) {
 		Links:  q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
 	o.Attention = append([]Item{}, slices.Concat(q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))...) // never null
+	// An outage of the inspection, or failing probes, leave no finding to list.
+	if c := standing.Claims.Coverage; c.State == audit.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {
+		o.Attention = append(o.Attention, Item{Severity: Warning, Text: "Coverage is unconfirmed.", Detail: c.Because, Page: "/#links"})
+	}
 	slices.SortStableFunc(o.Attention, func(a, b Item) int { return rank(a.Severity) - rank(b.Severity) })
 	return o, nil
 }
