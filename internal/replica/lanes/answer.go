@@ -41,7 +41,7 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 	switch {
 	case errors.Is(err, ErrFenced):
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
-	case errors.Is(err, logstore.ErrMisfit):
+	case errors.Is(err, logstore.ErrBadRecords):
 		return nil, err
 	case b.noteDamage(err) != nil:
 		return &pb.Ack{Status: pb.Ack_LATER}, nil
@@ -63,7 +63,7 @@ func (b *boot) forked(f *audit.Fork) bool {
 	if f == nil || f.Verify(b.accord()) != nil {
 		return false
 	}
-	b.shelf.Mark(f.Long.Lane, logstore.Marks{Fenced: true})
+	b.shelf.RaiseFlags(f.Long.Lane, logstore.Flags{Fenced: true})
 	if b.Fork != nil {
 		b.Fork(f)
 	}
@@ -76,7 +76,7 @@ func (b *boot) forked(f *audit.Fork) bool {
 // second sees the first: the writer hears that the peer's old ack is void, or the peer copies the write.
 func (b *boot) settle() (boots []uint64, err error) {
 	id := b.id.Load()
-	boots = b.shelf.Notes().Boots
+	boots = b.shelf.Metadata().Incarnations
 	if id != 0 && boots[b.me] != id {
 		return nil, b.end(fmt.Errorf("boot %d is over: another replica has heard of a later one", id))
 	}
@@ -120,11 +120,11 @@ func (b *boot) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err er
 
 // learn merges a list of boot ids, and returns those known before.
 func (b *boot) learn(boots []uint64) (prior []uint64) {
-	return b.shelf.Raise(logstore.Notes{Boots: boots[:min(len(boots), b.replicas)]}).Boots
+	return b.shelf.RaiseMetadata(logstore.Metadata{Incarnations: boots[:min(len(boots), b.replicas)]}).Incarnations
 }
 
 func (b *boot) inventory(a *pb.Answer) {
-	a.Genesis = b.shelf.Notes().Genesis // first, so that it vouches only for a list made after catching up
+	a.Genesis = b.shelf.Metadata().Genesis // first, so that it vouches only for a list made after catching up
 	for _, id := range b.shelf.Lanes() {
 		state, _ := b.shelf.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))
@@ -135,7 +135,7 @@ func (b *boot) inventory(a *pb.Answer) {
 	for _, s := range b.blobs.Summaries() {
 		a.Sums = append(a.Sums, &pb.Sum{Epoch: s.Epoch, Sum: slices.Clone(s.Sum[:])})
 	}
-	a.Dropped = b.shelf.Notes().Dropped
+	a.Dropped = b.shelf.Metadata().Dropped
 }
 
 // checkID keeps lanes that cannot exist off the shelf.
@@ -156,9 +156,9 @@ func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
 		}
 		state, _ := b.shelf.Lane(head.Lane)
 		if theirs, err := parseHead(item.Own); err == nil && theirs.Lane == head.Lane && theirs.Size <= state.Head.Size {
-			b.offer(theirs, logstore.Excerpt{})
+			b.offer(theirs, logstore.RecordRange{})
 		}
-		p, err := b.shelf.Extract(head, item.From, room)
+		p, err := b.shelf.ReadRange(head, item.From, room)
 		b.noteDamage(err) // the excerpt is empty, and the asker turns to another replica
 		a.Excerpts = append(a.Excerpts, wireExcerpt(p))
 		room -= uint64(len(p.Records) / audit.RecordSize)

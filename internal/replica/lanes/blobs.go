@@ -85,7 +85,7 @@ func (b *boot) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool
 }
 
 func (b *boot) dropped(epoch uint64) bool {
-	return epoch != Permanent && epoch <= b.shelf.Notes().Dropped
+	return epoch != Permanent && epoch <= b.shelf.Metadata().Dropped
 }
 
 // getBlob returns a blob from this replica, or else from another.

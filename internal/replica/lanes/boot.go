@@ -49,7 +49,7 @@ type counts struct{ batches, records, copied, mended, rewrites atomic.Uint64 }
 // that: the replica is silent until it is repaired, which to the others is just a pause. It is safe for concurrent use.
 type boot struct {
 	*setting
-	shelf *logstore.Shelf
+	shelf *logstore.Store
 	blobs *blob.Store
 	life  uint64 // random, so that others can tell that it restarted before it has a boot id
 
@@ -84,8 +84,8 @@ func (s *setting) open(random uint64) (*boot, error) {
 	for _, problem := range append(inLanes, inBlobs...) {
 		s.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
 	}
-	b.shelf.Raise(logstore.Notes{Boots: make([]uint64, s.replicas)})
-	if err := b.blobs.Drop(b.shelf.Notes().Dropped); err != nil {
+	b.shelf.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, s.replicas)})
+	if err := b.blobs.Drop(b.shelf.Metadata().Dropped); err != nil {
 		return nil, err
 	}
 	for _, damage := range b.shelf.Scan() {
@@ -194,11 +194,11 @@ func (b *boot) repair() error {
 }
 
 // mark durably sets marks on the lanes of some heads.
-func (b *boot) mark(heads []audit.Head, marks func(*audit.Head) logstore.Marks) error {
+func (b *boot) mark(heads []audit.Head, marks func(*audit.Head) logstore.Flags) error {
 	expired := false
 	for _, head := range heads {
 		was, _ := b.shelf.Lane(head.Lane)
-		now := b.shelf.Mark(head.Lane, marks(&head))
+		now := b.shelf.RaiseFlags(head.Lane, marks(&head))
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {
@@ -223,7 +223,7 @@ func (b *boot) sweep() error {
 // drop deletes the blobs of every epoch up to the given one. It deletes before it syncs, since the sync
 // may need the room. After a crash in between, the ledger or another replica says again that they are finished.
 func (b *boot) drop(through uint64) error {
-	b.shelf.Raise(logstore.Notes{Dropped: through})
+	b.shelf.RaiseMetadata(logstore.Metadata{Dropped: through})
 	if err := b.blobs.Drop(through); err != nil {
 		return err
 	}

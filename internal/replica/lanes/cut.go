@@ -139,7 +139,7 @@ func (b *boot) survey(q *pb.Survey, a *pb.Answer) error {
 		if err := checkID(id); err != nil {
 			return err
 		}
-		l := wireState(b.shelf.Mark(id, logstore.Marks{Fenced: item.Fence}))
+		l := wireState(b.shelf.RaiseFlags(id, logstore.Flags{Fenced: item.Fence}))
 		l.SilentNs = int64(b.silence(id))
 		a.Lanes = append(a.Lanes, l)
 	}
@@ -171,7 +171,7 @@ func (b *boot) hold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 		}
 		for j, holding := range b.pull(ctx, source, heads, catchingUp) {
 			if holding == pb.Holding_HELD {
-				if extends, _ := b.offer(previous[j], logstore.Excerpt{}); extends == pb.Holding_DIVERGED {
+				if extends, _ := b.offer(previous[j], logstore.RecordRange{}); extends == pb.Holding_DIVERGED {
 					holding = extends
 				}
 			}

@@ -302,7 +302,7 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 			data, _ := tree.Tile(1)
 			data[5000] ^= 1
 			r.disk.Flip(tiles(r), 8*2*tile.Bytes)
-			tree.Mend(1, data)
+			tree.RepairTile(1, data)
 			r.disk.Flip(tiles(r), 8*2*tile.Bytes)
 		},
 	} {

@@ -52,7 +52,7 @@ func (b *boot) adopt(r reply) ([]logstore.State, error) {
 		if was.End == nil && s.End != nil && (s.End.Lane != s.Head.Lane || s.End.Verify(b.accord()) != nil) {
 			return nil, fmt.Errorf("replica %d has a false end for lane %s", r.from, s.Head.Lane)
 		}
-		now := b.shelf.Mark(s.Head.Lane, s.Marks)
+		now := b.shelf.RaiseFlags(s.Head.Lane, s.Flags)
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {
@@ -89,7 +89,7 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head, urgenc
 		if own, _ := b.shelf.Lane(head.Lane); head.Size > own.Head.Size && head.Verify(b.accord()) != nil {
 			continue
 		}
-		holdings[i], have[i] = b.offer(head, logstore.Excerpt{})
+		holdings[i], have[i] = b.offer(head, logstore.RecordRange{})
 		if holdings[i] == pb.Holding_LACKING && have[i] < head.Size {
 			wanted = append(wanted, i)
 		}
@@ -122,7 +122,7 @@ func (b *boot) pull(ctx context.Context, source int, heads []*audit.Head, urgenc
 }
 
 // offer hands the shelf a head from another replica, and acts on any damage or fork that this shows.
-func (b *boot) offer(head *audit.Head, p logstore.Excerpt) (_ pb.Holding, have uint64) {
+func (b *boot) offer(head *audit.Head, p logstore.RecordRange) (_ pb.Holding, have uint64) {
 	out, err := b.shelf.Offer(head, p)
 	b.noteDamage(err)
 	b.forked(out.Fork)
@@ -143,7 +143,7 @@ func (b *boot) mend(ctx context.Context, d tile.Damage) (mended, sole bool) {
 	if !mended { // it may have been pruned since
 		q := &pb.Question{Kind: &pb.Question_Tile{Tile: &pb.Tile{Lane: wireID(d.Lane), Number: d.Tile}}}
 		for r := range b.ask(ctx, b.others(), q, briefly) {
-			mended, _ = b.shelf.Mend(d, r.Data)
+			mended, _ = b.shelf.RepairTile(d, r.Data)
 			if mended {
 				b.counts.mended.Add(1)
 				break

@@ -44,7 +44,7 @@ func (b *boot) handOver(ctx context.Context) error {
 		}
 		b.id.Store(b.predecessor.id)
 	}
-	if b.shelf.Notes().Boots[b.me] != b.id.Load() {
+	if b.shelf.Metadata().Incarnations[b.me] != b.id.Load() {
 		return errors.New("another replica has heard of a later boot")
 	}
 	tokens := map[int]uint64{}
@@ -86,7 +86,7 @@ func (b *boot) readPredecessor() predecessor {
 	if err == nil && len(b.damage()) > 0 {
 		err = handover.ErrChanged
 	}
-	return predecessor{note, b.shelf.Notes().Boots[b.me], err}
+	return predecessor{note, b.shelf.Metadata().Incarnations[b.me], err}
 }
 
 // resume makes one attempt to take over from the predecessor, after which the boot is ready.
@@ -122,7 +122,7 @@ func (b *boot) redeem(ctx context.Context) error {
 		}
 		b.learn(r.Boots)
 	}
-	if b.shelf.Notes().Boots[b.me] != p.id {
+	if b.shelf.Metadata().Incarnations[b.me] != p.id {
 		return handover.ErrVoid
 	}
 	return nil

@@ -59,7 +59,7 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 		{"redeem a token twice", shared, "h.token = 0 //", "//"},
 		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},
 		{"ignore the digest", shared, "note.Digest != digest()", "false"},
-		{"ignore a later boot id", "handover.go", "b.shelf.Notes().Boots[b.me] != p.id", "false"},
+		{"ignore a later boot id", "handover.go", "b.shelf.Metadata().Incarnations[b.me] != p.id", "false"},
 		{"ignore damaged tiles", "handover.go", "len(b.damage()) > 0", "false"},
 		{"leave the blobs out of the digest", "handover.go", "sha256.Sum256(data)", "sha256.Sum256(data[:len(lanes)])"},
 	} {
@@ -115,7 +115,7 @@ func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(
 // holdings describes what a boot holds, without the digest that is under test.
 func holdings(b *boot) (text string) {
 	for _, id := range b.shelf.Lanes() {
-		if state, _ := b.shelf.Lane(id); !state.Gone() && (state.Head.Size > 0 || state.Marks != logstore.Marks{}) {
+		if state, _ := b.shelf.Lane(id); !state.Gone() && (state.Head.Size > 0 || state.Flags != logstore.Flags{}) {
 			text += fmt.Sprintf("%s at %d, fenced %v, closed %v; ", id, state.Head.Size, state.Fenced, state.End != nil)
 		}
 	}

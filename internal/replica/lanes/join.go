@@ -40,7 +40,7 @@ func (b *boot) join(ctx context.Context) error {
 	for _, r := range sources {
 		b.learn(r.Boots)
 	}
-	boots := slices.Clone(b.shelf.Notes().Boots)
+	boots := slices.Clone(b.shelf.Metadata().Incarnations)
 	boots[b.me]++
 	b.learn(boots)
 	id := boots[b.me]
@@ -64,11 +64,11 @@ func (b *boot) join(ctx context.Context) error {
 	if err := b.copyAll(ctx, sources); err != nil {
 		return err
 	}
-	b.shelf.Raise(logstore.Notes{Genesis: true})
+	b.shelf.RaiseMetadata(logstore.Metadata{Genesis: true})
 	if err := b.shelf.Sync(); err != nil {
 		return err
 	}
-	if b.shelf.Notes().Boots[b.me] != id {
+	if b.shelf.Metadata().Incarnations[b.me] != id {
 		return fmt.Errorf("boot id %d is taken", id)
 	}
 	handover.Discard(b.disk)
@@ -101,7 +101,7 @@ func (b *boot) findSources(ctx context.Context) ([]reply, error) {
 // of what was committed. A replica becomes a witness again only at the very end of a successful join, so
 // what it has copied so far does not make it one, even if it restarts.
 func (b *boot) lostDisks(inventories []reply) (lost int) {
-	if !b.shelf.Notes().Genesis {
+	if !b.shelf.Metadata().Genesis {
 		lost++
 	}
 	for _, r := range inventories {

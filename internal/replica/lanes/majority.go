@@ -81,7 +81,7 @@ func (b *boot) majority(ctx context.Context, q *pb.Question, patience time.Durat
 func current(replies []reply) []reply {
 	var latest []uint64
 	for _, r := range replies {
-		latest = logstore.Highest(latest, r.Boots)
+		latest = logstore.MergeIncarnations(latest, r.Boots)
 	}
 	return slices.DeleteFunc(slices.Clone(replies), func(r reply) bool { return r.Boots[r.from] < latest[r.from] })
 }

@@ -45,7 +45,7 @@ func (q query) names(index uint64, r *audit.Record) bool {
 }
 
 // verify checks an excerpt of one record against the signed head, so no damage can become a wrong answer.
-func (q query) verify(p logstore.Excerpt) (audit.Proof, error) {
+func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
 	record, err := audit.ParseRecord(p.Records)
 	if err == nil && !q.names(p.From, &record) {
 		err = errors.New("it is another record than was asked for")
@@ -83,7 +83,7 @@ func (b *boot) prove(ctx context.Context, q query) (audit.Proof, error) {
 }
 
 // lookUp answers a query from this replica's records, unverified.
-func (b *boot) lookUp(q query) (p logstore.Excerpt, err error) {
+func (b *boot) lookUp(q query) (p logstore.RecordRange, err error) {
 	state, tree := b.shelf.Lane(q.head.Lane)
 	switch {
 	case q.head.Size <= state.Pruned:

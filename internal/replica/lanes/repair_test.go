@@ -52,7 +52,7 @@ func (c *cluster) durablyHolds(r *replica) error {
 			return fmt.Errorf("it has %s at %d and not %d, or lacks its fence", id, got.Head.Size, want.Head.Size)
 		}
 	}
-	if got, want := stored.Notes().Boots, r.boot.shelf.Notes().Boots; !slices.Equal(got, want) {
+	if got, want := stored.Metadata().Incarnations, r.boot.shelf.Metadata().Incarnations; !slices.Equal(got, want) {
 		return fmt.Errorf("it knows the boot ids %v and not %v", got, want)
 	}
 	blobs, _, err := blob.Open(d)

@@ -66,7 +66,7 @@ func (b *boot) hasRoomForBlobs(epoch uint64, size int) bool {
 	}
 	// A later epoch's blobs may cross into the reserve, which makes the disk full. If they were refused
 	// before that, the replica would go on serving while it took no openings.
-	oldest := b.shelf.Notes().Dropped + 1
+	oldest := b.shelf.Metadata().Dropped + 1
 	return b.hasRoom(oldestEpoch, size) && (epoch <= oldest || !b.full())
 }
 

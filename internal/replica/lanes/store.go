@@ -263,8 +263,8 @@ func (s *Store) Prune(heads ...audit.Head) error {
 	return b.mark(heads, pruning)
 }
 
-func closing(h *audit.Head) logstore.Marks { return logstore.Marks{End: h} }
-func pruning(h *audit.Head) logstore.Marks { return logstore.Marks{Pruned: h.Size} }
+func closing(h *audit.Head) logstore.Flags { return logstore.Flags{End: h} }
+func pruning(h *audit.Head) logstore.Flags { return logstore.Flags{Pruned: h.Size} }
 
 // Record returns the record at an index, proved against head. If this replica lags or is damaged,
 // it comes from another. An expired record gives ErrPruned.

@@ -42,12 +42,12 @@ func parseStates(lanes []*pb.Lane) ([]logstore.State, error) {
 	return states, nil
 }
 
-func wireExcerpt(p logstore.Excerpt) *pb.Excerpt {
+func wireExcerpt(p logstore.RecordRange) *pb.Excerpt {
 	return &pb.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: joinHashes(p.Proof)}
 }
 
-func parseExcerpt(p *pb.Excerpt) logstore.Excerpt {
-	return logstore.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
+func parseExcerpt(p *pb.Excerpt) logstore.RecordRange {
+	return logstore.RecordRange{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
 }
 
 func joinHashes(hashes []audit.Hash) (data []byte) {

@@ -10,7 +10,7 @@ import (
 )
 
 // Scan reads every tile, and returns those whose checksums are wrong.
-func (s *Shelf) Scan() (damaged []tile.Damage) {
+func (s *Store) Scan() (damaged []tile.Damage) {
 	for _, id := range s.Lanes() {
 		_, tree := s.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {

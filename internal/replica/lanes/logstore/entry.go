@@ -13,8 +13,8 @@ type entry struct {
 	at    uint64      // of records: the first one's index; of a tail: its tile number
 	data  []byte      // the records, or the tail
 	head  *audit.Head // of records or a tail: the lane's head from now on, if it changes
-	marks Marks
-	notes Notes
+	marks Flags
+	notes Metadata
 }
 
 type kind uint8
@@ -32,7 +32,7 @@ func (e *entry) code(c *canon.Coder) {
 	if e.kind == notesEntry {
 		c.Bool(&e.notes.Genesis)
 		c.U64(&e.notes.Dropped)
-		canon.List(c, &e.notes.Boots, func(id *uint64, c *canon.Coder) { c.U64(id) })
+		canon.List(c, &e.notes.Incarnations, func(id *uint64, c *canon.Coder) { c.U64(id) })
 		return
 	}
 	c.Name(&e.lane.Tap)

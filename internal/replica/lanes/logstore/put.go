@@ -11,12 +11,12 @@ import (
 var (
 	// ErrFenced reports a batch for a fenced lane, or a head beyond its close.
 	ErrFenced = errors.New("the lane is fenced")
-	// ErrMisfit reports records that cannot belong to the head that they came with, or that count falsely.
-	ErrMisfit = errors.New("the records do not fit their head")
+	// ErrBadRecords reports records that cannot belong to the head that they came with, or that count falsely.
+	ErrBadRecords = errors.New("the records do not fit their head")
 )
 
-// An Excerpt is a run of records on the way to some head. The zero Excerpt is empty.
-type Excerpt struct {
+// An RecordRange is a run of records on the way to some head. The zero Excerpt is empty.
+type RecordRange struct {
 	From    uint64
 	Records []byte
 	Start   []byte       // the compact range at From, if the sender has pruned what the receiver lacks
@@ -32,29 +32,29 @@ type Outcome struct {
 }
 
 // Append takes a batch from the lane's writer, whose signature the caller has checked.
-func (s *Shelf) Append(head *audit.Head, from uint64, records []byte) (Outcome, error) {
+func (s *Store) Append(head *audit.Head, from uint64, records []byte) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
 	if l.Fenced {
 		return Outcome{}, ErrFenced
 	}
-	return s.put(l, head, Excerpt{From: from, Records: records})
+	return s.put(l, head, RecordRange{From: from, Records: records})
 }
 
 // Offer takes a head from another replica, with an excerpt of its records or none. A fence does
 // not stop it: that is how a majority comes to hold the head at which a lane will close.
-func (s *Shelf) Offer(head *audit.Head, p Excerpt) (Outcome, error) {
+func (s *Store) Offer(head *audit.Head, p RecordRange) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
 	return s.put(l, head, p)
 }
 
 // put keeps those records of p that are new, if they provably lead to head.
-func (s *Shelf) put(l *lane, head *audit.Head, p Excerpt) (Outcome, error) {
+func (s *Store) put(l *lane, head *audit.Head, p RecordRange) (Outcome, error) {
 	count := uint64(len(p.Records) / audit.RecordSize)
 	switch {
 	case head.Size > tile.MaxSize || len(p.Records)%audit.RecordSize != 0 || p.From > head.Size || count > head.Size-p.From:
-		return Outcome{}, ErrMisfit
+		return Outcome{}, ErrBadRecords
 	case head.Size == 0 || *head == l.Head:
 		return Outcome{Held: true, Have: l.tree.Size()}, nil
 	case l.End != nil && head.Size > l.End.Size:
@@ -107,7 +107,7 @@ func (s *Shelf) put(l *lane, head *audit.Head, p Excerpt) (Outcome, error) {
 	}
 
 	if skip {
-		marks := l.Marks
+		marks := l.Flags
 		marks.Pruned = max(marks.Pruned, p.From)
 		s.change(l, &entry{kind: marksEntry, marks: marks})
 		s.change(l, &entry{kind: tailEntry, at: p.From / tile.Records, data: p.Start})
@@ -138,7 +138,7 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error
 	for data := range slices.Chunk(grow.data, audit.RecordSize) {
 		r, err := audit.ParseRecord(data)
 		if err != nil || r.Size > maxOutput || known && r.Totals != totals.After(&r) {
-			return ErrMisfit
+			return ErrBadRecords
 		}
 		totals, known = r.Totals, true
 	}
@@ -149,7 +149,7 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error
 		totals, known, err = l.totalsAt(tree, head.Size)
 	}
 	if known && totals != head.Counters.Totals {
-		return ErrMisfit
+		return ErrBadRecords
 	}
 	return err
 }
@@ -175,7 +175,7 @@ func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known boo
 
 // fork tries to prove that head contradicts the lane's own. That takes the longer one's records
 // back to where the two part.
-func (l *lane) fork(head *audit.Head, p Excerpt) *audit.Fork {
+func (l *lane) fork(head *audit.Head, p RecordRange) *audit.Fork {
 	f, tree := &audit.Fork{Short: *head, Long: l.Head}, l.tree
 	var err error
 	if head.Size > l.Head.Size {
@@ -198,29 +198,29 @@ func (l *lane) fork(head *audit.Head, p Excerpt) *audit.Fork {
 }
 
 // Forget drops a lane's records and keeps its marks.
-func (s *Shelf) Forget(id audit.LaneID) {
+func (s *Store) Forget(id audit.LaneID) {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	s.forget(l)
 }
 
-func (s *Shelf) forget(l *lane) {
+func (s *Store) forget(l *lane) {
 	empty := tile.New(s.disk, l.id)
 	s.change(l, &entry{kind: tailEntry, data: empty.Tail(), head: &audit.Head{Lane: l.id}})
 	s.Sync() // before other records can overwrite its tiles; after a failure, none are taken until the repair
 }
 
-// Extract returns at most limit records towards head, for a replica that has those below from.
+// ReadRange returns at most limit records towards head, for a replica that has those below from.
 // It returns an empty excerpt unless the shelf holds that head.
-func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Excerpt, err error) {
+func (s *Store) ReadRange(head *audit.Head, from, limit uint64) (p RecordRange, err error) {
 	state, tree := s.Lane(head.Lane)
 	if from >= head.Size || head.Size > min(state.Head.Size, tree.Size()) || head.Size < tree.Base {
-		return Excerpt{}, nil
+		return RecordRange{}, nil
 	}
 	p.From = max(from, tree.Base)
 	if p.From > from {
 		if p.Start, err = tree.Start(); err != nil {
-			return Excerpt{}, err
+			return RecordRange{}, err
 		}
 	}
 	to := min(head.Size, p.From+limit)
@@ -228,19 +228,19 @@ func (s *Shelf) Extract(head *audit.Head, from, limit uint64) (p Excerpt, err er
 		p.Proof, err = tree.Consistency(to, head.Size)
 	}
 	if err != nil {
-		return Excerpt{}, err
+		return RecordRange{}, err
 	}
 	return p, nil
 }
 
-// Mend replaces a damaged tile by another replica's copy, and reports whether the copy fitted.
-func (s *Shelf) Mend(d tile.Damage, data []byte) (bool, error) {
+// RepairTile replaces a damaged tile by another replica's copy, and reports whether the copy fitted.
+func (s *Store) RepairTile(d tile.Damage, data []byte) (bool, error) {
 	l := s.lock(d.Lane)
 	defer l.mu.Unlock()
 	if err := s.Err(); err != nil {
 		return false, err
 	}
-	fitted, err := l.tree.Mend(d.Tile, data)
+	fitted, err := l.tree.RepairTile(d.Tile, data)
 	if err != nil {
 		s.journal.stop(err) // Repair could not write the tile again, since it is not kept in memory
 	}

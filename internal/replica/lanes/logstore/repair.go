@@ -14,7 +14,7 @@ import (
 var ErrBeyondRepair = errors.New("the disk cannot be repaired from memory")
 
 // Fail makes Sync fail until the next Repair. It is for a failed write elsewhere on the same disk.
-func (s *Shelf) Fail(why error) { s.journal.fail(why) }
+func (s *Store) Fail(why error) { s.journal.fail(why) }
 
 // Repair makes a failed shelf usable again, with everything that it held. After any error the shelf
 // stays failed, and unless that is ErrBeyondRepair it is worth trying again.
@@ -27,7 +27,7 @@ func (s *Shelf) Fail(why error) { s.journal.fail(why) }
 // checkRest must do the same for whatever else the caller keeps on it.
 //
 // The commit point is the rename of the snapshot. A crash before that leaves the old snapshot and its journal.
-func (s *Shelf) Repair(checkRest func() error) error {
+func (s *Store) Repair(checkRest func() error) error {
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
 	if s.Err() == nil {
@@ -48,7 +48,7 @@ func (s *Shelf) Repair(checkRest func() error) error {
 }
 
 // rewrite makes all that is in memory durable, without the journal.
-func (s *Shelf) rewrite(generation uint64, checkRest func() error) error {
+func (s *Store) rewrite(generation uint64, checkRest func() error) error {
 	if err := s.journal.reserve(); err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (s *Shelf) rewrite(generation uint64, checkRest func() error) error {
 	return s.writeSnapshot(generation, func() error { return errors.Join(s.checkTiles(), checkRest()) })
 }
 
-func (s *Shelf) rewriteTiles(id audit.LaneID) error {
+func (s *Store) rewriteTiles(id audit.LaneID) error {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	for _, t := range l.unsynced {
@@ -81,7 +81,7 @@ func (l *lane) expired(t tile.Saved) bool {
 }
 
 // checkTiles fails unless every tile reads with the right checksum.
-func (s *Shelf) checkTiles() error {
+func (s *Store) checkTiles() error {
 	for _, id := range s.Lanes() {
 		_, tree := s.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {

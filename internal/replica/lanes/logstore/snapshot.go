@@ -41,7 +41,7 @@ func Create(d disk.Disk, accord audit.Hash) error {
 	if names, err := d.List(); err != nil || len(names) > 0 {
 		return errors.Join(err, errors.New("the folder for lanes must be empty: a cluster is created only once"))
 	}
-	s := &Shelf{disk: d, accord: accord, notes: Notes{Genesis: true}, journal: newJournal(d, 1, 0)}
+	s := &Store{disk: d, accord: accord, notes: Metadata{Genesis: true}, journal: newJournal(d, 1, 0)}
 	if err := s.journal.reserve(); err != nil {
 		return err
 	}
@@ -52,7 +52,7 @@ func Create(d disk.Disk, accord audit.Hash) error {
 // repair gives an empty shelf. A shelf that is empty or has any problem has no genesis, which is recorded on
 // the disk, since it may lack what it acknowledged. Open does not read the tiles: see Scan.
 // It reserves journalSize bytes for each of the journal's two files.
-func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Shelf, problems []error, err error) {
+func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Store, problems []error, err error) {
 	if s, problems, err = load(d); err != nil {
 		return nil, nil, err
 	}
@@ -75,8 +75,8 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 }
 
 // load reads the snapshot and replays the journal, which writes again the tiles that were not synced.
-func load(d disk.Disk) (s *Shelf, problems []error, err error) {
-	s = &Shelf{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}}
+func load(d disk.Disk) (s *Store, problems []error, err error) {
+	s = &Store{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}}
 	data, err := disk.ReadFile(d, snapshotFile)
 	if disk.MayPass(err) {
 		return nil, nil, unread(err)
@@ -138,7 +138,7 @@ func unread(err error) error {
 	return fmt.Errorf("%w (if that lasts, and the other replicas are sound, empty the data folder)", err)
 }
 
-func (s *Shelf) replay(e *entry) error {
+func (s *Store) replay(e *entry) error {
 	switch e.kind {
 	case notesEntry:
 		s.notes = e.notes
@@ -153,7 +153,7 @@ func (s *Shelf) replay(e *entry) error {
 }
 
 // Journalled returns the bytes written since the last snapshot, and how many lanes the next must visit.
-func (s *Shelf) Journalled() (bytes int64, lanes int) {
+func (s *Store) Journalled() (bytes int64, lanes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.journal.length(), len(s.lanes)
@@ -161,7 +161,7 @@ func (s *Shelf) Journalled() (bytes int64, lanes int) {
 
 // Snapshot frees the journal for reuse. Appends go on meanwhile, into its other file.
 // A crash before the new snapshot is in place leaves the old one, which replays both files.
-func (s *Shelf) Snapshot() error {
+func (s *Store) Snapshot() error {
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
 	if err := s.Err(); err != nil {
@@ -172,7 +172,7 @@ func (s *Shelf) Snapshot() error {
 
 // writeSnapshot stores everything that came before a generation, and perhaps some of what came in it.
 // It calls beforeCommit once the tiles are synced, and stores nothing if that fails.
-func (s *Shelf) writeSnapshot(generation uint64, beforeCommit func() error) error {
+func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) error {
 	snap := snapshot{format: format, accord: s.accord, generation: generation}
 	add := func(e entry) { snap.entries = canon.Append(snap.entries, e.code) }
 	dirty, covered := map[string]bool{}, map[*lane]int{}
@@ -184,13 +184,13 @@ func (s *Shelf) writeSnapshot(generation uint64, beforeCommit func() error) erro
 		for _, t := range unsynced {
 			dirty[t.File] = true
 		}
-		add(entry{kind: marksEntry, lane: id, marks: state.Marks})
+		add(entry{kind: marksEntry, lane: id, marks: state.Flags})
 		add(entry{kind: tailEntry, lane: id, at: tree.Size() / tile.Records, data: tree.Tail(), head: &state.Head})
 	}
 	for _, last := range s.Retired() {
 		add(entry{kind: retireEntry, lane: last})
 	}
-	add(entry{kind: notesEntry, notes: s.Notes()})
+	add(entry{kind: notesEntry, notes: s.Metadata()})
 
 	for _, file := range slices.Sorted(maps.Keys(dirty)) {
 		if err := s.disk.Sync(file); err != nil && !errors.Is(err, fs.ErrNotExist) { // swept since
@@ -215,7 +215,7 @@ func (s *Shelf) writeSnapshot(generation uint64, beforeCommit func() error) erro
 
 // Sweep retires the lanes that it can, and deletes the files that hold only expired records.
 // It goes by the mark, which only rises, and so spares every file that an append may yet write to.
-func (s *Shelf) Sweep() error {
+func (s *Store) Sweep() error {
 	files, err := s.disk.List() // first, so that a file made from now on is not taken for a stray
 	if err != nil {
 		return s.journal.fail(err)

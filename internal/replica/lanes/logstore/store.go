@@ -18,31 +18,31 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
-// Notes are what a shelf remembers apart from lanes. Each only ever rises while the shelf is open.
-type Notes struct {
-	Genesis bool     // the shelf descends from the cluster's creation, and has not been found damaged since it last caught up
-	Boots   []uint64 // the highest boot id known of each replica; never changed in place
-	Dropped uint64   // the epoch up to which blobs are deleted
+// Metadata are what a shelf remembers apart from lanes. Each only ever rises while the shelf is open.
+type Metadata struct {
+	Genesis      bool     // the shelf descends from the cluster's creation, and has not been found damaged since it last caught up
+	Incarnations []uint64 // the highest boot id known of each replica; never changed in place
+	Dropped      uint64   // the epoch up to which blobs are deleted
 }
 
-// Marks are what has been decided about a lane. Each only ever rises.
-type Marks struct {
+// Flags are what has been decided about a lane. Each only ever rises.
+type Flags struct {
 	Fenced bool        // the writer is refused
 	End    *audit.Head // where a seal closed the lane; never changed in place
 	Pruned uint64      // the records below this have expired
 }
 
 // Gone reports whether the lane is closed and wholly expired.
-func (m Marks) Gone() bool { return m.End != nil && m.Pruned >= m.End.Size }
+func (m Flags) Gone() bool { return m.End != nil && m.Pruned >= m.End.Size }
 
 // A State is what a shelf has of one lane.
 type State struct {
 	Head audit.Head // the highest whose records it holds; never beyond End
-	Marks
+	Flags
 }
 
-// A Shelf is safe for concurrent use. Locks are taken in the order lane, shelf, journal.
-type Shelf struct {
+// A Store is safe for concurrent use. Locks are taken in the order lane, shelf, journal.
+type Store struct {
 	disk    disk.Disk
 	accord  audit.Hash
 	journal *journal // nil during replay
@@ -55,7 +55,7 @@ type Shelf struct {
 	mu      sync.Mutex
 	lanes   map[audit.LaneID]*lane
 	retired map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
-	notes   Notes
+	notes   Metadata
 }
 
 type lane struct {
@@ -69,13 +69,13 @@ type lane struct {
 }
 
 // Sync returns once every change made so far is durable.
-func (s *Shelf) Sync() error { return s.journal.sync() }
+func (s *Store) Sync() error { return s.journal.sync() }
 
 // Err returns the error with which Sync now fails, if any.
-func (s *Shelf) Err() error { return s.journal.fail(nil) }
+func (s *Store) Err() error { return s.journal.fail(nil) }
 
 // Stop fails the shelf for good, and returns when no sync or snapshot is under way.
-func (s *Shelf) Stop(why error) {
+func (s *Store) Stop(why error) {
 	s.journal.stop(why)
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
@@ -83,7 +83,7 @@ func (s *Shelf) Stop(why error) {
 }
 
 // lock returns a lane, locked. A retired one comes back as closed and empty, and is not kept.
-func (s *Shelf) lock(id audit.LaneID) *lane {
+func (s *Store) lock(id audit.LaneID) *lane {
 	s.mu.Lock()
 	l := s.lanes[id]
 	if l == nil {
@@ -91,7 +91,7 @@ func (s *Shelf) lock(id audit.LaneID) *lane {
 		if id.Number > s.retired[id.Tap] {
 			s.lanes[id] = l
 		} else {
-			l.Marks = Marks{Fenced: true, End: &audit.Head{Lane: id}, Pruned: tile.MaxSize}
+			l.Flags = Flags{Fenced: true, End: &audit.Head{Lane: id}, Pruned: tile.MaxSize}
 		}
 	}
 	s.mu.Unlock()
@@ -100,21 +100,21 @@ func (s *Shelf) lock(id audit.LaneID) *lane {
 }
 
 // Lane returns a lane's state and its tree, as they are now.
-func (s *Shelf) Lane(id audit.LaneID) (State, tile.Tree) {
+func (s *Store) Lane(id audit.LaneID) (State, tile.Tree) {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	return l.State, l.tree
 }
 
 // Lanes returns, in order, the lanes that are not retired.
-func (s *Shelf) Lanes() []audit.LaneID {
+func (s *Store) Lanes() []audit.LaneID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(s.lanes), audit.LaneID.Compare)
 }
 
 // Retired returns, in order, the last retired lane of each tap. Call it after Lanes to miss none.
-func (s *Shelf) Retired() (last []audit.LaneID) {
+func (s *Store) Retired() (last []audit.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, tap := range slices.Sorted(maps.Keys(s.retired)) {
@@ -123,28 +123,28 @@ func (s *Shelf) Retired() (last []audit.LaneID) {
 	return last
 }
 
-// Notes returns the shelf's notes.
-func (s *Shelf) Notes() Notes {
+// Metadata returns the shelf's notes.
+func (s *Store) Metadata() Metadata {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.notes
 }
 
-// Raise merges n into the notes by maximum, and returns them as they were.
-func (s *Shelf) Raise(n Notes) (was Notes) {
+// RaiseMetadata merges n into the notes by maximum, and returns them as they were.
+func (s *Store) RaiseMetadata(n Metadata) (was Metadata) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was = s.notes
-	n = Notes{was.Genesis || n.Genesis, Highest(was.Boots, n.Boots), max(was.Dropped, n.Dropped)}
-	if n.Genesis != was.Genesis || n.Dropped != was.Dropped || !slices.Equal(n.Boots, was.Boots) {
+	n = Metadata{was.Genesis || n.Genesis, MergeIncarnations(was.Incarnations, n.Incarnations), max(was.Dropped, n.Dropped)}
+	if n.Genesis != was.Genesis || n.Dropped != was.Dropped || !slices.Equal(n.Incarnations, was.Incarnations) {
 		s.notes = n
 		s.journal.add(&entry{kind: notesEntry, notes: n})
 	}
 	return was
 }
 
-// Highest merges two lists of boot ids by maximum, into a new one.
-func Highest(a, b []uint64) []uint64 {
+// MergeIncarnations merges two lists of boot ids by maximum, into a new one.
+func MergeIncarnations(a, b []uint64) []uint64 {
 	if len(a) < len(b) {
 		a, b = b, a
 	}
@@ -156,14 +156,14 @@ func Highest(a, b []uint64) []uint64 {
 }
 
 // Touch makes the next Sync write to the disk, to show that it can.
-func (s *Shelf) Touch() {
+func (s *Store) Touch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.journal.add(&entry{kind: notesEntry, notes: s.notes})
 }
 
 // Retire forgets a lane and all the earlier ones of its tap, which must be gone.
-func (s *Shelf) Retire(last audit.LaneID) {
+func (s *Store) Retire(last audit.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if last.Number <= s.retired[last.Tap] {
@@ -176,25 +176,25 @@ func (s *Shelf) Retire(last audit.LaneID) {
 	}
 }
 
-// Mark merges m into a lane's marks, and returns its state from the same step.
-func (s *Shelf) Mark(id audit.LaneID, m Marks) State {
+// RaiseFlags merges m into a lane's marks, and returns its state from the same step.
+func (s *Store) RaiseFlags(id audit.LaneID, m Flags) State {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	if l.End != nil {
 		m.End = l.End
 	}
 	m.Fenced, m.Pruned = m.Fenced || l.Fenced || m.End != nil, max(m.Pruned, l.Pruned)
-	if m != l.Marks {
+	if m != l.Flags {
 		s.change(l, &entry{kind: marksEntry, marks: m})
 		if m.End != nil && !m.Gone() {
-			s.put(l, m.End, Excerpt{}) // if this fails, the next offer of the end will say so
+			s.put(l, m.End, RecordRange{}) // if this fails, the next offer of the end will say so
 		}
 	}
 	return l.State
 }
 
 // change applies an entry to a locked lane, and journals it.
-func (s *Shelf) change(l *lane, e *entry) {
+func (s *Store) change(l *lane, e *entry) {
 	e.lane = l.id
 	if err := s.apply(l, e); err != nil {
 		s.journal.fail(err)
@@ -204,11 +204,11 @@ func (s *Shelf) change(l *lane, e *entry) {
 
 // apply makes an entry's change in memory and in the tiles. A snapshot may be ahead of the start of
 // its journal, so records that do not go on from the lane's size are skipped: it has them already.
-func (s *Shelf) apply(l *lane, e *entry) error {
+func (s *Store) apply(l *lane, e *entry) error {
 	tree := l.tree
 	switch e.kind {
 	case marksEntry:
-		l.Marks = e.marks
+		l.Flags = e.marks
 		if l.Gone() {
 			l.Head, tree = *l.End, tile.New(s.disk, l.id)
 		} else if l.End != nil && l.Head.Size >= l.End.Size && l.Head != *l.End {
@@ -229,7 +229,7 @@ func (s *Shelf) apply(l *lane, e *entry) error {
 }
 
 // keep makes tree the lane's tree, and head, if there is one, its head.
-func (s *Shelf) keep(l *lane, tree tile.Tree, head *audit.Head) error {
+func (s *Store) keep(l *lane, tree tile.Tree, head *audit.Head) error {
 	tree.Base = min(l.Pruned, tree.Size()) / tile.Records * tile.Records
 	saved, err := tree.Save()
 	if err != nil {

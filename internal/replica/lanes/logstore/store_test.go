@@ -31,7 +31,7 @@ func (w *writer) head() *audit.Head {
 	return &audit.Head{Lane: w.lane, Size: w.hashes.Size, Root: w.hashes.Root()}
 }
 
-func (w *writer) commit(s *Shelf, n int) error {
+func (w *writer) commit(s *Store, n int) error {
 	from, records := w.hashes.Size, make([]byte, 0, n*audit.RecordSize)
 	for i := range uint64(n) {
 		records = (&audit.Record{Number: from + i}).Append(records)
@@ -43,7 +43,7 @@ func (w *writer) commit(s *Shelf, n int) error {
 	return s.Sync()
 }
 
-func open(t *testing.T, d disk.Disk) *Shelf {
+func open(t *testing.T, d disk.Disk) *Store {
 	t.Helper()
 	s, _, err := Open(d, accord, 4<<10, rand.Uint64())
 	if err != nil {
@@ -70,7 +70,7 @@ func TestAFailureAtEveryWrite(t *testing.T) {
 					}
 					synced.Head = *w.head()
 					if step%2 == 1 {
-						s.Mark(w.lane, Marks{Pruned: w.hashes.Size / 2})
+						s.RaiseFlags(w.lane, Flags{Pruned: w.hashes.Size / 2})
 						if s.Sweep() != nil {
 							return false
 						}
@@ -84,11 +84,11 @@ func TestAFailureAtEveryWrite(t *testing.T) {
 		d.LosePower(rand.New(rand.NewPCG(uint64(run), 0)))
 
 		s, problems, err := Open(d, accord, 4<<10, rand.Uint64())
-		if err != nil || len(problems) > 0 || len(s.Scan()) > 0 || !s.Notes().Genesis {
+		if err != nil || len(problems) > 0 || len(s.Scan()) > 0 || !s.Metadata().Genesis {
 			t.Fatalf("run %d: %v, %v, %v", run, err, problems, s.Scan())
 		}
 		state, _ := s.Lane(w.lane)
-		if out, _ := s.Offer(&synced.Head, Excerpt{}); !out.Held || state.Pruned < synced.Pruned {
+		if out, _ := s.Offer(&synced.Head, RecordRange{}); !out.Held || state.Pruned < synced.Pruned {
 			t.Fatalf("run %d: had synced %d records, and has %d", run, synced.Head.Size, state.Head.Size)
 		}
 	}
@@ -147,7 +147,7 @@ func TestMemoryDoesNotGrowWithALane(t *testing.T) {
 
 func TestCreatingIsNotOpening(t *testing.T) {
 	d := disktest.New()
-	if open(t, d).Notes().Genesis {
+	if open(t, d).Metadata().Genesis {
 		t.Error("opening an empty disk made a genesis")
 	}
 	if Create(d, accord) == nil {
@@ -164,9 +164,9 @@ func FuzzEntries(f *testing.F) {
 	for _, e := range []entry{
 		{kind: recordsEntry, lane: id, data: make([]byte, audit.RecordSize), head: &audit.Head{Lane: id, Size: 1}},
 		{kind: tailEntry, lane: id, at: 3, data: empty.Tail()},
-		{kind: marksEntry, lane: id, marks: Marks{true, &audit.Head{Lane: id}, 9}},
+		{kind: marksEntry, lane: id, marks: Flags{true, &audit.Head{Lane: id}, 9}},
 		{kind: retireEntry, lane: id},
-		{kind: notesEntry, notes: Notes{true, []uint64{1, 2, 3}, 4}},
+		{kind: notesEntry, notes: Metadata{true, []uint64{1, 2, 3}, 4}},
 	} {
 		f.Add(canon.Encode(e.code))
 	}
@@ -238,7 +238,7 @@ func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
 	if err := w.commit(s, tile.Records+1); err != nil {
 		t.Fatal(err)
 	}
-	s.Mark(w.lane, Marks{Pruned: w.hashes.Size}) // so its file holds only expired records, for now
+	s.RaiseFlags(w.lane, Flags{Pruned: w.hashes.Size}) // so its file holds only expired records, for now
 	fill := sync.OnceValue(func() error { return w.commit(s, tile.Records) })
 	d.before = func(string) error { return fill() }
 	if err := errors.Join(s.Sweep(), fill()); err != nil || len(s.Scan()) > 0 {

@@ -222,8 +222,8 @@ func (t *Tree) leadsOn(n uint64, tile []byte) bool {
 	return err != nil || bytes.HasPrefix(next, newTile(&after))
 }
 
-// Mend durably replaces tile n by another replica's copy, and reports whether the copy fitted.
-func (t *Tree) Mend(n uint64, tile []byte) (bool, error) {
+// RepairTile durably replaces tile n by another replica's copy, and reports whether the copy fitted.
+func (t *Tree) RepairTile(n uint64, tile []byte) (bool, error) {
 	if first, end := t.Full(); n < first || n >= end || len(tile) != fullBytes || !t.leadsOn(n, tile) {
 		return false, nil
 	}
