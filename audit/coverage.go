@@ -299,7 +299,7 @@ func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (conceal
 	for _, f := range e.Findings {
 		n, _ := a.At(f.Epoch).Node(f.Subject)
 		switch {
-		case f.Epoch < firstEpoch && !f.Time.After(e.From):
+		case max(f.Epoch, 1) < firstEpoch && !f.Time.After(e.From): // a replica may put any epoch on a finding, even 0
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
 		case n.Role != Tap: // a link that an amendment retired is silent from then on

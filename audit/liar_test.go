@@ -88,3 +88,15 @@ func TestAStretchWithoutProbesDoesNotVanishInALongPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestAConcealmentCannotBeDatedBeforeTheInspectionBegan(t *testing.T) {
+	in := newInspection(t, 3)
+	in.run(100)
+	in.find(audit.Bypassed)
+	in.Findings[0].Epoch, in.Findings[0].Time = 0, time.Time{}
+	for _, in.From = range []time.Time{{}, in.Now.Add(-time.Hour)} {
+		if got := audit.AssessCoverage(in.accord, in.CoverageEvidence); got.State != audit.Violated {
+			t.Errorf("since %v: %s: %s", in.From, got.State, got.Because)
+		}
+	}
+}

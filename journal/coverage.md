@@ -72,6 +72,7 @@ The first version could still be made greener in four ways. Each has a test in `
 
 ## What it cannot show
 
+- The true date of a finding. The replica that makes one could backdate it out of a recent period. It still counts for the whole life, and the console lists it as earlier.
 - Checkers that are all away for less than a whole epoch. Their reports do not say when in the epoch they probed.
 - A pause of less than 1.5 s in one lane, or of less than 2 s in the ledger. Only the routine probes cover those.
 - An outage across which two replicas' clocks were both set back.
