@@ -7,7 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 const (
@@ -39,8 +39,8 @@ func newBlobSet(blobs ...[]byte) blobSet {
 
 // admit decides an offer. It returns the transaction that writes it, or nil if there is nothing
 // to write, or else ledger.ErrFrozen, ledger.ErrConflict or the reason for rejecting it.
-func (b book) admit(o offer, h hearing) (audit.Fact, *raftkv.Txn, error) {
-	if len(o.data) > raftkv.MaxTxnBytes {
+func (b book) admit(o offer, h hearing) (audit.Fact, *kv.Txn, error) {
+	if len(o.data) > kv.MaxTxnBytes {
 		return nil, nil, errors.New("the fact is too large for the ledger")
 	}
 	f, err := audit.ParseFact(o.data)
@@ -48,20 +48,20 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *raftkv.Txn, error) {
 		return nil, nil, err
 	}
 	var signer string
-	var rule func() (*raftkv.Txn, error)
+	var rule func() (*kv.Txn, error)
 	switch f := f.(type) {
 	case *audit.LaneClaim:
-		signer, rule = f.Signer, func() (*raftkv.Txn, error) { return b.admitLane(f) }
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return b.admitLane(f) }
 	case *audit.Reveal:
-		signer, rule = f.Signer, func() (*raftkv.Txn, error) { return b.admitReveal(f, o.blobs) }
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return b.admitReveal(f, o.blobs) }
 	case *audit.Vote:
-		signer, rule = f.Signer, func() (*raftkv.Txn, error) { return b.admitVote(f) }
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return b.admitVote(f) }
 	case *audit.Probe:
-		signer, rule = f.Signer, func() (*raftkv.Txn, error) { return b.admitProbe(f, h) }
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return b.admitProbe(f, h) }
 	case *audit.ProbeReport:
-		signer, rule = f.Signer, func() (*raftkv.Txn, error) { return b.admitReport(f) }
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return b.admitReport(f) }
 	case *audit.Amendment:
-		signer, rule = f.Signer, func() (*raftkv.Txn, error) { return b.admitAmendment(f) }
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return b.admitAmendment(f) }
 	default: // not even verified: these kinds can hold any number of signatures
 		return nil, nil, errors.New("only replicas make facts of this kind")
 	}
@@ -80,7 +80,7 @@ func (b book) admit(o offer, h hearing) (audit.Fact, *raftkv.Txn, error) {
 }
 
 // collision says what it means that a fact's transaction failed on the given entry.
-func collision(f audit.Fact, held raftkv.Entry) error {
+func collision(f audit.Fact, held kv.Entry) error {
 	reveal, isReveal := f.(*audit.Reveal)
 	switch {
 	case isReveal && held.Key == saltKey(reveal.Epoch):
@@ -96,7 +96,7 @@ func collision(f audit.Fact, held raftkv.Entry) error {
 	return nil
 }
 
-func (b book) admitLane(claim *audit.LaneClaim) (*raftkv.Txn, error) {
+func (b book) admitLane(claim *audit.LaneClaim) (*kv.Txn, error) {
 	if next := b.latestLane(claim.Lane.Tap) + 1; claim.Lane.Number != next {
 		return nil, fmt.Errorf("the next lane of %s is %d", claim.Lane.Tap, next)
 	}
@@ -118,7 +118,7 @@ func (b book) challenged(epoch uint64, index uint32) error {
 	return nil
 }
 
-func (b book) admitReveal(r *audit.Reveal, blobs blobSet) (*raftkv.Txn, error) {
+func (b book) admitReveal(r *audit.Reveal, blobs blobSet) (*kv.Txn, error) {
 	if err := b.challenged(r.Epoch, r.Index); err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func (b book) admitReveal(r *audit.Reveal, blobs blobSet) (*raftkv.Txn, error) {
 }
 
 // admitVote takes any reason at all: a wrong one is for the other two checkers to outvote.
-func (b book) admitVote(v *audit.Vote) (*raftkv.Txn, error) {
+func (b book) admitVote(v *audit.Vote) (*kv.Txn, error) {
 	if err := b.challenged(v.Epoch, v.Index); err != nil {
 		return nil, err
 	}
@@ -149,7 +149,7 @@ func (b book) admitVote(v *audit.Vote) (*raftkv.Txn, error) {
 }
 
 // admitProbe keeps a dark probe only while it can count towards a gap.
-func (b book) admitProbe(p *audit.Probe, h hearing) (*raftkv.Txn, error) {
+func (b book) admitProbe(p *audit.Probe, h hearing) (*kv.Txn, error) {
 	if p.Lane.Number > b.latestLane(p.Lane.Tap) {
 		return nil, fmt.Errorf("lane %s was never opened", p.Lane)
 	}
@@ -165,7 +165,7 @@ func (b book) admitProbe(p *audit.Probe, h hearing) (*raftkv.Txn, error) {
 
 // admitAmendment lets terms change only for epochs that have not begun,
 // so that a model cannot be declared after it was used.
-func (b book) admitAmendment(m *audit.Amendment) (*raftkv.Txn, error) {
+func (b book) admitAmendment(m *audit.Amendment) (*kv.Txn, error) {
 	if next := uint64(b.Count("amendment/")) + 1; m.Number != next {
 		return nil, fmt.Errorf("the next amendment is number %d", next)
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // An epoch leaves the ledger in three steps, each one transaction, each in the order of epochs.
@@ -32,8 +32,8 @@ func (b book) finished(epoch uint64, c *count, closedFor time.Duration) bool {
 	return c.pending() == 0 && (!absent || closedFor >= b.accord.At(epoch).Policy.Grace.Duration)
 }
 
-func freeze(epoch uint64) raftkv.Txn {
-	return unfrozen(epoch, create(raftkv.Entry{Key: epochKey("frozen", epoch)}))
+func freeze(epoch uint64) kv.Txn {
+	return unfrozen(epoch, create(kv.Entry{Key: epochKey("frozen", epoch)}))
 }
 
 // bundle assembles and signs the evidence that a drawn, unarchived epoch has so far.
@@ -61,7 +61,7 @@ func (a *archiving) code(c *canon.Coder) {
 }
 
 // archive replaces a frozen epoch's facts with its summary, after making its last findings.
-func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []raftkv.Txn {
+func (b book) archive(epoch uint64, hash audit.Hash, stored chunks) []kv.Txn {
 	c := b.count(epoch)
 	txns := b.judged(epoch, c)
 	for _, t := range c.turnout {
@@ -86,9 +86,9 @@ func (b book) expired(ago time.Duration) uint64 {
 	return epoch
 }
 
-func (b book) forget() (txns []raftkv.Txn) {
+func (b book) forget() (txns []kv.Txn) {
 	for epoch, last := b.forgotten()+1, b.expired(linger); epoch <= last; epoch++ {
-		txns = append(txns, raftkv.Txn{DeletePrefix: []string{epochKey("seal", epoch), epochKey("sealed", epoch)}})
+		txns = append(txns, kv.Txn{DeletePrefix: []string{epochKey("seal", epoch), epochKey("sealed", epoch)}})
 	}
 	return txns
 }

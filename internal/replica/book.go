@@ -9,7 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // A book is the ledger at one revision, as one replica reads it. Every rule is a method on it that
@@ -33,7 +33,7 @@ import (
 //	frozen/EPOCH      from the freeze until archive/EPOCH takes over as the marker
 //	bundle/EPOCH      the blobs of an archived epoch's bundle
 type book struct {
-	*raftkv.View
+	*kv.View
 	accord *audit.Accord
 	sign   func(audit.Statement)
 	wall   time.Time // for people to read in facts; no rule looks at it
@@ -76,18 +76,18 @@ func intact(key string, err error) {
 	}
 }
 
-func factEntry(f audit.Fact) raftkv.Entry { return raftkv.Entry{Key: f.Key(), Value: audit.Marshal(f)} }
+func factEntry(f audit.Fact) kv.Entry { return kv.Entry{Key: f.Key(), Value: audit.Marshal(f)} }
 
 // signed signs a fact as this replica, and returns its entry.
-func (b book) signed(f audit.Fact) raftkv.Entry {
+func (b book) signed(f audit.Fact) kv.Entry {
 	b.sign(f)
 	return factEntry(f)
 }
 
-func create(entries ...raftkv.Entry) raftkv.Txn { return raftkv.Txn{Create: entries} }
+func create(entries ...kv.Entry) kv.Txn { return kv.Txn{Create: entries} }
 
 // unfrozen makes t fail once the epoch is frozen, however long t has been on its way.
-func unfrozen(epoch uint64, t raftkv.Txn) raftkv.Txn {
+func unfrozen(epoch uint64, t kv.Txn) kv.Txn {
 	t.Absent = append(t.Absent, epochKey("frozen", epoch), epochKey("archive", epoch))
 	return t
 }
@@ -97,7 +97,7 @@ type statement[T any] interface {
 	audit.Statement
 }
 
-func parse[T any, S statement[T]](e raftkv.Entry) *T {
+func parse[T any, S statement[T]](e kv.Entry) *T {
 	s := new(T)
 	intact(e.Key, audit.Unmarshal(e.Value, S(s)))
 	return s
@@ -138,8 +138,8 @@ func (b book) values(prefix string) (values [][]byte) {
 // A note is a value that replicas keep for themselves.
 type note interface{ code(*canon.Coder) }
 
-func noteEntry(key string, n note) raftkv.Entry {
-	return raftkv.Entry{Key: key, Value: canon.Encode(n.code)}
+func noteEntry(key string, n note) kv.Entry {
+	return kv.Entry{Key: key, Value: canon.Encode(n.code)}
 }
 
 // note fills n from the entry under a key, if there is one.
@@ -270,7 +270,7 @@ func (b book) openedAt(id audit.LaneID) (time.Duration, bool) {
 }
 
 // find returns the transaction that makes a finding, unless the book has it already.
-func (b book) find(f *audit.Finding) []raftkv.Txn {
+func (b book) find(f *audit.Finding) []kv.Txn {
 	if b.has(f.Key()) {
 		return nil
 	}
@@ -280,7 +280,7 @@ func (b book) find(f *audit.Finding) []raftkv.Txn {
 	if f.Epoch == 0 {
 		f.Epoch = b.sealed() + 1
 	}
-	return []raftkv.Txn{create(b.signed(f))}
+	return []kv.Txn{create(b.signed(f))}
 }
 
 // found reports whether there is a finding about a lane with one of the causes.
@@ -294,8 +294,8 @@ func (b book) found(id audit.LaneID, causes ...audit.Cause) bool {
 }
 
 // findings yields the findings made after a revision, oldest first.
-func (b book) findings(after uint64) iter.Seq[raftkv.Entry] {
-	return func(yield func(raftkv.Entry) bool) {
+func (b book) findings(after uint64) iter.Seq[kv.Entry] {
+	return func(yield func(kv.Entry) bool) {
 		for e := range b.Since(after) {
 			if strings.HasPrefix(e.Key, "finding/") && !yield(e) {
 				return

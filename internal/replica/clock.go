@@ -7,7 +7,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Ledger time moves in ticks. Any replica may write one, on three conditions: it is caught up, a
@@ -42,9 +42,9 @@ func (b book) tick() (t tick) {
 func (b book) now() time.Duration { return b.tick().at }
 
 // thisTick makes t fail once ledger time has moved on.
-func (b book) thisTick(t raftkv.Txn) raftkv.Txn {
+func (b book) thisTick(t kv.Txn) kv.Txn {
 	e, _ := b.Get(timeKey)
-	t.Unchanged = append(t.Unchanged, raftkv.Entry{Key: timeKey, Revision: e.Revision})
+	t.Unchanged = append(t.Unchanged, kv.Entry{Key: timeKey, Revision: e.Revision})
 	return t
 }
 
@@ -57,9 +57,9 @@ func (b book) tickWait(name string) time.Duration {
 }
 
 // nextTick is for a replica that saw the book's tick that long ago.
-func (b book) nextTick(name string, elapsed time.Duration) raftkv.Txn {
+func (b book) nextTick(name string, elapsed time.Duration) kv.Txn {
 	next := tick{stamp{b.now() + min(elapsed, longestTick)}, name}
-	return b.thisTick(raftkv.Txn{Put: []raftkv.Entry{noteEntry(timeKey, &next)}})
+	return b.thisTick(kv.Txn{Put: []kv.Entry{noteEntry(timeKey, &next)}})
 }
 
 func (r *replica) isSteward(b book) bool { return b.tick().steward == r.self.Name }
@@ -87,7 +87,7 @@ func (r *replica) keepTime() duty {
 		}
 		synced := time.Now()
 		elapsed := counted(synced.Sub(seen), synced.Sub(asked)+committing)
-		var txns []raftkv.Txn
+		var txns []kv.Txn
 		if refused > 0 {
 			txns = b.noteRefusals(refused, b.now()+elapsed) // before the tick, so that it cannot pass without them
 		}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Gaps and budgets are in ledger time, which stands still while the inspection is down. Coverage must
@@ -154,7 +154,7 @@ func (r *replica) recordCoverage() duty {
 		if len(w.unsaved) == 0 || time.Since(saved) < publishEvery {
 			return nil
 		}
-		var t raftkv.Txn
+		var t kv.Txn
 		for _, watch := range w.unsaved {
 			t.Put = append(t.Put, b.signed(watch))
 		}
@@ -169,7 +169,7 @@ func (r *replica) recordCoverage() duty {
 func reportsKey(checker string, epoch uint64) string { return epochKey("probes/"+checker, epoch) + "/" }
 
 // admitReport lets a checker replace its report with a later version.
-func (b book) admitReport(r *audit.ProbeReport) (*raftkv.Txn, error) {
+func (b book) admitReport(r *audit.ProbeReport) (*kv.Txn, error) {
 	if r.Epoch > b.sealed()+1 {
 		return nil, fmt.Errorf("epoch %d has not begun", r.Epoch)
 	}
@@ -180,11 +180,11 @@ func (b book) admitReport(r *audit.ProbeReport) (*raftkv.Txn, error) {
 	if ok && parse[audit.ProbeReport](held).Version >= r.Version {
 		return nil, collision(r, held)
 	}
-	return &raftkv.Txn{Unchanged: []raftkv.Entry{{Key: r.Key(), Revision: held.Revision}}, Put: []raftkv.Entry{factEntry(r)}}, nil
+	return &kv.Txn{Unchanged: []kv.Entry{{Key: r.Key(), Revision: held.Revision}}, Put: []kv.Entry{factEntry(r)}}, nil
 }
 
 // latestReports returns the last probe report of each checker that has made one.
-func (b book) latestReports() (reports []raftkv.Entry) {
+func (b book) latestReports() (reports []kv.Entry) {
 	for _, checker := range b.accord.Names(audit.Checker) {
 		latest, ok := b.Last("probes/" + checker + "/")
 		if !ok {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // Openings may come slowly because the vaults stall, or because they or we are overloaded, and nobody
@@ -44,10 +44,10 @@ func (b book) pace(epoch uint64) (p pace) {
 }
 
 // setPace fails if another steward has got there first.
-func (b book) setPace(epoch uint64, p pace) raftkv.Txn {
+func (b book) setPace(epoch uint64, p pace) kv.Txn {
 	next := noteEntry(paceKey(epoch), &p)
 	if was, ok := b.Get(next.Key); ok {
-		return raftkv.Txn{Unchanged: []raftkv.Entry{{Key: was.Key, Revision: was.Revision}}, Put: []raftkv.Entry{next}}
+		return kv.Txn{Unchanged: []kv.Entry{{Key: was.Key, Revision: was.Revision}}, Put: []kv.Entry{next}}
 	}
 	return create(next)
 }
@@ -92,7 +92,7 @@ func (b book) heldUntil(epoch uint64) (until time.Duration) {
 }
 
 // deadlines notes new openings, and in two rounds settles every challenge whose deadline has passed.
-func (b book) deadlines() (txns []raftkv.Txn) {
+func (b book) deadlines() (txns []kv.Txn) {
 	busy := false         // on this epoch or an earlier one
 	var due time.Duration // the latest deadline of those that are owed openings
 	for epoch, drawn := b.frozen()+1, b.drawn(); epoch <= drawn; epoch++ {
@@ -122,7 +122,7 @@ const keptWaiting = time.Second
 
 // excuses leave every unsettled epoch half of its deadline. Ledger time alone would not do: a tick
 // waits in no queue with the vaults' calls, and writes no file as an opening does.
-func (b book) excuses() (txns []raftkv.Txn) {
+func (b book) excuses() (txns []kv.Txn) {
 	for epoch, drawn := b.frozen()+1, b.drawn(); epoch <= drawn; epoch++ {
 		d, p := b.draw(epoch), b.pace(epoch)
 		if heard := b.now() - (d.Due-d.At)/2; p.owed > 0 && heard > b.heard(epoch) {
@@ -135,7 +135,7 @@ func (b book) excuses() (txns []raftkv.Txn) {
 	return txns
 }
 
-func (b book) missed(epoch uint64) (txns []raftkv.Txn) {
+func (b book) missed(epoch uint64) (txns []kv.Txn) {
 	for index := range b.samples(epoch).count {
 		if r := (&audit.Reveal{Epoch: epoch, Index: index}); !b.has(r.Key()) {
 			txns = append(txns, unfrozen(epoch, create(b.signed(r))))
@@ -145,7 +145,7 @@ func (b book) missed(epoch uint64) (txns []raftkv.Txn) {
 }
 
 // revealsOverdue judges an epoch for which openings have just come, or been excused, when that many were owed.
-func (b book) revealsOverdue(epoch uint64, owed uint32) []raftkv.Txn {
+func (b book) revealsOverdue(epoch uint64, owed uint32) []kv.Txn {
 	began, due := b.revealPeriod(epoch)
 	taken, policy := b.now()-began, b.accord.At(epoch).Policy
 	next := epoch + inFlight

@@ -13,7 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // samples notes what a draw picked, so that nobody need expand it again.
@@ -67,7 +67,7 @@ func (b book) admitDraw(d *audit.Draw) ([]audit.Sample, error) {
 
 // stampDraw starts the deadline of an admitted draw whose proofs a majority holds. The transaction
 // is good for this tick only: one that was held up would otherwise eat into the vault's time.
-func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) raftkv.Txn {
+func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) kv.Txn {
 	policy := b.accord.At(d.Epoch).Policy
 	stretch := max(1, float64(len(picked))/float64(policy.Samples))
 	d.At, d.Due = b.now(), b.now()+time.Duration(stretch*float64(policy.Deadline.Duration))
@@ -79,7 +79,7 @@ func (b book) stampDraw(d audit.Draw, picked []audit.Sample, proofs chunks) raft
 }
 
 // drawOverdue reports the first undrawn epoch, once the office could long have drawn it.
-func (b book) drawOverdue() []raftkv.Txn {
+func (b book) drawOverdue() []kv.Txn {
 	epoch := b.drawn() + 1
 	if epoch > b.published() {
 		return nil

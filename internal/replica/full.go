@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // Ledger time goes on while the replicas' disks are full, because freeing them waits for the grace
@@ -28,11 +28,11 @@ func (b book) refusing(epoch uint64) bool {
 
 // noteRefusals notes that there is no room at a ledger time for the blobs of an epoch and all later
 // ones. That concerns those whose openings are still awaited, and the next to be drawn.
-func (b book) noteRefusals(from uint64, at time.Duration) (txns []raftkv.Txn) {
+func (b book) noteRefusals(from uint64, at time.Duration) (txns []kv.Txn) {
 	for epoch, drawn := max(from, b.frozen()+1), b.drawn(); epoch <= drawn+1; epoch++ {
 		if epoch > drawn || b.pace(epoch).owed > 0 && b.unrevealed(epoch) > 0 {
 			note := noteEntry(epochKey("full", epoch), &stamp{max(at, b.refusedAt(epoch))})
-			txns = append(txns, b.thisTick(unfrozen(epoch, raftkv.Txn{Put: []raftkv.Entry{note}})))
+			txns = append(txns, b.thisTick(unfrozen(epoch, kv.Txn{Put: []kv.Entry{note}})))
 		}
 	}
 	return txns

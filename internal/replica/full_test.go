@@ -8,7 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // passFull moves ledger time on as the steward does while there is no room for the epochs from the given one.
@@ -63,14 +63,14 @@ func TestASweepDeletesNothingThatARevealCanStillNeed(t *testing.T) {
 	w := newWorld(t, 1)
 	epoch := w.drawn()
 	// admit does what submit does before its commit, and returns the blob that it would have stored.
-	admit := func(index uint32, opening string) (raftkv.Txn, audit.Hash) {
+	admit := func(index uint32, opening string) (kv.Txn, audit.Hash) {
 		b, r := w.book(), &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(opening))}
 		w.sign(r, "vault-0")
 		_, stored := b.salt(epoch, newBlobSet([]byte(opening)))
 		return b.storedAs(create(factEntry(r)), r, stored[r.Blob]), stored[r.Blob]
 	}
 	sweep := func(salt string, held ...audit.Hash) []audit.Hash {
-		w.commit(raftkv.Txn{Put: []raftkv.Entry{{Key: saltKey(epoch), Value: []byte(salt)}}})
+		w.commit(kv.Txn{Put: []kv.Entry{{Key: saltKey(epoch), Value: []byte(salt)}}})
 		return w.book().unneeded(epoch, held)
 	}
 	vote := func(index uint32, checkers ...int) {

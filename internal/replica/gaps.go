@@ -9,9 +9,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // A gap runs from when a majority last heard a lane's writer until the tap opens its next lane.
@@ -95,7 +95,7 @@ func (b book) ending(h hearing) (edges []lanes.Edge) {
 }
 
 // openGap notes the gap after a fenced lane, which has the next seal close it.
-func (b book) openGap(head audit.Head, heard time.Duration) raftkv.Txn {
+func (b book) openGap(head audit.Head, heard time.Duration) kv.Txn {
 	g := gap{stamp{heard}, b.wall.Add(heard - b.now()).UnixMilli(), head}
 	t := create(noteEntry(laneKey("gap", head.Lane), &g))
 	t.Present = []string{laneKey("open", head.Lane)}
@@ -103,7 +103,7 @@ func (b book) openGap(head audit.Head, heard time.Duration) raftkv.Txn {
 }
 
 // explain gives each gap the finding that the evidence so far supports, and clears away what is done with.
-func (b book) explain(h hearing) (txns []raftkv.Txn) {
+func (b book) explain(h hearing) (txns []kv.Txn) {
 	for _, g := range b.gaps() {
 		id := g.head.Lane
 		end, ended := b.gapEnd(g)
@@ -113,7 +113,7 @@ func (b book) explain(h hearing) (txns []raftkv.Txn) {
 		switch {
 		case concealed || b.found(id, audit.TapReturned) || doubted && b.found(id, audit.TapSilent):
 			if ended && end <= b.sealedAt(b.sealed()) && b.has(laneKey("closed", id)) {
-				txns = append(txns, raftkv.Txn{DeletePrefix: []string{laneKey("gap", id)}})
+				txns = append(txns, kv.Txn{DeletePrefix: []string{laneKey("gap", id)}})
 			}
 		case b.has(laneKey("complaint", id)): // concealment is about to be shown
 		case !ended || doubted || b.unprobed(id.Tap):
@@ -130,7 +130,7 @@ func (b book) explain(h hearing) (txns []raftkv.Txn) {
 		id := laneOf(e.Key)
 		if prefix := laneKey("dark", id) + "/"; !b.has(laneKey("gap", id)) && !b.silent(h, id) && !slices.Contains(spent, prefix) {
 			spent = append(spent, prefix)
-			txns = append(txns, raftkv.Txn{Absent: []string{laneKey("gap", id)}, DeletePrefix: []string{prefix}})
+			txns = append(txns, kv.Txn{Absent: []string{laneKey("gap", id)}, DeletePrefix: []string{prefix}})
 		}
 	}
 	return txns
@@ -144,7 +144,7 @@ func (b book) silent(h hearing, id audit.LaneID) bool {
 
 // bypasses finds concealment wherever two checkers got around a tap, since at least one of them is
 // honest. If a third party could have stripped their receipts, it finds only that this is unexplained.
-func (b book) bypasses() (txns []raftkv.Txn) {
+func (b book) bypasses() (txns []kv.Txn) {
 	for _, tap := range b.accord.Names(audit.Tap) {
 		txns = append(txns, b.witnessed(tap, audit.ProbeBypass, audit.Bypassed)...)
 		txns = append(txns, b.witnessed(tap, audit.ProbeUnproven, audit.BypassUnproven)...)
@@ -154,7 +154,7 @@ func (b book) bypasses() (txns []raftkv.Txn) {
 
 // witnessed makes a finding of two checkers' probes with one outcome, and uses each once.
 // They need not name the same lane, or restarting the tap would keep them apart.
-func (b book) witnessed(tap string, outcome audit.ProbeOutcome, cause audit.Cause) []raftkv.Txn {
+func (b book) witnessed(tap string, outcome audit.ProbeOutcome, cause audit.Cause) []kv.Txn {
 	var first *audit.Probe
 	unused := ""
 	if e, ok := b.Last("finding/" + cause.String() + "/" + tap + "/"); ok {
@@ -240,7 +240,7 @@ func (r *replica) watch(ctx context.Context, b book) error {
 	if err != nil {
 		return err
 	}
-	var txns []raftkv.Txn
+	var txns []kv.Txn
 	for _, head := range heads {
 		r.self.Log.Info("fenced a lane", "lane", head.Lane, "size", head.Size)
 		txns = append(txns, b.openGap(head, h[head.Lane]))

@@ -14,11 +14,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // txnBytes is a little more than the ledger counts for a transaction.
-func txnBytes(t raftkv.Txn) (n int) {
+func txnBytes(t kv.Txn) (n int) {
 	for _, e := range t.Create {
 		n += len(e.Key) + len(e.Value) + 12
 	}
@@ -51,7 +51,7 @@ func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
 		}
 	}
 	w.pass(tickEvery)
-	if size := txnBytes(w.proposeSeal(time.Minute, 0)); size > raftkv.MaxTxnBytes {
+	if size := txnBytes(w.proposeSeal(time.Minute, 0)); size > kv.MaxTxnBytes {
 		t.Fatalf("the seal takes %d bytes, so no epoch can ever be sealed again", size)
 	}
 	w.publish()

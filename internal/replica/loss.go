@@ -8,6 +8,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -94,7 +95,7 @@ func (r *replica) checkAccepted(ctx context.Context, b book, data []byte) error 
 	if err := accepted.Verify(b.accord); err != nil {
 		return rejected(err)
 	}
-	if err := r.commit(ctx, create(raftkv.Entry{Key: lostKey, Value: []byte(why)})); err != nil {
+	if err := r.commit(ctx, create(kv.Entry{Key: lostKey, Value: []byte(why)})); err != nil {
 		return err
 	}
 	return r.local().rolledBack()
@@ -127,7 +128,7 @@ func (r *replica) logLoss(ctx context.Context) {
 }
 
 // predecessorFinding returns the transaction that records that this accord follows a loss, if one is due.
-func (b book) predecessorFinding() []raftkv.Txn {
+func (b book) predecessorFinding() []kv.Txn {
 	loss := b.accord.Loss()
 	if loss == nil {
 		return nil

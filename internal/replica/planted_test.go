@@ -21,7 +21,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"fence too soon", "gaps.go", "b.now()-silences[i])", "b.now()-2*silences[i])"},
 		{"fence no superseded lane", "gaps.go", "id.Number < b.latestLane(id.Tap) || ", ""},
 		{"forget a gap before its finding", "gaps.go", "case concealed || b.found(id, audit.TapReturned) ||", "case concealed || ended ||"},
-		{"tick on a stale time", "clock.go", "return b.thisTick(raftkv.Txn{Put:", "return (raftkv.Txn{Put:"},
+		{"tick on a stale time", "clock.go", "return b.thisTick(kv.Txn{Put:", "return (kv.Txn{Put:"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, fmt.Sprint("-schedules=", longSchedules))

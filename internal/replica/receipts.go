@@ -10,8 +10,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // A place is where the ledger puts one record of a lane.
@@ -146,7 +146,7 @@ func (r *replica) complain(ctx context.Context, b book, q *inquiry) error {
 		if b.has(laneKey("complaint", id)) {
 			return nil
 		}
-		return r.commit(ctx, create(raftkv.Entry{Key: laneKey("complaint", id), Value: audit.Marshal(&q.release)}))
+		return r.commit(ctx, create(kv.Entry{Key: laneKey("complaint", id), Value: audit.Marshal(&q.release)}))
 	}
 	if err := lack.Verify(b.accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
@@ -169,7 +169,7 @@ func (r *replica) pursue(ctx context.Context, b book) error {
 				return err
 			}
 		}
-		if err := r.commit(ctx, raftkv.Txn{DeletePrefix: []string{laneKey("complaint", release.Lane)}}); err != nil {
+		if err := r.commit(ctx, kv.Txn{DeletePrefix: []string{laneKey("complaint", release.Lane)}}); err != nil {
 			return err
 		}
 	}

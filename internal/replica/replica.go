@@ -27,6 +27,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/rpc"
@@ -37,7 +38,7 @@ import (
 // Create writes the genesis into self's folder. It is run once for each replica, when the cluster is made.
 // Run never does this, so replicas that have all lost their disks cannot start the accord's history again.
 func Create(self *node.Self) error {
-	if err := raftkv.Create(self.Dir, self.Accord().ID(), raftkv.Entry{Key: formatKey, Value: []byte(format)}); err != nil {
+	if err := raftkv.Create(self.Dir, self.Accord().ID(), kv.Entry{Key: formatKey, Value: []byte(format)}); err != nil {
 		return err
 	}
 	return lanes.Create(self)
@@ -189,7 +190,7 @@ func (r *replica) asSteward(do duty) duty {
 }
 
 // book brings the accord up to a view, so that no rule runs under terms older than its facts.
-func (r *replica) book(v *raftkv.View) book {
+func (r *replica) book(v *kv.View) book {
 	b := book{View: v, accord: r.self.Accord(), sign: r.self.Sign, wall: time.Now()}
 	if b.last("amendment") > uint64(len(b.accord.Amendments())) {
 		var err error
@@ -234,14 +235,14 @@ func (r *replica) await(ctx context.Context, b book, done func(book) bool) (book
 }
 
 // commit applies a rule's transactions. One whose conditions fail was overtaken, which is no error.
-func (r *replica) commit(ctx context.Context, txns ...raftkv.Txn) error {
+func (r *replica) commit(ctx context.Context, txns ...kv.Txn) error {
 	_, err := r.apply(ctx, txns...)
 	return err
 }
 
 // apply is the one way into the ledger. It refuses once this replica's key is retired, since a fact that
 // does not verify would stay for ever. The book that the facts came from has brought the accord up to date.
-func (r *replica) apply(ctx context.Context, txns ...raftkv.Txn) ([]raftkv.Result, error) {
+func (r *replica) apply(ctx context.Context, txns ...kv.Txn) ([]kv.Result, error) {
 	if err := context.Cause(r.self.Current()); err != nil {
 		return nil, err
 	}

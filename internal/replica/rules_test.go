@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
 )
 
@@ -357,9 +357,9 @@ func TestRecordsExpireThoughNoReplicaSawTheirSealAfterItsWindow(t *testing.T) {
 
 func TestAPageOfLargeFindingsFitsInAMessage(t *testing.T) {
 	const count = 100
-	w, large := newWorld(t, 1), make([]byte, raftkv.MaxTxnBytes)
+	w, large := newWorld(t, 1), make([]byte, kv.MaxTxnBytes)
 	for i := range count {
-		w.commit(create(raftkv.Entry{Key: fmt.Sprint("finding/", i), Value: large}))
+		w.commit(create(kv.Entry{Key: fmt.Sprint("finding/", i), Value: large}))
 	}
 	for seen, cursor := 0, uint64(0); seen < count; {
 		var page [][]byte

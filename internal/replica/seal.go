@@ -9,8 +9,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
@@ -44,13 +44,13 @@ func lastHead(s *audit.Seal, id audit.LaneID) audit.Head {
 // nextSeal seals the open epoch at heads that a majority holds. The epoch is age old, and
 // this replica saw the one before it stay open for before, if it saw both its ends.
 // Creating the seal is the commit point: of any rivals, one is written and the rest vanish.
-func (b book) nextSeal(edges []lanes.Edge, heads []audit.Head, age, before time.Duration) (raftkv.Txn, error) {
+func (b book) nextSeal(edges []lanes.Edge, heads []audit.Head, age, before time.Duration) (kv.Txn, error) {
 	policy, previous := b.openPolicy(), b.seal(b.sealed())
 	s := &audit.Seal{
 		Epoch: b.sealed() + 1, Previous: b.accord.ID(), UnixTime: uint64(b.wall.Unix()),
 		Length: min(age, serviceLimit(policy)), // nothing was served after that
 	}
-	t := unfrozen(s.Epoch, raftkv.Txn{Create: []raftkv.Entry{noteEntry(epochKey("sealed", s.Epoch), &stamp{b.now()})}})
+	t := unfrozen(s.Epoch, kv.Txn{Create: []kv.Entry{noteEntry(epochKey("sealed", s.Epoch), &stamp{b.now()})}})
 	var findings []*audit.Finding
 	overdue := func(epoch uint64, length time.Duration) {
 		f := &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Epoch: epoch, Length: length}
@@ -99,7 +99,7 @@ func (b book) checkSeal(s *audit.Seal) error {
 }
 
 // cosignatures checks and cosigns, in order, the seals that the named replica has not.
-func (b book) cosignatures(name string) (txns []raftkv.Txn, _ error) {
+func (b book) cosignatures(name string) (txns []kv.Txn, _ error) {
 	from, frozen := b.sealed(), b.frozen()
 	for from > frozen && !b.has(epochKey("seal", from)+"/"+name) {
 		from--

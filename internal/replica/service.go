@@ -16,7 +16,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
@@ -167,7 +167,7 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 	var (
 		results = make([]error, len(offers))
 		facts   = make([]audit.Fact, len(offers))
-		writes  = make([]*raftkv.Txn, len(offers))
+		writes  = make([]*kv.Txn, len(offers))
 		h       = *r.hearing.Load()
 	)
 	for i, o := range offers {
@@ -175,7 +175,7 @@ func (r *replica) submit(caller context.Context, b book, offers []offer) ([]erro
 	}
 	var (
 		admitted []int // the offer behind each transaction
-		txns     []raftkv.Txn
+		txns     []kv.Txn
 		blobs    = map[uint64]blobSet{} // by epoch
 	)
 	// The challenges are claimed all at once. Otherwise two vaults with rival blobs for one exchange could each get some.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
 // A simReplica does what the methods on replica do, with the waits turned into events.
@@ -17,7 +17,7 @@ type simReplica struct {
 	deafUntil time.Duration // it hears no tap before this
 
 	// These go at a restart.
-	view    *raftkv.View
+	view    *kv.View
 	hearing hearing
 	awake   time.Duration // for how long it has run
 	ticked  time.Duration // when it first saw the last tick
@@ -45,7 +45,7 @@ func (s *schedule) local(r *simReplica) book {
 	return b
 }
 
-func (s *schedule) learn(r *simReplica, view *raftkv.View) {
+func (s *schedule) learn(r *simReplica, view *kv.View) {
 	was := s.local(r)
 	if view.Revision() <= was.Revision() {
 		return
@@ -102,7 +102,7 @@ func (s *schedule) start(r *simReplica) {
 	every(tickEvery/2, func(r *simReplica, b book) {
 		r.awake, last = r.awake+min(s.now-last, tickEvery), s.now
 		if elapsed := s.now - r.ticked; elapsed >= b.tickWait(r.name) {
-			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]raftkv.Txn{b.nextTick(r.name, elapsed)}, nil) })
+			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]kv.Txn{b.nextTick(r.name, elapsed)}, nil) })
 		}
 	})
 	every(2*tickEvery, s.watchLanes)
@@ -182,7 +182,7 @@ func (s *schedule) sealLanes(r *simReplica, b book) {
 		if err != nil {
 			s.fatalf("%s cannot seal: %v", r.name, err)
 		}
-		s.propose([]raftkv.Txn{t}, nil)
+		s.propose([]kv.Txn{t}, nil)
 	})
 }
 
@@ -220,7 +220,7 @@ func (s *schedule) watchLanes(r *simReplica, b book) {
 			s.cut(r, edges, func(heads []audit.Head) {
 				for _, head := range heads {
 					s.log("%s has fenced %s at %d", r.name, head.Lane, head.Size)
-					s.propose([]raftkv.Txn{b.openGap(head, h[head.Lane])}, nil)
+					s.propose([]kv.Txn{b.openGap(head, h[head.Lane])}, nil)
 				}
 			})
 		}
@@ -244,7 +244,7 @@ func (s *schedule) startTap(tap string) {
 	s.sign(o, tap)
 	gaveUp := s.now + time.Second
 	if _, t, _ := b.admit(offer{caller: tap, data: audit.Marshal(o)}, nil); t != nil {
-		s.propose([]raftkv.Txn{*t}, func(results []raftkv.Result) {
+		s.propose([]kv.Txn{*t}, func(results []kv.Result) {
 			if !results[0].OK {
 				return
 			}

@@ -15,7 +15,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // The simulation runs the real rules for ledger time, lane claims, fencing, gaps, seals and cosignatures.
@@ -99,7 +99,7 @@ type event struct {
 func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any)) uint64 {
 	w := *keys[seed%2]
 	w.t, w.lanes, w.view = t, map[audit.LaneID]*script{}, nil
-	w.commit(create(raftkv.Entry{Key: formatKey, Value: []byte(format)}))
+	w.commit(create(kv.Entry{Key: formatKey, Value: []byte(format)}))
 	s := &schedule{world: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
 	for _, name := range s.Accord.Names(audit.Replica) {
 		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
@@ -185,7 +185,7 @@ func (s *schedule) on(p *process, do func()) func() {
 }
 
 // propose sends transactions to the ledger, which applies them even if their sender has died since.
-func (s *schedule) propose(txns []raftkv.Txn, then func([]raftkv.Result)) {
+func (s *schedule) propose(txns []kv.Txn, then func([]kv.Result)) {
 	s.send(func() {
 		before := s.book()
 		results := s.commit(txns...)

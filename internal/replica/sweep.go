@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // An epoch's openings are usually deleted together, when it is archived. If they do not all fit on the
@@ -53,11 +53,11 @@ func (b book) salt(epoch uint64, openings blobSet) (blobSet, map[audit.Hash]audi
 }
 
 // storedAs adds to a reveal's transaction where its opening is stored, and makes it fail after another sweep.
-func (b book) storedAs(t raftkv.Txn, r *audit.Reveal, stored audit.Hash) raftkv.Txn {
+func (b book) storedAs(t kv.Txn, r *audit.Reveal, stored audit.Hash) kv.Txn {
 	salt, swept := b.Get(saltKey(r.Epoch))
-	t.Unchanged = append(t.Unchanged, raftkv.Entry{Key: saltKey(r.Epoch), Revision: salt.Revision})
+	t.Unchanged = append(t.Unchanged, kv.Entry{Key: saltKey(r.Epoch), Revision: salt.Revision})
 	if swept {
-		t.Create = append(t.Create, raftkv.Entry{Key: saltedKey(r), Value: stored[:]})
+		t.Create = append(t.Create, kv.Entry{Key: saltedKey(r), Value: stored[:]})
 	}
 	return t
 }
@@ -106,9 +106,9 @@ func (r *replica) sweepEpoch(ctx context.Context, b book, epoch uint64) error {
 	if len(b.unneeded(epoch, held)) == 0 {
 		return nil
 	}
-	salt := raftkv.Entry{Key: saltKey(epoch), Value: make([]byte, saltSize)}
+	salt := kv.Entry{Key: saltKey(epoch), Value: make([]byte, saltSize)}
 	rand.Read(salt.Value)
-	results, err := r.apply(ctx, unfrozen(epoch, raftkv.Txn{Put: []raftkv.Entry{salt}}))
+	results, err := r.apply(ctx, unfrozen(epoch, kv.Txn{Put: []kv.Entry{salt}}))
 	if err != nil || !results[0].OK {
 		return err
 	}

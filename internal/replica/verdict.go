@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // A count sums up the facts of one drawn epoch. Verdicts are not stored: they follow from the votes.
@@ -74,7 +74,7 @@ func (b book) summary(epoch uint64, c *count) *audit.Summary {
 }
 
 // judged returns the findings that a drawn epoch's votes call for.
-func (b book) judged(epoch uint64, c *count) (txns []raftkv.Txn) {
+func (b book) judged(epoch uint64, c *count) (txns []kv.Txn) {
 	for _, t := range c.turnout {
 		if t.Dissents > 0 {
 			txns = append(txns, b.find(&audit.Finding{Cause: audit.Dissented, Subject: t.Checker, Epoch: epoch, Votes: c.dissents[t.Checker]})...)

@@ -11,14 +11,14 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
-	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
 // A world runs the rules with no replica: a ledger in memory, lanes as slices, and time by hand.
 type world struct {
 	*nodetest.Cluster
 	t       testing.TB
-	view    *raftkv.View
+	view    *kv.View
 	keys    map[string]ed25519.PrivateKey
 	lanes   map[audit.LaneID]*script
 	hearing hearing
@@ -66,7 +66,7 @@ func worldOf(t testing.TB, nodes *nodetest.Cluster) *world {
 	for name, secrets := range w.Secrets {
 		w.keys[name] = secrets.SigningKey()
 	}
-	w.commit(create(raftkv.Entry{Key: formatKey, Value: []byte(format)}))
+	w.commit(create(kv.Entry{Key: formatKey, Value: []byte(format)}))
 	return w
 }
 
@@ -85,14 +85,14 @@ func (w *world) as(replica string) book {
 
 func (w *world) book() book { return w.as("replica-0") }
 
-func (w *world) commit(txns ...raftkv.Txn) (results []raftkv.Result) {
+func (w *world) commit(txns ...kv.Txn) (results []kv.Result) {
 	w.view, results = w.view.After(txns...)
 	return results
 }
 
 // skip moves ledger time on with nobody watching.
 func (w *world) skip(d time.Duration) {
-	w.commit(raftkv.Txn{Put: []raftkv.Entry{noteEntry(timeKey, &tick{stamp{w.book().now() + d}, "replica-0"})}})
+	w.commit(kv.Txn{Put: []kv.Entry{noteEntry(timeKey, &tick{stamp{w.book().now() + d}, "replica-0"})}})
 }
 
 // pass moves ledger time on, with the steward watching the lanes.
@@ -155,7 +155,7 @@ func (w *world) headAt(id audit.LaneID, size uint64) audit.Head {
 	return head
 }
 
-func (w *world) proposeSeal(age, before time.Duration) raftkv.Txn {
+func (w *world) proposeSeal(age, before time.Duration) kv.Txn {
 	edges := w.book().edges()
 	heads := make([]audit.Head, len(edges))
 	for i, edge := range edges {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
@@ -34,8 +35,8 @@ func Create(dir string, accord audit.Hash, entries ...Entry) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	v := emptyView()
-	v.apply(Txn{Create: entries}.proto())
+	v := kv.Empty()
+	v.Apply(Txn{Create: entries})
 	return d.rewrite(image{cluster: accord[:], term: 1, commit: 1, applied: position{1, 1}, view: v})
 }
 

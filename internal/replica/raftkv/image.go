@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -137,10 +138,10 @@ func (w *recordWriter) writeAppend(a *memberpb.Append, committed uint64) error {
 }
 
 func (w *recordWriter) writeImage(im image) error {
-	left := im.view.byKey.Len()
+	left := im.view.Len()
 	err := w.write(&memberpb.Header{
 		Version: formatVersion, Cluster: im.cluster, Index: im.applied.index, Term: im.applied.term,
-		Revision: im.view.revision, Count: uint64(left),
+		Revision: im.view.Revision(), Count: uint64(left),
 	})
 	if err != nil {
 		return err
@@ -264,9 +265,8 @@ func (r *recordReader) readHeader() (image, error) {
 	if c.Version != formatVersion {
 		return image{}, fmt.Errorf("format version %d needs another version of tapseal", c.Version)
 	}
-	v := emptyView()
-	v.revision = c.Revision
-	for uint64(v.byKey.Len()) < c.Count {
+	var entries []Entry
+	for uint64(len(entries)) < c.Count {
 		var batch memberpb.Entries
 		if err := r.read(&batch); err != nil {
 			return image{}, err
@@ -275,10 +275,11 @@ func (r *recordReader) readHeader() (image, error) {
 			if e.Revision == 0 || e.Revision > c.Revision {
 				return image{}, r.damaged("impossible revision")
 			}
-			v.insert(Entry{Key: string(e.Key), Value: e.Value, Revision: e.Revision})
+			entries = append(entries, Entry{Key: string(e.Key), Value: e.Value, Revision: e.Revision})
 		}
 	}
-	if c.Index == 0 || uint64(v.byKey.Len()) != c.Count || v.byRevision.Len() != v.byKey.Len() {
+	v, distinct := kv.Restore(c.Revision, entries)
+	if c.Index == 0 || uint64(len(entries)) != c.Count || !distinct {
 		return image{}, r.damaged("the header does not match its entries")
 	}
 	return image{cluster: c.Cluster, term: c.Term, commit: c.Index, applied: position{c.Term, c.Index}, view: v}, nil

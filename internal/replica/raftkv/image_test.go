@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -23,14 +24,14 @@ func encode(im image) []byte {
 
 // sampleFile returns a file whose log is overwritten once, and its image at each record's end.
 func sampleFile(t testing.TB) (file []byte, states map[int]image) {
-	v := emptyView()
-	v.apply(Txn{Create: []Entry{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}}.proto())
+	v := kv.Empty()
+	v.Apply(Txn{Create: []Entry{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}})
 	im := image{cluster: []byte("c"), term: 1, commit: 1, applied: position{1, 1}, view: v}
 	var b bytes.Buffer
 	w := recordWriter{w: &b}
 	w.writeImage(im)
 	states = map[int]image{b.Len(): im}
-	command, _ := proto.Marshal(&memberpb.Command{Term: 3, Txns: []*memberpb.Txn{create("c", "3").proto()}})
+	command, _ := proto.Marshal(&memberpb.Command{Term: 3, Txns: []*memberpb.Txn{txnToProto(create("c", "3"))}})
 	for _, a := range []*memberpb.Append{
 		{Term: 2, Vote: 1, Commit: 1, Log: []*memberpb.LogEntry{{Term: 2, Index: 2}, {Term: 2, Index: 3}}},
 		{Term: 3, Vote: 2, Commit: 3, Log: []*memberpb.LogEntry{{Term: 3, Index: 3, Data: command}}},
@@ -86,9 +87,9 @@ func TestEveryTornTailLeavesAnEarlierState(t *testing.T) {
 }
 
 func TestLongLogIsSplitIntoRecords(t *testing.T) {
-	im := image{term: 2, commit: 9, applied: position{1, 1}, view: emptyView()}
+	im := image{term: 2, commit: 9, applied: position{1, 1}, view: kv.Empty()}
 	for i := range uint64(10) {
-		im.log = append(im.log, &raftpb.Entry{Term: new(uint64(2)), Index: new(i + 2), Data: make([]byte, MaxTxnBytes)})
+		im.log = append(im.log, &raftpb.Entry{Term: new(uint64(2)), Index: new(i + 2), Data: make([]byte, kv.MaxTxnBytes)})
 	}
 	got, err := readImage(bytes.NewReader(encode(im)))
 	if err != nil || got.last() != im.last() || got.commit != 9 {
@@ -156,7 +157,7 @@ func FuzzView(f *testing.F) {
 	f.Add([]byte("\x00\x01\x02\x00\x02\x01\x01\x05\x02\x02\x01\x07\x03\x03\x05\x04\x01\x02\x00\x06\x06\x00\x07\x01\x03\x02\x02"))
 	keys := []string{"a", "a/1", "a/2", "a0", "b", "a\xff", "\xff", "\xff\xff"}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		v, twin, revision := emptyView(), []Entry{}, uint64(0)
+		v, twin, revision := kv.Empty(), []Entry{}, uint64(0)
 		at := func(key string) uint64 {
 			if i := slices.IndexFunc(twin, func(e Entry) bool { return e.Key == key }); i >= 0 {
 				return twin[i].Revision
@@ -180,8 +181,8 @@ func FuzzView(f *testing.F) {
 				txn.DeletePrefix = []string{other}
 			}
 			old, before := v, slices.Collect(v.Since(0))
-			v = v.draft()
-			if r := v.apply(txn.proto()); r.OK != ok {
+			v = v.Draft()
+			if r := v.Apply(txn); r.OK != ok {
 				t.Fatalf("%+v gave %+v", txn, r)
 			}
 			if ok {
@@ -193,7 +194,7 @@ func FuzzView(f *testing.F) {
 					return e.Key == key
 				})
 				revision++
-				twin = append(twin, Entry{key, script[:3], revision})
+				twin = append(twin, Entry{Key: key, Value: script[:3], Revision: revision})
 			}
 			var ranged, since []Entry
 			for _, e := range twin {

@@ -34,8 +34,8 @@ func newMetrics(m *Store) metrics {
 	flag("serving", "Whether this member of the ledger is serving. Its log says why not.", func() bool { return m.Err() == nil })
 	flag("leader", "Whether this member leads the ledger.", m.IsLeader)
 	held("term", "The Raft term, which rises with each election.", func(im *image) int { return int(im.term) })
-	held("revision", "Writes and deletions applied since the genesis.", func(im *image) int { return int(im.view.revision) })
-	held("entries", "Keys in the ledger.", func(im *image) int { return im.view.byKey.Len() })
+	held("revision", "Writes and deletions applied since the genesis.", func(im *image) int { return int(im.view.Revision()) })
+	held("entries", "Keys in the ledger.", func(im *image) int { return im.view.Len() })
 	held("unapplied", "Log entries stored but not yet applied.", func(im *image) int { return len(im.log) })
 	return metrics{
 		guardSeconds: with.NewGauge(opts("guard_seconds", "How long the start-up guard took; 0 until it is passed.")),

@@ -14,6 +14,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
@@ -113,7 +114,7 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 		return nil, errors.New("not a message between members")
 	}
 	for _, e := range msg.Entries {
-		if e.GetType() != raftpb.EntryNormal || len(e.Data) > 2*MaxTxnBytes {
+		if e.GetType() != raftpb.EntryNormal || len(e.Data) > 2*kv.MaxTxnBytes {
 			return nil, errors.New("not a ledger entry")
 		}
 	}

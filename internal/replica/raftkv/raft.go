@@ -248,7 +248,7 @@ func (l *loop) repair(ctx context.Context) bool {
 // compact keeps the file in proportion to the ledger.
 func (l *loop) compact() {
 	const perEntry = 24 // at most, besides its key and value
-	live := l.im.view.bytes + perEntry*int64(l.im.view.byKey.Len())
+	live := l.im.view.Bytes() + perEntry*int64(l.im.view.Len())
 	for _, e := range l.im.log {
 		live += int64(len(e.Data)) + perEntry
 	}
@@ -325,7 +325,7 @@ func (l *loop) report(d delivery) {
 func (l *loop) publish() {
 	l.held.Store(new(l.im))
 	if old := l.view.Swap(l.im.view); old != l.im.view {
-		close(old.changed)
+		old.Supersede()
 	}
 }
 
@@ -344,7 +344,7 @@ func (l *loop) reportStatus() {
 // told each command's results.
 func (im image) applyTo(index uint64, applied func(*memberpb.Command, []Result)) image {
 	n := int(index - im.applied.index)
-	v := im.view.draft()
+	v := im.view.Draft()
 	for _, e := range im.log[:n] {
 		var c memberpb.Command
 		if proto.Unmarshal(e.Data, &c) != nil || c.Term != e.GetTerm() {
@@ -352,13 +352,13 @@ func (im image) applyTo(index uint64, applied func(*memberpb.Command, []Result))
 		}
 		results := make([]Result, len(c.Txns))
 		for i, t := range c.Txns {
-			results[i] = v.apply(t)
+			results[i] = v.Apply(txnFromProto(t))
 		}
 		if applied != nil {
 			applied(&c, results)
 		}
 	}
-	if v.revision != im.view.revision {
+	if v.Revision() != im.view.Revision() {
 		im.view = v
 	}
 	im.applied, im.log = im.at(n), im.log[n:]

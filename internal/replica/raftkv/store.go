@@ -30,12 +30,10 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/handover"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
-
-// MaxTxnBytes bounds one transaction's keys and values. Larger things belong in blobs.
-const MaxTxnBytes = 1 << 20
 
 // patience is how long a read, or a megabyte of transactions, waits for a majority.
 const patience = 5 * time.Second
@@ -110,7 +108,7 @@ func New(self *node.Self) *Store {
 	}
 	m.id = m.idOf(self.Name)
 	m.note = sync.OnceValues(m.readNote)
-	m.view.Store(emptyView())
+	m.view.Store(kv.Empty())
 	m.status.Store(&status{err: errStarting})
 	m.metrics = newMetrics(m)
 	return m
@@ -191,13 +189,13 @@ func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 		if slices.Contains(t.DeletePrefix, "") {
 			return nil, errors.New("a transaction may not delete the whole ledger")
 		}
-		p := t.proto()
+		p := txnToProto(t)
 		size := proto.Size(p) + 4 // with its tag and length
-		if size > MaxTxnBytes {
-			return nil, fmt.Errorf("a transaction of %d bytes is over the limit of %d", size, MaxTxnBytes)
+		if size > kv.MaxTxnBytes {
+			return nil, fmt.Errorf("a transaction of %d bytes is over the limit of %d", size, kv.MaxTxnBytes)
 		}
 		if size > room {
-			batches, room = append(batches, nil), MaxTxnBytes
+			batches, room = append(batches, nil), kv.MaxTxnBytes
 		}
 		room -= size
 		batches[len(batches)-1] = append(batches[len(batches)-1], p)

@@ -18,6 +18,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/memberpb"
 )
 
@@ -60,7 +61,7 @@ func TestTensOfThousandsOfFactsInOneCall(t *testing.T) {
 	if n := c.read(followers[1]).Count("vote/"); n != 20000 {
 		t.Fatalf("%d facts", n)
 	}
-	if _, err := followers[0].member.Load().Commit(t.Context(), create("big", strings.Repeat("x", MaxTxnBytes))); err == nil {
+	if _, err := followers[0].member.Load().Commit(t.Context(), create("big", strings.Repeat("x", kv.MaxTxnBytes))); err == nil {
 		t.Error("an oversized transaction was accepted")
 	}
 }
@@ -110,7 +111,7 @@ func TestLaggardCatchesUpFromASnapshot(t *testing.T) {
 	c.isolate(followers[0])
 	c.commit(leader, facts("kept/", 8000)...) // more than one chunk
 	for range 16 {                            // more than the log keeps
-		c.commit(leader, Txn{Put: []Entry{{Key: "churn", Value: make([]byte, MaxTxnBytes-100)}}})
+		c.commit(leader, Txn{Put: []Entry{{Key: "churn", Value: make([]byte, kv.MaxTxnBytes-100)}}})
 	}
 	c.heal()
 	if n := c.read(followers[0]).Count("kept/"); n != 8000 {

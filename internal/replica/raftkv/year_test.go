@@ -30,13 +30,13 @@ func TestAYearOfHourlyEpochsStaysSmall(t *testing.T) {
 	}
 	v := c.read(followers[0])
 	size := int64(len(c.backup(followers[0])))
-	if v.Count("") != 5*epochs || size > 2*v.bytes+2*compactionSlack+48*5*epochs {
-		t.Errorf("%d keys of %d bytes in a file of %d", v.Count(""), v.bytes, size)
+	if v.Count("") != 5*epochs || size > 2*v.Bytes()+2*compactionSlack+48*5*epochs {
+		t.Errorf("%d keys of %d bytes in a file of %d", v.Count(""), v.Bytes(), size)
 	}
 	var mem runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&mem)
-	t.Logf("%d keys, %d MB live, %d MB on disk, %d MB of heap a member", v.Count(""), v.bytes>>20, size>>20, mem.HeapAlloc/3>>20)
+	t.Logf("%d keys, %d MB live, %d MB on disk, %d MB of heap a member", v.Count(""), v.Bytes()>>20, size>>20, mem.HeapAlloc/3>>20)
 
 	for _, wiped := range []bool{false, true} {
 		c.kill(followers[0])

@@ -1,4 +1,7 @@
-package raftkv
+// Package kv is the ledger's data model: immutable views of an ordered key-value map, and conditional
+// transactions that turn one view into the next. It does no I/O. Package raftkv replicates the
+// transactions, and package rules decides which to propose. Read view.go first, and then txn.go.
+package kv
 
 import (
 	"iter"
@@ -11,11 +14,12 @@ import (
 type Entry struct {
 	Key      string
 	Value    []byte
-	Revision uint64 // when it was written; no two entries have the same
+	Revision uint64 // the ledger's revision when the entry was written; unique among entries
 }
 
-// A View is the whole ledger at one revision. It never changes, so it can be read for as long
-// as one likes, from any goroutine. Successive views share most of their memory.
+// A View is the whole ledger at one revision. A view begins as a draft, which one goroutine builds
+// with [View.Apply]. Once it is shared it never changes, so any goroutine can read it for as long as
+// it likes. Successive views share most of their memory.
 type View struct {
 	byKey      *btree.BTreeG[*Entry]
 	byRevision *btree.BTreeG[*Entry]
@@ -24,7 +28,8 @@ type View struct {
 	changed    chan struct{}
 }
 
-func emptyView() *View {
+// Empty returns a draft with no entries, at revision 0.
+func Empty() *View {
 	const degree = 16
 	return &View{
 		byKey:      btree.NewG(degree, func(a, b *Entry) bool { return a.Key < b.Key }),
@@ -33,11 +38,20 @@ func emptyView() *View {
 	}
 }
 
-// Revision rises with every entry written or deleted, and is the same on every member.
+// Revision rises with every entry written or deleted, and is the same on every replica.
 func (v *View) Revision() uint64 { return v.revision }
 
-// Changed is closed once the member that gave out v has a later view.
+// Len returns the number of entries.
+func (v *View) Len() int { return v.byKey.Len() }
+
+// Bytes returns the total size of the keys and values.
+func (v *View) Bytes() int64 { return v.bytes }
+
+// Changed returns a channel that is closed once the store that gave out v has a later view.
 func (v *View) Changed() <-chan struct{} { return v.changed }
+
+// Supersede closes the channel of [View.Changed]. The store calls it once, when it has a later view.
+func (v *View) Supersede() { close(v.changed) }
 
 // Get returns the entry with the key.
 func (v *View) Get(key string) (Entry, bool) {
@@ -96,8 +110,20 @@ func (v *View) Since(revision uint64) iter.Seq[Entry] {
 	}
 }
 
-// draft returns a copy that may be changed until it is given out. Only Run's goroutine drafts.
-func (v *View) draft() *View {
+// Restore rebuilds a view from a snapshot of its revision and entries.
+// It reports false if two of the entries have the same key or the same revision.
+func Restore(revision uint64, entries []Entry) (*View, bool) {
+	v := Empty()
+	v.revision = revision
+	for _, e := range entries {
+		v.insert(e)
+	}
+	return v, v.byKey.Len() == len(entries) && v.byRevision.Len() == len(entries)
+}
+
+// Draft returns a copy of v that may be changed until it is shared.
+// Other goroutines may read v meanwhile, but only one at a time may call Draft on it.
+func (v *View) Draft() *View {
 	d := *v
 	d.byKey, d.byRevision, d.changed = v.byKey.Clone(), v.byRevision.Clone(), make(chan struct{})
 	return &d
