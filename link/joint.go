@@ -30,19 +30,19 @@ type Prefix struct {
 
 // An Extent is a part of an answer, from its start.
 type Extent struct {
-	Tokens uint32
-	Ended  bool // it includes the answer's ending, which may have come in a piece of its own
+	Tokens   uint32
+	Finished bool // it includes the answer's ending, which may have come in a piece of its own
 }
 
 // Code describes the extent's encoding.
 func (e *Extent) Code(c *canon.Coder) {
 	c.U32(&e.Tokens)
-	c.Bool(&e.Ended)
+	c.Bool(&e.Finished)
 }
 
 func (e Extent) compare(other Extent) int {
 	length := func(e Extent) uint64 {
-		if e.Ended {
+		if e.Finished {
 			return 2*uint64(e.Tokens) + 1
 		}
 		return 2 * uint64(e.Tokens)
@@ -66,7 +66,7 @@ func (p *Piece) Split(e Extent) (head, rest Piece) {
 	}
 	head = Piece{Exchange: p.Exchange, Model: p.Model, Text: slices.Clip(p.Text[:size]), Steps: slices.Clip(p.Steps[:tokens*StepSize])}
 	rest = Piece{Exchange: p.Exchange, Text: p.Text[size:], Steps: p.Steps[tokens*StepSize:]}
-	if e.Ended {
+	if e.Finished {
 		head.Finish, head.State = p.Finish, p.State
 	} else {
 		rest.Finish, rest.State = p.Finish, p.State
@@ -87,7 +87,7 @@ func HashPrefixes(a *audit.Accord, x *Exchange, answer *Piece, extents []Extent)
 	rest, done := *answer, uint32(0)
 	for i, e := range extents {
 		var next Piece
-		next, rest = rest.Split(Extent{e.Tokens - done, e.Ended})
+		next, rest = rest.Split(Extent{e.Tokens - done, e.Finished})
 		t.Add(&next)
 		done = e.Tokens
 		hashes[i].Text, hashes[i].Metadata = t.Hashes()
@@ -157,7 +157,7 @@ func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []
 		return nil, false
 	}
 	for i, p := range j.Prefixes {
-		if uint64(p.Index) >= uint64(len(samples)) || p.Ended && p.Extent != whole || i > 0 && comparePrefixes(j.Prefixes[i-1], p) >= 0 {
+		if uint64(p.Index) >= uint64(len(samples)) || p.Finished && p.Extent != whole || i > 0 && comparePrefixes(j.Prefixes[i-1], p) >= 0 {
 			return nil, false
 		}
 	}

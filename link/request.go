@@ -104,12 +104,12 @@ func (id *ConnID) Code(c *canon.Coder) {
 type RequestBatch struct {
 	Start  []*Exchange
 	Cancel []uint64 // exchanges whose clients no longer want an answer
-	Ended  []Ended
+	Closed []ClosedConn
 }
 
-// Ended says that another connection of the lane is over. Its own gateway may be dead,
+// ClosedConn says that another connection of the lane is over. Its own gateway may be dead,
 // and only the tap can say that nothing more of it will be committed.
-type Ended struct {
+type ClosedConn struct {
 	Conn  uint32
 	Limit uint64 // above the number of every exchange that it had
 }
@@ -128,7 +128,7 @@ func (o *RequestBatch) Code(c *canon.Coder) {
 		}
 	})
 	canon.List(c, &o.Cancel, func(number *uint64, c *canon.Coder) { c.U64(number) })
-	canon.List(c, &o.Ended, func(e *Ended, c *canon.Coder) {
+	canon.List(c, &o.Closed, func(e *ClosedConn, c *canon.Coder) {
 		c.U32(&e.Conn)
 		c.U64(&e.Limit)
 	})

@@ -67,7 +67,7 @@ func (c accordCheckCmd) Run() error {
 		if err != nil {
 			return err
 		}
-		n, err := secrets.Fit(a)
+		n, err := secrets.Identify(a)
 		if err != nil {
 			return verificationError{fmt.Errorf("%s: %w", path, err)}
 		}

@@ -44,7 +44,7 @@ func (f lossFlags) accord() (*audit.Accord, error) {
 		return nil, err
 	}
 	for _, name := range dir.KeyNames() {
-		a = ledger.Remembered(a, f.data(name))
+		a = ledger.WithSavedAmendments(a, f.data(name))
 	}
 	return a, nil
 }

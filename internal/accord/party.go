@@ -140,9 +140,9 @@ func Assemble(t *audit.Terms, dir string) error {
 	return errors.Join(errs...)
 }
 
-// Fit returns the node of the accord that s belongs to, having checked that s
+// Identify returns the node of the accord that s belongs to, having checked that s
 // holds every secret that its role needs.
-func (s Secrets) Fit(a *audit.Accord) (audit.Node, error) {
+func (s Secrets) Identify(a *audit.Accord) (audit.Node, error) {
 	n, ok := a.NodeWithKey(s.Public())
 	if !ok {
 		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)

@@ -93,9 +93,9 @@ func publicOpeningKey(secret audit.Key) audit.Key {
 // OperatorName stands for the operator's amendment key among the results of [Rehearse].
 const OperatorName = "operator"
 
-// Rehearse makes every party's keys at once, as no real deployment should. It fills the
+// GenerateAllKeys makes every party's keys at once, as no real deployment should. It fills the
 // public halves and the nonce into t, and returns the secrets by node name.
-func Rehearse(t *audit.Terms) map[string]Secrets {
+func GenerateAllKeys(t *audit.Terms) map[string]Secrets {
 	var draw, opening audit.Key
 	draw, t.DrawKey = NewDrawKey()
 	opening, t.OpeningKey = NewOpeningKey()

@@ -114,7 +114,7 @@ func TestAJointOpeningWithAnythingUncheckedOpensNothing(t *testing.T) {
 		"a prefix twice":               func(o *link.JointOpening) { o.Prefixes = slices.Insert(o.Prefixes, 0, o.Prefixes[0]) },
 		"prefixes out of order":        func(o *link.JointOpening) { o.Prefixes[0], o.Prefixes[1] = o.Prefixes[1], o.Prefixes[0] },
 		"a shorter prefix":             func(o *link.JointOpening) { o.Prefixes[1].Tokens-- },
-		"an early ending":              func(o *link.JointOpening) { o.Prefixes[1].Ended = true },
+		"an early ending":              func(o *link.JointOpening) { o.Prefixes[1].Finished = true },
 		"a sample that was not drawn":  func(o *link.JointOpening) { o.Prefixes[1].Index = uint32(len(d.Samples)) },
 		"the neighbour's sample":       func(o *link.JointOpening) { o.Prefixes[0].Index = neighbour },
 		"another frame's leaves":       func(o *link.JointOpening) { o.Prefixes[1].Leaves = o.Prefixes[2].Leaves },

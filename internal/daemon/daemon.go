@@ -72,7 +72,7 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 		return err
 	}
 	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
-	self, err := node.Identify(ledger.Remembered(a, f.Data), f.Key, f.Data, log)
+	self, err := node.Identify(ledger.WithSavedAmendments(a, f.Data), f.Key, f.Data, log)
 	if err != nil {
 		return err
 	}

@@ -20,9 +20,9 @@ import (
 // accord.toml was written. Losing it costs nothing else.
 const rememberedFile = "amended.toml"
 
-// Remembered returns a with the amendments that [Follow] left in a data folder.
+// WithSavedAmendments returns a with the amendments that [Follow] left in a data folder.
 // They are signed, so a file that is old, damaged or foreign adds nothing.
-func Remembered(a *audit.Accord, data string) *audit.Accord {
+func WithSavedAmendments(a *audit.Accord, data string) *audit.Accord {
 	if saved, err := accord.Load(filepath.Join(data, rememberedFile)); err == nil {
 		if merged, err := a.Merge(saved.Amendments()); err == nil {
 			return merged

@@ -70,7 +70,7 @@ func Identify(a *audit.Accord, keyFile, dir string, log *slog.Logger) (*Self, er
 	if err != nil {
 		return nil, err
 	}
-	n, err := secrets.Fit(a)
+	n, err := secrets.Identify(a)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", keyFile, err)
 	}

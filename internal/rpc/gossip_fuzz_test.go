@@ -24,7 +24,7 @@ func FuzzReadAmendments(f *testing.F) {
 		terms.Nodes = append(terms.Nodes,
 			audit.Node{Name: "replica-" + n, Role: audit.Replica, Addr: "h:1" + n}, audit.Node{Name: "checker-" + n, Role: audit.Checker, Addr: "h:2" + n})
 	}
-	accord.Rehearse(&terms)
+	accord.GenerateAllKeys(&terms)
 	a, err := audit.NewAccord(terms)
 	if err != nil {
 		f.Fatal(err)

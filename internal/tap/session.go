@@ -42,8 +42,8 @@ type session struct {
 	open     list.List // of *exchange, oldest first
 	conns    []*conn   // in the accord's order of preference
 	lastConn uint32
-	ended    []link.Ended // recently closed connections; see announce
-	appended bool         // whether any record was appended since the last heartbeat
+	ended    []link.ClosedConn // recently closed connections; see announce
+	appended bool              // whether any record was appended since the last heartbeat
 }
 
 // An exchange is one request and its answer. It is open from its admission until its record is
@@ -219,7 +219,7 @@ func (s *session) add(c *conn) {
 // gateway may be dead. The caller holds s.mu.
 func (s *session) announce(over *conn) {
 	const remembered = 16
-	e := link.Ended{Conn: over.number, Limit: s.counters.Admitted + 1}
+	e := link.ClosedConn{Conn: over.number, Limit: s.counters.Admitted + 1}
 	s.ended = append(s.ended[max(0, len(s.ended)+1-remembered):], e)
 	for _, c := range s.conns {
 		c.tell(e)
@@ -227,8 +227,8 @@ func (s *session) announce(over *conn) {
 }
 
 // tell queues notices of closed connections for the gateway. The caller holds session.mu.
-func (c *conn) tell(ended ...link.Ended) {
-	c.batch.Ended = append(c.batch.Ended, ended...)
+func (c *conn) tell(ended ...link.ClosedConn) {
+	c.batch.Closed = append(c.batch.Closed, ended...)
 	if len(ended) > 0 {
 		c.wake()
 	}

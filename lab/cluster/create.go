@@ -25,7 +25,7 @@ func create(plan Plan, folder func(host string) Dir) error {
 		return err
 	}
 	terms := plan.terms(placed)
-	secrets := accord.Rehearse(&terms)
+	secrets := accord.GenerateAllKeys(&terms)
 	a, err := audit.NewAccord(terms)
 	if err != nil {
 		return err

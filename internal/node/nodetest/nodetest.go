@@ -54,7 +54,7 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	for _, edit := range edits {
 		edit(&terms)
 	}
-	c := &Cluster{Secrets: accord.Rehearse(&terms), t: t, dir: t.TempDir()}
+	c := &Cluster{Secrets: accord.GenerateAllKeys(&terms), t: t, dir: t.TempDir()}
 	var err error
 	if c.Accord, err = audit.NewAccord(terms); err != nil {
 		t.Fatal(err)

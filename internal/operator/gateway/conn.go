@@ -103,7 +103,7 @@ func (c *conn) receive(ctx context.Context) error {
 		for _, number := range orders.Cancel {
 			c.cancel(number)
 		}
-		for _, e := range orders.Ended {
+		for _, e := range orders.Closed {
 			c.writer.Ended(e)
 		}
 	}
