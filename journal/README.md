@@ -51,6 +51,19 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [reading](reading.md) | What did reading the code through find? | Several ways to lose sound data, a false accusation, and lesser faults, none in the simulated rules |
 | [test-time](test-time.md) | Why did the tests take nine minutes on two cores? | Processor time as much as waiting; they now take a little over five |
 
+## Where the system departs from the first plan
+
+| We planned | We built | Because |
+|---|---|---|
+| An embedded etcd server | etcd's Raft library, over a store of our own | In trials the server died on a full disk, and a flipped bit made it create a key twice. [More](ledger-guard.md) |
+| The Raft leader seals and keeps time | The steward does | A replica can lead while its lanes are still catching up. [More](sealing.md) |
+| Seals stay in the ledger | A summary stays, and the seal lives on in the bundle | A year of seals was 122 MB, which every replica would hold in memory. [More](sealing.md) |
+| A signature for each receipt, in two forms | One for each frame, in one form | Signing and checking would have cost more than the rest of the commitment. [More](commitments.md) |
+| Counters in heartbeat records | A tally in each signed head | The draw, the budgets and pruning then need only the seal. [More](commitments.md) |
+| A stored verdict | A function of the votes | There is then no race to write it, and nothing to reverse. [More](verdict-rule.md) |
+| A fixed deadline for each epoch's reveals | A deadline of silence; slow openings are a finding, and at last stop service | On an overloaded machine an honest operator missed reveals by the thousand. [More](reveal-fact.md) |
+| `net/http` | A short path of our own in front of it | It alone took more CPU and memory than a whole tap may. [More](http-server.md) |
+
 ## Words that have changed
 
 Entries are left as they were written. The older ones use these words, and paths from before the [new layout](layout.md).
