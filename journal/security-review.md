@@ -77,7 +77,7 @@ a fuzzer that cannot sign never gets past the first check.
 | `audit` | `FuzzFindings` 385,788; `FuzzVerifyBundle` 53,614 |
 | `internal/accord` | `FuzzLoad` 508 |
 | `internal/checker` | `FuzzJob` 204,422; `FuzzJudge` 182,838; `FuzzProbeResponse` 1,503,049 |
-| `lab/cluster` | `FuzzParseHosts` 1,116,529 |
+| `internal/site` | `FuzzParseHosts` 1,116,529 |
 | `internal/replica/lanes` | `FuzzMessages` 33,273 |
 | `internal/replica/lanes/blob` | `FuzzPack` 5,438,653 |
 | `internal/replica/lanes/logstore` | **`FuzzBatches`** 1,735,678; `FuzzEntries` 4,451,898 |

@@ -31,7 +31,7 @@ func (c accordAssembleCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	terms, err := plan.Terms()
+	terms, _, err := plan.Resolve()
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 // current returns an identity whose accord has every amendment, and the ledger's status.
@@ -40,7 +40,7 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	describe(self.Accord())
-	return accord.Update(cluster.Dir(c.Dir).Accord(), self.Accord())
+	return accord.Update(site.Dir(c.Dir).Accord(), self.Accord())
 }
 
 type accordTermsCmd struct {
@@ -69,7 +69,7 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	a := self.Accord()
-	keyFile := cluster.Dir(c.Dir).Key(accord.OperatorName)
+	keyFile := site.Dir(c.Dir).Key(accord.OperatorName)
 	operator, err := accord.LoadSecrets(keyFile)
 	if err != nil {
 		return err
@@ -141,7 +141,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	path := cluster.Dir(c.Dir).Accord()
+	path := site.Dir(c.Dir).Accord()
 	fmt.Printf("It is in the ledger. Any node that it adds or changes needs the new %s.\n", path)
 	return accord.Update(path, amended)
 }

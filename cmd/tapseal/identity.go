@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office/evidence"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 // askFlags say which cluster a command asks, and as whom.
@@ -46,7 +46,7 @@ func (f askFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, e
 
 // self returns an identity that the replicas will answer.
 func (f askFlags) self() (*node.Self, error) {
-	dir := cluster.Dir(f.Dir)
+	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/lab/load"
 )
@@ -96,8 +97,8 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 }
 
 func (c *loadCmd) target(config *load.Config) (err error) {
-	if dir := cluster.Dir(c.Dir); dir != "" {
-		manifest, err := dir.ReadManifest()
+	if dir := site.Dir(c.Dir); dir != "" {
+		manifest, err := cluster.ReadManifest(dir)
 		if err != nil {
 			return fmt.Errorf("%w; is tapseal up running there?", err)
 		}

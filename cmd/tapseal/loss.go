@@ -14,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 type lossCmd struct {
@@ -31,14 +31,14 @@ type lossFlags struct {
 
 func (f lossFlags) data(name string) string {
 	if f.Data == "" {
-		return cluster.Dir(f.Dir).Data(name)
+		return site.Dir(f.Dir).Data(name)
 	}
 	return filepath.Join(f.Data, name)
 }
 
 // accord returns the accord with every amendment that a node here has learnt, since the ledger cannot be asked.
 func (f lossFlags) accord() (*audit.Accord, error) {
-	dir := cluster.Dir(f.Dir)
+	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())
 	if err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (f lossFlags) accord() (*audit.Accord, error) {
 }
 
 func (f lossFlags) identify(a *audit.Accord, name string) (*node.Self, error) {
-	return node.Identify(a, cluster.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
+	return node.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
 }
 
 // lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros.
@@ -142,7 +142,7 @@ func (c lossAcceptCmd) Run() error {
 		fmt.Println("Nothing was signed. To agree, run this again with --sign.")
 		return nil
 	}
-	operator, err := accord.LoadSecrets(cluster.Dir(c.Dir).Key(accord.OperatorName))
+	operator, err := accord.LoadSecrets(site.Dir(c.Dir).Key(accord.OperatorName))
 	if err != nil {
 		return err
 	}
@@ -180,7 +180,7 @@ func (c lossResumeCmd) Run() error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", c.File, err)
 	}
-	dir := cluster.Dir(c.Dir)
+	dir := site.Dir(c.Dir)
 	if err := dir.Succeed(a, successor, c.data("")); err != nil {
 		return err
 	}
@@ -192,7 +192,7 @@ func (c lossResumeCmd) Run() error {
 // checkCurrent refuses, on the office's host, a loss that the accord has outlived because the disks turned up.
 func (c lossResumeCmd) checkCurrent(a *audit.Accord, loss *audit.Loss) error {
 	name := a.Names(audit.Office)[0]
-	if !slices.Contains(cluster.Dir(c.Dir).KeyNames(), name) {
+	if !slices.Contains(site.Dir(c.Dir).KeyNames(), name) {
 		return nil
 	}
 	self, err := c.identify(a, name)

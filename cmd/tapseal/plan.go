@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/model"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 // planFlags are what the parties agree on in a new accord.
@@ -24,8 +24,8 @@ type planFlags struct {
 	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. The taps and the office then need --tls-cert and --tls-key."`
 }
 
-func (f planFlags) plan(hosts []cluster.Host) (cluster.Plan, error) {
-	plan := cluster.Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
+func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
+	plan := site.Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	for _, setting := range f.Policy {
 		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
@@ -65,22 +65,22 @@ type deploymentFlags struct {
 	planFlags
 }
 
-func (f deploymentFlags) plan() (cluster.Plan, error) {
+func (f deploymentFlags) plan() (site.Plan, error) {
 	hosts, err := readHosts(f.Hosts)
 	if err != nil {
-		return cluster.Plan{}, err
+		return site.Plan{}, err
 	}
 	plan, err := f.planFlags.plan(hosts)
 	plan.FirstPort = int(f.FirstPort)
 	return plan, err
 }
 
-func readHosts(path string) ([]cluster.Host, error) {
+func readHosts(path string) ([]site.Host, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	hosts, err := cluster.ParseHosts(string(text))
+	hosts, err := site.ParseHosts(string(text))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

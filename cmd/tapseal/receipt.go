@@ -11,7 +11,6 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/lab/load"
 )
 
 type receiptCmd struct {
@@ -108,7 +107,7 @@ func (c receiptVerifyCmd) readHistory(verifier *openai.Verifier) (rows []receipt
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
 			continue
 		}
-		var entry load.Entry
+		var entry openai.HistoryEntry
 		var receipt *audit.Receipt
 		err := json.Unmarshal(lines.Bytes(), &entry)
 		if err == nil {

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
@@ -38,12 +39,12 @@ type shapeFlags struct {
 	planFlags
 }
 
-func (f shapeFlags) plan() (cluster.Plan, error) {
+func (f shapeFlags) plan() (site.Plan, error) {
 	if f.Hosts != "" {
 		return deploymentFlags{Hosts: f.Hosts, planFlags: f.planFlags}.plan()
 	}
 	if f.Replayers < 1 {
-		return cluster.Plan{}, errors.New("--replayers must be at least 1: a checker with none is never ready")
+		return site.Plan{}, errors.New("--replayers must be at least 1: a checker with none is never ready")
 	}
 	return f.planFlags.plan(cluster.OneHost(map[string]int{
 		"tap": f.Taps, "gateway": cmp.Or(f.Gateways, max(2, f.Taps)), "vault": f.Vaults, "replica": f.Replicas,

@@ -15,8 +15,8 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
-	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 func secrets(name string) accord.Secrets { return accord.Secrets{Signing: sha256.Sum256([]byte(name))} }
@@ -76,7 +76,7 @@ func openUnrecorded(_ context.Context, a *audit.Accord, tap string) (*node.Self,
 
 // openInLedger opens a lane as a real tap does, so that whole replicas take and seal it.
 func (s Settings) openInLedger(ctx context.Context, a *audit.Accord, tap string) (self *node.Self, id audit.LaneID, err error) {
-	key, err := accord.LoadSecrets(cluster.Dir(s.Rehearsal).Key(tap))
+	key, err := accord.LoadSecrets(site.Dir(s.Rehearsal).Key(tap))
 	if err == nil {
 		self, err = node.New(a, tap, key, "", slog.New(slog.DiscardHandler))
 	}
@@ -91,7 +91,7 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	a, err := newAccord(s)
 	open := openUnrecorded
 	if s.Rehearsal != "" {
-		a, err = accord.Load(cluster.Dir(s.Rehearsal).Accord())
+		a, err = accord.Load(site.Dir(s.Rehearsal).Accord())
 		open = s.openInLedger
 	}
 	if err != nil {

@@ -11,12 +11,12 @@ var errForm = errors.New("the response is not a chat completion")
 
 // An Answer is what a client can read from the body of a response.
 type Answer struct {
-	Text    []byte
-	Finish  string // "stop" or "length"; empty until the last chunk
-	Tokens  int    // as the server counted them; 0 if it did not say
-	Receipt string // from a stream's latest comment
-	Done    bool   // the body ended as it should
-	Cut     string // the code of the error event that ended a stream
+	Text      []byte
+	Finish    string // "stop" or "length"; empty until the last chunk
+	Tokens    int    // as the server counted them; 0 if it did not say
+	Receipt   string // from a stream's latest comment
+	Done      bool   // the body ended as it should
+	ErrorCode string // the code of the error event that ended a stream
 
 	// Nearly every chunk of a stream differs from the one before only in its text. Once one has
 	// been read in full, the rest are known by what surrounds theirs, which is far cheaper.
@@ -66,7 +66,7 @@ func (a *Answer) ReadLine(line []byte) error {
 	}
 	data, ok := bytes.CutPrefix(line, []byte("data: "))
 	switch {
-	case !ok || a.Done || a.Cut != "":
+	case !ok || a.Done || a.ErrorCode != "":
 		return errForm
 	case string(data) != "[DONE]":
 		return a.readChunk(data)
@@ -119,10 +119,10 @@ func (a *Answer) readObject(data []byte, object, holder string) error {
 				}
 			}
 		case "error":
-			a.Cut, typed = "error", true
+			a.ErrorCode, typed = "error", true
 			for name := range r.members() {
 				if string(name) == "code" {
-					a.Cut = r.word()
+					a.ErrorCode = r.word()
 				} else {
 					r.value()
 				}

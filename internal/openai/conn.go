@@ -135,7 +135,7 @@ func (c *conn) serve(h head, body []byte) bool {
 // refuse sends an error, drops the rest of its request, and reports whether another may follow.
 func (c *conn) refuse(e *Error, missing int64) bool {
 	c.server.rejected.WithLabelValues(e.Code).Inc()
-	_ = c.SetDeadline(time.Now().Add(c.server.Patience))
+	_ = c.SetDeadline(time.Now().Add(c.server.ClientTimeout))
 	c.armed = time.Time{}
 	if _, err := c.Write(e.appendHTTP(make([]byte, 0, 512))); err != nil || e.closing() {
 		return false

@@ -50,7 +50,7 @@ func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
 }
 
 func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
-	s := newStage(t, openai.Options{Patience: time.Minute})
+	s := newStage(t, openai.Options{ClientTimeout: time.Minute})
 	_, in := s.dial(head(len(streamed)) + streamed)
 	call := await(t, s.calls)
 	want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
@@ -126,7 +126,7 @@ func TestTheRestOfARefusedBodyIsNeverTakenForARequest(t *testing.T) {
 		"HTTP/1.0":   strings.Replace(head(len(smuggled)), "1.1\r\n", "1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\n", 1),
 		"net/http":   strings.Replace(head(len(smuggled)), "Host", "Not_Plain: x\r\nHost", 1),
 	} {
-		s := newStage(t, openai.Options{MaxCalls: 1, Patience: patience})
+		s := newStage(t, openai.Options{MaxCalls: 1, ClientTimeout: patience})
 		s.dial(head(len(streamed)) + streamed)
 		await(t, s.calls)
 		conn, in := s.dial(start)

@@ -20,7 +20,7 @@ const maxDrain = 8 * MaxBody
 // ServeHTTP serves whatever a [conn] does not: TLS, HTTP/2, and every request that is not plain.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
-	_ = control.SetReadDeadline(time.Now().Add(s.Patience)) // net/http drains bodies that we do not read
+	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
 	name, oneModel := strings.CutPrefix(r.URL.Path, "/v1/models/")
 	switch chat := r.URL.Path == completionsPath; {
 	case chat && r.Method == http.MethodPost:
@@ -82,7 +82,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 		} else if len(out.body) == 0 {
 			continue
 		}
-		_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
+		_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))
 		if !call.stream {
 			if out.receipt != "" {
 				w.Header().Set(ReceiptHeader, out.receipt)
@@ -112,7 +112,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 
 // refuse sends an error at once, and then drops what is left of the request's body.
 func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.ResponseController, e *Error) {
-	_ = control.SetWriteDeadline(time.Now().Add(s.Patience))
+	_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))
 	_ = control.EnableFullDuplex()
 	expects := r.ProtoMajor == 1 && r.Header.Get("Expect") != "" // so its body may never come
 	if e.closing() || expects {

@@ -82,7 +82,7 @@ func FuzzChunksReadTheSameAloneAndInAStream(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		var a openai.Answer
 		for line := range strings.Lines(body) {
-			twin := openai.Answer{Text: []byte(string(a.Text)), Finish: a.Finish, Tokens: a.Tokens, Done: a.Done, Cut: a.Cut}
+			twin := openai.Answer{Text: []byte(string(a.Text)), Finish: a.Finish, Tokens: a.Tokens, Done: a.Done, ErrorCode: a.ErrorCode}
 			err, want := a.ReadLine([]byte(line)), twin.ReadLine([]byte(line))
 			if err != want || string(a.Text) != string(twin.Text) || a.Finish != twin.Finish || a.Tokens != twin.Tokens {
 				t.Fatalf("%q is read as %+v (%v), but alone as %+v (%v)", line, a, err, twin, want)

@@ -71,7 +71,7 @@ func (r *reply) flush(w *writer) {
 }
 
 func (r *reply) await(unsent []byte, seen int64, last bool) {
-	_ = r.conn.SetWriteDeadline(time.Now().Add(r.conn.server.Patience))
+	_ = r.conn.SetWriteDeadline(time.Now().Add(r.conn.server.ClientTimeout))
 	_, err := r.conn.Write(unsent)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		r.call.abandon(audit.SlowReader)

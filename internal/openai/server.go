@@ -49,10 +49,10 @@ type Options struct {
 
 	MaxBody, MaxTokens int // the accord's limits; by default the most that any allows
 
-	MaxCalls int           // uploads and answers under way; default 32,768
-	MaxBytes int64         // the size of their bodies, past the first 32 KiB of each; default 512 MiB
-	Patience time.Duration // with a client that neither sends nor reads; default 10 s
-	Drain    time.Duration // for calls under way to finish, once the server is stopping; default none
+	MaxCalls      int           // uploads and answers under way; default 32,768
+	MaxBytes      int64         // the size of their bodies, past the first 32 KiB of each; default 512 MiB
+	ClientTimeout time.Duration // with a client that neither sends nor reads; default 10 s
+	Drain         time.Duration // for calls under way to finish, once the server is stopping; default none
 }
 
 type server struct {
@@ -72,7 +72,7 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxTokens = cmp.Or(o.MaxTokens, MaxTokens)
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
-	o.Patience = cmp.Or(o.Patience, 10*time.Second)
+	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
 	s := &server{Options: o, backend: backend, writers: writers{most: mostWriters()}}
 
 	metrics := promauto.With(o.Metrics)
@@ -98,8 +98,8 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	web := &http.Server{
 		Handler:           s,
 		TLSConfig:         o.TLS.Clone(),
-		ReadHeaderTimeout: s.Patience,
-		WriteTimeout:      s.Patience,
+		ReadHeaderTimeout: s.ClientTimeout,
+		WriteTimeout:      s.ClientTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeader,
 		ErrorLog:          log.New(io.Discard, "", 0), // it would quote what clients send
@@ -225,8 +225,8 @@ func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) 
 			}
 			body = append(make([]byte, 0, room), body...)
 		}
-		deadline := began.Add(s.Patience + time.Duration(len(body))*time.Second/minUploadRate)
-		if silence := time.Now().Add(s.Patience); silence.Before(deadline) {
+		deadline := began.Add(s.ClientTimeout + time.Duration(len(body))*time.Second/minUploadRate)
+		if silence := time.Now().Add(s.ClientTimeout); silence.Before(deadline) {
 			deadline = silence
 		}
 		_ = setDeadline(deadline)

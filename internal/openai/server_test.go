@@ -217,7 +217,7 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 			got := ""
 			for event := range strings.SplitSeq(strings.TrimSuffix(s.body(await(s.T, response)), "\n\n"), "\n\n") {
 				if a, err := openai.ReadAnswer([]byte(event)); err == nil {
-					event = string(a.Text) + a.Receipt + a.Cut
+					event = string(a.Text) + a.Receipt + a.ErrorCode
 				}
 				got += strings.TrimPrefix(event, "data: ") + "|"
 			}
@@ -296,7 +296,7 @@ func TestTheLargestBodyIsServedAndOneByteMoreIsNot(t *testing.T) {
 }
 
 func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
-	s := newStage(t, openai.Options{Patience: 500 * time.Millisecond})
+	s := newStage(t, openai.Options{ClientTimeout: 500 * time.Millisecond})
 	_, waiting := s.dial(head(len(streamed)) + streamed)
 	call := await(t, s.calls)
 	call.Release([]byte("a"), 1, audit.Open, nil)
@@ -333,7 +333,7 @@ func TestAClientThatLeavesIsCancelled(t *testing.T) {
 }
 
 func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
-	overEachProtocol(t, openai.Options{Patience: time.Second}, func(s *stage) {
+	overEachProtocol(t, openai.Options{ClientTimeout: time.Second}, func(s *stage) {
 		s.post(streamed)
 		call, text := await(s.T, s.calls), []byte(strings.Repeat("x", 32<<10))
 		for tick, limit := time.Tick(time.Millisecond), time.After(30*time.Second); len(s.cancels) == 0; {

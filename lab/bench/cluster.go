@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
@@ -35,7 +36,7 @@ type Setup struct {
 // A Cluster is a running "tapseal up".
 type Cluster struct {
 	cluster.Manifest // as it was at the start
-	Dir              cluster.Dir
+	Dir              site.Dir
 
 	binary   string
 	up       *cluster.Process
@@ -48,7 +49,7 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: cluster.Dir(filepath.Join(dir, "cluster")), binary: s.Binary}
+	c := &Cluster{Dir: site.Dir(filepath.Join(dir, "cluster")), binary: s.Binary}
 	log := filepath.Join(dir, "up.log")
 	argv := append([]string{s.Binary, "up", "--dir", string(c.Dir), "--no-restart", "--epoch=5s"}, s.Flags...)
 	if c.up, err = cluster.StartProcess(append(argv, flags...), log); err != nil {
@@ -56,7 +57,7 @@ func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err erro
 	}
 	err = c.await(ctx, "the cluster to serve", func() (bool, error) {
 		var err error
-		c.Manifest, err = c.Dir.ReadManifest()
+		c.Manifest, err = cluster.ReadManifest(c.Dir)
 		return err == nil, nil
 	})
 	if err != nil {

@@ -38,7 +38,7 @@ type Plan struct {
 type Trial struct {
 	*load.Result
 	Plan     Plan                     `json:"-"`
-	Ordinary *load.Tally              `json:"-"`
+	Ordinary *load.GroupResult        `json:"-"`
 	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
 }
 

@@ -8,49 +8,18 @@ package cluster
 
 import (
 	"encoding/json"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
-// A Dir is the folder of a cluster, or of one host's share of it.
-type Dir string
+// LogFile is the path of a node's log.
+func LogFile(d site.Dir, name string) string { return filepath.Join(string(d), "logs", name+".log") }
 
-func (d Dir) path(parts ...string) string {
-	return filepath.Join(string(d), filepath.Join(parts...))
-}
-
-// Accord is the path of the accord.
-func (d Dir) Accord() string { return d.path("accord.toml") }
-
-// Key is the path of a node's secret key.
-func (d Dir) Key(name string) string { return d.path("keys", name+".key") }
-
-// KeyNames returns the names of the keys in the folder.
-func (d Dir) KeyNames() []string {
-	entries, _ := os.ReadDir(d.path("keys"))
-	var names []string
-	for _, entry := range entries {
-		if name, ok := strings.CutSuffix(entry.Name(), ".key"); ok {
-			names = append(names, name)
-		}
-	}
-	return names
-}
-
-// Data is the folder of a node's state, which holds no key or configuration.
-func (d Dir) Data(name string) string { return d.path("data", name) }
-
-// Log is the path of a node's log.
-func (d Dir) Log(name string) string { return d.path("logs", name+".log") }
-
-func (d Dir) manifest() string { return d.path("cluster.json") }
-func (d Dir) layout() string   { return d.path("nodes.json") }
+func manifestFile(d site.Dir) string { return filepath.Join(string(d), "cluster.json") }
+func layoutFile(d site.Dir) string   { return filepath.Join(string(d), "nodes.json") }
 
 // A Manifest is cluster.json. It appears once the cluster is serving, and is
 // replaced atomically whenever a node gets a new process.
@@ -81,9 +50,9 @@ type Node struct {
 }
 
 // ReadManifest reads cluster.json.
-func (d Dir) ReadManifest() (Manifest, error) {
+func ReadManifest(d site.Dir) (Manifest, error) {
 	var m Manifest
-	err := readJSON(d.manifest(), &m)
+	err := readJSON(manifestFile(d), &m)
 	return m, err
 }
 
@@ -105,13 +74,4 @@ func writeJSON(path string, v any) error {
 		return err
 	}
 	return os.Rename(path+".new", path)
-}
-
-// As returns a second holder of the named node's key, with which to ask the others. The caller closes it.
-func (d Dir) As(name string) (*node.Self, error) {
-	a, err := accord.Load(d.Accord())
-	if err != nil {
-		return nil, err
-	}
-	return node.Identify(a, d.Key(name), "", slog.New(slog.DiscardHandler))
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 // A node that dies is restarted after minRestartDelay, doubled up to
@@ -19,7 +21,7 @@ const (
 
 // A supervisor keeps the processes of one folder's nodes running.
 type supervisor struct {
-	dir  Dir
+	dir  site.Dir
 	opts Options
 	fail context.CancelCauseFunc // ends the whole cluster
 
@@ -58,7 +60,7 @@ func (s *supervisor) run(ctx context.Context) error {
 	taps.Wait()
 	stopBehindTaps()
 	others.Wait()
-	os.Remove(s.dir.manifest())
+	os.Remove(manifestFile(s.dir))
 	if ctx.Err() != nil {
 		return nil
 	}
@@ -83,7 +85,7 @@ func (s *supervisor) keep(ctx context.Context, i int, node Node) {
 		}
 		if s.opts.Bypass && node.Role == "tap" && !starting {
 			bare := append(slices.Clip(node.Argv), "--bare")
-			if s.runProcess(ctx, bare, s.dir.Log(node.Name+"-bypass"), &entry.BypassPID) == nil {
+			if s.runProcess(ctx, bare, LogFile(s.dir, node.Name+"-bypass"), &entry.BypassPID) == nil {
 				return
 			}
 			s.update(func() { entry.BypassPID = 0 })
@@ -128,7 +130,7 @@ func (s *supervisor) update(change func()) {
 	if !s.serving {
 		return
 	}
-	if err := writeJSON(s.dir.manifest(), s.manifest); err != nil {
+	if err := writeJSON(manifestFile(s.dir), s.manifest); err != nil {
 		s.opts.Log.Error("cluster.json is out of date", "error", err)
 	}
 }

@@ -1,9 +1,13 @@
 package cluster
 
-import "math"
+import (
+	"math"
+
+	"github.com/tapseal/tapseal/internal/site"
+)
 
 // appetite is how much processor each role wants under the reference load, in proportion.
-var appetite = map[string]float64{"gateway": 12, "tap": 4, replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
+var appetite = map[string]float64{"gateway": 12, "tap": 4, site.Replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
 
 // overcommit lets a node that is busier than its peers use more than its share.
 const overcommit = 3

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/daemon"
+	"github.com/tapseal/tapseal/internal/site"
 )
 
 // Options say how one run of a cluster goes. None of them is remembered.
@@ -30,9 +31,9 @@ type Options struct {
 
 // Up runs the nodes of the cluster in dir until ctx ends, and returns once all
 // are gone. If dir holds no cluster yet, Up first creates one from the plan.
-func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
+func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 	for who := range opts.Flags {
-		if names, err := expand(who); !slices.Contains(roles, who) && (err != nil || names[0] != who) {
+		if !slices.Contains(site.Roles, who) && !site.IsNodeName(who) {
 			return fmt.Errorf("flags are given to %q, which is neither a role nor a node such as tap-0", who)
 		}
 	}
@@ -40,24 +41,24 @@ func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
 	if err != nil {
 		return err
 	}
-	d := Dir(dir)
+	d := site.Dir(dir)
 	lock, err := daemon.Lock(dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := os.MkdirAll(d.path("logs"), 0o755); err != nil {
+	if err := os.MkdirAll(filepath.Join(string(d), "logs"), 0o755); err != nil {
 		return err
 	}
-	if err := os.RemoveAll(d.manifest()); err != nil { // a killed supervisor leaves it behind
+	if err := os.RemoveAll(manifestFile(d)); err != nil { // a killed supervisor leaves it behind
 		return err
 	}
-	if _, err := os.Stat(d.layout()); errors.Is(err, fs.ErrNotExist) {
-		if err := create(plan, func(string) Dir { return d }); err != nil {
+	if _, err := os.Stat(layoutFile(d)); errors.Is(err, fs.ErrNotExist) {
+		if err := create(plan, func(string) site.Dir { return d }); err != nil {
 			return err
 		}
 	}
-	manifest, err := d.plannedManifest(opts)
+	manifest, err := plannedManifest(d, opts)
 	if err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func Up(ctx context.Context, dir string, plan Plan, opts Options) error {
 }
 
 // plannedManifest returns the folder's manifest, with no pids yet.
-func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
+func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 	a, err := accord.Load(d.Accord())
 	if err != nil {
 		return m, err
@@ -79,18 +80,18 @@ func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
 		}
 	}
 	var placed layout
-	if err := readJSON(d.layout(), &placed); err != nil {
+	if err := readJSON(layoutFile(d), &placed); err != nil {
 		return m, err
 	} else if placed.Version != layoutVersion {
-		return m, fmt.Errorf("%s is of version %d, which this binary cannot read", d.layout(), placed.Version)
+		return m, fmt.Errorf("%s is of version %d, which this binary cannot read", layoutFile(d), placed.Version)
 	}
 	binary, err := os.Executable()
 	if err != nil {
 		return m, err
 	}
 	for _, at := range placed.Nodes {
-		role, _ := splitName(at.Name)
-		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: d.Log(at.Name), Monitor: "http://" + at.Monitor}
+		role, _ := site.SplitName(at.Name)
+		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: LogFile(d, at.Name), Monitor: "http://" + at.Monitor}
 		n.Argv = slices.Concat(at.Prefix,
 			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},
 			opts.Flags[role], opts.Flags[n.Name])
@@ -99,7 +100,7 @@ func (d Dir) plannedManifest(opts Options) (m Manifest, err error) {
 			continue
 		case opts.Bare:
 			n.Argv = append(n.Argv, "--bare")
-		case role == replayer:
+		case role == site.Replayer:
 			n.Argv = append(n.Argv, "--replayer")
 		}
 		m.Nodes = append(m.Nodes, n)

@@ -28,10 +28,10 @@ type client struct {
 	answer  openai.Answer
 	due     time.Time
 	sample  sample
-	covered int    // how much of the text has a good receipt
-	entry   Entry  // for the history: Response is the body up to Receipt
-	events  []byte // for the history: the stream so far
-	buf     []byte // of the response
+	covered int                 // how much of the text has a good receipt
+	entry   openai.HistoryEntry // for the history: Response is the body up to Receipt
+	events  []byte              // for the history: the stream so far
+	buf     []byte              // of the response
 }
 
 // A scratch is where a request is composed. Clients share them, as they need one only briefly.
@@ -63,7 +63,7 @@ func (c *client) run() {
 			c.remember(c.entry)
 		}
 		c.finish(&a, &c.sample)
-		c.entry, c.events = (Entry{}), nil
+		c.entry, c.events = (openai.HistoryEntry{}), nil
 		if cap(c.request.Prompt) > keptBuffer {
 			c.request.Prompt = nil
 		}
@@ -199,11 +199,11 @@ func (c *client) receive() error {
 		if err := c.checkReceipt(h.receipt, c.buf); err != nil {
 			return err
 		}
-	case len(c.buf) > 0 || !c.answer.Done && c.answer.Cut == "":
+	case len(c.buf) > 0 || !c.answer.Done && c.answer.ErrorCode == "":
 		return fault("a stream with no end")
 	case c.unreceipted():
 		return fault("text without a receipt")
-	case c.answer.Cut != "":
+	case c.answer.ErrorCode != "":
 		s.outcome, s.reason = failed, "stream cut with an error event"
 		return nil
 	}

@@ -54,7 +54,7 @@ type Config struct {
 	Connections int           // the most to open; the default follows the limit on open files
 	Timeout     time.Duration // of silence; default 30 s
 
-	History  io.Writer    // receives an [Entry] for each response that had a receipt
+	History  io.Writer    // receives an [openai.HistoryEntry] for each response that had a receipt
 	Progress func(Counts) // called once a second with the totals so far, warm-up included
 }
 
@@ -79,13 +79,6 @@ func (c *Config) Threads() int {
 		cost *= 2
 	}
 	return 2 + int(newSchedule(c).rate*cost.Seconds())
-}
-
-// An Entry is one line of a history.
-type Entry struct {
-	Request  []byte `json:"request"`
-	Response []byte `json:"response"` // less its receipt comments, and whatever followed the last
-	Receipt  string `json:"receipt"`
 }
 
 type generator struct {
@@ -234,7 +227,7 @@ func (g *generator) finish(a *arrival, s *sample) {
 	}
 }
 
-func (g *generator) remember(e Entry) {
+func (g *generator) remember(e openai.HistoryEntry) {
 	line, _ := json.Marshal(e) // bytes and a string always encode
 	g.historyMu.Lock()
 	defer g.historyMu.Unlock()

@@ -78,7 +78,7 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 			t.Fatalf("%+v: %v", n, r.Group(Ordinary).Reasons)
 		}
 		for line := range bytes.Lines(history.Bytes()) {
-			var e Entry
+			var e openai.HistoryEntry
 			if err := json.Unmarshal(line, &e); err != nil || bytes.Contains(e.Response, []byte("tapseal-receipt")) {
 				t.Fatalf("%v in %s", err, e.Response)
 			}

@@ -17,10 +17,10 @@ const resultVersion = 1
 // A Result is what one generator measured, or several merged. It leaves out
 // requests scheduled during the warm-up, unless their answers were wrong.
 type Result struct {
-	Version int              `json:"version"`
-	Start   time.Time        `json:"start"` // the end of the warm-up
-	Seconds float64          `json:"seconds"`
-	Groups  map[Group]*Tally `json:"groups"`
+	Version int                    `json:"version"`
+	Start   time.Time              `json:"start"` // the end of the warm-up
+	Seconds float64                `json:"seconds"`
+	Groups  map[Group]*GroupResult `json:"groups"`
 }
 
 // Counts says how requests ended. Every request sent is in one other count.
@@ -32,9 +32,9 @@ type Counts struct {
 	Wrong    int64 `json:"wrong"`    // a bad form, length or receipt: never acceptable
 }
 
-// A Tally measures one group. Latencies run from the time a request was
+// A GroupResult measures one group. Latencies run from the time a request was
 // scheduled, so a generator that falls behind cannot flatter the servers.
-type Tally struct {
+type GroupResult struct {
 	Counts
 	// Completed counts the answers that ended within the measured period, whenever they were due.
 	// Under overload it is the throughput, as Answered also has those that came afterwards.
@@ -97,9 +97,9 @@ func (c *Counts) add(o Counts) {
 }
 
 // Group returns the tally of a group, which is empty if it sent nothing.
-func (r *Result) Group(g Group) *Tally {
+func (r *Result) Group(g Group) *GroupResult {
 	if r.Groups[g] == nil {
-		r.Groups[g] = &Tally{Reasons: map[string]int64{}}
+		r.Groups[g] = &GroupResult{Reasons: map[string]int64{}}
 	}
 	return r.Groups[g]
 }
@@ -112,14 +112,14 @@ func (r *Result) Counts() (sum Counts) {
 	return sum
 }
 
-func (t *Tally) second(i int) *Second {
+func (t *GroupResult) second(i int) *Second {
 	for len(t.Timeline) <= i {
 		t.Timeline = append(t.Timeline, new(Second))
 	}
 	return t.Timeline[i]
 }
 
-func (t *Tally) record(second int, s *sample) {
+func (t *GroupResult) record(second int, s *sample) {
 	at := t.second(second)
 	t.count(s.outcome)
 	at.count(s.outcome)
@@ -140,7 +140,7 @@ func (t *Tally) record(second int, s *sample) {
 }
 
 // interrupted records what is known of a stream that was stopped, that long after it was due.
-func (t *Tally) interrupted(s *sample, waited time.Duration) {
+func (t *GroupResult) interrupted(s *sample, waited time.Duration) {
 	if s.latest == 0 {
 		t.FirstToken.record(waited)
 		return
@@ -150,7 +150,7 @@ func (t *Tally) interrupted(s *sample, waited time.Duration) {
 }
 
 // WorstSecond returns the highest p99 of total latency in any one second.
-func (t *Tally) WorstSecond() (worst time.Duration) {
+func (t *GroupResult) WorstSecond() (worst time.Duration) {
 	for _, s := range t.Timeline {
 		worst = max(worst, s.Total.At(99))
 	}
@@ -213,7 +213,7 @@ func Merged(in io.Reader) (*Result, error) {
 }
 
 func newResult(start time.Time) *Result {
-	return &Result{Version: resultVersion, Start: start, Groups: map[Group]*Tally{}}
+	return &Result{Version: resultVersion, Start: start, Groups: map[Group]*GroupResult{}}
 }
 
 // Print writes the result for people.

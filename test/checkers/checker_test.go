@@ -41,7 +41,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 		"dead":    func(c *trial) func() { c.Kill(victim); return func() { c.Restart(victim) } },
 		"paused":  func(c *trial) func() { c.Pause(victim); return func() { c.Resume(victim) } },
 		"slow":    func(c *trial) func() { return c.crawl(victim, replayer) },
-		"cut off": func(c *trial) func() { return c.CutOff(victim) },
+		"cut off": func(c *trial) func() { return c.Partition(victim) },
 		"lying": func(c *trial) func() {
 			c.RestartWith(victim, "--cheat=lying-checker")
 			return func() { c.Restart(victim) }

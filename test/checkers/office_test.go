@@ -16,6 +16,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -69,7 +70,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 			t.Parallel()
 			c := start(t)
 			c.await("two draws", func(s ledger.Status) bool { return s.Drawn >= 2 })
-			replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, cluster.Dir(c.Dir)
+			replicas, dir := []string{"replica-0", "replica-1", "replica-2"}, site.Dir(c.Dir)
 			c.Kill("tap-0")
 			if away {
 				c.Kill("office-0")
@@ -98,7 +99,7 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 			}
 			c.Restart("office-0")
 			harness.Eventually(t, "the office to see another root", func() bool {
-				return !away || strings.Contains(string(must(os.ReadFile(dir.Log("office-0")))), "had the root")
+				return !away || strings.Contains(string(must(os.ReadFile(cluster.LogFile(dir, "office-0")))), "had the root")
 			})
 			wantAlarm()
 			for _, name := range replicas {

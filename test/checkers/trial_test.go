@@ -109,7 +109,7 @@ func (c *trial) lags(n int) (lags []time.Duration) {
 	c.t.Helper()
 	for range n {
 		epoch := c.status().Published + 1
-		ctx, cancel := context.WithTimeout(c.t.Context(), harness.Patience)
+		ctx, cancel := context.WithTimeout(c.t.Context(), harness.Timeout)
 		must(c.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch }))
 		published := time.Now()
 		for !c.summaries(epoch, epoch)[0].Closed() {

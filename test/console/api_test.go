@@ -19,7 +19,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -48,7 +48,7 @@ func get(t *testing.T, url, bearer string) (body []byte) {
 func verify(t *testing.T, c *harness.Cluster, evidence []byte) string {
 	path := filepath.Join(t.TempDir(), "evidence")
 	must(0, os.WriteFile(path, evidence, 0o600))
-	result := harness.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), path)
+	result := harness.Run(t, "verify", "--accord", site.Dir(c.Dir).Accord(), path)
 	word, _, _ := strings.Cut(result.Stdout, ":")
 	return fmt.Sprint(result.Exit, " ", word)
 }
@@ -84,7 +84,7 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 		t.Error("the downloaded bundle does not verify")
 	}
 
-	a := must(accord.Load(cluster.Dir(c.Dir).Accord()))
+	a := must(accord.Load(site.Dir(c.Dir).Accord()))
 	var verifiers []note.Verifier
 	for _, name := range a.Names(audit.Replica) {
 		replica, _ := a.Node(name)
@@ -170,7 +170,7 @@ func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 		}
 	}
 
-	dir := cluster.Dir(c.Dir)
+	dir := site.Dir(c.Dir)
 	audit.Sign(must(accord.Load(dir.Accord())), &receipt.Release, "tap-0", must(accord.LoadSecrets(dir.Key("tap-0"))).SigningKey())
 	if result := complain(); result.Exit != 1 || !strings.Contains(result.Stdout, `"missing"`) {
 		t.Fatalf("a receipt by a stolen key gave %+v", result)

@@ -19,7 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -28,12 +28,12 @@ import (
 type amendable struct {
 	*harness.Cluster
 	t    *testing.T
-	desk cluster.Dir
+	desk site.Dir
 }
 
 func startAmendable(t *testing.T, flags ...string) *amendable {
-	c := &amendable{harness.Start(t, flags...), t, cluster.Dir(t.TempDir())}
-	copyFile(cluster.Dir(c.Dir).Accord(), c.desk.Accord())
+	c := &amendable{harness.Start(t, flags...), t, site.Dir(t.TempDir())}
+	copyFile(site.Dir(c.Dir).Accord(), c.desk.Accord())
 	check(os.CopyFS(c.keys(), os.DirFS(filepath.Join(c.Dir, "keys"))))
 	return c
 }
@@ -98,7 +98,7 @@ func (c *amendable) wantBundlesVerify(last int) {
 	bundle := filepath.Join(c.t.TempDir(), "bundle")
 	for epoch := 1; epoch <= last; epoch++ {
 		c.Must("export", fmt.Sprint("--epoch=", epoch), "--out", bundle)
-		harness.Must(c.t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
+		harness.Must(c.t, "verify", "--accord", site.Dir(c.Dir).Accord(), bundle)
 		harness.Must(c.t, "verify", "--accord", c.desk.Accord(), bundle)
 	}
 }
@@ -174,7 +174,7 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 	})
 
 	tap := []string{"node", "--key", key, "--data", t.TempDir(), "--accord"}
-	wantFailure(t, 2, "accord fetch", append(tap, cluster.Dir(c.Dir).Accord())...)
+	wantFailure(t, 2, "accord fetch", append(tap, site.Dir(c.Dir).Accord())...)
 	c.StartByHand("tap-1", slices.Concat([]string{harness.Binary(t)}, tap, []string{c.desk.Accord()}))
 	for _, name := range []string{"replica-2", "vault-4"} {
 		harness.Eventually(t, name+" to leave its old host", func() bool { return !harness.Running(c.Node(name).PID) })
@@ -231,13 +231,13 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		t.Errorf("a retired key is still answered: %+v", result)
 	}
 	for _, name := range names {
-		copyFile(files[name], cluster.Dir(c.Dir).Key(name))
+		copyFile(files[name], site.Dir(c.Dir).Key(name))
 	}
 	for i, name := range checkers {
-		copyFile(files[name], cluster.Dir(c.Dir).Key(fmt.Sprint("replayer-", i)))
+		copyFile(files[name], site.Dir(c.Dir).Key(fmt.Sprint("replayer-", i)))
 	}
 	first := filepath.Join(t.TempDir(), "first.toml")
-	copyFile(cluster.Dir(c.Dir).Accord(), first)
+	copyFile(site.Dir(c.Dir).Accord(), first)
 	c.Must("accord", "fetch")
 	c.Restart(append(names, "replayer-0", "replayer-1", "replayer-2")...)
 
@@ -248,7 +248,7 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	c.WantSealed(answers...)
 
 	// Whoever holds the tap's old key can no longer forge a receipt to accuse the operator with.
-	a, dir := must(accord.Load(c.desk.Accord())), cluster.Dir(c.Dir)
+	a, dir := must(accord.Load(c.desk.Accord())), site.Dir(c.Dir)
 	office := must(node.New(a, "office-0", must(accord.LoadSecrets(dir.Key("office-0"))), "", slog.New(slog.DiscardHandler)))
 	defer office.Close()
 	forged := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 2}, Pieces: 1}

@@ -7,7 +7,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -72,7 +72,7 @@ func TestWipedNodesWithTheFirstAccordFindReplicasThatHaveAllChanged(t *testing.T
 	answers = append(answers, harness.WaitAnswer(t, c.Links[0], askFor("nano")))
 
 	c.Must("accord", "fetch")
-	if shown := harness.Must(t, "accord", "check", cluster.Dir(c.Dir).Accord()); !strings.Contains(shown, "number 3") {
+	if shown := harness.Must(t, "accord", "check", site.Dir(c.Dir).Accord()); !strings.Contains(shown, "number 3") {
 		t.Errorf("after a fetch, the first accord reads:\n%s", shown)
 	}
 	c.WantClean()

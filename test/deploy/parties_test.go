@@ -17,7 +17,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -75,8 +75,8 @@ func wantRefused(t *testing.T, program, reason string, args ...string) {
 func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	t.Parallel()
 	c := harness.New(t) // its folder is the office's
-	parties := map[cluster.Dir][]string{cluster.Dir(c.Dir): {"office-0"}}
-	party := func(name string) cluster.Dir { return cluster.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
+	parties := map[site.Dir][]string{site.Dir(c.Dir): {"office-0"}}
+	party := func(name string) site.Dir { return site.Dir(filepath.Join(c.Dir, "elsewhere", name)) }
 	parties[party("operator")] = []string{"operator", "gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
 	for _, name := range []string{"tap-0", "replica-0", "replica-1", "replica-2", "checker-0", "checker-1", "checker-2"} {
 		parties[party(name)] = []string{name}
@@ -100,7 +100,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	harness.Must(t, assemble...)
 
 	sealed := filepath.Join(public, "opening.age")
-	wantFailure(t, 2, "holds no opening key", "keys", "accept", "--key", cluster.Dir(c.Dir).Key("office-0"), sealed)
+	wantFailure(t, 2, "holds no opening key", "keys", "accept", "--key", site.Dir(c.Dir).Key("office-0"), sealed)
 	wantFailure(t, 1, "keys accept", "accord", "check", accordFile, "--key", party("checker-1").Key("checker-1"))
 
 	cert, key := selfSigned(t.TempDir())
@@ -154,7 +154,7 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	dir := t.TempDir()
 	hosts := write(filepath.Join(dir, "hosts"), "h replica-0..2 vault-0 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir)
-	good := cluster.Dir(filepath.Join(dir, "h")).Accord()
+	good := site.Dir(filepath.Join(dir, "h")).Accord()
 	harness.Must(t, "accord", "check", good)
 	for want, edit := range map[string][2]string{
 		"there must be 3 or 5 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
@@ -192,7 +192,7 @@ func TestARehearsalRunsHostByHost(t *testing.T) {
 		share.WaitServing()
 	}
 	last := shares[2]
-	if keys := cluster.Dir(last.Dir).KeyNames(); len(keys) != len(last.Nodes()) {
+	if keys := site.Dir(last.Dir).KeyNames(); len(keys) != len(last.Nodes()) {
 		t.Errorf("a host with %d nodes has the keys %v", len(last.Nodes()), keys)
 	}
 	if environment := must(os.ReadFile(fmt.Sprintf("/proc/%d/environ", last.Node("tap-1").PID))); !strings.Contains(string(environment), "ON_HOST=4") {
@@ -212,7 +212,7 @@ func TestReplicasMayFirstStartFarApart(t *testing.T) {
 		127.0.0.3 replica-1..2 vault-0..2 gateway-0..1 office-0 checker-0..2 replayer-0..2 tap-0`)
 	dir := filepath.Join(c.Dir, "rehearsal") // removed only once its nodes have stopped
 	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir, "--first-port=0", "--epoch=1s", "--samples=20")
-	early := cluster.Dir(filepath.Join(dir, "127.0.0.2"))
+	early := site.Dir(filepath.Join(dir, "127.0.0.2"))
 	c.StartByHand("replica-0", []string{harness.Binary(t), "up", "--dir", string(early)})
 	policy := must(accord.Load(early.Accord())).Policy
 	time.Sleep(policy.Epoch.Duration + policy.Overdue.Duration + time.Second)

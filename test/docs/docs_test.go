@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -41,7 +42,7 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 	}
 	c.StartByHand("up", strings.Fields(strings.TrimPrefix(blocks[1], "go build ./cmd/tapseal\n")))
 	harness.Eventually(t, "the cluster to serve", func() bool {
-		_, err := cluster.Dir(c.Dir).ReadManifest()
+		_, err := cluster.ReadManifest(site.Dir(c.Dir))
 		return err == nil
 	})
 	run := func(script string, want ...string) {

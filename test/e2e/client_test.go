@@ -77,7 +77,7 @@ func TestTheOfficialGoClientWorks(t *testing.T) {
 func TestStreamsReallyStream(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--pace=20")
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	client := officialClient(c.Links[0])
 	stream := client.Chat.Completions.NewStreaming(ctx, question("nano", 32768), ignoreEOS)
@@ -132,7 +132,7 @@ func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 	c.WantClean()
 	c.WantSealed(answers...)
 
-	stalled.SetReadDeadline(time.Now().Add(harness.Patience))
+	stalled.SetReadDeadline(time.Now().Add(harness.Timeout))
 	if reply, _ := io.ReadAll(stalled); !strings.HasPrefix(string(reply), "HTTP/1.1 408") || !strings.Contains(string(reply), `"error"`) {
 		t.Errorf("a stalled upload got %q", reply)
 	}

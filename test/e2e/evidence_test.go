@@ -13,7 +13,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -40,7 +40,7 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	}
 	c.Down()
 
-	accordFile := cluster.Dir(c.Dir).Accord()
+	accordFile := site.Dir(c.Dir).Accord()
 	for _, e := range epochs {
 		result := harness.Run(t, "verify", "--accord", accordFile, file(e.Epoch))
 		report := result.Stdout

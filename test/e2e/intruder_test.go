@@ -18,7 +18,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/linkpb"
@@ -87,7 +87,7 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
 	answers := c.Chat(20)
-	dir, quiet, methods := cluster.Dir(c.Dir), slog.New(slog.DiscardHandler), everyMethod()
+	dir, quiet, methods := site.Dir(c.Dir), slog.New(slog.DiscardHandler), everyMethod()
 	a := must(accord.Load(dir.Accord()))
 	as := func(a *audit.Accord, name string, secrets accord.Secrets) *node.Self {
 		self := must(node.New(a, name, secrets, "", quiet))

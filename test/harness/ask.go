@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
@@ -35,7 +36,7 @@ func run(ctx context.Context, t testing.TB, args []string) Result {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, Binary(t), args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, Patience
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, Timeout
 	runtime.LockOSThread() // the command dies with this thread, even if the test is killed
 	defer runtime.UnlockOSThread()
 	cmd.SysProcAttr = cluster.ChildAttributes()
@@ -232,7 +233,7 @@ func (c *Cluster) Receipts(history string) map[string]int {
 // As returns a second holder of a node's key.
 func (c *Cluster) As(name string) *node.Self {
 	c.t.Helper()
-	self, err := cluster.Dir(c.Dir).As(name)
+	self, err := site.Dir(c.Dir).As(name)
 	c.check(err)
 	c.t.Cleanup(self.Close)
 	return self

@@ -35,7 +35,7 @@ func Request(prompt string, tokens int, stream bool) string {
 		content, tokens, stream)
 }
 
-var client = &http.Client{Timeout: Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+var client = &http.Client{Timeout: Timeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
 
 // Post sends a chat request to a link. It may be called from any goroutine.
 func Post(link, body string) Answer {

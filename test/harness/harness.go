@@ -16,12 +16,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
-// Patience is how long a test waits for something that must happen. It is long
+// Timeout is how long a test waits for something that must happen. It is long
 // enough for two busy cores under the race detector.
-const Patience = 2 * time.Minute
+const Timeout = 2 * time.Minute
 
 // A Cluster is a running "tapseal up". Its methods fail the test on any error.
 type Cluster struct {
@@ -90,7 +91,7 @@ func (c *Cluster) WaitServing() {
 			c.t.Fatalf("up ended with %s:\n%s", c.up.Wait(), cluster.LogTail(c.upLog(), 20))
 		default:
 		}
-		manifest, err := cluster.Dir(c.Dir).ReadManifest()
+		manifest, err := cluster.ReadManifest(site.Dir(c.Dir))
 		c.Links, c.Console = manifest.Links, manifest.Console
 		return err == nil
 	})
@@ -118,13 +119,13 @@ func (c *Cluster) KillUp() {
 	c.up.Wait()
 }
 
-func (c *Cluster) upLog() string { return cluster.Dir(c.Dir).Log("up") }
+func (c *Cluster) upLog() string { return cluster.LogFile(site.Dir(c.Dir), "up") }
 
 var crash = regexp.MustCompile(`(?m)^(WARNING: DATA RACE|panic: |fatal error: )(.*\n){0,40}`)
 
 func (c *Cluster) cleanUp() {
 	c.Down()
-	logs, _ := filepath.Glob(cluster.Dir(c.Dir).Log("*"))
+	logs, _ := filepath.Glob(cluster.LogFile(site.Dir(c.Dir), "*"))
 	for _, log := range logs {
 		text, _ := os.ReadFile(log)
 		if report := crash.Find(text); report != nil {
@@ -147,7 +148,7 @@ func (c *Cluster) cleanUp() {
 // Nodes returns the nodes with any of the given roles, or all of them.
 func (c *Cluster) Nodes(roles ...string) []cluster.Node {
 	c.t.Helper()
-	manifest, err := cluster.Dir(c.Dir).ReadManifest()
+	manifest, err := cluster.ReadManifest(site.Dir(c.Dir))
 	c.check(err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -215,7 +216,7 @@ func (c *Cluster) RestartWith(name string, flags ...string) {
 // StartByHand runs a node's command beside the supervisor, until Down.
 func (c *Cluster) StartByHand(name string, argv []string) {
 	c.t.Helper()
-	process, err := cluster.StartProcess(argv, cluster.Dir(c.Dir).Log(name))
+	process, err := cluster.StartProcess(argv, cluster.LogFile(site.Dir(c.Dir), name))
 	c.check(err)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -264,7 +265,7 @@ func (c *Cluster) check(err error) {
 // longer than Patience. What completes the phrase "waiting for".
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	deadline := time.Now().Add(Patience)
+	deadline := time.Now().Add(Timeout)
 	for pause := 2 * time.Millisecond; !done(); pause = min(2*pause, 200*time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("gave up waiting for %s", what)

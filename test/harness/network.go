@@ -68,8 +68,8 @@ func (c *Cluster) Drop(matches ...string) (heal func()) {
 	return func() { nft("delete " + table + "\n") }
 }
 
-// CutOff restarts a node, waits until it is ready, and then drops all that it sends until heal is called.
-func (c *Cluster) CutOff(name string) (heal func()) {
+// Partition restarts a node, waits until it is ready, and then drops all that it sends until heal is called.
+func (c *Cluster) Partition(name string) (heal func()) {
 	c.t.Helper()
 	group := NextGroups(1)
 	c.Kill(name)

@@ -52,7 +52,7 @@ func allMethods(t *testing.T) (methods []string) {
 
 // call sends an empty message to a method of any shape, and returns how the call ended.
 func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code {
-	ctx, cancel := context.WithTimeout(ctx, harness.Patience)
+	ctx, cancel := context.WithTimeout(ctx, harness.Timeout)
 	defer cancel()
 	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.WaitForReady(true))
 	if err == nil {

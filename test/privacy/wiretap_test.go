@@ -10,7 +10,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -47,7 +47,7 @@ func (f *flow) Write(p []byte) (int, error) {
 // newWiretap restarts the named nodes on other ports, and takes over their addresses.
 func newWiretap(t *testing.T, c *harness.Cluster, names ...string) *wiretap {
 	w := &wiretap{selves: map[string]*node.Self{}}
-	for _, n := range must(accord.Load(cluster.Dir(c.Dir).Accord())).Nodes {
+	for _, n := range must(accord.Load(site.Dir(c.Dir).Accord())).Nodes {
 		w.selves[n.Name] = c.As(n.Name)
 	}
 	for _, name := range names {

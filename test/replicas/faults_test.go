@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -118,5 +118,5 @@ func (c *trial) flipBits(name string) {
 
 // fsck checks the folder of a replica that is not running.
 func (c *trial) fsck(name string) harness.Result {
-	return harness.Run(c.t, "fsck", "--accord", cluster.Dir(c.Dir).Accord(), c.Node(name).Data)
+	return harness.Run(c.t, "fsck", "--accord", site.Dir(c.Dir).Accord(), c.Node(name).Data)
 }

@@ -14,9 +14,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
-	"github.com/tapseal/tapseal/lab/cluster"
-	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -26,7 +25,7 @@ func (c *trial) released(tr traffic) (bytes int) {
 	c.must(err)
 	defer f.Close()
 	for lines := json.NewDecoder(f); lines.More(); {
-		var e load.Entry
+		var e openai.HistoryEntry
 		c.must(lines.Decode(&e))
 		answer, err := openai.ReadAnswer(e.Response)
 		c.must(err)
@@ -70,7 +69,7 @@ func (c *trial) wantConcealment(cause audit.Cause, tap string) {
 	dir := c.t.TempDir()
 	c.Must("findings", "--evidence", dir)
 	path := filepath.Join(dir, fmt.Sprintf("%s-%s-%010d", cause, tap, f.Lane))
-	verify := []string{"verify", "--accord", cluster.Dir(c.Dir).Accord(), path}
+	verify := []string{"verify", "--accord", site.Dir(c.Dir).Accord(), path}
 	if result := harness.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "VIOLATION: sound evidence") {
 		c.t.Errorf("true evidence: %+v", result)
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -68,14 +68,14 @@ func start(t *testing.T, s shape, flags ...string) *trial {
 		c.replicas = append(c.replicas, name)
 		hosts += fmt.Sprintf("127.0.0.1 %s -- %s %s\n", name, inGroup(c.group+i), s.prefix)
 		if s.smallDisks {
-			c.mountSmallDisk(cluster.Dir(c.Dir).Data(name))
+			c.mountSmallDisk(site.Dir(c.Dir).Data(name))
 		}
 	}
 	path := filepath.Join(t.TempDir(), "hosts")
 	c.must(os.WriteFile(path, []byte(hosts), 0o644))
 	c.Up(append(flags, "--hosts", path)...)
 	var err error
-	c.accord, err = accord.Load(cluster.Dir(c.Dir).Accord())
+	c.accord, err = accord.Load(site.Dir(c.Dir).Accord())
 	c.must(err)
 	c.ledger = ledger.New(c.As("office-0"))
 

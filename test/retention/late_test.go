@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cluster"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -63,7 +64,7 @@ func TestADrawThatComesDaysLateFindsEverything(t *testing.T) {
 	leap := func(roles ...string) {
 		for _, n := range c.Nodes(roles...) {
 			hours := func() int {
-				log, _ := os.ReadFile(cluster.Dir(c.Dir).Log(n.Name))
+				log, _ := os.ReadFile(cluster.LogFile(site.Dir(c.Dir), n.Name))
 				return strings.Count(string(log), "an hour has passed")
 			}
 			before := hours()

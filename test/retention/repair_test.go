@@ -24,7 +24,7 @@ func BenchmarkServingDuringRepair(b *testing.B) {
 		c.Wipe(vault(i))
 		c.Restart(vault(i))
 		await := func(metric string) time.Time {
-			for deadline := time.Now().Add(harness.Patience); c.Metric(vault(i), metric) == 0; time.Sleep(20 * time.Millisecond) {
+			for deadline := time.Now().Add(harness.Timeout); c.Metric(vault(i), metric) == 0; time.Sleep(20 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					b.Fatal("gave up waiting for", metric)
 				}

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/tapseal/tapseal/lab/cluster"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -138,7 +138,7 @@ func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 
 			bundle := filepath.Join(t.TempDir(), "bundle")
 			c.Must("export", fmt.Sprint("--epoch=", worst.Epoch), "--out", bundle)
-			result := harness.Run(t, "verify", "--accord", cluster.Dir(c.Dir).Accord(), bundle)
+			result := harness.Run(t, "verify", "--accord", site.Dir(c.Dir).Accord(), bundle)
 			first := fmt.Sprintf("VIOLATION: %d mismatched and %d missed", worst.Mismatch, worst.RevealMissed)
 			if result.Exit != 1 || !strings.HasPrefix(result.Stdout, first) {
 				t.Errorf("for %+v, verify gives %+v", worst, result)

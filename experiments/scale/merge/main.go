@@ -19,7 +19,7 @@ import (
 func main() {
 	period := flag.Int("period", 60, "seconds in each row")
 	flag.Parse()
-	sum := &load.Result{Groups: map[load.Group]*load.Tally{}}
+	sum := &load.Result{Groups: map[load.Group]*load.GroupResult{}}
 	for d := json.NewDecoder(os.Stdin); d.More(); {
 		r := new(load.Result)
 		check(d.Decode(r))

@@ -1,4 +1,4 @@
-package cluster
+package site
 
 import (
 	"fmt"
@@ -7,22 +7,20 @@ import (
 	"strings"
 )
 
-const loopback = "127.0.0.1"
+// Replayer is a role in a list of hosts, but not in the accord: a replayer uses its checker's key.
+const Replayer = "replayer"
 
-// replayer is a role for hosts, though not in the accord.
-const replayer = "replayer"
-
-// maxNodeNumber bounds the N of ROLE-N, so that a slip cannot ask for a billion.
+// maxNodeNumber is the largest N in a name ROLE-N, so that a mistyped range cannot ask for a billion nodes.
 const maxNodeNumber = 9999
 
-// roles lists what a host can run, with those that others depend on first.
-var roles = []string{"replica", "vault", "gateway", "office", "checker", replayer, "tap"}
+// Roles lists the roles that a host can run. A role comes before the roles that depend on it.
+var Roles = []string{"replica", "vault", "gateway", "office", "checker", Replayer, "tap"}
 
 // A Host is a machine or a network namespace, and the nodes that run on it.
 type Host struct {
 	Address string   // a name or an IP address, without a port
-	Nodes   []string // each ROLE-N
-	Prefix  []string // put before each node's command, which it must exec
+	Nodes   []string // names of the form ROLE-N
+	Prefix  []string // words to put before each node's command; the prefix must exec that command
 }
 
 // ParseHosts reads a list of hosts, one a line: an address, its nodes or ranges
@@ -33,7 +31,7 @@ type Host struct {
 //	10.0.0.2  tap-0..15 -- ip netns exec taps
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
-	placed := map[string]int{}
+	lineOf := map[string]int{}
 	for i, line := range strings.Split(text, "\n") {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
@@ -55,10 +53,10 @@ func ParseHosts(text string) ([]Host, error) {
 				return nil, fmt.Errorf("line %d: %w", i+1, err)
 			}
 			for _, name := range names {
-				if placed[name] != 0 {
-					return nil, fmt.Errorf("line %d: %s is already on line %d", i+1, name, placed[name])
+				if lineOf[name] != 0 {
+					return nil, fmt.Errorf("line %d: %s is already on line %d", i+1, name, lineOf[name])
 				}
-				placed[name] = i + 1
+				lineOf[name] = i + 1
 			}
 			host.Nodes = append(host.Nodes, names...)
 		}
@@ -70,8 +68,8 @@ func ParseHosts(text string) ([]Host, error) {
 // expand turns "tap-0..2" into tap-0, tap-1 and tap-2.
 func expand(word string) ([]string, error) {
 	role, span, _ := strings.Cut(word, "-")
-	if !slices.Contains(roles, role) {
-		return nil, fmt.Errorf("%q has no known role; the roles are %s", word, strings.Join(roles, ", "))
+	if !slices.Contains(Roles, role) {
+		return nil, fmt.Errorf("%q has no known role; the roles are %s", word, strings.Join(Roles, ", "))
 	}
 	from, to, isRange := strings.Cut(span, "..")
 	if !isRange {
@@ -94,18 +92,15 @@ func numbered(role string, first, end int) []string {
 	return names
 }
 
-// splitName takes apart a name that numbered made.
-func splitName(name string) (role string, number int) {
+// IsNodeName reports whether word names exactly one node, as "tap-0" does.
+func IsNodeName(word string) bool {
+	names, err := expand(word)
+	return err == nil && names[0] == word
+}
+
+// SplitName splits a node's name, such as "tap-3", into its role and its number.
+func SplitName(name string) (role string, number int) {
 	role, digits, _ := strings.Cut(name, "-")
 	number, _ = strconv.Atoi(digits)
 	return role, number
-}
-
-// OneHost places so many nodes of each role on this machine's loopback address.
-func OneHost(counts map[string]int) []Host {
-	host := Host{Address: loopback}
-	for _, role := range roles {
-		host.Nodes = append(host.Nodes, numbered(role, 0, counts[role])...)
-	}
-	return []Host{host}
 }

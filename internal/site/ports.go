@@ -1,4 +1,4 @@
-package cluster
+package site
 
 import (
 	"errors"
@@ -19,11 +19,11 @@ const (
 	lastPort  = 32767
 )
 
-// freePorts returns n loopback ports that nobody listens on.
+// freePorts returns n loopback ports on which nothing is listening.
 //
-// A port can be idle and yet spoken for, by a cluster that is starting or
-// stopped. So all of a user's clusters take ports in turn from one locked
-// cursor, and a port comes round again only after some 22,000 others.
+// An idle port may still belong to a cluster that is starting or stopped. All of one user's clusters
+// therefore take their ports in sequence from a cursor in a locked file, and a port is offered again only
+// after about 22,000 others.
 func freePorts(n int) ([]int, error) {
 	cursor, err := os.OpenFile(fmt.Sprintf("/tmp/tapseal-ports-%d", os.Getuid()), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
@@ -53,7 +53,7 @@ func freePorts(n int) ([]int, error) {
 		}
 		// Dial, not listen: a child that is forked meanwhile would hold the
 		// listener open for a moment after it is closed here.
-		if conn, err := net.Dial("tcp", net.JoinHostPort(loopback, strconv.Itoa(port))); err == nil {
+		if conn, err := net.Dial("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(port))); err == nil {
 			conn.Close()
 			continue
 		}

@@ -1,4 +1,4 @@
-package cluster
+package site
 
 import (
 	"slices"
@@ -31,7 +31,7 @@ func TestAPlanThatCannotRunSaysWhy(t *testing.T) {
 		"tap-2 but no tap-1": {FirstPort: 7000, Hosts: []Host{{Address: "a", Nodes: []string{"tap-0", "tap-2"}}}},
 		"ports up to 65536":  {FirstPort: 65533, Hosts: []Host{{Address: "a", Nodes: []string{"tap-0", "tap-1"}}}},
 	} {
-		if _, err := plan.Terms(); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := plan.Resolve(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -1,4 +1,4 @@
-package cluster
+package site
 
 import (
 	"errors"
@@ -13,12 +13,13 @@ import (
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
-// Succeed moves the nodes whose keys are in d, which must be stopped, from an accord that ended to its
-// successor. Each node's data folder is data/NAME. Nothing is deleted: the old accord's file and the
-// folders stay beside the new ones, with the start of the old accord's identity added to their names.
+// Succeed moves the nodes whose keys are in d from an accord that has ended to its successor. The nodes
+// must be stopped, and each one's data folder is data/NAME. Nothing is deleted: the old accord's file and
+// the old data folders are kept, with the start of the old accord's identity appended to their names.
 //
-// It commits when it saves the old accord's file. Before that it may be run again. After that it refuses
-// to, because each replica gets its genesis here, and a second genesis could start a second history.
+// The commit point is the saving of the old accord under its new name. After a crash before that point,
+// Succeed can be run again. After that point it refuses to run, because it writes each replica's genesis,
+// and a second genesis could start a second history. Its errors then say how to finish by hand.
 func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
 	suffix := "." + ended.ID().String()[:12]
 	kept := d.Accord() + suffix

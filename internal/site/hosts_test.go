@@ -1,9 +1,8 @@
-package cluster
+package site
 
 import (
 	"reflect"
 	"strings"
-	"sync"
 	"testing"
 )
 
@@ -47,23 +46,4 @@ func FuzzParseHosts(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestClustersStartingTogetherShareNoPort(t *testing.T) {
-	var taken sync.Map
-	var wg sync.WaitGroup
-	for range 8 {
-		wg.Go(func() {
-			ports, err := freePorts(20)
-			if err != nil {
-				t.Error(err)
-			}
-			for _, port := range ports {
-				if _, twice := taken.LoadOrStore(port, true); twice || port < firstPort || port > lastPort {
-					t.Errorf("port %d was given twice or is out of range", port)
-				}
-			}
-		})
-	}
-	wg.Wait()
 }

@@ -1,4 +1,4 @@
-package cluster
+package site
 
 import (
 	"cmp"
@@ -19,22 +19,14 @@ type Plan struct {
 	Models []audit.Model
 	HTTPS  bool // taps and the console serve over TLS
 
-	// FirstPort is where each host's ports start: two for each node, in the
-	// order of the list, for its service and then its monitor. If it is 0, the
-	// ports are ones that are free on this machine.
+	// FirstPort is the first port that is used on each host. Each node takes two, in the order of the
+	// host's list: one for its service and then one for its monitor. If FirstPort is 0, the nodes get ports
+	// that are free on this machine, which suits only a cluster that will run here.
 	FirstPort int
 }
 
-// A layout is a folder's nodes.json: the nodes that run from it.
-type layout struct {
-	Version int         `json:"version"`
-	Nodes   []placement `json:"nodes"`
-}
-
-const layoutVersion = 1
-
-// A placement says where and how one node runs.
-type placement struct {
+// An Assignment says on which host and ports one node runs.
+type Assignment struct {
 	Name    string   `json:"name"`
 	Host    string   `json:"host"`
 	Monitor string   `json:"monitor"` // host:port
@@ -43,9 +35,10 @@ type placement struct {
 	service string // host:port
 }
 
-// place gives every node its addresses, and returns them by role and number.
-func (p Plan) place() ([]placement, error) {
-	var placed []placement
+// assign gives every node its addresses, and returns the nodes sorted by role and number. Each role's
+// numbers must run from 0 with none missing.
+func (p Plan) assign() ([]Assignment, error) {
+	var assigned []Assignment
 	used := map[string]int{}
 	for _, host := range p.Hosts {
 		ports, err := p.ports(used[host.Address], 2*len(host.Nodes))
@@ -55,26 +48,26 @@ func (p Plan) place() ([]placement, error) {
 		used[host.Address] += len(ports)
 		addr := func(i int) string { return net.JoinHostPort(host.Address, strconv.Itoa(ports[i])) }
 		for i, name := range host.Nodes {
-			placed = append(placed, placement{name, host.Address, addr(2*i + 1), host.Prefix, addr(2 * i)})
+			assigned = append(assigned, Assignment{name, host.Address, addr(2*i + 1), host.Prefix, addr(2 * i)})
 		}
 	}
-	slices.SortFunc(placed, func(a, b placement) int {
-		aRole, aNumber := splitName(a.Name)
-		bRole, bNumber := splitName(b.Name)
-		return cmp.Or(slices.Index(roles, aRole)-slices.Index(roles, bRole), aNumber-bNumber)
+	slices.SortFunc(assigned, func(a, b Assignment) int {
+		aRole, aNumber := SplitName(a.Name)
+		bRole, bNumber := SplitName(b.Name)
+		return cmp.Or(slices.Index(Roles, aRole)-slices.Index(Roles, bRole), aNumber-bNumber)
 	})
 	count := map[string]int{}
-	for _, at := range placed {
-		role, number := splitName(at.Name)
+	for _, at := range assigned {
+		role, number := SplitName(at.Name)
 		if number != count[role] {
 			return nil, fmt.Errorf("the hosts have %s but no %s-%d", at.Name, role, count[role])
 		}
 		count[role]++
 	}
-	return placed, nil
+	return assigned, nil
 }
 
-// ports returns n ports for a host on which some are used already.
+// ports returns n more ports for a host whose first used ports are already taken.
 func (p Plan) ports(used, n int) ([]int, error) {
 	if p.FirstPort == 0 {
 		return freePorts(n)
@@ -89,16 +82,16 @@ func (p Plan) ports(used, n int) ([]int, error) {
 	return ports, nil
 }
 
-// Terms returns the terms of the plan's accord, with no keys in them yet.
-func (p Plan) Terms() (audit.Terms, error) {
-	placed, err := p.place()
-	return p.terms(placed), err
+// Resolve returns the terms of the plan's accord, with no keys in them yet, and each node's host and ports.
+func (p Plan) Resolve() (audit.Terms, []Assignment, error) {
+	assigned, err := p.assign()
+	return p.terms(assigned), assigned, err
 }
 
-func (p Plan) terms(placed []placement) audit.Terms {
+func (p Plan) terms(assigned []Assignment) audit.Terms {
 	count := map[audit.Role]int{}
-	for _, at := range placed {
-		role, _ := splitName(at.Name)
+	for _, at := range assigned {
+		role, _ := SplitName(at.Name)
 		count[audit.Role(role)]++
 	}
 	scheme := "http://"
@@ -106,11 +99,11 @@ func (p Plan) terms(placed []placement) audit.Terms {
 		scheme = "https://"
 	}
 	terms := audit.Terms{Name: p.Name, Policy: p.Policy, Models: p.Models}
-	for _, at := range placed {
-		role, number := splitName(at.Name)
+	for _, at := range assigned {
+		role, number := SplitName(at.Name)
 		n := audit.Node{Name: at.Name, Role: audit.Role(role)}
 		switch n.Role {
-		case replayer:
+		case Replayer:
 			continue
 		case audit.Tap:
 			n.Public = scheme + at.service
@@ -125,8 +118,8 @@ func (p Plan) terms(placed []placement) audit.Terms {
 	return terms
 }
 
-// gatewaysBehind deals the gateways out evenly over the taps. Each link gets at
-// least two, so that it survives losing one.
+// gatewaysBehind returns the names of the gateways that serve one tap. The gateways are spread evenly over
+// the taps, and each tap gets at least two, so that its link survives the loss of one.
 func gatewaysBehind(tap, taps, gateways int) []string {
 	first := tap * gateways / taps
 	var names []string
@@ -134,13 +127,4 @@ func gatewaysBehind(tap, taps, gateways int) []string {
 		names = append(names, fmt.Sprint("gateway-", (first+i)%gateways))
 	}
 	return names
-}
-
-// keyOwner returns the node whose key the named one holds. That is its own, except
-// that a replayer holds its checker's. Replayers are dealt out over the checkers in turn.
-func keyOwner(name string) string {
-	if role, number := splitName(name); role == replayer {
-		return fmt.Sprint("checker-", number%audit.Checkers)
-	}
-	return name
 }
