@@ -53,7 +53,7 @@ groups:
       - alert: TapsealDiskDamaged
         expr: >-
           increase(tapseal_lanes_repairs_total[1h]) > 0
-          or increase(tapseal_member_repairs_total[1h]) > 0
+          or increase(tapseal_raft_repairs_total[1h]) > 0
           or delta(tapseal_vault_damaged_files[1h]) > 0
         labels: {severity: ticket}
         annotations:

@@ -22,7 +22,7 @@ Run them as root with `TAPSEAL_LONG=1 go test ./test/replicas -v -run 'Full|NoRo
 | Delete openings at the freeze, before the bundle is stored | The same, since the freeze waits for the grace period. |
 | **Refuse writes in the order in which they can wait** | The oldest epoch can always be finished, and finishing it makes room for the next. |
 
-The reserve is still 1 GiB, or an eighth of a smaller disk. `internal/replica/lanes/room.go` divides it.
+The reserve is still 1 GiB, or an eighth of a smaller disk. `internal/replica/lanes/space.go` divides it.
 
 | Free space below | The replica refuses |
 |---|---|

@@ -22,7 +22,7 @@ import (
 	"github.com/tapseal/tapseal/proto/checkerpb"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/proto/linkpb"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/harness"
@@ -36,7 +36,7 @@ func everyMethod() map[string]string {
 		&linkpb.Link_ServiceDesc:       "gateway-0",
 		&vaultpb.Vault_ServiceDesc:     "vault-0",
 		&lanepb.Lanes_ServiceDesc:      "replica-0",
-		&memberpb.Member_ServiceDesc:   "replica-0",
+		&raftkvpb.Peer_ServiceDesc:     "replica-0",
 		&replicapb.Replica_ServiceDesc: "replica-0",
 	} {
 		for _, m := range service.Methods {

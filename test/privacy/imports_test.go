@@ -32,7 +32,7 @@ func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.
 	blind := []string{
 		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
 		"internal/disk", "internal/failpoint", "internal/merkle", "internal/rpc", "internal/sleep",
-		"proto/lanepb", "proto/memberpb", "proto/replicapb",
+		"proto/lanepb", "proto/raftkvpb", "proto/replicapb",
 	}
 	for _, root := range []string{"internal/office", "internal/replica"} {
 		for _, name := range dependencies(t, root+"/...") {

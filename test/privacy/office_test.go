@@ -23,7 +23,7 @@ import (
 	_ "github.com/tapseal/tapseal/proto/checkerpb"
 	_ "github.com/tapseal/tapseal/proto/lanepb"
 	_ "github.com/tapseal/tapseal/proto/linkpb"
-	_ "github.com/tapseal/tapseal/proto/memberpb"
+	_ "github.com/tapseal/tapseal/proto/raftkvpb"
 	_ "github.com/tapseal/tapseal/proto/vaultpb"
 	"github.com/tapseal/tapseal/test/harness"
 )

@@ -143,7 +143,7 @@ func (c *trial) waitEpochs(n int) {
 func (c *trial) leader() (leader string, others []string) {
 	i := -1
 	harness.Eventually(c.t, "a leader", func() bool {
-		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.Metric(name, "member_leader") == 1 })
+		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.Metric(name, "raft_leader") == 1 })
 		return i >= 0
 	})
 	return c.replicas[i], slices.Delete(slices.Clone(c.replicas), i, i+1)

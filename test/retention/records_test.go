@@ -160,10 +160,10 @@ func record(t *testing.T, replica *node.Self, head *audit.Head, index uint64) (r
 	question := &lanepb.Question{Kind: &lanepb.Question_Prove{Prove: &lanepb.Prove{Head: audit.Marshal(head), K: index}}}
 	harness.Eventually(t, "a record", func() bool {
 		answer, err := lanepb.NewLanesClient(replica.RPC.Dial("replica-0")).Ask(t.Context(), question)
-		if err != nil || len(answer.Excerpts) != 1 {
+		if err != nil || len(answer.Ranges) != 1 {
 			return false
 		}
-		r, err = audit.ParseRecord(answer.Excerpts[0].Records)
+		r, err = audit.ParseRecord(answer.Ranges[0].Records)
 		return err == nil
 	})
 	return r

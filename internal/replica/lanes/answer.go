@@ -12,8 +12,8 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// take applies a tap's batch. The ack may be sent only after settle.
-func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
+// appendBatch applies a tap's batch. The ack may be sent only after settle.
+func (b *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error) {
 	head, err := parseHead(batch.Head)
 	if err != nil {
 		return nil, err
@@ -24,7 +24,7 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 	if !b.ready() {
 		return &pb.Ack{Status: pb.Ack_LATER}, nil
 	}
-	b.hear(head.Lane)
+	b.heardFrom(head.Lane)
 	if b.Admit != nil {
 		err = b.Admit(head.Lane)
 	}
@@ -36,7 +36,7 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 		if err := head.Verify(b.accord()); err != nil {
 			return nil, err
 		}
-		out, err = b.shelf.Append(head, batch.From, batch.Records)
+		out, err = b.logs.Append(head, batch.From, batch.Records)
 	}
 	switch {
 	case errors.Is(err, ErrFenced):
@@ -45,7 +45,7 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 		return nil, err
 	case b.noteDamage(err) != nil:
 		return &pb.Ack{Status: pb.Ack_LATER}, nil
-	case b.forked(out.Fork):
+	case b.fenceIfForked(out.Fork):
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
 	case out.Diverged:
 		return &pb.Ack{Status: pb.Ack_DIVERGED}, nil
@@ -53,89 +53,89 @@ func (b *boot) take(tap string, batch *pb.Batch) (*pb.Ack, error) {
 		signal(b.behind)
 		return &pb.Ack{Status: pb.Ack_BEHIND, Size: out.Have}, nil
 	}
-	b.counts.batches.Add(1)
-	b.counts.records.Add(head.Size - batch.From)
+	b.counters.batches.Add(1)
+	b.counters.records.Add(head.Size - batch.From)
 	return &pb.Ack{Status: pb.Ack_HELD, Size: head.Size}, nil
 }
 
-// forked fences a lane that f proves to have two writers.
-func (b *boot) forked(f *audit.Fork) bool {
+// fenceIfForked fences a lane that f proves to have two writers.
+func (b *incarnation) fenceIfForked(f *audit.Fork) bool {
 	if f == nil || f.Verify(b.accord()) != nil {
 		return false
 	}
-	b.shelf.RaiseFlags(f.Long.Lane, logstore.Flags{Fenced: true})
+	b.logs.RaiseFlags(f.Long.Lane, logstore.Flags{Fenced: true})
 	if b.Fork != nil {
 		b.Fork(f)
 	}
 	return true
 }
 
-// settle is the last step before any reply leaves, and returns the boot ids for it.
+// syncBeforeReply is the last step before any reply leaves, and returns the boot ids for it.
 //
 // They are read after the work is done. So of a write and a peer's new boot id, whichever comes
 // second sees the first: the writer hears that the peer's old ack is void, or the peer copies the write.
-func (b *boot) settle() (boots []uint64, err error) {
-	id := b.id.Load()
-	boots = b.shelf.Metadata().Incarnations
-	if id != 0 && boots[b.me] != id {
+func (b *incarnation) syncBeforeReply() (incarnations []uint64, err error) {
+	id := b.number.Load()
+	incarnations = b.logs.Metadata().Incarnations
+	if id != 0 && incarnations[b.me] != id {
 		return nil, b.end(fmt.Errorf("boot %d is over: another replica has heard of a later one", id))
 	}
-	return boots, b.shelf.Sync()
+	return incarnations, b.logs.Sync()
 }
 
 // answer does what another replica asks, or this one. The answer may be sent only after settle.
-func (b *boot) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err error) {
-	a = &pb.Answer{Life: b.life, Verified: b.ready()}
-	if !a.Verified && !q.Starting {
+func (b *incarnation) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err error) {
+	a = &pb.Answer{RunId: b.runID, CaughtUp: b.ready()}
+	if !a.CaughtUp && !q.Starting {
 		return nil, ErrCatchingUp
 	}
 	switch q := q.Kind.(type) {
 	case *pb.Question_Hello:
-		a.Prior = b.learn(q.Hello.Boots)
+		a.Prior = b.mergeIncarnations(q.Hello.Incarnations)
 	case *pb.Question_Inventory:
-		b.inventory(a)
+		b.serveInventory(a)
 	case *pb.Question_Survey:
-		err = b.survey(q.Survey, a)
+		err = b.serveSurvey(q.Survey, a)
 	case *pb.Question_Hold:
-		err = b.hold(ctx, q.Hold, a)
+		err = b.serveHold(ctx, q.Hold, a)
 	case *pb.Question_Copy:
-		err = b.extract(q.Copy, a)
+		err = b.serveCopy(q.Copy, a)
 	case *pb.Question_Tile:
-		err = b.lendTile(q.Tile, a)
+		err = b.serveTile(q.Tile, a)
 	case *pb.Question_Prove:
-		err = b.lendProof(q.Prove, a)
+		err = b.serveProof(q.Prove, a)
 	case *pb.Question_PutBlobs:
-		err = b.keepBlobs(q.PutBlobs, a)
+		err = b.servePutBlobs(q.PutBlobs, a)
 	case *pb.Question_GetBlobs:
-		b.lendBlobs(q.GetBlobs, a)
+		b.serveGetBlobs(q.GetBlobs, a)
 	case *pb.Question_ListBlobs:
 		a.Data = joinHashes(b.blobs.List(q.ListBlobs.Epoch))
 	case *pb.Question_Handover:
-		b.keepToken(q.Handover, a)
+		b.serveHandover(q.Handover, a)
 	default:
 		err = errors.New("an unknown question")
 	}
 	return a, b.noteDamage(err)
 }
 
-// learn merges a list of boot ids, and returns those known before.
-func (b *boot) learn(boots []uint64) (prior []uint64) {
-	return b.shelf.RaiseMetadata(logstore.Metadata{Incarnations: boots[:min(len(boots), b.replicas)]}).Incarnations
+// mergeIncarnations merges a list of boot ids, and returns those known before.
+func (b *incarnation) mergeIncarnations(incarnations []uint64) (prior []uint64) {
+	return b.logs.RaiseMetadata(logstore.Metadata{Incarnations: incarnations[:min(len(incarnations), b.replicas)]}).Incarnations
 }
 
-func (b *boot) inventory(a *pb.Answer) {
-	a.Genesis = b.shelf.Metadata().Genesis // first, so that it vouches only for a list made after catching up
-	for _, id := range b.shelf.Lanes() {
-		state, _ := b.shelf.Lane(id)
+func (b *incarnation) serveInventory(a *pb.Answer) {
+	a.Genesis = b.logs.Metadata().Genesis // first, so that it vouches only for a list made after catching up
+	for _, id := range b.logs.Lanes() {
+		state, _ := b.logs.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))
 	}
-	for _, id := range b.shelf.Retired() {
+	for _, id := range b.logs.Retired() {
 		a.Retired = append(a.Retired, wireID(id))
 	}
 	for _, s := range b.blobs.Summaries() {
-		a.Sums = append(a.Sums, &pb.Sum{Epoch: s.Epoch, Sum: slices.Clone(s.Sum[:])})
+		a.BlobSummaries = append(a.BlobSummaries, &pb.BlobSummary{Epoch: s.Epoch, Sum: slices.Clone(s.Sum[:])})
 	}
-	a.Dropped = b.shelf.Metadata().Dropped
+	a.Dropped = b.logs.Metadata().Dropped
 }
 
 // checkID keeps lanes that cannot exist off the shelf.
@@ -146,21 +146,21 @@ func checkID(id audit.LaneID) error {
 	return audit.Unmarshal(audit.Marshal(&audit.Head{Lane: id}), new(audit.Head))
 }
 
-// extract answers a Copy. It also tries the asker's own head against this replica's, to find a fork.
-func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
-	room := b.excerpt
+// serveCopy answers a Copy. It also tries the asker's own head against this replica's, to find a fork.
+func (b *incarnation) serveCopy(q *pb.Copy, a *pb.Answer) error {
+	room := b.rangeRecords
 	for _, item := range q.Items {
 		head, err := parseHead(item.Head)
 		if err != nil {
 			return err
 		}
-		state, _ := b.shelf.Lane(head.Lane)
+		state, _ := b.logs.Lane(head.Lane)
 		if theirs, err := parseHead(item.Own); err == nil && theirs.Lane == head.Lane && theirs.Size <= state.Head.Size {
 			b.offer(theirs, logstore.RecordRange{})
 		}
-		p, err := b.shelf.ReadRange(head, item.From, room)
+		p, err := b.logs.ReadRange(head, item.From, room)
 		b.noteDamage(err) // the excerpt is empty, and the asker turns to another replica
-		a.Excerpts = append(a.Excerpts, wireExcerpt(p))
+		a.Ranges = append(a.Ranges, wireRange(p))
 		room -= uint64(len(p.Records) / audit.RecordSize)
 		if room == 0 {
 			break
@@ -169,12 +169,12 @@ func (b *boot) extract(q *pb.Copy, a *pb.Answer) error {
 	return nil
 }
 
-func (b *boot) lendTile(q *pb.Tile, a *pb.Answer) (err error) {
+func (b *incarnation) serveTile(q *pb.Tile, a *pb.Answer) (err error) {
 	id := parseID(q.Lane)
 	if err := checkID(id); err != nil {
 		return err
 	}
-	state, tree := b.shelf.Lane(id)
+	state, tree := b.logs.Lane(id)
 	a.Lanes = []*pb.Lane{wireState(state)}
 	if q.Number < state.Head.Size/tile.Records {
 		a.Data, err = tree.Tile(q.Number)

@@ -13,14 +13,14 @@ import (
 )
 
 // putBlobs returns once a majority has synced the blobs; with none, once it has shown that it could.
-func (b *boot) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error {
+func (b *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	for {
-		n, patience := 0, briefly
+		n, timeout := 0, shortTimeout
 		for size := 0; n < len(blobs) && size < b.blobBytes; n++ {
-			size, patience = size+len(blobs[n]), patiently
+			size, timeout = size+len(blobs[n]), transferTimeout
 		}
 		q := &pb.Question{Kind: &pb.Question_PutBlobs{PutBlobs: &pb.PutBlobs{Epoch: epoch, Blobs: blobs[:n]}}}
-		replies, err := b.majority(ctx, q, patience, b.decided)
+		replies, err := b.askMajority(ctx, q, timeout, b.putIsDecided)
 		if slices.ContainsFunc(replies, func(r reply) bool { return r.Pruned }) {
 			return ErrDropped
 		}
@@ -43,17 +43,17 @@ func countFull(replies []reply) (n int) {
 	return n
 }
 
-// decided reports whether a majority has stored some blobs, or has no room for them.
-func (b *boot) decided(replies []reply) bool {
+// putIsDecided reports whether a majority has stored some blobs, or has no room for them.
+func (b *incarnation) putIsDecided(replies []reply) bool {
 	full := countFull(replies)
 	return b.isMajority(len(replies)-full) || b.isMajority(full)
 }
 
-func (b *boot) keepBlobs(q *pb.PutBlobs, a *pb.Answer) error {
+func (b *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	if len(q.Blobs) == 0 {
 		a.Full = !b.hasRoomForBlobs(q.Epoch, 0)
 		if !a.Full {
-			b.shelf.Touch()
+			b.logs.Touch()
 		}
 		return nil
 	}
@@ -67,7 +67,7 @@ func (b *boot) keepBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 
 // storeBlobs stores blobs if fits accepts their size. If the disk fails, the replica falls silent
 // until it is repaired, so that it does not go on to claim that it could store some.
-func (b *boot) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
+func (b *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
 	size := 0
 	for _, data := range blobs {
 		size += len(data)
@@ -79,17 +79,17 @@ func (b *boot) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool
 	}
 	err := b.blobs.Put(epoch, blobs)
 	if err != nil && !errors.Is(err, ErrDropped) {
-		b.shelf.Fail(err)
+		b.logs.Fail(err)
 	}
 	return err
 }
 
-func (b *boot) dropped(epoch uint64) bool {
-	return epoch != Permanent && epoch <= b.shelf.Metadata().Dropped
+func (b *incarnation) dropped(epoch uint64) bool {
+	return epoch != Permanent && epoch <= b.logs.Metadata().Dropped
 }
 
 // getBlob returns a blob from this replica, or else from another.
-func (b *boot) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+func (b *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
 	if data, ok := b.blobs.Get(epoch, hash); ok {
 		return data, nil
 	}
@@ -98,7 +98,7 @@ func (b *boot) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]by
 	}
 	q := &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: &pb.GetBlobs{Epoch: epoch, Hashes: hash[:]}}}
 	lacking := 1
-	for r := range b.ask(ctx, b.others(), q, patiently) {
+	for r := range b.ask(ctx, b.others(), q, transferTimeout) {
 		if len(r.Blobs) == 1 && sha256.Sum256(r.Blobs[0]) == hash {
 			return r.Blobs[0], nil
 		}
@@ -114,7 +114,7 @@ func (b *boot) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]by
 	return nil, ErrNoBlob
 }
 
-func (b *boot) lendBlobs(q *pb.GetBlobs, a *pb.Answer) {
+func (b *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
 	room := b.blobBytes
 	for _, hash := range splitHashes(q.Hashes) {
 		if data, ok := b.blobs.Get(q.Epoch, hash); ok {
@@ -127,14 +127,14 @@ func (b *boot) lendBlobs(q *pb.GetBlobs, a *pb.Answer) {
 	a.Pruned = b.dropped(q.Epoch)
 }
 
-// fillBlobs copies the blobs of each epoch for which an inventory's sum differs from this replica's.
+// copyMissingBlobs copies the blobs of each epoch for which an inventory's sum differs from this replica's.
 // Permanent blobs pile up for years, so of those that it lacks it copies only the ones that urgent picks.
-func (b *boot) fillBlobs(ctx context.Context, from reply, urgent picker) error {
+func (b *incarnation) copyMissingBlobs(ctx context.Context, from reply, urgent blobPicker) error {
 	own := map[uint64][]byte{}
 	for _, s := range b.blobs.Summaries() {
 		own[s.Epoch] = s.Sum[:]
 	}
-	for _, s := range from.Sums {
+	for _, s := range from.BlobSummaries {
 		if b.dropped(s.Epoch) || bytes.Equal(own[s.Epoch], s.Sum) {
 			continue
 		}
@@ -143,7 +143,7 @@ func (b *boot) fillBlobs(ctx context.Context, from reply, urgent picker) error {
 			return err
 		}
 		if s.Epoch == Permanent {
-			hashes = urgent(b.lacking(Permanent, hashes))
+			hashes = urgent(b.missingBlobs(Permanent, hashes))
 		}
 		if err := b.pullBlobs(ctx, from.from, s.Epoch, hashes); err != nil {
 			return err
@@ -152,11 +152,11 @@ func (b *boot) fillBlobs(ctx context.Context, from reply, urgent picker) error {
 	return nil
 }
 
-// A picker chooses, of the permanent blobs that a replica lacks, those to copy now.
-type picker func([]audit.Hash) []audit.Hash
+// A blobPicker chooses, of the permanent blobs that a replica lacks, those to copy now.
+type blobPicker func([]audit.Hash) []audit.Hash
 
-// aFew picks enough for one round of upkeep, so that years of blobs never hold up the lanes.
-func (b *boot) aFew(hashes []audit.Hash) []audit.Hash {
+// pickAFew picks enough for one round of upkeep, so that years of blobs never hold up the lanes.
+func (b *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
 	const few = 16
 	if len(hashes) > few {
 		signal(b.behind)
@@ -164,9 +164,9 @@ func (b *boot) aFew(hashes []audit.Hash) []audit.Hash {
 	return hashes[:min(len(hashes), few)]
 }
 
-// scarce returns a picker of the permanent blobs that the sources alone do not hold a majority of.
+// pickUnderReplicated returns a picker of the permanent blobs that the sources alone do not hold a majority of.
 // A replica that joins can lack the others, just as one that was slow to receive them does.
-func (b *boot) scarce(ctx context.Context, sources []reply) (picker, error) {
+func (b *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) (blobPicker, error) {
 	holders := map[audit.Hash]int{}
 	for _, r := range sources {
 		hashes, err := b.listBlobs(ctx, r, Permanent)
@@ -183,7 +183,7 @@ func (b *boot) scarce(ctx context.Context, sources []reply) (picker, error) {
 }
 
 // listBlobs lists an epoch's blobs at the sender of a reply, in the same life.
-func (b *boot) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit.Hash, error) {
+func (b *incarnation) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit.Hash, error) {
 	again, err := b.askAgain(ctx, []reply{from}, &pb.Question{Kind: &pb.Question_ListBlobs{ListBlobs: &pb.ListBlobs{Epoch: epoch}}})
 	if err != nil {
 		return nil, err
@@ -191,14 +191,14 @@ func (b *boot) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit
 	return splitHashes(again[0].Data), nil
 }
 
-func (b *boot) lacking(epoch uint64, hashes []audit.Hash) []audit.Hash {
+func (b *incarnation) missingBlobs(epoch uint64, hashes []audit.Hash) []audit.Hash {
 	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !b.blobs.Lacks(epoch, hash) })
 }
 
-func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
+func (b *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
 	fits := func(size int) bool { return b.hasRoom(b.copyPriority(), size) }
 	for before := len(hashes) + 1; ; before = len(hashes) {
-		hashes = b.lacking(epoch, hashes)
+		hashes = b.missingBlobs(epoch, hashes)
 		switch len(hashes) {
 		case 0:
 			return nil
@@ -209,7 +209,7 @@ func (b *boot) pullBlobs(ctx context.Context, source int, epoch uint64, hashes [
 			return ErrFull
 		}
 		q := &pb.GetBlobs{Epoch: epoch, Hashes: joinHashes(hashes[:min(len(hashes), 4096)])}
-		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: q}}, patiently)
+		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: q}}, transferTimeout)
 		if err == nil {
 			err = b.storeBlobs(epoch, r.Blobs, fits)
 		}

@@ -22,24 +22,24 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-var smallLimits = limits{journal: 32 << 10, excerpt: 200, blobBytes: 100}
+var smallLimits = limits{journal: 32 << 10, rangeRecords: 200, blobBytes: 100}
 
 var smallWriterLimits = lanewriter.Limits{Batch: 200, Backlog: 100}
 
-var unpaced = rate.NewLimiter(rate.Inf, 0)
+var unlimited = rate.NewLimiter(rate.Inf, 0)
 
 // A cluster is replicas and writers in a world. They run the real rules on forgetful disks.
 // The ledger is a list that always works. After every event the cluster checks its promises.
 type cluster struct {
 	*world
-	keys     *nodetest.Cluster
-	replicas []*replica
-	lanes    []*simLane
-	fatalf   func(string, ...any)
-	tending  bool // replicas copy from each other in the background
-	onStart  func(*replica)
-	onReply  func(_ *replica, slow bool)
-	slow     *pb.Question // questions of this kind are often held up
+	keys        *nodetest.Cluster
+	replicas    []*replica
+	lanes       []*simLane
+	fatalf      func(string, ...any)
+	antiEntropy bool // replicas copy from each other in the background
+	onStart     func(*replica)
+	onReply     func(_ *replica, slow bool)
+	slow        *pb.Question // questions of this kind are often held up
 
 	epoch   uint64
 	blobs   []simBlob // those confirmed
@@ -51,7 +51,7 @@ type replica struct {
 	*process
 	index int
 	disk  *disktest.Disk
-	boot  *boot // nil while it is down
+	inc   *incarnation // nil while it is down
 	// bad is set from when its disk is tampered with until it has started and caught up; fresh, from that start.
 	bad, fresh bool
 	rotten     bool // a bit of its disk has been flipped at some time
@@ -87,7 +87,7 @@ type simStream struct {
 }
 
 func newCluster(keys *nodetest.Cluster, seed uint64, fatalf func(string, ...any)) *cluster {
-	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), severed: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, tending: true}
+	c := &cluster{world: &world{rand: rand.New(rand.NewPCG(seed, 0)), partitioned: map[[2]int]bool{}}, keys: keys, fatalf: fatalf, antiEntropy: true}
 	c.after = c.check
 	for i := range keys.Accord.Names(audit.Replica) {
 		r := &replica{process: &process{world: c.world}, index: i, disk: disktest.New()}
@@ -105,18 +105,18 @@ func (c *cluster) stop() {
 	}
 }
 
-func (r *replica) ready() bool { return r.boot != nil && r.boot.ready() && r.boot.shelf.Err() == nil }
+func (r *replica) ready() bool { return r.inc != nil && r.inc.ready() && r.inc.logs.Err() == nil }
 
 func (c *cluster) crash(r *replica) {
 	r.kill()
-	r.boot = nil
+	r.inc = nil
 }
 
 // start does for a replica what Store.Run does.
 func (c *cluster) start(r *replica) {
 	c.crash(r)
 	p := &process{world: c.world}
-	s := &setting{
+	s := &environment{
 		limits: smallLimits, me: r.index, replicas: len(c.replicas), disk: r.disk, net: wire{p, r.index, c.serve},
 		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
 		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
@@ -132,19 +132,19 @@ func (c *cluster) start(r *replica) {
 		})
 	}
 	b, err := s.open(c.rand.Uint64())
-	r.process, r.boot, r.fresh = p, b, true
+	r.process, r.inc, r.fresh = p, b, true
 	if err != nil {
 		again(err)
 		return
 	}
 	var upkeep func()
 	upkeep = func() {
-		b.age(tick)
-		if err := errors.Join(b.measure(), c.maintain(r)); err != nil {
+		b.addUptime(tick)
+		if err := errors.Join(b.measureSpace(), c.maintain(r)); err != nil {
 			again(err)
 			return
 		}
-		if r.fresh && b.ready() && len(b.damage()) == 0 {
+		if r.fresh && b.ready() && len(b.damagedTiles()) == 0 {
 			r.bad = false
 		}
 		p.in(tick, upkeep)
@@ -154,11 +154,11 @@ func (c *cluster) start(r *replica) {
 		for err := b.join(context.Background()); err != nil; err = b.join(context.Background()) {
 			p.sleep(tick)
 		}
-		c.log("replica %d has caught up as boot %d", r.index, b.id.Load())
+		c.log("replica %d has caught up as boot %d", r.index, b.number.Load())
 		for {
-			p.sleep(c.upTo(2 * tendEvery))
-			if c.tending {
-				b.tend(context.Background())
+			p.sleep(c.upTo(2 * antiEntropyEvery))
+			if c.antiEntropy {
+				b.antiEntropy(context.Background())
 			}
 		}
 	})
@@ -170,7 +170,7 @@ func (c *cluster) start(r *replica) {
 // serve does what service.Ask does, and lets time pass before the sync.
 func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 	r := c.replicas[to]
-	b, p := r.boot, r.process
+	b, p := r.inc, r.process
 	if b == nil {
 		answer(nil)
 		return
@@ -183,7 +183,7 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		a, err := b.answer(context.Background(), q)
 		p.sleep(c.upTo(time.Millisecond))
 		if err == nil {
-			a.Boots, err = b.settle()
+			a.Incarnations, err = b.syncBeforeReply()
 		}
 		if err != nil {
 			a = nil
@@ -218,15 +218,15 @@ func (c *cluster) open(tap int, number uint64) *simLane {
 }
 
 func (c *cluster) write(l *simLane, n int) {
-	records, tally := l.more(n)
-	l.Add(records, tally, c.now)
+	records, counters := l.more(n)
+	l.Add(records, counters, c.now)
 	c.send(l)
 }
 
 func (c *cluster) send(l *simLane) {
 	for i, r := range c.replicas {
 		if l.streams[i] == nil {
-			if r.boot == nil || c.severed[[2]int{l.node, i}] || c.severed[[2]int{i, l.node}] {
+			if r.inc == nil || c.partitioned[[2]int{l.node, i}] || c.partitioned[[2]int{i, l.node}] {
 				continue
 			}
 			l.streams[i] = &simStream{to: r.process}
@@ -248,8 +248,8 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 		}
 	}
 	carry(0, l.node, r.index, s.to, func() {
-		b := r.boot
-		ack, err := b.take(l.Lane().Tap, batch)
+		b := r.inc
+		ack, err := b.appendBatch(l.Lane().Tap, batch)
 		if err != nil {
 			c.fatalf("replica %d rejects a batch: %v", r.index, err)
 		}
@@ -258,7 +258,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 		}
 		s.working = max(s.working, c.now) + c.upTo(time.Millisecond)
 		s.to.in(s.working-c.now, func() {
-			if ack.Boots, err = b.settle(); err != nil {
+			if ack.Incarnations, err = b.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
 			carry(1, r.index, l.node, l.process, func() {
@@ -276,7 +276,7 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 
 // seal does what a replica's sealer does, from one of its tasks. It closes the lanes that ends picks.
 func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) bool) error {
-	b, epoch := r.boot, c.epoch
+	b, epoch := r.inc, c.epoch
 	lanes := slices.DeleteFunc(slices.Clone(c.lanes), func(l *simLane) bool { return l.ended })
 	ids, edges, committed := make([]audit.LaneID, len(lanes)), make([]Edge, len(lanes)), make([]uint64, len(lanes))
 	for i, l := range lanes {
@@ -308,7 +308,7 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 		}
 		l.sealed, l.ended = append(l.sealed, head), edges[i].Fence
 		if l.ended {
-			b.mark([]audit.Head{head}, closing)
+			b.raiseFlags([]audit.Head{head}, closedAt)
 		}
 	}
 	return nil
@@ -328,7 +328,7 @@ func (c *cluster) putBlobs(r *replica, epoch uint64) error {
 	for range 1 + c.rand.IntN(3) {
 		blobs = append(blobs, fmt.Appendf(nil, "%060d", c.rand.Uint64()))
 	}
-	err := r.boot.putBlobs(context.Background(), epoch, blobs)
+	err := r.inc.putBlobs(context.Background(), epoch, blobs)
 	if err == nil {
 		c.log("replica %d stores %d blobs of epoch %d", r.index, len(blobs), epoch)
 		for _, data := range blobs {
@@ -341,10 +341,10 @@ func (c *cluster) putBlobs(r *replica, epoch uint64) error {
 // check fails unless every majority that could answer now would include a replica that has each
 // thing that was ever confirmed. That catches a loss at once, and not only if a later cut trips on it.
 func (c *cluster) check() {
-	held := func(has func(*boot) bool) bool {
+	held := func(has func(*incarnation) bool) bool {
 		lacking := 0
 		for _, r := range c.replicas {
-			if r.ready() && !r.bad && !has(r.boot) {
+			if r.ready() && !r.bad && !has(r.inc) {
 				lacking++
 			}
 		}
@@ -355,15 +355,15 @@ func (c *cluster) check() {
 			c.fatalf("%s committed %d records, but is closed at %d", l.Lane(), l.Committed(), l.last().Size)
 		}
 		size := max(l.Committed(), l.last().Size)
-		if !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.Lane()); return s.Head.Size >= size || s.Gone() }) {
+		if !held(func(b *incarnation) bool { s, _ := b.logs.Lane(l.Lane()); return s.Head.Size >= size || s.Gone() }) {
 			c.fatalf("a majority lacks the %d confirmed records of %s%s", size, l.Lane(), c.describe(l))
 		}
-		if l.ended && !held(func(b *boot) bool { s, _ := b.shelf.Lane(l.Lane()); return s.Fenced }) {
+		if l.ended && !held(func(b *incarnation) bool { s, _ := b.logs.Lane(l.Lane()); return s.Fenced }) {
 			c.fatalf("a majority lacks the fence of %s%s", l.Lane(), c.describe(l))
 		}
 	}
 	for _, blob := range c.blobs {
-		if (blob.epoch == Permanent || blob.epoch > c.dropped) && !held(func(b *boot) bool { return b.blobs.Has(blob.epoch, blob.hash) }) {
+		if (blob.epoch == Permanent || blob.epoch > c.dropped) && !held(func(b *incarnation) bool { return b.blobs.Has(blob.epoch, blob.hash) }) {
 			c.fatalf("a majority lacks a confirmed blob of epoch %d", blob.epoch)
 		}
 	}
@@ -371,8 +371,8 @@ func (c *cluster) check() {
 
 func (c *cluster) describe(l *simLane) (text string) {
 	for _, r := range c.replicas {
-		if r.boot != nil {
-			s, tree := r.boot.shelf.Lane(l.Lane())
+		if r.inc != nil {
+			s, tree := r.inc.logs.Lane(l.Lane())
 			text += fmt.Sprintf("\nreplica %d: ready %v, bad %v, head %d, records %d to %d, pruned %d, fenced %v, closed %v",
 				r.index, r.ready(), r.bad, s.Head.Size, tree.Base, tree.Size(), s.Pruned, s.Fenced, s.End != nil)
 		}

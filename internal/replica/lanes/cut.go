@@ -30,7 +30,7 @@ type candidate struct {
 //
 // Only a cloned key can spoil that. A forked lane is cut at the highest head that a majority will
 // hold, or else left where it was, so that one tap cannot stop the sealing of the others.
-func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
+func (b *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	replies, err := b.surveyMajority(ctx, edges)
 	if err != nil {
 		return nil, err
@@ -69,9 +69,9 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 		if len(lanes) == 0 {
 			return heads, nil
 		}
-		replies, _ := b.majority(ctx, &pb.Question{Kind: &pb.Question_Hold{Hold: q}}, 2*briefly, func(replies []reply) bool {
+		replies, _ := b.askMajority(ctx, &pb.Question{Kind: &pb.Question_Hold{Hold: q}}, 2*shortTimeout, func(replies []reply) bool {
 			for j := range lanes {
-				if !b.isMajority(count(replies, j, pb.Holding_HELD)) {
+				if !b.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)) {
 					return false
 				}
 			}
@@ -79,9 +79,9 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 		})
 		for j, i := range lanes {
 			switch {
-			case b.isMajority(count(replies, j, pb.Holding_HELD)):
+			case b.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)):
 				heads[i], candidates[i] = candidates[i][0].head, nil
-			case count(replies, j, pb.Holding_DIVERGED) > 0:
+			case countStatus(replies, j, pb.HeadStatus_DIVERGED) > 0:
 				candidates[i] = candidates[i][1:]
 			default:
 				return nil, ErrNoMajority
@@ -90,10 +90,10 @@ func (b *boot) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	}
 }
 
-// count returns how many replies say h of an item.
-func count(replies []reply, item int, h pb.Holding) (n int) {
+// countStatus returns how many replies say h of an item.
+func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 	for _, r := range replies {
-		if item < len(r.Holdings) && r.Holdings[item] == h {
+		if item < len(r.HeadStatuses) && r.HeadStatuses[item] == h {
 			n++
 		}
 	}
@@ -102,7 +102,7 @@ func count(replies []reply, item int, h pb.Holding) (n int) {
 
 // silences returns for how long each of a majority has not heard from each lane's writer.
 // One replica's word is not enough: it may be the one that is cut off.
-func (b *boot) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
+func (b *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
 	edges := make([]Edge, len(lanes))
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
@@ -120,35 +120,35 @@ func (b *boot) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Durat
 }
 
 // surveyMajority returns a majority's reports on the lanes, each with one for every edge.
-func (b *boot) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
+func (b *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
 	q := new(pb.Survey)
 	for _, e := range edges {
 		q.Items = append(q.Items, &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence})
 	}
-	replies, err := b.majority(ctx, &pb.Question{Kind: &pb.Question_Survey{Survey: q}}, briefly, nil)
+	replies, err := b.askMajority(ctx, &pb.Question{Kind: &pb.Question_Survey{Survey: q}}, shortTimeout, nil)
 	if i := slices.IndexFunc(replies, func(r reply) bool { return len(r.Lanes) != len(edges) }); i >= 0 {
 		return nil, fmt.Errorf("replica %d answered for other lanes than it was asked about", replies[i].from)
 	}
 	return replies, err
 }
 
-// survey reports on lanes. A fence and the head that it stops at are one step.
-func (b *boot) survey(q *pb.Survey, a *pb.Answer) error {
+// serveSurvey reports on lanes. A fence and the head that it stops at are one step.
+func (b *incarnation) serveSurvey(q *pb.Survey, a *pb.Answer) error {
 	for _, item := range q.Items {
 		id := parseID(item.Lane)
 		if err := checkID(id); err != nil {
 			return err
 		}
-		l := wireState(b.shelf.RaiseFlags(id, logstore.Flags{Fenced: item.Fence}))
+		l := wireState(b.logs.RaiseFlags(id, logstore.Flags{Fenced: item.Fence}))
 		l.SilentNs = int64(b.silence(id))
 		a.Lanes = append(a.Lanes, l)
 	}
 	return nil
 }
 
-// hold copies what it lacks of some heads, and says which it now has.
-func (b *boot) hold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
-	a.Holdings = make([]pb.Holding, len(q.Items))
+// serveHold copies what it lacks of some heads, and says which it now has.
+func (b *incarnation) serveHold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
+	a.HeadStatuses = make([]pb.HeadStatus, len(q.Items))
 	for _, source := range b.everyone() {
 		var heads, previous []*audit.Head
 		var items []int
@@ -169,13 +169,13 @@ func (b *boot) hold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 			}
 			heads, previous, items = append(heads, head), append(previous, before), append(items, i)
 		}
-		for j, holding := range b.pull(ctx, source, heads, catchingUp) {
-			if holding == pb.Holding_HELD {
-				if extends, _ := b.offer(previous[j], logstore.RecordRange{}); extends == pb.Holding_DIVERGED {
-					holding = extends
+		for j, status := range b.pullRecords(ctx, source, heads, catchingUp) {
+			if status == pb.HeadStatus_HELD {
+				if extends, _ := b.offer(previous[j], logstore.RecordRange{}); extends == pb.HeadStatus_DIVERGED {
+					status = extends
 				}
 			}
-			a.Holdings[items[j]] = holding
+			a.HeadStatuses[items[j]] = status
 		}
 	}
 	return nil

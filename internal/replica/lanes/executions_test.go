@@ -31,7 +31,7 @@ func newScript(t *testing.T, replicas int) script {
 	t.Parallel()
 	s := script{cluster: newCluster(nodetest.New(t, nodetest.Counts{audit.Replica: replicas}), 1, t.Fatalf), t: t}
 	t.Cleanup(s.cluster.stop)
-	s.cluster.logf, s.tending = t.Logf, false
+	s.cluster.logf, s.antiEntropy = t.Logf, false
 	for _, r := range s.cluster.replicas {
 		s.start(r)
 	}
@@ -48,7 +48,7 @@ func (s script) replica(i int) *replica { return s.cluster.replicas[i] }
 // reach lets a node exchange messages with the given replicas, and no others.
 func (s script) reach(node int, replicas ...int) {
 	for i := range s.cluster.replicas {
-		s.cluster.severed[[2]int{node, i}], s.cluster.severed[[2]int{i, node}] = !slices.Contains(replicas, i), !slices.Contains(replicas, i)
+		s.cluster.partitioned[[2]int{node, i}], s.cluster.partitioned[[2]int{i, node}] = !slices.Contains(replicas, i), !slices.Contains(replicas, i)
 	}
 }
 
@@ -65,21 +65,21 @@ func (s script) wipe(i int) {
 }
 
 // on runs do as a task of a replica, and waits for it.
-func (s script) on(i int, do func(*boot) error) error {
+func (s script) on(i int, do func(*incarnation) error) error {
 	r, err := s.replica(i), errors.New("it never returned")
-	r.spawn(func() { err = do(r.boot) })
+	r.spawn(func() { err = do(r.inc) })
 	s.cluster.run(30 * time.Second)
 	return err
 }
 
 func (s script) sealAt(i int, closing bool) error {
-	return s.on(i, func(*boot) error {
+	return s.on(i, func(*incarnation) error {
 		return s.seal(s.replica(i), func(*simLane, time.Duration) bool { return closing })
 	})
 }
 
 func (s script) holds(i int) uint64 {
-	state, _ := s.replica(i).boot.shelf.Lane(s.Lane())
+	state, _ := s.replica(i).inc.logs.Lane(s.Lane())
 	return state.Head.Size
 }
 
@@ -94,7 +94,7 @@ func (s script) want(ok bool, otherwise string) {
 func (s script) readAll(i int) {
 	s.t.Helper()
 	head := s.last()
-	must(s.t, s.on(i, func(b *boot) error {
+	must(s.t, s.on(i, func(b *incarnation) error {
 		for index := range head.Size {
 			proof, err := b.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
 			if err != nil {
@@ -125,7 +125,7 @@ func TestABlobsAckDoesNotOutliveItsDisk(t *testing.T) {
 	s := newScript(t, 5)
 	// A's question to C is held up for longer than it takes B to answer, lose its disk and catch up.
 	r := s.replica(A)
-	r.boot.net = wire{r.process, A, func(to int, q *pb.Question, answer func(*pb.Answer)) {
+	r.inc.net = wire{r.process, A, func(to int, q *pb.Question, answer func(*pb.Answer)) {
 		s.cluster.in(map[int]time.Duration{C: time.Second}[to], func() { s.serve(to, q, answer) })
 	}}
 	s.reach(A, B, C)
@@ -156,18 +156,18 @@ func TestADeadTapsLastBatchCannotTurnUpAfterTheClose(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(300, A, B, C)
 	s.append(4, C)
-	late, _ := s.replica(C).boot.shelf.Lane(s.Lane())
+	late, _ := s.replica(C).inc.logs.Lane(s.Lane())
 	s.simLane.kill()
 	s.reach(C)
 	must(t, s.sealAt(A, true))
 	s.want(s.last().Size == 300 && s.holds(C) == 304, "the lane should close without C's batch")
 
 	s.reach(C, A, B)
-	s.tending = true
+	s.antiEntropy = true
 	s.wait()
 	for i := range 3 {
 		s.want(s.holds(i) == 300, "a replica kept or took the batch beyond the close")
-		err := s.on(i, func(b *boot) error {
+		err := s.on(i, func(b *incarnation) error {
 			_, err := b.prove(context.Background(), query{&late.Head, pb.Prove_INDEX, 302})
 			return err
 		})
@@ -181,7 +181,10 @@ func TestAFencedTapCommitsNothingMore(t *testing.T) {
 	s.append(3, A, B, C)
 	s.reach(C)
 	s.reach(s.node)
-	s.on(A, func(b *boot) error { _, err := b.cut(context.Background(), []Edge{{s.last(), true}}); return err })
+	s.on(A, func(b *incarnation) error {
+		_, err := b.cut(context.Background(), []Edge{{s.last(), true}})
+		return err
+	})
 	for _, i := range []int{A, B, C} {
 		s.replica(i).disk.LosePower(s.cluster.rand)
 		s.start(s.replica(i))
@@ -199,7 +202,7 @@ func TestOneCutOffReplicaDoesNotFindALaneSilent(t *testing.T) {
 	heartbeat = func() { s.write(s.simLane, 1); s.simLane.in(250*time.Millisecond, heartbeat) }
 	heartbeat()
 	silence := func() (silent time.Duration) {
-		must(t, s.on(C, func(b *boot) error {
+		must(t, s.on(C, func(b *incarnation) error {
 			all, err := b.silences(context.Background(), []audit.LaneID{s.Lane()})
 			silent = slices.Max(append(all, 0))
 			return err
@@ -217,12 +220,12 @@ func TestOneCutOffReplicaDoesNotFindALaneSilent(t *testing.T) {
 func TestARefusedTapIsNotSilent(t *testing.T) {
 	s := newScript(t, 3)
 	for _, r := range s.cluster.replicas {
-		r.boot.Admit = func(audit.LaneID) error { return errors.New("the seal is overdue") }
+		r.inc.Admit = func(audit.LaneID) error { return errors.New("the seal is overdue") }
 	}
 	s.append(1, A, B, C)
 	s.want(s.Err(s.cluster.now) == lanewriter.ErrNoMajority && s.holds(A) == 0, "the tap should refuse")
-	s.want(s.replica(A).boot.silence(s.Lane()) < time.Second, "time for which it was refused counts as silence")
-	s.replica(A).boot.Admit, s.replica(B).boot.Admit = nil, nil
+	s.want(s.replica(A).inc.silence(s.Lane()) < time.Second, "time for which it was refused counts as silence")
+	s.replica(A).inc.Admit, s.replica(B).inc.Admit = nil, nil
 	s.wait()
 	s.want(s.Err(s.cluster.now) == nil && s.Committed() == 1, "the tap should resume by itself")
 }
@@ -261,10 +264,10 @@ func TestARestoredBackupDoesNotRewindALane(t *testing.T) {
 func TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(1000, A, B, C)
-	must(t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), Permanent) }))
+	must(t, s.on(A, func(*incarnation) error { return s.putBlobs(s.replica(A), Permanent) }))
 	r := s.replica(A)
 	for range 20 { // a power loss spares some unsynced writes
-		must(t, r.boot.shelf.Snapshot())
+		must(t, r.inc.logs.Snapshot())
 		restored := disktest.New()
 		files, _ := r.disk.List()
 		for _, file := range files {
@@ -280,10 +283,10 @@ func TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp(t *testing.T
 		r.disk.LosePower(s.cluster.rand)
 		s.start(r) // and has yet to hear from anyone
 		for _, b := range s.cluster.blobs {
-			_, whole := r.boot.blobs.Get(b.epoch, b.hash)
+			_, whole := r.inc.blobs.Get(b.epoch, b.hash)
 			s.want(whole, "a blob that it vouched for is gone")
 		}
-		s.want(len(r.boot.damage()) == 0, "records that it vouched for are gone")
+		s.want(len(r.inc.damagedTiles()) == 0, "records that it vouched for are gone")
 		s.wait()
 	}
 }
@@ -298,7 +301,7 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 		"on the disk": func(_ script, r *replica) { r.disk.Flip(tiles(r), 8*(tile.Bytes+5000)) },
 		"in memory, under a good checksum": func(s script, r *replica) {
 			// Blind to the next tile, Mend takes any copy.
-			_, tree := r.boot.shelf.Lane(s.Lane())
+			_, tree := r.inc.logs.Lane(s.Lane())
 			data, _ := tree.Tile(1)
 			data[5000] ^= 1
 			r.disk.Flip(tiles(r), 8*2*tile.Bytes)
@@ -311,12 +314,12 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 			s.append(1000, A, B, C)
 			must(t, s.sealAt(A, false))
 			r := s.replica(A)
-			must(t, r.boot.shelf.Snapshot())
+			must(t, r.inc.logs.Snapshot())
 			flip(s, r)
 			s.want(s.fsck(r) != nil, "fsck missed the flipped bit")
 			s.readAll(A)
-			r.boot.scrub(context.Background(), unpaced)
-			s.tending = true
+			r.inc.scrub(context.Background(), unlimited)
+			s.antiEntropy = true
 			s.wait()
 			must(t, s.fsck(r))
 			s.reach(A)
@@ -331,10 +334,10 @@ func TestDamageInRecordsThatNobodyElseHasDoesNotStopSealing(t *testing.T) {
 	s.append(190, A)
 	s.simLane.kill()
 	r := s.replica(A)
-	must(t, r.boot.shelf.Snapshot())
+	must(t, r.inc.logs.Snapshot())
 	files, _ := r.disk.List()
 	r.disk.Flip(files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, tile.Suffix) })], 0)
-	s.tending = true
+	s.antiEntropy = true
 	s.cluster.run(15 * time.Second)
 	s.reach(C)
 	must(t, s.sealAt(A, true))
@@ -354,13 +357,13 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	s.wait()
 	s.append(600, A, B, C)
 	s.want(s.Committed() == 900 && s.Err(s.cluster.now) == lanewriter.ErrNoMajority, "with two full disks the tap should refuse")
-	s.want(s.on(C, func(b *boot) error { return b.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
+	s.want(s.on(C, func(b *incarnation) error { return b.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
 	free, _, _ := s.replica(B).disk.Space()
 	s.want(free == left, "lanes ate into the ledger's reserve")
 
 	s.replica(A).disk.SetFree(1 << 30)
 	s.replica(B).disk.SetFree(1 << 30)
-	s.tending = true
+	s.antiEntropy = true
 	s.wait()
 	s.want(s.Committed() == 1500, "the tap should resume by itself")
 	must(t, s.sealAt(A, false))
@@ -398,7 +401,7 @@ func TestAClonedKeyIsCaughtAndDoesNotStopSealing(t *testing.T) {
 			clone.salt = 1
 			s.write(clone, tc.clones)
 			s.wait()
-			s.tending = true
+			s.antiEntropy = true
 			s.wait()
 
 			s.want(len(s.forks) > 0, "no fork was reported")
@@ -426,9 +429,9 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	old := s.last()
 	s.append(400, A, B)
 	must(t, s.sealAt(A, false))
-	must(t, s.replica(A).boot.mark([]audit.Head{old}, pruning))
+	must(t, s.replica(A).inc.raiseFlags([]audit.Head{old}, prunedTo))
 	s.wipe(C)
-	s.tending = true
+	s.antiEntropy = true
 	s.wait()
 	for i := range 3 {
 		s.want(files(i) == 1 && s.holds(i) == s.last().Size, "each replica should keep one file of tiles")
@@ -436,7 +439,7 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	head := s.last()
 	s.reach(C)
 	for index, want := range map[uint64]error{0: ErrPruned, old.Size - 1: ErrPruned, old.Size: nil, head.Size - 1: nil} {
-		err := s.on(C, func(b *boot) error {
+		err := s.on(C, func(b *incarnation) error {
 			_, err := b.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
 			return err
 		})
@@ -445,37 +448,37 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	s.reach(C, A, B)
 
 	must(t, s.sealAt(A, true))
-	must(t, s.replica(A).boot.mark([]audit.Head{s.last()}, pruning))
+	must(t, s.replica(A).inc.raiseFlags([]audit.Head{s.last()}, prunedTo))
 	s.wait()
 	s.wipe(C)
 	s.append(1, A, B, C)
 	for i := range 3 {
-		s.want(files(i) == 0 && len(s.replica(i).boot.shelf.Lanes()) == 0, "an expired lane is still kept")
+		s.want(files(i) == 0 && len(s.replica(i).inc.logs.Lanes()) == 0, "an expired lane is still kept")
 	}
 	s.want(s.Fenced(), "a forgotten lane took a batch")
 }
 
 func TestAWipedReplicaServesBeforeItHasBundlesThatAreSafeWithoutIt(t *testing.T) {
 	s := newScript(t, 3)
-	must(t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), Permanent) }))
-	has := func(i int) bool { return s.replica(i).boot.blobs.Has(Permanent, s.cluster.blobs[0].hash) }
+	must(t, s.on(A, func(*incarnation) error { return s.putBlobs(s.replica(A), Permanent) }))
+	has := func(i int) bool { return s.replica(i).inc.blobs.Has(Permanent, s.cluster.blobs[0].hash) }
 	s.wipe(A)
 	s.wait()
 	s.want(s.replica(A).ready() && !has(A), "A should leave for later what B and C both have")
 	s.wipe(B)
 	s.wait()
 	s.want(s.replica(B).ready() && has(B), "B must copy what only C has")
-	s.tending = true
+	s.antiEntropy = true
 	s.wait()
 	s.want(has(A), "A should have copied it in the background")
 }
 
 func TestATapCannotFillMemoryWithMadeUpLanes(t *testing.T) {
 	s := newScript(t, 3)
-	b := s.replica(A).boot
-	before := len(b.heard)
+	b := s.replica(A).inc
+	before := len(b.lastHeard)
 	for n := range uint64(100) {
-		b.take("tap-0", &pb.Batch{Head: audit.Marshal(&audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 10 + n}})})
+		b.appendBatch("tap-0", &pb.Batch{Head: audit.Marshal(&audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 10 + n}})})
 	}
-	s.want(b.ready() && len(b.heard) == before, "the replica remembers them")
+	s.want(b.ready() && len(b.lastHeard) == before, "the replica remembers them")
 }

@@ -29,13 +29,13 @@ func FuzzMessages(f *testing.F) {
 		return c, l
 	}
 	c, l := setUp(f)
-	held, _ := c.replicas[0].boot.shelf.Lane(l.Lane())
+	held, _ := c.replicas[0].inc.logs.Lane(l.Lane())
 	head, id := audit.Marshal(&held.Head), wireID(l.Lane())
 	for _, m := range []proto.Message{
 		&pb.Batch{Head: head, From: 299, Records: l.history.records[299].Append(nil)},
-		&pb.Ack{Status: pb.Ack_BEHIND, Size: 2, Boots: []uint64{1, 2, 3}},
+		&pb.Ack{Status: pb.Ack_BEHIND, Size: 2, Incarnations: []uint64{1, 2, 3}},
 		inventory,
-		&pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Boots: []uint64{1, 2, 3, 4}}}},
+		&pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Incarnations: []uint64{1, 2, 3, 4}}}},
 		&pb.Question{Kind: &pb.Question_Survey{Survey: &pb.Survey{Items: []*pb.Survey_Item{{Lane: id, Fence: true}, {}}}}},
 		&pb.Question{Kind: &pb.Question_Hold{Hold: &pb.Hold{Items: []*pb.Hold_Item{{Head: head, Previous: head, Source: 1}}}}},
 		&pb.Question{Kind: &pb.Question_Copy{Copy: &pb.Copy{Items: []*pb.Copy_Item{{Head: head, From: 3, Own: head}}}}},
@@ -51,9 +51,9 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, l := setUp(t)
 		r := c.replicas[0]
-		b := r.boot
+		b := r.inc
 		if batch := new(pb.Batch); proto.Unmarshal(data, batch) == nil {
-			b.take("tap-0", batch)
+			b.appendBatch("tap-0", batch)
 		}
 		if q := new(pb.Question); proto.Unmarshal(data, q) == nil {
 			r.spawn(func() { b.answer(context.Background(), q) })
@@ -63,7 +63,7 @@ func FuzzMessages(f *testing.F) {
 			c.write(l, 1)
 		}
 		c.run(200 * time.Millisecond)
-		state, tree := b.shelf.Lane(l.Lane())
+		state, tree := b.logs.Lane(l.Lane())
 		if tree.Root() != l.rootAt(tree.Size()) || state.Head.Verify(keys.Accord) != nil || state.Head == (audit.Head{Lane: l.Lane()}) {
 			t.Fatal("the lane has changed")
 		}

@@ -36,25 +36,25 @@ func (s *Store) HandOver(ctx context.Context) error {
 }
 
 // handOver writes the note for a boot that has been ended by nothing but the stop.
-func (b *boot) handOver(ctx context.Context) error {
+func (b *incarnation) handOver(ctx context.Context) error {
 	if !b.ready() {
 		// It was stopped while starting, and may have used up its predecessor's tokens, so it needs its own.
 		if err := b.redeem(ctx); err != nil {
 			return fmt.Errorf("the lanes had not caught up: %w", err)
 		}
-		b.id.Store(b.predecessor.id)
+		b.number.Store(b.predecessor.id)
 	}
-	if b.shelf.Metadata().Incarnations[b.me] != b.id.Load() {
+	if b.logs.Metadata().Incarnations[b.me] != b.number.Load() {
 		return errors.New("another replica has heard of a later boot")
 	}
 	tokens := map[int]uint64{}
-	q := &pb.Question{Kind: &pb.Question_Handover{Handover: &pb.Handover{Replica: uint32(b.me), Life: b.life}}}
+	q := &pb.Question{Kind: &pb.Question_Handover{Handover: &pb.Handover{Replica: uint32(b.me), RunId: b.runID}}}
 	for r := range b.ask(ctx, b.others(), q, handover.Timeout) {
 		if r.Token != 0 {
 			tokens[r.from] = r.Token
 		}
 		if len(tokens) == handover.Holders(b.replicas) {
-			lanes, err := b.shelf.Close()
+			lanes, err := b.logs.Close()
 			if err != nil {
 				return err
 			}
@@ -65,7 +65,7 @@ func (b *boot) handOver(ctx context.Context) error {
 }
 
 // digest adds the names of the blobs to a digest of the shelf.
-func (b *boot) digest(lanes audit.Hash) audit.Hash {
+func (b *incarnation) digest(lanes audit.Hash) audit.Hash {
 	data := lanes[:]
 	for _, s := range b.blobs.Summaries() {
 		data = append(binary.BigEndian.AppendUint64(data, s.Epoch), s.Sum[:]...)
@@ -81,38 +81,38 @@ type predecessor struct {
 }
 
 // readPredecessor must be called once the disk has been checked, and before the boot answers anybody.
-func (b *boot) readPredecessor() predecessor {
-	note, err := handover.Read(b.disk, b.replicas, func() audit.Hash { return b.digest(b.shelf.OpenedAs()) })
-	if err == nil && len(b.damage()) > 0 {
+func (b *incarnation) readPredecessor() predecessor {
+	note, err := handover.Read(b.disk, b.replicas, func() audit.Hash { return b.digest(b.logs.OpenedAs()) })
+	if err == nil && len(b.damagedTiles()) > 0 {
 		err = handover.ErrChanged
 	}
-	return predecessor{note, b.shelf.Metadata().Incarnations[b.me], err}
+	return predecessor{note, b.logs.Metadata().Incarnations[b.me], err}
 }
 
 // resume makes one attempt to take over from the predecessor, after which the boot is ready.
 // It copies nothing. Like a replica that was paused, it gets what it missed from taps and from tend.
-func (b *boot) resume(ctx context.Context) error {
+func (b *incarnation) resume(ctx context.Context) error {
 	if err := b.redeem(ctx); err != nil {
 		return err
 	}
-	if err := b.shelf.Sync(); err != nil {
+	if err := b.logs.Sync(); err != nil {
 		return err
 	}
 	handover.Discard(b.disk)
 	b.log.Info("lanes resume from a clean stop", "boot", b.predecessor.id)
-	b.id.Store(b.predecessor.id)
+	b.number.Store(b.predecessor.id)
 	return nil
 }
 
 // redeem returns nil if the holders confirm that no other boot has served since the predecessor.
 // It takes the boot ids that they know, since a start in between may have registered one and lost it.
-func (b *boot) redeem(ctx context.Context) error {
+func (b *incarnation) redeem(ctx context.Context) error {
 	p := b.predecessor
 	if p.err != nil {
 		return p.err
 	}
 	for _, holder := range slices.Sorted(maps.Keys(p.Tokens)) {
-		redeem := &pb.Handover{Replica: uint32(b.me), Life: b.life, Token: p.Tokens[holder]}
+		redeem := &pb.Handover{Replica: uint32(b.me), RunId: b.runID, Token: p.Tokens[holder]}
 		r, err := b.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
 		if err != nil {
 			return handover.ErrSilent
@@ -120,20 +120,20 @@ func (b *boot) redeem(ctx context.Context) error {
 		if !r.Redeemed {
 			return handover.ErrVoid
 		}
-		b.learn(r.Boots)
+		b.mergeIncarnations(r.Incarnations)
 	}
-	if b.shelf.Metadata().Incarnations[b.me] != p.id {
+	if b.logs.Metadata().Incarnations[b.me] != p.id {
 		return handover.ErrVoid
 	}
 	return nil
 }
 
-// keepToken issues a token or redeems one. A boot that has not caught up issues none, since
+// serveHandover issues a token or redeems one. A boot that has not caught up issues none, since
 // a stopping replica does not say that it is starting. It might not know the latest boot ids.
-func (b *boot) keepToken(q *pb.Handover, a *pb.Answer) {
+func (b *incarnation) serveHandover(q *pb.Handover, a *pb.Answer) {
 	if q.Token == 0 {
-		a.Token = b.tokens.Issue(int(q.Replica), q.Life)
+		a.Token = b.tokens.Issue(int(q.Replica), q.RunId)
 	} else {
-		a.Redeemed = b.tokens.Redeem(int(q.Replica), q.Life, q.Token)
+		a.Redeemed = b.tokens.Redeem(int(q.Replica), q.RunId, q.Token)
 	}
 }

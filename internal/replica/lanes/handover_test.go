@@ -72,19 +72,19 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 // A stopSchedule checks, beyond all that a schedule does, that a replica resumes only from its very last state.
 type stopSchedule struct {
 	*schedule
-	seen  map[*replica]*boot // the last that became ready
-	stops map[*replica]stop  // the last clean one, if no boot has been ready since
+	seen  map[*replica]*incarnation // the last that became ready
+	stops map[*replica]stop         // the last clean one, if no boot has been ready since
 
 	resumed, wrongDisks int64
 }
 
 type stop struct {
-	holdings string
+	contents string
 	bad      bool // its disk had been damaged while it ran
 }
 
 func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) *stopSchedule {
-	s := &stopSchedule{schedule: new(schedule), seen: map[*replica]*boot{}, stops: map[*replica]stop{}}
+	s := &stopSchedule{schedule: new(schedule), seen: map[*replica]*incarnation{}, stops: map[*replica]stop{}}
 	s.cluster = newCluster(keys[seed%2], uint64(seed), func(format string, args ...any) {
 		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/replica/lanes -v -run 'TestCleanStops$' -seed %d", seed, s.now, fmt.Sprintf(format, args...), seed)
 	})
@@ -100,8 +100,8 @@ func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(
 	}
 	s.run(time.Second)
 	s.restartSurvivorsInTurn()
-	s.loss, s.dawdle = pick(s.world, 0, 0, 0.01), pick(s.world, 0, 0, 0.05)
-	s.tending = s.chance(0.3) // it soon tells a holder of a boot id that was registered elsewhere, which hides faults
+	s.loss, s.delayed = pick(s.world, 0, 0, 0.01), pick(s.world, 0, 0, 0.05)
+	s.antiEntropy = s.chance(0.3) // it soon tells a holder of a boot id that was registered elsewhere, which hides faults
 	for range 3 {
 		r := pick(s.world, s.replicas...)
 		for range 6 {
@@ -112,10 +112,10 @@ func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(
 	return s
 }
 
-// holdings describes what a boot holds, without the digest that is under test.
-func holdings(b *boot) (text string) {
-	for _, id := range b.shelf.Lanes() {
-		if state, _ := b.shelf.Lane(id); !state.Gone() && (state.Head.Size > 0 || state.Flags != logstore.Flags{}) {
+// contents describes what a boot holds, without the digest that is under test.
+func contents(b *incarnation) (text string) {
+	for _, id := range b.logs.Lanes() {
+		if state, _ := b.logs.Lane(id); !state.Gone() && (state.Head.Size > 0 || state.Flags != logstore.Flags{}) {
 			text += fmt.Sprintf("%s at %d, fenced %v, closed %v; ", id, state.Head.Size, state.Fenced, state.End != nil)
 		}
 	}
@@ -127,23 +127,23 @@ func holdings(b *boot) (text string) {
 
 func (s *stopSchedule) checkResumptions() {
 	for _, r := range s.replicas {
-		b := r.boot
+		b := r.inc
 		if b == nil || !b.ready() || s.seen[r] == b {
 			continue
 		}
 		last, stopped := s.stops[r]
 		s.seen[r] = b
 		delete(s.stops, r)
-		if b.id.Load() != b.predecessor.id {
+		if b.number.Load() != b.predecessor.id {
 			continue // it caught up
 		}
 		s.resumed++
 		switch {
 		case !stopped:
 			s.fatalf("replica %d resumed, though it has served since its last clean stop", r.index)
-		case holdings(b) != last.holdings:
-			s.fatalf("replica %d resumed with\n%s\nbut stopped with\n%s", r.index, holdings(b), last.holdings)
-		case len(b.shelf.Scan()) > 0:
+		case contents(b) != last.contents:
+			s.fatalf("replica %d resumed with\n%s\nbut stopped with\n%s", r.index, contents(b), last.contents)
+		case len(b.logs.Scan()) > 0:
 			s.fatalf("replica %d resumed with a damaged tile", r.index)
 		}
 		r.bad, r.fresh = last.bad, !last.bad
@@ -152,14 +152,14 @@ func (s *stopSchedule) checkResumptions() {
 
 // stopCleanly does what a replica does on SIGTERM, and keeps a copy of the disk that this leaves.
 func (s *stopSchedule) stopCleanly(r *replica) {
-	b := r.boot
+	b := r.inc
 	s.crash(r)
-	if b == nil || b.shelf.Err() != nil {
+	if b == nil || b.logs.Err() != nil {
 		return
 	}
 	s.log("replica %d stops cleanly", r.index)
 	if b.ready() {
-		s.stops[r] = stop{holdings(b), r.bad}
+		s.stops[r] = stop{contents(b), r.bad}
 	}
 	b.end(errors.New("stopped"))
 	p, done := &process{world: s.world}, false
@@ -193,7 +193,7 @@ func (s *stopSchedule) restartSurvivorsInTurn() {
 		}
 		s.run(300 * time.Millisecond)
 		if !r.ready() {
-			s.fatalf("replica %d did not resume from a clean stop: %v", r.index, r.boot.predecessor.err)
+			s.fatalf("replica %d did not resume from a clean stop: %v", r.index, r.inc.predecessor.err)
 		}
 	}
 	for _, r := range dead {
@@ -226,9 +226,9 @@ func (s *stopSchedule) stopAndStart(r *replica) {
 
 	const apart = 2500 * time.Millisecond // long enough for one attempt to catch up, and one to resume
 	away := pick(s.world, 0, len(s.replicas)/2-1, len(s.replicas)/2, len(s.replicas)/2)
-	for _, other := range s.firstToCutOff(r, killed)[:away] {
-		s.severFor(apart, r.index, other)
-		s.severFor(apart, other, r.index)
+	for _, other := range s.partitionOrder(r, killed)[:away] {
+		s.partitionFor(apart, r.index, other)
+		s.partitionFor(apart, other, r.index)
 	}
 	s.start(r)
 	if s.chance(0.15) {
@@ -242,9 +242,9 @@ func (s *stopSchedule) stopAndStart(r *replica) {
 	s.run(s.upTo(500 * time.Millisecond))
 }
 
-// firstToCutOff returns the other replicas in a random order, which is often the worst one. After a clean stop,
+// partitionOrder returns the other replicas in a random order, which is often the worst one. After a clean stop,
 // that keeps the start from the holders of its tokens. After a kill, it leaves a restored copy only its holders.
-func (s *stopSchedule) firstToCutOff(r *replica, killed bool) []int {
+func (s *stopSchedule) partitionOrder(r *replica, killed bool) []int {
 	var note handover.Note
 	if data, err := disk.ReadFile(r.disk, handover.File); err == nil && s.chance(0.6) {
 		json.Unmarshal(data, &note) // a damaged one names nobody

@@ -29,7 +29,7 @@ var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or d
 // this replica's old acks.
 //
 // If there are too few sources, it tries to resume from a clean stop instead (handover.go).
-func (b *boot) join(ctx context.Context) error {
+func (b *incarnation) join(ctx context.Context) error {
 	sources, err := b.findSources(ctx)
 	if err != nil {
 		if resuming := b.resume(ctx); resuming != nil {
@@ -38,18 +38,18 @@ func (b *boot) join(ctx context.Context) error {
 		return nil
 	}
 	for _, r := range sources {
-		b.learn(r.Boots)
+		b.mergeIncarnations(r.Incarnations)
 	}
-	boots := slices.Clone(b.shelf.Metadata().Incarnations)
-	boots[b.me]++
-	b.learn(boots)
-	id := boots[b.me]
+	incarnations := slices.Clone(b.logs.Metadata().Incarnations)
+	incarnations[b.me]++
+	b.mergeIncarnations(incarnations)
+	id := incarnations[b.me]
 
-	if sources, err = b.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Boots: boots}}}); err != nil {
+	if sources, err = b.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Incarnations: incarnations}}}); err != nil {
 		return err
 	}
 	for _, r := range sources {
-		b.learn(r.Boots)
+		b.mergeIncarnations(r.Incarnations)
 		if len(r.Prior) != b.replicas || r.Prior[b.me] >= id {
 			return fmt.Errorf("boot id %d is taken", id)
 		}
@@ -64,15 +64,15 @@ func (b *boot) join(ctx context.Context) error {
 	if err := b.copyAll(ctx, sources); err != nil {
 		return err
 	}
-	b.shelf.RaiseMetadata(logstore.Metadata{Genesis: true})
-	if err := b.shelf.Sync(); err != nil {
+	b.logs.RaiseMetadata(logstore.Metadata{Genesis: true})
+	if err := b.logs.Sync(); err != nil {
 		return err
 	}
-	if b.shelf.Metadata().Incarnations[b.me] != id {
+	if b.logs.Metadata().Incarnations[b.me] != id {
 		return fmt.Errorf("boot id %d is taken", id)
 	}
 	handover.Discard(b.disk)
-	b.id.Store(id)
+	b.number.Store(id)
 	return nil
 }
 
@@ -80,11 +80,11 @@ var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Invento
 
 // findSources returns a majority of the cluster that has caught up, or else all the other replicas.
 // Fewer would not do: those that have not caught up may have lost anything, but not all can have.
-func (b *boot) findSources(ctx context.Context) ([]reply, error) {
+func (b *incarnation) findSources(ctx context.Context) ([]reply, error) {
 	var all, verified []reply
-	for r := range b.ask(ctx, b.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, briefly) {
+	for r := range b.ask(ctx, b.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
 		all = append(all, r)
-		if r.Verified {
+		if r.CaughtUp {
 			verified = append(verified, r)
 		}
 		if b.isMajority(len(verified)) {
@@ -100,8 +100,8 @@ func (b *boot) findSources(ctx context.Context) ([]reply, error) {
 // lostDisks counts the replicas, among this one and those that sent the inventories, that are no witness
 // of what was committed. A replica becomes a witness again only at the very end of a successful join, so
 // what it has copied so far does not make it one, even if it restarts.
-func (b *boot) lostDisks(inventories []reply) (lost int) {
-	if !b.shelf.Metadata().Genesis {
+func (b *incarnation) lostDisks(inventories []reply) (lost int) {
+	if !b.logs.Metadata().Genesis {
 		lost++
 	}
 	for _, r := range inventories {
@@ -113,14 +113,14 @@ func (b *boot) lostDisks(inventories []reply) (lost int) {
 }
 
 // askAgain returns every source's answer to q, from the same life as its last.
-func (b *boot) askAgain(ctx context.Context, sources []reply, q *pb.Question) (again []reply, err error) {
-	lives := map[int]uint64{}
+func (b *incarnation) askAgain(ctx context.Context, sources []reply, q *pb.Question) (again []reply, err error) {
+	runIDs := map[int]uint64{}
 	var to []int
 	for _, r := range sources {
-		to, lives[r.from] = append(to, r.from), r.Life
+		to, runIDs[r.from] = append(to, r.from), r.RunId
 	}
-	for r := range b.ask(ctx, to, q, briefly) {
-		if r.Life == lives[r.from] {
+	for r := range b.ask(ctx, to, q, shortTimeout) {
+		if r.RunId == runIDs[r.from] {
 			again = append(again, r)
 		}
 	}
@@ -131,28 +131,28 @@ func (b *boot) askAgain(ctx context.Context, sources []reply, q *pb.Question) (a
 }
 
 // copyAll copies what the sources' inventories list, but for permanent blobs that are safe without it.
-func (b *boot) copyAll(ctx context.Context, sources []reply) error {
+func (b *incarnation) copyAll(ctx context.Context, sources []reply) error {
 	lists := make([][]logstore.State, len(sources))
 	for i, r := range sources {
 		var err error
-		if lists[i], err = b.adopt(r); err != nil {
+		if lists[i], err = b.mergeInventory(r); err != nil {
 			return err
 		}
 	}
-	for _, damage := range b.damage() {
+	for _, damage := range b.damagedTiles() {
 		held := func(s logstore.State) bool {
 			return s.Head.Lane == damage.Lane && s.Head.Size/tile.Records > damage.Tile
 		}
-		if mended, _ := b.mend(ctx, damage); !mended && !slices.ContainsFunc(slices.Concat(lists...), held) {
-			_, tree := b.shelf.Lane(damage.Lane)
+		if repaired, _ := b.repairTile(ctx, damage); !repaired && !slices.ContainsFunc(slices.Concat(lists...), held) {
+			_, tree := b.logs.Lane(damage.Lane)
 			if err := tree.Verify(damage.Tile); err == nil || disk.MayPass(err) {
 				return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
 			}
 			// The sources have all that was ever confirmed, and the tile is not part of that.
-			b.shelf.Forget(damage.Lane)
+			b.logs.Forget(damage.Lane)
 		}
 	}
-	scarce, err := b.scarce(ctx, sources)
+	scarce, err := b.pickUnderReplicated(ctx, sources)
 	if err != nil {
 		return err
 	}
@@ -161,7 +161,7 @@ func (b *boot) copyAll(ctx context.Context, sources []reply) error {
 	for range 2 {
 		errs = nil
 		for i, r := range sources {
-			errs = append(errs, b.fill(ctx, r, lists[i], scarce))
+			errs = append(errs, b.copyMissing(ctx, r, lists[i], scarce))
 		}
 		if errors.Join(errs...) == nil {
 			break

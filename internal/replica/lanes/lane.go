@@ -53,9 +53,9 @@ type Hooks struct {
 
 // limits are sizes that the simulation shrinks, so that short runs cross them.
 type limits struct {
-	journal   int64  // bytes reserved for each of the journal's files
-	excerpt   uint64 // records in one message
-	blobBytes int    // bytes of blobs in one message, but for its last
+	journal      int64  // bytes reserved for each of the journal's files
+	rangeRecords uint64 // records in one message
+	blobBytes    int    // bytes of blobs in one message, but for its last
 }
 
-var usualLimits = limits{journal: 16 << 20, excerpt: 16 << 10, blobBytes: 4 << 20}
+var defaultLimits = limits{journal: 16 << 20, rangeRecords: 16 << 10, blobBytes: 4 << 20}

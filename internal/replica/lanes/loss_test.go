@@ -17,8 +17,8 @@ func (s *schedule) loseDisks() {
 	majority, behind := order[:len(order)/2+1], order[len(order)/2+1:]
 	for _, i := range behind {
 		for node := range len(s.replicas) + len(s.writers) {
-			s.severFor(time.Second, node, i)
-			s.severFor(time.Second, i, node)
+			s.partitionFor(time.Second, node, i)
+			s.partitionFor(time.Second, i, node)
 		}
 	}
 	s.run(900 * time.Millisecond)

@@ -7,19 +7,19 @@ import (
 )
 
 func (s *Store) registerMetrics() {
-	gauge := func(name, help string, read func(*boot) int) {
+	gauge := func(name, help string, read func(*incarnation) int) {
 		s.self.Gauge("lanes_"+name, help, func() float64 {
-			if b := s.boot.Load(); b != nil {
+			if b := s.current.Load(); b != nil {
 				return float64(read(b))
 			}
 			return 0
 		})
 	}
-	gauge("boot", "The replica's boot id, or 0 while it catches up.", func(b *boot) int { return int(b.id.Load()) })
-	gauge("kept", "Lanes that are open or within the receipt window.", func(b *boot) int { _, n := b.shelf.Journalled(); return n })
-	gauge("journal_bytes", "Bytes journalled since the last snapshot.", func(b *boot) int { n, _ := b.shelf.Journalled(); return int(n) })
-	gauge("damaged_tiles", "Tiles waiting for a copy from another replica.", func(b *boot) int { return len(b.damage()) })
-	gauge("disk_full", "1 while new records and draws are refused, to leave room for finishing the audit of older ones.", func(b *boot) int {
+	gauge("incarnation", "The replica's incarnation number, or 0 while it catches up.", func(b *incarnation) int { return int(b.number.Load()) })
+	gauge("kept", "Lanes that are open or within the receipt window.", func(b *incarnation) int { _, n := b.logs.Journalled(); return n })
+	gauge("journal_bytes", "Bytes journalled since the last snapshot.", func(b *incarnation) int { n, _ := b.logs.Journalled(); return int(n) })
+	gauge("damaged_tiles", "Tiles waiting for a copy from another replica.", func(b *incarnation) int { return len(b.damagedTiles()) })
+	gauge("disk_full", "1 while new records and draws are refused, to leave room for finishing the audit of older ones.", func(b *incarnation) int {
 		if b.full() {
 			return 1
 		}
@@ -30,15 +30,15 @@ func (s *Store) registerMetrics() {
 		opts := prometheus.CounterOpts{Namespace: "tapseal", Name: "lanes_" + name + "_total", Help: help}
 		s.self.Metrics.MustRegister(prometheus.NewCounterFunc(opts, func() float64 { return float64(n.Load()) }))
 	}
-	counter("batches", "Batches taken from taps.", &s.counts.batches)
-	counter("records", "Records taken from taps.", &s.counts.records)
-	counter("copied_records", "Records copied from other replicas.", &s.counts.copied)
-	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counts.mended)
-	counter("rewrites", "Times that a write failed, and the disk was written again from memory.", &s.counts.rewrites)
+	counter("batches", "Batches taken from taps.", &s.counters.batches)
+	counter("records", "Records taken from taps.", &s.counters.records)
+	counter("copied_records", "Records copied from other replicas.", &s.counters.copied)
+	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counters.repaired)
+	counter("rewrites", "Times that a write failed, and the disk was written again from memory.", &s.counters.rewrites)
 
-	s.syncing = prometheus.NewHistogram(prometheus.HistogramOpts{
+	s.syncSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{
 		Namespace: "tapseal", Name: "lanes_sync_seconds", Help: "How long a batch waited to be synced.",
 		Buckets: prometheus.ExponentialBuckets(125e-6, 2, 14),
 	})
-	s.self.Metrics.MustRegister(s.syncing)
+	s.self.Metrics.MustRegister(s.syncSeconds)
 }

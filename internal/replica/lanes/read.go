@@ -35,8 +35,8 @@ func (q query) check() error {
 	return nil
 }
 
-// names reports whether the query names this record.
-func (q query) names(index uint64, r *audit.Record) bool {
+// matches reports whether the query names this record.
+func (q query) matches(index uint64, r *audit.Record) bool {
 	if q.by == pb.Prove_INDEX {
 		return index == q.k
 	}
@@ -47,7 +47,7 @@ func (q query) names(index uint64, r *audit.Record) bool {
 // verify checks an excerpt of one record against the signed head, so no damage can become a wrong answer.
 func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
 	record, err := audit.ParseRecord(p.Records)
-	if err == nil && !q.names(p.From, &record) {
+	if err == nil && !q.matches(p.From, &record) {
 		err = errors.New("it is another record than was asked for")
 	}
 	if err == nil {
@@ -57,7 +57,7 @@ func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
 }
 
 // prove answers a query from this replica's records, or else from another's.
-func (b *boot) prove(ctx context.Context, q query) (audit.Proof, error) {
+func (b *incarnation) prove(ctx context.Context, q query) (audit.Proof, error) {
 	if err := q.check(); err != nil {
 		return audit.Proof{}, err
 	}
@@ -69,12 +69,12 @@ func (b *boot) prove(ctx context.Context, q query) (audit.Proof, error) {
 		return proof, nil
 	}
 	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: audit.Marshal(q.head), By: q.by, K: q.k}}}
-	for r := range b.ask(ctx, b.others(), question, briefly) {
+	for r := range b.ask(ctx, b.others(), question, shortTimeout) {
 		if r.Pruned {
 			return audit.Proof{}, ErrPruned
 		}
-		for _, p := range r.Excerpts {
-			if proof, err := q.verify(parseExcerpt(p)); err == nil {
+		for _, p := range r.Ranges {
+			if proof, err := q.verify(parseRange(p)); err == nil {
 				return proof, nil
 			}
 		}
@@ -83,8 +83,8 @@ func (b *boot) prove(ctx context.Context, q query) (audit.Proof, error) {
 }
 
 // lookUp answers a query from this replica's records, unverified.
-func (b *boot) lookUp(q query) (p logstore.RecordRange, err error) {
-	state, tree := b.shelf.Lane(q.head.Lane)
+func (b *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
+	state, tree := b.logs.Lane(q.head.Lane)
 	switch {
 	case q.head.Size <= state.Pruned:
 		return p, ErrPruned
@@ -108,14 +108,14 @@ func (b *boot) lookUp(q query) (p logstore.RecordRange, err error) {
 	if p.Records, err = tree.Range(p.From, p.From+1); err != nil {
 		return p, err
 	}
-	if record, err := audit.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.names(p.From, &record) {
+	if record, err := audit.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.matches(p.From, &record) {
 		return p, ErrPruned // the search ran into the oldest record kept
 	}
 	p.Proof, err = tree.Path(p.From, q.head.Size)
 	return p, err
 }
 
-func (b *boot) lendProof(question *pb.Prove, a *pb.Answer) error {
+func (b *incarnation) serveProof(question *pb.Prove, a *pb.Answer) error {
 	head, err := parseHead(question.Head)
 	if err != nil {
 		return err
@@ -125,6 +125,6 @@ func (b *boot) lendProof(question *pb.Prove, a *pb.Answer) error {
 		a.Pruned = true
 		return nil
 	}
-	a.Excerpts = []*pb.Excerpt{wireExcerpt(p)}
+	a.Ranges = []*pb.RecordRange{wireRange(p)}
 	return err
 }

@@ -15,17 +15,17 @@ import (
 
 // maintain does what Store.maintain does, with one attempt at a repair each time. A failing disk soon mends.
 func (c *cluster) maintain(r *replica) error {
-	if r.boot.snapshot() == nil {
+	if r.inc.snapshotIfDue() == nil {
 		return nil
 	}
 	if c.chance(0.3) {
 		r.disk.FailAfter(-1, false)
 	}
-	err := r.boot.repair()
+	err := r.inc.repairFromMemory()
 	if errors.Is(err, logstore.ErrBeyondRepair) {
 		return err
 	}
-	if r.boot.shelf.Err() != nil {
+	if r.inc.logs.Err() != nil {
 		return nil
 	}
 	c.log("replica %d has repaired its disk", r.index)
@@ -45,22 +45,22 @@ func (c *cluster) durablyHolds(r *replica) error {
 	if damaged := stored.Scan(); len(damaged) > 0 {
 		return damaged[0]
 	}
-	for _, id := range r.boot.shelf.Lanes() {
-		want, _ := r.boot.shelf.Lane(id)
+	for _, id := range r.inc.logs.Lanes() {
+		want, _ := r.inc.logs.Lane(id)
 		got, _ := stored.Lane(id)
 		if got.Fenced != want.Fenced || !want.Gone() && got.Head != want.Head {
 			return fmt.Errorf("it has %s at %d and not %d, or lacks its fence", id, got.Head.Size, want.Head.Size)
 		}
 	}
-	if got, want := stored.Metadata().Incarnations, r.boot.shelf.Metadata().Incarnations; !slices.Equal(got, want) {
+	if got, want := stored.Metadata().Incarnations, r.inc.logs.Metadata().Incarnations; !slices.Equal(got, want) {
 		return fmt.Errorf("it knows the boot ids %v and not %v", got, want)
 	}
 	blobs, _, err := blob.Open(d)
 	if err != nil {
 		return err
 	}
-	for _, s := range r.boot.blobs.Summaries() {
-		for _, hash := range r.boot.blobs.List(s.Epoch) {
+	for _, s := range r.inc.blobs.Summaries() {
+		for _, hash := range r.inc.blobs.List(s.Epoch) {
 			if _, whole := blobs.Get(s.Epoch, hash); !whole {
 				return fmt.Errorf("it lacks a blob of epoch %d", s.Epoch)
 			}
@@ -71,18 +71,18 @@ func (c *cluster) durablyHolds(r *replica) error {
 
 // failSync fails a snapshot at one of its first steps, which are the syncs of the tiles.
 func (s *schedule) failSync(r *replica) {
-	if r.boot != nil {
+	if r.inc != nil {
 		s.log("replica %d has its disk fail in a snapshot", r.index)
 		r.disk.FailAfter(s.rand.IntN(4), false)
-		r.boot.shelf.Snapshot()
+		r.inc.logs.Snapshot()
 	}
 }
 
 // swapDisk puts an old or empty disk beneath a running replica, which sees only that a write fails.
 func (s *schedule) swapDisk(r *replica) {
-	if r.boot != nil && s.spoil(r) {
+	if r.inc != nil && s.spoil(r) {
 		s.log("replica %d has its disk swapped for an old or empty one", r.index)
-		r.boot.shelf.Fail(disktest.ErrFailed)
+		r.inc.logs.Fail(disktest.ErrFailed)
 		r.disk.Restore(pick(s.world, append(slices.Clone(s.backups[r.index]), disktest.New())...))
 	}
 }
@@ -91,15 +91,15 @@ func TestAFailedWriteIsRepairedWithoutTheOtherReplicas(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(300, A, B, C)
 	s.crash(s.replica(C))
-	was := s.replica(A).boot
+	was := s.replica(A).inc
 	s.replica(A).disk.SetFree(0)
-	was.shelf.Snapshot()
+	was.logs.Snapshot()
 	s.append(600, A, B)
-	s.want(was.shelf.Err() != nil && s.Committed() == 300, "a write should have failed, and nothing more be committed")
+	s.want(was.logs.Err() != nil && s.Committed() == 300, "a write should have failed, and nothing more be committed")
 
 	s.replica(A).disk.SetFree(1 << 30)
 	s.wait()
-	s.want(s.replica(A).boot == was && s.Committed() == 900, "the tap should resume, with the third replica still dead")
+	s.want(s.replica(A).inc == was && s.Committed() == 900, "the tap should resume, with the third replica still dead")
 	must(t, s.sealAt(A, false))
 	s.reach(A)
 	s.readAll(A)
@@ -109,7 +109,7 @@ func TestAFailedWriteIsRepairedWithoutTheOtherReplicas(t *testing.T) {
 func TestAnOldDiskIsNotTrustedBecauseTheProcessKeptRunning(t *testing.T) {
 	for name, confirm := range map[string]func(script){
 		"records": func(s script) { s.append(600, A, B) },
-		"blobs":   func(s script) { must(s.t, s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), 1) })) },
+		"blobs":   func(s script) { must(s.t, s.on(A, func(*incarnation) error { return s.putBlobs(s.replica(A), 1) })) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScript(t, 3)
@@ -118,12 +118,12 @@ func TestAnOldDiskIsNotTrustedBecauseTheProcessKeptRunning(t *testing.T) {
 			backup := r.disk.Copy()
 			s.reach(C)
 			confirm(s)
-			must(t, r.boot.shelf.Snapshot())
+			must(t, r.inc.logs.Snapshot())
 			s.crash(s.replica(B))
 			s.reach(C, A)
 
 			r.bad, r.fresh = true, false
-			r.boot.shelf.Fail(disktest.ErrFailed)
+			r.inc.logs.Fail(disktest.ErrFailed)
 			r.disk.Restore(backup)
 			s.wait()
 			s.want(!r.ready(), "a backup and a replica that lags make a majority")
@@ -139,7 +139,7 @@ func TestAnOldDiskIsNotTrustedBecauseTheProcessKeptRunning(t *testing.T) {
 func TestAFullReplicaStillTakesWhatLeadsToFreeingIt(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(3, A, B, C)
-	must(t, s.on(A, func(b *boot) error { return b.putBlobs(context.Background(), 1, [][]byte{make([]byte, 1<<20)}) }))
+	must(t, s.on(A, func(b *incarnation) error { return b.putBlobs(context.Background(), 1, [][]byte{make([]byte, 1<<20)}) }))
 	leave := func(eighths float64) {
 		for _, r := range s.cluster.replicas {
 			free, total, _ := r.disk.Space()
@@ -147,7 +147,9 @@ func TestAFullReplicaStillTakesWhatLeadsToFreeingIt(t *testing.T) {
 		}
 		s.cluster.run(time.Second)
 	}
-	put := func(epoch uint64) error { return s.on(A, func(*boot) error { return s.putBlobs(s.replica(A), epoch) }) }
+	put := func(epoch uint64) error {
+		return s.on(A, func(*incarnation) error { return s.putBlobs(s.replica(A), epoch) })
+	}
 
 	s.append(3, A) // so that a cut must copy records to a full replica
 	leave(6)
@@ -171,8 +173,8 @@ func TestAFullReplicaStillTakesWhatLeadsToFreeingIt(t *testing.T) {
 	leave(0.5)
 	s.want(put(Permanent) == ErrFull, "the last of the reserve should be the ledger's")
 	s.dropped = 1
-	must(t, s.replica(A).boot.drop(1))
-	s.tending = true
+	must(t, s.replica(A).inc.dropBlobs(1))
+	s.antiEntropy = true
 	s.append(3, A, B, C)
 	s.wait()
 	s.want(s.Committed() == 9, "the tap should resume once the epoch's blobs are deleted")

@@ -60,7 +60,7 @@ func TestALargeStore(t *testing.T) {
 	must(t, os.RemoveAll(r.stores[1].self.Dir))
 	timed("catching up from nothing, with the bundles", func() { r.start(1); r.ready() })
 	timed("copying the bundles afterwards", func() {
-		for len(r.stores[1].boot.Load().blobs.List(Permanent)) < bundles && t.Context().Err() == nil {
+		for len(r.stores[1].current.Load().blobs.List(Permanent)) < bundles && t.Context().Err() == nil {
 			time.Sleep(time.Second)
 		}
 	})

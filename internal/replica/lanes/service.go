@@ -31,16 +31,16 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 	tap := rpc.Caller(call.Context()).Name
 	for batch := new(pb.Batch); call.RecvMsg(batch) == nil; {
 		ack := &pb.Ack{Status: pb.Ack_LATER}
-		if b := s.store.boot.Load(); b != nil {
+		if b := s.store.current.Load(); b != nil {
 			var err error
-			if ack, err = b.take(tap, batch); err != nil {
+			if ack, err = b.appendBatch(tap, batch); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
 			}
 			start := time.Now()
-			if ack.Boots, err = b.settle(); err != nil {
+			if ack.Incarnations, err = b.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
-			s.store.syncing.Observe(time.Since(start).Seconds())
+			s.store.syncSeconds.Observe(time.Since(start).Seconds())
 		}
 		if err := call.Send(ack); err != nil {
 			return err
@@ -57,13 +57,13 @@ func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 	if s.store.questions.Add(1) > maxQuestions {
 		return nil, status.Error(codes.Unavailable, "too many questions are waiting for this replica's disk")
 	}
-	b := s.store.boot.Load()
+	b := s.store.current.Load()
 	if b == nil {
 		return nil, status.Error(codes.Unavailable, ErrCatchingUp.Error())
 	}
 	a, err := b.answer(ctx, q)
 	if err == nil {
-		a.Boots, err = b.settle()
+		a.Incarnations, err = b.syncBeforeReply()
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -74,22 +74,22 @@ func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 // peers is the network over gRPC: one function for each replica, this one included.
 type peers []func(context.Context, *pb.Question) (*pb.Answer, error)
 
-func (p peers) ask(ctx context.Context, to []int, q *pb.Question, patience time.Duration) iter.Seq[reply] {
+func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
 	return func(yield func(reply) bool) {
 		replies := make(chan reply, len(to))
 		for _, i := range to {
 			go func() {
 				// A majority does not cancel the rest, so that the slowest replica gets the write too.
-				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
+				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				a, err := p[i](ctx, q)
-				if err != nil || len(a.Boots) != len(p) {
+				if err != nil || len(a.Incarnations) != len(p) {
 					a = nil
 				}
 				replies <- reply{i, a}
 			}()
 		}
-		late := time.After(patience + tick) // this replica's own disk may hang
+		late := time.After(timeout + tick) // this replica's own disk may hang
 		for range to {
 			var r reply
 			select {

@@ -71,11 +71,11 @@ func simulationKeys(t *testing.T) [2]*nodetest.Cluster {
 // A schedule is a cluster with random work and random faults.
 type schedule struct {
 	*cluster
-	calm    bool    // the faults are over
-	idle    bool    // and so is the work
-	hasty   float64 // how often a sealer fences a lane for no reason
-	writers [2]*simLane
-	backups [][]*disktest.Disk
+	calm        bool    // the faults are over
+	idle        bool    // and so is the work
+	fenceChance float64 // how often a sealer fences a lane for no reason
+	writers     [2]*simLane
+	backups     [][]*disktest.Disk
 }
 
 // simulate runs one schedule, and returns a hash of its events.
@@ -94,7 +94,7 @@ func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(strin
 		s.serveClients(tap)
 	}
 	s.run(200 * time.Millisecond)
-	s.storm(12 * time.Second)
+	s.injectFaults(12 * time.Second)
 	s.recover()
 	if seed%8 < 2 {
 		s.loseDisks()
@@ -122,7 +122,7 @@ func (s *schedule) serveClients(tap int) {
 
 // work gives a replica that starts all that the ledger would have it do.
 func (s *schedule) work(r *replica) {
-	b := r.boot
+	b := r.inc
 	every := func(longest time.Duration, do func()) {
 		r.every(longest, func() {
 			if b.ready() {
@@ -132,7 +132,7 @@ func (s *schedule) work(r *replica) {
 	}
 	every(4*time.Second, func() {
 		s.seal(r, func(l *simLane, silent time.Duration) bool {
-			return !slices.Contains(s.writers[:], l) || !s.calm && (silent > time.Second || s.chance(s.hasty))
+			return !slices.Contains(s.writers[:], l) || !s.calm && (silent > time.Second || s.chance(s.fenceChance))
 		})
 	})
 	every(3*time.Second, func() {
@@ -143,26 +143,26 @@ func (s *schedule) work(r *replica) {
 	every(5*time.Second, func() {
 		for _, l := range s.lanes {
 			if l.ended {
-				b.mark([]audit.Head{l.last()}, closing)
+				b.raiseFlags([]audit.Head{l.last()}, closedAt)
 			}
 			if head := pick(s.world, l.sealed...); !s.idle && s.chance(0.5) {
 				l.pruned = max(l.pruned, head.Size)
-				b.mark([]audit.Head{head}, pruning)
+				b.raiseFlags([]audit.Head{head}, prunedTo)
 			}
 		}
 		if through := s.epoch / 2; !s.idle {
 			s.dropped = max(s.dropped, through)
-			b.drop(through)
+			b.dropBlobs(through)
 		}
 		if s.calm || s.chance(0.3) {
-			b.scrub(context.Background(), unpaced)
+			b.scrub(context.Background(), unlimited)
 		}
 	})
 	every(time.Second, func() { s.read(b, pick(s.world, s.lanes...)) })
 }
 
 // read asks for a random sealed record. It may fail, but must not be wrong.
-func (s *schedule) read(b *boot, l *simLane) error {
+func (s *schedule) read(b *incarnation, l *simLane) error {
 	head := l.last()
 	if head.Size == 0 {
 		return nil
@@ -184,32 +184,32 @@ func (s *schedule) read(b *boot, l *simLane) error {
 	return err
 }
 
-// storm injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
-func (s *schedule) storm(d time.Duration) {
-	s.loss, s.dawdle = pick(s.world, 0, 0, 0.003, 0.03), pick(s.world, 0, 0.01, 0.05, 0.2)
-	s.tending, s.hasty = s.chance(0.6), pick(s.world, 0, 0.1, 0.6)
+// injectFaults injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
+func (s *schedule) injectFaults(d time.Duration) {
+	s.loss, s.delayed = pick(s.world, 0, 0, 0.003, 0.03), pick(s.world, 0, 0.01, 0.05, 0.2)
+	s.antiEntropy, s.fenceChance = s.chance(0.6), pick(s.world, 0, 0.1, 0.6)
 	var faults []func(*replica)
 	for len(faults) == 0 {
-		for _, fault := range []func(*replica){s.restart, s.tamper, s.tamper, s.blackout, s.pause, s.failDisk, s.failSync, s.swapDisk, s.fillDisk, s.rot, s.sever, s.sever, s.isolateTap, s.killTap} {
+		for _, fault := range []func(*replica){s.restart, s.tamper, s.tamper, s.blackout, s.pause, s.failDisk, s.failSync, s.swapDisk, s.fillDisk, s.rot, s.partition, s.partition, s.isolateTap, s.killTap} {
 			if s.chance(0.5) {
 				faults = append(faults, fault)
 			}
 		}
 	}
 	// The worst time to lose a disk is just after it was counted on.
-	spite := pick(s.world, 0, 0.002, 0.02, 0.06)
+	tamperChance := pick(s.world, 0, 0.002, 0.02, 0.06)
 	s.slow = pick(s.world, nil, nil, nil, inventory,
 		&pb.Question{Kind: new(pb.Question_Hello)}, &pb.Question{Kind: new(pb.Question_Survey)},
 		&pb.Question{Kind: new(pb.Question_Hold)}, &pb.Question{Kind: new(pb.Question_PutBlobs)})
 	s.onReply = func(r *replica, slow bool) {
-		if s.chance(spite) || slow && s.chance(0.15) {
+		if s.chance(tamperChance) || slow && s.chance(0.15) {
 			s.in(0, func() { s.tamper(r) })
 		}
 	}
 	// A tap that never hears from one replica never hears that it was fenced there.
 	for _, l := range s.writers {
 		if s.chance(0.4) {
-			s.severFor(d, l.node, s.rand.IntN(len(s.replicas)))
+			s.partitionFor(d, l.node, s.rand.IntN(len(s.replicas)))
 		}
 	}
 	gap := pick(s.world, 200*time.Millisecond, 600*time.Millisecond, 2*time.Second)
@@ -312,21 +312,21 @@ func (s *schedule) fillDisk(r *replica) {
 	s.in(s.span(), func() { d.SetFree(1 << 30) })
 }
 
-func (s *schedule) severFor(d time.Duration, from, to int) {
+func (s *schedule) partitionFor(d time.Duration, from, to int) {
 	s.log("nothing goes from %d to %d for %v", from, to, d)
-	s.severed[[2]int{from, to}] = true
-	s.in(d, func() { delete(s.severed, [2]int{from, to}) })
+	s.partitioned[[2]int{from, to}] = true
+	s.in(d, func() { delete(s.partitioned, [2]int{from, to}) })
 }
 
-func (s *schedule) sever(r *replica) {
+func (s *schedule) partition(r *replica) {
 	d, out, in := 2*s.span(), s.chance(0.7), s.chance(0.7)
 	for node := range len(s.replicas) + len(s.writers) {
 		if node != r.index && s.chance(0.5) {
 			if out {
-				s.severFor(d, r.index, node)
+				s.partitionFor(d, r.index, node)
 			}
 			if in {
-				s.severFor(d, node, r.index)
+				s.partitionFor(d, node, r.index)
 			}
 		}
 	}
@@ -336,7 +336,7 @@ func (s *schedule) isolateTap(*replica) {
 	tap := pick(s.world, s.writers[:]...).node
 	for _, r := range s.replicas {
 		if s.chance(0.6) {
-			s.severFor(2*s.span(), tap, r.index)
+			s.partitionFor(2*s.span(), tap, r.index)
 		}
 	}
 }
@@ -353,10 +353,10 @@ func (s *schedule) killTap(*replica) {
 // recover ends the faults, and requires that everything heals by itself.
 func (s *schedule) recover() {
 	s.log("the faults end")
-	s.calm, s.tending, s.onReply, s.slow, s.loss, s.dawdle = true, true, nil, nil, 0, 0
+	s.calm, s.antiEntropy, s.onReply, s.slow, s.loss, s.delayed = true, true, nil, nil, 0, 0
 	for _, r := range s.replicas {
 		r.disk.FailAfter(-1, false)
-		if r.bad && !r.fresh && r.boot != nil {
+		if r.bad && !r.fresh && r.inc != nil {
 			s.restart(r) // the way in which this test knows that a disk is good again
 		}
 	}
@@ -371,7 +371,7 @@ func (s *schedule) recover() {
 	for _, r := range s.replicas {
 		r.spawn(func() {
 			for _, l := range s.lanes {
-				if err := s.read(r.boot, l); err != nil {
+				if err := s.read(r.inc, l); err != nil {
 					s.fatalf("after the last fault, replica %d cannot read %s: %v%s", r.index, l.Lane(), err, s.describe(l))
 				}
 			}
@@ -383,7 +383,7 @@ func (s *schedule) recover() {
 		s.fatalf("after the last fault, a read hangs")
 	}
 	for _, r := range s.replicas {
-		if err := errors.Join(r.boot.shelf.Sync(), s.fsck(r)); err != nil {
+		if err := errors.Join(r.inc.logs.Sync(), s.fsck(r)); err != nil {
 			s.fatalf("after the last fault, the disk of replica %d is not clean: %v", r.index, err)
 		}
 	}
@@ -406,13 +406,13 @@ func (s *schedule) unhealed() error {
 			return fmt.Errorf("replica %d has not caught up", r.index)
 		}
 		for _, l := range s.lanes {
-			state, _ := r.boot.shelf.Lane(l.Lane())
+			state, _ := r.inc.logs.Lane(l.Lane())
 			if !slices.Contains(s.writers[:], l) && state.End == nil || state.Head != l.last() && !state.Gone() {
 				return fmt.Errorf("replica %d has %s at %d, and not as it was sealed, at %d", r.index, l.Lane(), state.Head.Size, l.last().Size)
 			}
 		}
 		for _, b := range s.blobs {
-			if want := b.epoch == Permanent || b.epoch > s.dropped; want && !r.boot.blobs.Has(b.epoch, b.hash) {
+			if want := b.epoch == Permanent || b.epoch > s.dropped; want && !r.inc.blobs.Has(b.epoch, b.hash) {
 				return fmt.Errorf("replica %d lacks a blob of epoch %d", r.index, b.epoch)
 			}
 		}

@@ -26,11 +26,11 @@ import (
 )
 
 const (
-	tendEvery   = time.Second
-	repairEvery = time.Second      // between attempts, so that a disk which keeps failing is mostly left out
-	scrubRate   = 16 << 20         // bytes a second: the full load's receipt window in a quarter of an hour
-	scrubStep   = 256 << 10        // bytes at once, so that no batch waits for it
-	scrubEvery  = 10 * time.Second // between passes
+	antiEntropyEvery = time.Second
+	repairEvery      = time.Second      // between attempts, so that a disk which keeps failing is mostly left out
+	scrubRate        = 16 << 20         // bytes a second: the full load's receipt window in a quarter of an hour
+	scrubStep        = 256 << 10        // bytes at once, so that no batch waits for it
+	scrubEvery       = 10 * time.Second // between passes
 )
 
 // folder returns where a replica with the given data folder keeps its lanes and blobs.
@@ -47,12 +47,12 @@ func Create(self *node.Self) error {
 // A Store is one replica's part in keeping lanes and blobs. It is safe for concurrent use.
 // Until it has caught up, its methods fail with ErrCatchingUp.
 type Store struct {
-	setting
-	self    *node.Self
-	boot    atomic.Pointer[boot]
-	trouble atomic.Pointer[error] // why it has not caught up
-	syncing prometheus.Histogram
-	stopped *boot // the last one, if its disk was sound when Run was told to return
+	environment
+	self        *node.Self
+	current     atomic.Pointer[incarnation]
+	notReady    atomic.Pointer[error] // why it has not caught up
+	syncSeconds prometheus.Histogram
+	stopped     *incarnation // the last one, if its disk was sound when Run was told to return
 
 	questions atomic.Int64 // being answered
 }
@@ -60,11 +60,11 @@ type Store struct {
 // NewStore returns a store that does nothing until it is run.
 func NewStore(self *node.Self, hooks Hooks) *Store {
 	names := self.Accord().Names(audit.Replica)
-	s := &Store{self: self, setting: setting{
-		limits: usualLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
+	s := &Store{self: self, environment: environment{
+		limits: defaultLimits, Hooks: hooks, me: slices.Index(names, self.Name), replicas: len(names),
 		accord: self.Accord, disk: folder(self.Dir), log: self.Log, behind: make(chan struct{}, 1),
 	}}
-	s.trouble.Store(new(errors.New("checking its disk")))
+	s.notReady.Store(new(errors.New("checking its disk")))
 	s.registerMetrics()
 	return s
 }
@@ -74,7 +74,7 @@ func NewStore(self *node.Self, hooks Hooks) *Store {
 func (s *Store) Run(ctx context.Context) error {
 	defer s.connect()()
 	for ctx.Err() == nil {
-		if err := s.live(ctx); ctx.Err() == nil {
+		if err := s.runIncarnation(ctx); ctx.Err() == nil {
 			s.report(err)
 			sleep.For(ctx, time.Second)
 		}
@@ -106,13 +106,13 @@ func (s *Store) connect() (disconnect func()) {
 
 // report logs why the store is not ready, once for each reason in a row.
 func (s *Store) report(err error) {
-	if was := *s.trouble.Swap(&err); was.Error() != err.Error() {
+	if was := *s.notReady.Swap(&err); was.Error() != err.Error() {
 		s.log.Warn("lanes are not being served", "reason", err)
 	}
 }
 
-// live runs one boot until it ends.
-func (s *Store) live(running context.Context) error {
+// runIncarnation runs one boot until it ends.
+func (s *Store) runIncarnation(running context.Context) error {
 	if err := folder(s.self.Dir).Make(); err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (s *Store) live(running context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.boot.Store(b)
+	s.current.Store(b)
 	ctx, cancel := context.WithCancelCause(running)
 	var workers sync.WaitGroup
 	repeat := func(pause time.Duration, work func() error) {
@@ -135,24 +135,24 @@ func (s *Store) live(running context.Context) error {
 	last := time.Now()
 	repeat(tick, func() error {
 		now := time.Now()
-		b.age(min(now.Sub(last), 4*tick)) // a longer wait was our own pause, and no writer's silence
+		b.addUptime(min(now.Sub(last), 4*tick)) // a longer wait was our own pause, and no writer's silence
 		last = now
-		return b.measure()
+		return b.measureSpace()
 	})
 	repeat(tick, func() error { return s.maintain(ctx, b) })
-	repeat(tick, func() error { s.follow(ctx, b); return nil })
+	repeat(tick, func() error { s.keepUp(ctx, b); return nil })
 	repeat(scrubEvery, func() error { b.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep)); return nil })
 	workers.Wait()
-	s.boot.Store(nil)
-	if running.Err() != nil && b.shelf.Err() == nil {
+	s.current.Store(nil)
+	if running.Err() != nil && b.logs.Err() == nil {
 		s.stopped = b
 	}
 	return b.end(context.Cause(ctx))
 }
 
 // maintain makes a snapshot if one is due, and repairs the disk if a write has failed. An error ends the boot.
-func (s *Store) maintain(ctx context.Context, b *boot) error {
-	err := b.snapshot()
+func (s *Store) maintain(ctx context.Context, b *incarnation) error {
+	err := b.snapshotIfDue()
 	if err == nil {
 		return nil
 	}
@@ -161,19 +161,19 @@ func (s *Store) maintain(ctx context.Context, b *boot) error {
 		if errors.Is(err, logstore.ErrBeyondRepair) || !sleep.For(ctx, repairEvery) {
 			return err
 		}
-		err = b.repair()
+		err = b.repairFromMemory()
 	}
 	s.log.Info("lanes were written again from memory, and are served as before")
-	s.trouble.Store(new(errors.New("checking its disk")))
+	s.notReady.Store(new(errors.New("checking its disk")))
 	return nil
 }
 
-// follow takes one step in keeping up with the other replicas.
-func (s *Store) follow(ctx context.Context, b *boot) {
+// keepUp takes one step in keeping up with the other replicas.
+func (s *Store) keepUp(ctx context.Context, b *incarnation) {
 	if !b.ready() {
 		if err := b.join(ctx); err == nil {
-			s.log.Info("lanes have caught up", "boot", b.id.Load())
-			s.trouble.Store(new(errors.New("checking its disk")))
+			s.log.Info("lanes have caught up", "boot", b.number.Load())
+			s.notReady.Store(new(errors.New("checking its disk")))
 		} else if ctx.Err() == nil {
 			s.report(err)
 		}
@@ -183,19 +183,19 @@ func (s *Store) follow(ctx context.Context, b *boot) {
 	case <-ctx.Done():
 		return
 	case <-s.behind:
-	case <-time.After(tendEvery):
+	case <-time.After(antiEntropyEvery):
 	}
-	if err := b.tend(ctx); err != nil {
+	if err := b.antiEntropy(ctx); err != nil {
 		s.log.Debug("could not copy from another replica", "err", err)
 	}
 }
 
 // ready returns the boot, if it has caught up.
-func (s *Store) ready() (*boot, error) {
-	if b := s.boot.Load(); b != nil && b.ready() && b.shelf.Err() == nil {
+func (s *Store) ready() (*incarnation, error) {
+	if b := s.current.Load(); b != nil && b.ready() && b.logs.Err() == nil {
 		return b, nil
 	}
-	return nil, fmt.Errorf("%w: %w", ErrCatchingUp, *s.trouble.Load())
+	return nil, fmt.Errorf("%w: %w", ErrCatchingUp, *s.notReady.Load())
 }
 
 // Err returns nil if the store has caught up, and otherwise says what it waits for.
@@ -206,7 +206,7 @@ func (s *Store) Err() error {
 
 // Full returns an error while new work is refused for lack of space. The audit of what is held goes on.
 func (s *Store) Full() error {
-	if b := s.boot.Load(); b != nil && b.full() {
+	if b := s.current.Load(); b != nil && b.full() {
 		return ErrFull
 	}
 	return nil
@@ -239,7 +239,7 @@ func (s *Store) Size(id audit.LaneID) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	state, _ := b.shelf.Lane(id)
+	state, _ := b.logs.Lane(id)
 	return state.Head.Size, nil
 }
 
@@ -250,7 +250,7 @@ func (s *Store) Close(heads ...audit.Head) error {
 	if err != nil {
 		return err
 	}
-	return b.mark(heads, closing)
+	return b.raiseFlags(heads, closedAt)
 }
 
 // Prune lets each lane's records expire, up to the size of a sealed head. A lane that is closed and wholly
@@ -260,11 +260,11 @@ func (s *Store) Prune(heads ...audit.Head) error {
 	if err != nil {
 		return err
 	}
-	return b.mark(heads, pruning)
+	return b.raiseFlags(heads, prunedTo)
 }
 
-func closing(h *audit.Head) logstore.Flags { return logstore.Flags{End: h} }
-func pruning(h *audit.Head) logstore.Flags { return logstore.Flags{Pruned: h.Size} }
+func closedAt(h *audit.Head) logstore.Flags { return logstore.Flags{End: h} }
+func prunedTo(h *audit.Head) logstore.Flags { return logstore.Flags{Pruned: h.Size} }
 
 // Record returns the record at an index, proved against head. If this replica lags or is damaged,
 // it comes from another. An expired record gives ErrPruned.
@@ -336,7 +336,7 @@ func (s *Store) DropBlobs(through uint64) error {
 	if err != nil {
 		return err
 	}
-	return b.drop(through)
+	return b.dropBlobs(through)
 }
 
 // A Report is the result of Check.

@@ -76,9 +76,9 @@ func must(t testing.TB, err error) {
 
 // A history makes the records of a lane: a frame, then an exchange, in turn.
 type history struct {
-	salt    uint64
-	records []audit.Record
-	tally   audit.Counters
+	salt     uint64
+	records  []audit.Record
+	counters audit.Counters
 }
 
 func (h *history) more(n int) ([]audit.Record, audit.Counters) {
@@ -86,10 +86,10 @@ func (h *history) more(n int) ([]audit.Record, audit.Counters) {
 		i := uint64(len(h.records))
 		r := audit.Record{Kind: audit.FrameRecord + audit.RecordKind(i%2), Number: i, Size: uint32(i % 7)}
 		r.Digest = sha256.Sum256(binary.BigEndian.AppendUint64(nil, i^h.salt<<40))
-		r.Totals = h.tally.Totals.After(&r)
-		h.records, h.tally.Totals = append(h.records, r), r.Totals
+		r.Totals = h.counters.Totals.After(&r)
+		h.records, h.counters.Totals = append(h.records, r), r.Totals
 	}
-	return h.records[len(h.records)-n:], h.tally
+	return h.records[len(h.records)-n:], h.counters
 }
 
 // commit appends n records and waits for them, through any spell without a majority.
@@ -119,7 +119,7 @@ func TestCommittedRecordsAreCutAndProved(t *testing.T) {
 	}
 	head := r.cut(1, Edge{Previous: audit.Head{Lane: firstLane}})
 	must(t, head.Verify(r.Accord))
-	if head.Size != uint64(len(h.records)) || head.Counters != h.tally {
+	if head.Size != uint64(len(h.records)) || head.Counters != h.counters {
 		t.Fatalf("the cut is at %d of %d records", head.Size, len(h.records))
 	}
 	for i := 0; i < len(h.records); i += 997 {
@@ -185,7 +185,7 @@ func TestAStoreStartsOverWhenItsFolderVanishes(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
 	w := lanewriter.New(t.Context(), r.Self("tap-0"), firstLane)
 	commit(t, w, h, 1000)
-	was := r.stores[0].boot.Load()
+	was := r.stores[0].current.Load()
 	must(t, os.Rename(r.stores[0].self.Dir, filepath.Join(t.TempDir(), "gone")))
 	commit(t, w, h, 1)
 	nodetest.Eventually(t, "it has a new boot", func() bool { b, _ := r.stores[0].ready(); return b != nil && b != was })
@@ -225,7 +225,7 @@ func TestThousandsOfBlobs(t *testing.T) {
 		t.Fatalf("a blob that was never put gives %v", err)
 	}
 	must(t, r.stores[0].DropBlobs(6))
-	nodetest.Eventually(t, "the bundle is copied", func() bool { return r.stores[2].boot.Load().blobs.Has(Permanent, bundle[0]) })
+	nodetest.Eventually(t, "the bundle is copied", func() bool { return r.stores[2].current.Load().blobs.Has(Permanent, bundle[0]) })
 	r.stops[0]()
 	r.stops[1]()
 	for i, hash := range hashes {
@@ -248,15 +248,15 @@ func TestBadBatchesAreRejected(t *testing.T) {
 	r, h := newRig(t, 3, Hooks{}), new(history)
 	good := func() *pb.Batch {
 		s := lanewriter.NewSender(firstLane, 3, r.Self("tap-0").Sign, lanewriter.DefaultLimits)
-		s.Add(h.records, h.tally, 0)
+		s.Add(h.records, h.counters, 0)
 		return s.Next(0, 0)
 	}
 	h.more(3)
 	miscount := func(change func([]audit.Record, *audit.Counters)) func(*pb.Batch) {
-		records, tally := new(history).more(3)
-		change(records, &tally)
+		records, counters := new(history).more(3)
+		change(records, &counters)
 		s := lanewriter.NewSender(firstLane, 3, r.Self("tap-0").Sign, lanewriter.DefaultLimits)
-		s.Add(records, tally, 0)
+		s.Add(records, counters, 0)
 		signed := s.Next(0, 0)
 		return func(b *pb.Batch) { b.Head, b.Records = signed.Head, signed.Records }
 	}
@@ -289,7 +289,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 			t.Errorf("%s: got %v, %v", name, ack, err)
 		}
 	}
-	if _, tree := r.stores[0].boot.Load().shelf.Lane(firstLane); tree.Size() != 0 {
+	if _, tree := r.stores[0].current.Load().logs.Lane(firstLane); tree.Size() != 0 {
 		t.Fatal("a bad batch left records behind")
 	}
 	if ack, err := send("tap-0", good()); ack.GetStatus() != pb.Ack_HELD {
@@ -317,7 +317,7 @@ func TestQuestionsDoNotPileUpBehindAHungDisk(t *testing.T) {
 	s.disk, s.limits = d, smallLimits
 	b, err := s.open(1)
 	must(t, err)
-	s.boot.Store(b)
+	s.current.Store(b)
 	d.Lock()
 	defer d.Unlock()
 	var refused atomic.Int64

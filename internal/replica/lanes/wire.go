@@ -42,11 +42,11 @@ func parseStates(lanes []*pb.Lane) ([]logstore.State, error) {
 	return states, nil
 }
 
-func wireExcerpt(p logstore.RecordRange) *pb.Excerpt {
-	return &pb.Excerpt{From: p.From, Records: p.Records, Start: p.Start, Proof: joinHashes(p.Proof)}
+func wireRange(p logstore.RecordRange) *pb.RecordRange {
+	return &pb.RecordRange{From: p.From, Records: p.Records, Start: p.Start, Proof: joinHashes(p.Proof)}
 }
 
-func parseExcerpt(p *pb.Excerpt) logstore.RecordRange {
+func parseRange(p *pb.RecordRange) logstore.RecordRange {
 	return logstore.RecordRange{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
 }
 

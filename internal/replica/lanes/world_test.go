@@ -26,9 +26,9 @@ type world struct {
 	logf   func(string, ...any)
 	after  func() // called after every event
 
-	severed map[[2]int]bool // from, to
-	loss    float64         // of messages
-	dawdle  float64         // the share of messages that take up to seconds
+	partitioned map[[2]int]bool // from, to
+	loss        float64         // of messages
+	delayed     float64         // the share of messages that take up to seconds
 }
 
 type event struct {
@@ -89,9 +89,9 @@ func (w *world) transit(from, to int) (time.Duration, bool) {
 	switch {
 	case from == to:
 		return 1, true
-	case w.severed[[2]int{from, to}] || w.chance(w.loss):
+	case w.partitioned[[2]int{from, to}] || w.chance(w.loss):
 		return 0, false
-	case w.chance(w.dawdle):
+	case w.chance(w.delayed):
 		return w.upTo(1500 * time.Millisecond), true
 	}
 	return w.upTo(4 * time.Millisecond), true
@@ -187,7 +187,7 @@ type wire struct {
 	serve func(to int, q *pb.Question, answer func(*pb.Answer)) // a nil answer is an error
 }
 
-func (w wire) ask(_ context.Context, to []int, q *pb.Question, patience time.Duration) iter.Seq[reply] {
+func (w wire) ask(_ context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
 	return func(yield func(reply) bool) {
 		t, parked, late := w.current, false, false
 		var inbox []reply
@@ -215,7 +215,7 @@ func (w wire) ask(_ context.Context, to []int, q *pb.Question, patience time.Dur
 				}
 			}
 		}
-		w.in(patience, func() { late = true; wake() })
+		w.in(timeout, func() { late = true; wake() })
 		for range to {
 			if len(inbox) == 0 && !late {
 				parked = true

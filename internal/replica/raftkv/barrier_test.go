@@ -17,25 +17,25 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // A puppet is a member whose Raft messages the test writes. Unless it is given an actor's answers,
 // the guard finds it absent, like a member that is cut off for just as long as the guard asks.
 type puppet struct {
-	memberpb.MemberServer
+	raftkvpb.PeerServer
 	c     *cluster
 	self  *node.Self
 	heard chan *raftpb.Message
 }
 
-func (c *cluster) puppet(h *host, answers memberpb.MemberServer) *puppet {
-	p := &puppet{MemberServer: answers, c: c, self: c.nodes.Self(h.name), heard: make(chan *raftpb.Message, 1<<16)}
+func (c *cluster) puppet(h *host, answers raftkvpb.PeerServer) *puppet {
+	p := &puppet{PeerServer: answers, c: c, self: c.nodes.Self(h.name), heard: make(chan *raftpb.Message, 1<<16)}
 	c.serve(p.self, p, func(context.Context) error { return nil })
 	return p
 }
 
-func (p *puppet) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+func (p *puppet) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
 	for {
 		c, err := stream.Recv()
 		if err != nil {
@@ -48,11 +48,11 @@ func (p *puppet) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb
 }
 
 func (p *puppet) send(to *host, msg *raftpb.Message) {
-	m := to.member.Load()
+	m := to.store.Load()
 	msg.From, msg.To = new(m.idOf(p.self.Name)), &m.id
 	b, _ := proto.Marshal(msg)
-	if stream, err := memberpb.NewMemberClient(p.self.RPC.Dial(to.name)).Step(p.c.t.Context()); err == nil {
-		stream.Send(&memberpb.Chunk{Data: b})
+	if stream, err := raftkvpb.NewPeerClient(p.self.RPC.Dial(to.name)).Step(p.c.t.Context()); err == nil {
+		stream.Send(&raftkvpb.Chunk{Data: b})
 		stream.CloseAndRecv()
 	}
 }
@@ -63,7 +63,7 @@ func (p *puppet) await(from *host, meanwhile func(), types ...raftpb.MessageType
 	p.c.eventually(fmt.Sprint(from.name, " sends ", types), func() bool {
 		for len(p.heard) > 0 {
 			msg = <-p.heard
-			if msg.GetFrom() == from.member.Load().id && slices.Contains(types, msg.GetType()) {
+			if msg.GetFrom() == from.store.Load().id && slices.Contains(types, msg.GetType()) {
 				return true
 			}
 		}
@@ -87,21 +87,21 @@ func (p *puppet) replicates(to *host, term uint64, last position) bool {
 	return !reply.GetReject() && reply.GetTerm() == term
 }
 
-// withAnAbsentMember starts five members, and puts a puppet in the place of one follower.
+// withAnAbsentPeer starts five members, and puts a puppet in the place of one follower.
 // It returns another follower, a copy of that one's file, and the remaining three.
-func withAnAbsentMember(t *testing.T) (c *cluster, absent *puppet, forgetful *host, old []byte, rest []*host) {
+func withAnAbsentPeer(t *testing.T) (c *cluster, absent *puppet, forgetful *host, old []byte, rest []*host) {
 	c = startCluster(t, 5)
 	leader, followers := c.roles()
 	c.commit(leader, create("k", "v"))
 	c.expect("k", "v", c.hosts...)
 	c.kill(followers[0])
-	return c, c.puppet(followers[0], memberpb.UnimplementedMemberServer{}), followers[1], c.backup(followers[1]), append(followers[2:], leader)
+	return c, c.puppet(followers[0], raftkvpb.UnimplementedPeerServer{}), followers[1], c.backup(followers[1]), append(followers[2:], leader)
 }
 
 // latest returns the most advanced position in any member's log.
 func (c *cluster) latest() (last position) {
 	for _, h := range c.hosts {
-		if own := h.member.Load().held.Load().last(); own.compare(last) > 0 {
+		if own := h.store.Load().state.Load().last(); own.compare(last) > 0 {
 			last = own
 		}
 	}
@@ -112,8 +112,8 @@ func (c *cluster) latest() (last position) {
 func separate(these []*host, those ...*host) {
 	for _, a := range these {
 		for _, b := range those {
-			a.deafTo.Store(b.name, true)
-			b.deafTo.Store(a.name, true)
+			a.partitionedFrom.Store(b.name, true)
+			b.partitionedFrom.Store(a.name, true)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func separate(these []*host, those ...*host) {
 func TestAForgottenVoteCannotElectAnAbsentCandidate(t *testing.T) {
 	t.Parallel()
 	const term = 1000
-	c, candidate, forgetful, old, rest := withAnAbsentMember(t)
+	c, candidate, forgetful, old, rest := withAnAbsentPeer(t)
 	separate(rest, forgetful)
 	last := c.latest()
 	if !candidate.wins(forgetful, term, last) {
@@ -145,7 +145,7 @@ func TestAForgottenVoteCannotElectAnAbsentCandidate(t *testing.T) {
 func TestAForgottenAckCannotCommitAnAbsentLeadersEntry(t *testing.T) {
 	t.Parallel()
 	const term = 1000
-	c, leader, forgetful, old, rest := withAnAbsentMember(t)
+	c, leader, forgetful, old, rest := withAnAbsentPeer(t)
 	separate(rest, append(rest, forgetful)...)
 	last := c.latest()
 	for _, h := range append(rest, forgetful) {
@@ -160,7 +160,7 @@ func TestAForgottenAckCannotCommitAnAbsentLeadersEntry(t *testing.T) {
 	separate(rest, rest...) // so that they answer the guard, but elect no new leader
 	c.start(forgetful)
 	c.eventually("the guard has decided", func() bool {
-		return passedGuard(forgetful) || strings.Contains(fmt.Sprint(forgetful.member.Load().Err()), "barrier")
+		return passedGuard(forgetful) || strings.Contains(fmt.Sprint(forgetful.store.Load().Err()), "barrier")
 	})
 	if passedGuard(forgetful) && acknowledged && leader.replicates(rest[0], term, last) {
 		t.Error("an entry is committed that only two of five hold, and the other three can elect a leader")
@@ -172,8 +172,8 @@ func TestAForgottenAckCannotCommitAnAbsentLeadersEntry(t *testing.T) {
 func TestAVoteForAnEarlierLifeOfTheCandidateDoesNotCount(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	candidate, voter := c.hosts[0], c.puppet(c.hosts[1], &actor{self: c.nodes.Self(c.hosts[1].name)})
-	c.actor(c.hosts[2], nil)
+	candidate, voter := c.hosts[0], c.puppet(c.hosts[1], &scriptedPeer{self: c.nodes.Self(c.hosts[1].name)})
+	c.scriptedPeer(c.hosts[2], nil)
 	c.start(candidate)
 	for votes := 0; ; {
 		msg := voter.await(candidate, func() {}, raftpb.MsgPreVote, raftpb.MsgVote, raftpb.MsgApp)
@@ -267,7 +267,7 @@ func TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost(t *testing.T) {
 					c.kill(h)
 					c.start(h)
 					c.eventually(h.name+" decides", func() bool {
-						return passedGuard(h) || strings.Contains(fmt.Sprint(h.member.Load().Err()), ErrDisksLost.Error())
+						return passedGuard(h) || strings.Contains(fmt.Sprint(h.store.Load().Err()), ErrDisksLost.Error())
 					})
 					if passedGuard(h) {
 						t.Fatalf("%s passed the guard", h.name)

@@ -121,7 +121,7 @@ func randomFaults(t *testing.T, n, rounds int) {
 				c.isolate(h)
 			case "deaf":
 				for _, other := range hosts {
-					h.deafTo.Store(other.name, true)
+					h.partitionedFrom.Store(other.name, true)
 				}
 			case "full":
 				h.full.Store(true)
@@ -170,7 +170,7 @@ func (c *cluster) startClients() (record *history, stop func()) {
 		clients.Go(func() {
 			rng := rand.New(rand.NewPCG(uint64(i), 1))
 			for sleep.For(ctx, 2*time.Millisecond) {
-				record.step(ctx, c.hosts[i%len(c.hosts)].member.Load(), rng)
+				record.step(ctx, c.hosts[i%len(c.hosts)].store.Load(), rng)
 			}
 		})
 	}

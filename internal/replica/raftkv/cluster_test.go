@@ -20,7 +20,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // A cluster is real members, talking mutual TLS over loopback, with a network and disks that a
@@ -33,12 +33,12 @@ type cluster struct {
 }
 
 type host struct {
-	name, dir string
-	member    atomic.Pointer[Store] // the latest, running or not
-	stop      func()
-	deafTo    sync.Map    // names whose calls and messages are lost
-	full      atomic.Bool // the disk
-	synced    atomic.Int64
+	name, dir       string
+	store           atomic.Pointer[Store] // the latest, running or not
+	stop            func()
+	partitionedFrom sync.Map    // names whose calls and messages are lost
+	full            atomic.Bool // the disk
+	synced          atomic.Int64
 }
 
 func newCluster(t testing.TB, n int) *cluster {
@@ -79,8 +79,8 @@ func (c *cluster) startUnguarded(h *host) {
 		if err := m.load(ctx); err != nil {
 			return err
 		}
-		im := m.held.Load()
-		m.held.Store(new(im.applyTo(im.commit, nil)))
+		state := m.state.Load()
+		m.state.Store(new(state.applyTo(state.commit, nil)))
 		return m.runRaft(ctx)
 	})
 }
@@ -96,16 +96,16 @@ func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 		f, err := create(path)
 		return &faultyFile{file: f, host: h}, err
 	}
-	h.member.Store(m)
+	h.store.Store(m)
 	stop := c.serve(self, faultyService{service{m: m}, h}, func(ctx context.Context) error { return run(m, ctx) })
 	h.stop = stop
 }
 
 // serve runs a member's service and f, until the function that it returns is called.
-func (c *cluster) serve(self *node.Self, s memberpb.MemberServer, f func(context.Context) error) (stop func()) {
+func (c *cluster) serve(self *node.Self, s raftkvpb.PeerServer, f func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	srv := self.RPC.Server(Access)
-	memberpb.RegisterMemberServer(srv, s)
+	raftkvpb.RegisterPeerServer(srv, s)
 	var running sync.WaitGroup
 	for _, f := range []func(context.Context) error{f, func(ctx context.Context) error { return self.RPC.Serve(ctx, srv) }} {
 		running.Go(func() {
@@ -158,14 +158,14 @@ func (c *cluster) flip(h *host, share float64) {
 
 func (c *cluster) isolate(h *host) {
 	for _, other := range c.hosts {
-		h.deafTo.Store(other.name, true)
-		other.deafTo.Store(h.name, true)
+		h.partitionedFrom.Store(other.name, true)
+		other.partitionedFrom.Store(h.name, true)
 	}
 }
 
 func (c *cluster) heal() {
 	for _, h := range c.hosts {
-		h.deafTo.Clear()
+		h.partitionedFrom.Clear()
 	}
 }
 
@@ -181,7 +181,7 @@ func (c *cluster) eventually(what string, ok func() bool) {
 func (c *cluster) serving(hosts ...*host) {
 	c.t.Helper()
 	for _, h := range hosts {
-		c.eventually(h.name+" serves", func() bool { return h.member.Load().Err() == nil })
+		c.eventually(h.name+" serves", func() bool { return h.store.Load().Err() == nil })
 	}
 }
 
@@ -190,7 +190,7 @@ func (c *cluster) roles() (leader *host, followers []*host) {
 	c.eventually("there is a leader", func() bool {
 		leader, followers = nil, nil
 		for _, h := range c.hosts {
-			if leader == nil && h.member.Load().IsLeader() {
+			if leader == nil && h.store.Load().IsLeader() {
 				leader = h
 			} else {
 				followers = append(followers, h)
@@ -206,7 +206,7 @@ func (c *cluster) commit(h *host, txns ...Txn) (results []Result) {
 	c.t.Helper()
 	c.eventually(h.name+" commits", func() bool {
 		var err error
-		results, err = h.member.Load().Commit(c.t.Context(), txns...)
+		results, err = h.store.Load().Commit(c.t.Context(), txns...)
 		return err == nil
 	})
 	return results
@@ -216,7 +216,7 @@ func (c *cluster) read(h *host) (v *View) {
 	c.t.Helper()
 	c.eventually(h.name+" reads", func() bool {
 		var err error
-		v, err = h.member.Load().Read(c.t.Context())
+		v, err = h.store.Load().Read(c.t.Context())
 		return err == nil
 	})
 	return v
@@ -269,29 +269,29 @@ type faultyService struct {
 }
 
 func (s faultyService) hears(ctx context.Context) error {
-	if _, deaf := s.host.deafTo.Load(rpc.Caller(ctx).Name); deaf {
+	if _, deaf := s.host.partitionedFrom.Load(rpc.Caller(ctx).Name); deaf {
 		return grpcstatus.Error(codes.Unavailable, "cut off")
 	}
 	return nil
 }
 
-func (s faultyService) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
+func (s faultyService) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
 	if err := s.hears(ctx); err != nil {
 		return nil, err
 	}
 	return s.service.Position(ctx, req)
 }
 
-func (s faultyService) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+func (s faultyService) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
 	return s.service.Step(faultyStream{stream, s})
 }
 
 type faultyStream struct {
-	grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]
+	grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]
 	s faultyService
 }
 
-func (f faultyStream) Recv() (*memberpb.Chunk, error) {
+func (f faultyStream) Recv() (*raftkvpb.Chunk, error) {
 	c, err := f.ClientStreamingServer.Recv()
 	if err == nil {
 		err = f.s.hears(f.Context())

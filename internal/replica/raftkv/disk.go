@@ -14,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // A member's files, in its folder.
@@ -37,43 +37,43 @@ func Create(dir string, accord audit.Hash, entries ...Entry) error {
 	}
 	v := kv.Empty()
 	v.Apply(Txn{Create: entries})
-	return d.rewrite(image{cluster: accord[:], term: 1, commit: 1, applied: position{1, 1}, view: v})
+	return d.rewrite(persistentState{cluster: accord[:], term: 1, commit: 1, applied: position{1, 1}, view: v})
 }
 
 // Check verifies the file of a member that is not running, and returns the ledger as far as that
 // member knew it to be committed. The error wraps [fs.ErrNotExist] if there is no file. A last
 // record that a crash cut short is no fault; and no check can tell that a file is an old copy.
 func Check(dir string) (*View, error) {
-	im, err := readFile(filepath.Join(dir, fileName))
+	state, err := readFile(filepath.Join(dir, fileName))
 	if err != nil && !errors.Is(err, errTorn) {
 		return nil, err
 	}
-	return im.applyTo(im.commit, nil).view, nil
+	return state.applyTo(state.commit, nil).view, nil
 }
 
-func readFile(path string) (image, error) {
+func readFile(path string) (persistentState, error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return image{}, err
+		return persistentState{}, err
 	}
 	defer f.Close()
-	im, err := readImage(f)
+	state, err := readImage(f)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
-	return im, err
+	return state, err
 }
 
 // load reads whatever is sound in the file. To the guard, the rest is no different from an old copy.
 // A read that fails says nothing about the data, and may be failing on every member, so it is tried until ctx ends.
 func (m *Store) load(ctx context.Context) error {
-	im, err := readFile(m.disk.path(fileName))
+	state, err := readFile(m.disk.path(fileName))
 	for errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
 		m.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
 		if !sleep.For(ctx, diskRetry) {
 			return nil
 		}
-		im, err = readFile(m.disk.path(fileName))
+		state, err = readFile(m.disk.path(fileName))
 	}
 	switch {
 	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, errTorn):
@@ -82,11 +82,11 @@ func (m *Store) load(ctx context.Context) error {
 	default:
 		return err
 	}
-	if im.view != nil && !bytes.Equal(im.cluster, m.cluster) {
+	if state.view != nil && !bytes.Equal(state.cluster, m.cluster) {
 		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", m.disk.path(fileName))
 	}
-	m.lost.Store(im.view == nil || errors.Is(err, errDamaged) && !errors.Is(err, errUnwritten))
-	m.held.Store(&im)
+	m.lost.Store(state.view == nil || errors.Is(err, errDamaged) && !errors.Is(err, errUnwritten))
+	m.state.Store(&state)
 	return nil
 }
 
@@ -129,7 +129,7 @@ func (d *disk) close() {
 }
 
 // append commits at its fsync. A crash before that leaves a torn tail, which nobody was told of.
-func (d *disk) append(a *memberpb.Append, committed uint64, sync bool) error {
+func (d *disk) append(a *raftkvpb.Append, committed uint64, sync bool) error {
 	if d.file == nil {
 		return errors.New("the file needs rewriting")
 	}
@@ -145,7 +145,7 @@ func (d *disk) append(a *memberpb.Append, committed uint64, sync bool) error {
 
 // rewrite replaces the file with im. It commits at the rename: a crash leaves the old file or the
 // new one, whole. After a failure before the rename, the old file can still be appended to.
-func (d *disk) rewrite(im image) error {
+func (d *disk) rewrite(state persistentState) error {
 	if err := os.MkdirAll(d.dir, 0o700); err != nil {
 		return err
 	}
@@ -154,7 +154,7 @@ func (d *disk) rewrite(im image) error {
 		return err
 	}
 	w := recordWriter{w: f}
-	if err = w.writeImage(im); err == nil {
+	if err = w.writeImage(state); err == nil {
 		err = f.Sync()
 	}
 	if err == nil {

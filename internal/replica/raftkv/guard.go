@@ -12,7 +12,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // Raft is safe only if a member remembers two kinds of promise: the entries it acknowledged and
@@ -26,8 +26,8 @@ import (
 
 const (
 	guardRetry = 50 * time.Millisecond
-	// stallLimit is how long a peer may send nothing. A copy may take any time while it moves.
-	stallLimit = 3 * time.Second
+	// stallTimeout is how long a peer may send nothing. A copy may take any time while it moves.
+	stallTimeout = 3 * time.Second
 )
 
 // ErrDisksLost means that a majority of members have an empty or damaged file. Any committed entry
@@ -55,13 +55,13 @@ func (m *Store) guard(ctx context.Context) bool {
 // recoverPromises makes one attempt to pass the guard.
 func (m *Store) recoverPromises(ctx context.Context) error {
 	first, absent := m.survey(ctx)
-	if lost := m.namesOf(first, (*memberpb.PositionReply).GetLost); m.isMajority(len(lost)) {
+	if lost := m.namesOf(first, (*raftkvpb.PositionReply).GetLost); m.isMajority(len(lost)) {
 		return fmt.Errorf("%w (%s)", ErrDisksLost, strings.Join(lost, ", "))
 	}
 	if absent == nil {
 		return m.fromAllOthers(ctx, first)
 	}
-	running := m.namesOf(first, (*memberpb.PositionReply).GetVoting)
+	running := m.namesOf(first, (*raftkvpb.PositionReply).GetVoting)
 	if !m.isMajority(len(running)) {
 		if err := m.fromCleanStop(ctx); err != nil {
 			return handover.Explain(absent, err)
@@ -78,16 +78,16 @@ func (m *Store) recoverPromises(ctx context.Context) error {
 // It needs every member's answer, since the only other holder of an entry may be the one left out.
 // It asks them all a second time, and gives up if any has restarted since the first survey. Otherwise an
 // entry could dodge the survey, by being copied to a member already asked and wiped from one not yet asked.
-func (m *Store) fromAllOthers(ctx context.Context, first []*memberpb.PositionReply) error {
+func (m *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionReply) error {
 	second, err := m.survey(ctx)
 	if err != nil {
 		return err
 	}
-	im := *m.held.Load()
-	donor, best, term := m.self.Name, im.last(), im.term
+	state := *m.state.Load()
+	donor, best, term := m.self.Name, state.last(), state.term
 	for i, p := range second {
 		name := m.names[i]
-		if p.Life != first[i].Life {
+		if p.RunId != first[i].RunId {
 			return fmt.Errorf("%s restarted", name)
 		}
 		term = max(term, p.Term)
@@ -96,14 +96,14 @@ func (m *Store) fromAllOthers(ctx context.Context, first []*memberpb.PositionRep
 		}
 	}
 	if donor != m.self.Name {
-		if im, err = m.fetch(ctx, donor, &memberpb.ImageRequest{}); err != nil {
+		if state, err = m.fetchState(ctx, donor, &raftkvpb.StateRequest{}); err != nil {
 			return fmt.Errorf("copying from %s: %w", donor, err)
 		}
-		if im.last().compare(best) < 0 {
+		if state.last().compare(best) < 0 {
 			return fmt.Errorf("%s went backwards", donor)
 		}
 	}
-	return m.adopt(ctx, donor, im, term)
+	return m.adopt(ctx, donor, state, term)
 }
 
 // fromBarrier asks a running member to commit a barrier, which is an empty entry, and copies that
@@ -118,32 +118,32 @@ func (m *Store) fromAllOthers(ctx context.Context, first []*memberpb.PositionRep
 // Copying from a majority without the barrier would not do. The absent member may be a leader or a
 // candidate that holds this member's forgotten promise, and needs only one more to complete a majority.
 func (m *Store) fromBarrier(ctx context.Context, donor string) error {
-	im, err := m.fetch(ctx, donor, &memberpb.ImageRequest{Barrier: true})
+	state, err := m.fetchState(ctx, donor, &raftkvpb.StateRequest{Barrier: true})
 	if err != nil {
 		return fmt.Errorf("copying from %s, once it has committed a barrier: %w", donor, err)
 	}
-	return m.adopt(ctx, donor, im, m.held.Load().term)
+	return m.adopt(ctx, donor, state, m.state.Load().term)
 }
 
 // adopt makes im this member's state, in the given term or a later one. It commits when the file is
 // renamed into place. A crash before that leaves the old file, which is still empty or damaged if it was.
-func (m *Store) adopt(ctx context.Context, donor string, im image, term uint64) error {
-	im = im.applyTo(im.commit, nil)
-	im.term, im.vote = max(term, im.term), m.id
-	if err := m.disk.rewrite(im); err != nil {
+func (m *Store) adopt(ctx context.Context, donor string, state persistentState, term uint64) error {
+	state = state.applyTo(state.commit, nil)
+	state.term, state.vote = max(term, state.term), m.id
+	if err := m.disk.rewrite(state); err != nil {
 		sleep.For(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
 		return err
 	}
-	m.held.Store(&im)
+	m.state.Store(&state)
 	m.lost.Store(false)
-	m.self.Log.Info("ledger guard passed", "from", donor, "term", im.term, "index", im.last().index)
+	m.self.Log.Info("ledger guard passed", "from", donor, "term", state.term, "index", state.last().index)
 	return nil
 }
 
 func (m *Store) isMajority(n int) bool { return n > len(m.names)/2 }
 
 // namesOf returns the members whose replies to a survey satisfy is, which is given nil for an absent member.
-func (m *Store) namesOf(replies []*memberpb.PositionReply, is func(*memberpb.PositionReply) bool) (names []string) {
+func (m *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.PositionReply) bool) (names []string) {
 	for i, p := range replies {
 		if is(p) {
 			names = append(names, m.names[i])
@@ -154,15 +154,15 @@ func (m *Store) namesOf(replies []*memberpb.PositionReply, is func(*memberpb.Pos
 
 // survey returns every member's position, in the order of their names.
 // The position of a member that did not answer is nil, and the error names that member.
-func (m *Store) survey(ctx context.Context) ([]*memberpb.PositionReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallLimit)
+func (m *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	replies := make([]*memberpb.PositionReply, len(m.names))
+	replies := make([]*raftkvpb.PositionReply, len(m.names))
 	errs := make([]error, len(m.names))
 	var group sync.WaitGroup
 	for i, name := range m.names {
 		group.Go(func() {
-			replies[i], errs[i] = m.ask(ctx, name)
+			replies[i], errs[i] = m.askPosition(ctx, name)
 			if errs[i] != nil {
 				errs[i] = fmt.Errorf("waiting for %s (start it, with an empty folder if need be): %w", name, errs[i])
 			}
@@ -172,39 +172,39 @@ func (m *Store) survey(ctx context.Context) ([]*memberpb.PositionReply, error) {
 	return replies, errors.Join(errs...)
 }
 
-func (m *Store) ask(ctx context.Context, name string) (*memberpb.PositionReply, error) {
+func (m *Store) askPosition(ctx context.Context, name string) (*raftkvpb.PositionReply, error) {
 	if name == m.self.Name {
 		return service{m: m}.Position(ctx, nil)
 	}
-	p, err := m.peer(name).Position(ctx, &memberpb.PositionRequest{Life: m.life})
+	p, err := m.peer(name).Position(ctx, &raftkvpb.PositionRequest{RunId: m.runID})
 	if err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(p.Cluster, m.cluster) {
 		return nil, errors.New("it serves another accord")
 	}
-	m.tokens.Hear(int(m.idOf(name)), p.Life)
+	m.tokens.Hear(int(m.idOf(name)), p.RunId)
 	return p, nil
 }
 
-// fetch copies a member's image.
-func (m *Store) fetch(ctx context.Context, name string, req *memberpb.ImageRequest) (image, error) {
+// fetchState copies a member's image.
+func (m *Store) fetchState(ctx context.Context, name string, req *raftkvpb.StateRequest) (persistentState, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stalled := time.AfterFunc(stallLimit, cancel)
+	stalled := time.AfterFunc(stallTimeout, cancel)
 	defer stalled.Stop()
-	stream, err := m.peer(name).Image(ctx, req)
+	stream, err := m.peer(name).State(ctx, req)
 	if err != nil {
-		return image{}, err
+		return persistentState{}, err
 	}
-	return readImage(&chunkReader{next: func() (*memberpb.Chunk, error) {
-		stalled.Reset(stallLimit)
+	return readImage(&chunkReader{next: func() (*raftkvpb.Chunk, error) {
+		stalled.Reset(stallTimeout)
 		return stream.Recv()
 	}})
 }
 
 type chunkReader struct {
-	next func() (*memberpb.Chunk, error)
+	next func() (*raftkvpb.Chunk, error)
 	left []byte
 }
 

@@ -15,18 +15,18 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/internal/node"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 func (c *cluster) waitsAtGuard(h *host, because string) {
 	c.t.Helper()
-	c.eventually(h.name+" says: "+because, func() bool { return strings.Contains(fmt.Sprint(h.member.Load().Err()), because) })
+	c.eventually(h.name+" says: "+because, func() bool { return strings.Contains(fmt.Sprint(h.store.Load().Err()), because) })
 	if passedGuard(h) {
 		c.t.Fatalf("%s passed the guard", h.name)
 	}
 }
 
-func passedGuard(h *host) bool { return h.member.Load().isVoting() }
+func passedGuard(h *host) bool { return h.store.Load().isVoting() }
 
 // confirmedByBareMajority leaves "k" on the leader and the forgetful, who are all dead. The others
 // are running, and lack it. It returns copies of the forgetful's files from before the write.
@@ -99,7 +99,7 @@ func TestWipedClusterRefusesToStartAfresh(t *testing.T) {
 	c.start(c.hosts...)
 	for _, h := range c.hosts {
 		c.waitsAtGuard(h, ErrDisksLost.Error())
-		if _, err := h.member.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
+		if _, err := h.store.Load().Commit(t.Context(), create("k", "v")); !errors.Is(err, ErrUnavailable) {
 			t.Errorf("%s: %v", h.name, err)
 		}
 	}
@@ -124,35 +124,35 @@ func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
 	c.expect("k", "v", c.hosts...)
 }
 
-// An actor plays a member from a script.
-type actor struct {
-	memberpb.UnimplementedMemberServer
-	self              *node.Self
-	life, term, index atomic.Uint64
-	restless          atomic.Bool // it restarts between any two questions
-	image             func(grpc.ServerStreamingServer[memberpb.Chunk]) error
-	votes             chan bool
+// An scriptedPeer plays a member from a script.
+type scriptedPeer struct {
+	raftkvpb.UnimplementedPeerServer
+	self               *node.Self
+	runID, term, index atomic.Uint64
+	restarting         atomic.Bool // it restarts between any two questions
+	state              func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error
+	votes              chan bool
 }
 
-func (c *cluster) actor(h *host, image func(grpc.ServerStreamingServer[memberpb.Chunk]) error) *actor {
-	a := &actor{self: c.nodes.Self(h.name), image: image, votes: make(chan bool, 1000)}
+func (c *cluster) scriptedPeer(h *host, image func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error) *scriptedPeer {
+	a := &scriptedPeer{self: c.nodes.Self(h.name), state: image, votes: make(chan bool, 1000)}
 	c.serve(a.self, a, func(context.Context) error { return nil })
 	return a
 }
 
-func (a *actor) Position(context.Context, *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
-	if a.restless.Load() {
-		a.life.Add(1)
+func (a *scriptedPeer) Position(context.Context, *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
+	if a.restarting.Load() {
+		a.runID.Add(1)
 	}
 	id := a.self.Accord().ID()
-	return &memberpb.PositionReply{Cluster: id[:], Life: a.life.Load(), Term: a.term.Load(), LastTerm: 1, LastIndex: a.index.Load()}, nil
+	return &raftkvpb.PositionReply{Cluster: id[:], RunId: a.runID.Load(), Term: a.term.Load(), LastTerm: 1, LastIndex: a.index.Load()}, nil
 }
 
-func (a *actor) Image(_ *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
-	return a.image(stream)
+func (a *scriptedPeer) State(_ *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
+	return a.state(stream)
 }
 
-func (a *actor) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+func (a *scriptedPeer) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
 	for {
 		c, err := stream.Recv()
 		if err != nil {
@@ -165,15 +165,15 @@ func (a *actor) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.
 }
 
 // campaign stands for election in a term, and returns whether the voter granted its vote.
-func (a *actor) campaign(c *cluster, voter *host, term uint64) (granted bool) {
+func (a *scriptedPeer) campaign(c *cluster, voter *host, term uint64) (granted bool) {
 	a.term.Store(term)
-	m := voter.member.Load()
+	m := voter.store.Load()
 	b, _ := proto.Marshal(&raftpb.Message{
 		Type: raftpb.MsgVote.Enum(), From: new(m.idOf(a.self.Name)), To: &m.id, Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(1)),
 	})
 	c.eventually(voter.name+" answers a candidate", func() bool {
-		if stream, err := memberpb.NewMemberClient(a.self.RPC.Dial(voter.name)).Step(c.t.Context()); err == nil {
-			stream.Send(&memberpb.Chunk{Data: b})
+		if stream, err := raftkvpb.NewPeerClient(a.self.RPC.Dial(voter.name)).Step(c.t.Context()); err == nil {
+			stream.Send(&raftkvpb.Chunk{Data: b})
 			stream.CloseAndRecv()
 		}
 		select {
@@ -190,7 +190,7 @@ func TestRestoredBackupDoesNotVoteTwiceInATerm(t *testing.T) {
 	t.Parallel()
 	for _, guarded := range []bool{true, false} {
 		c := newCluster(t, 3)
-		voter, first, second := c.hosts[0], c.actor(c.hosts[1], nil), c.actor(c.hosts[2], nil)
+		voter, first, second := c.hosts[0], c.scriptedPeer(c.hosts[1], nil), c.scriptedPeer(c.hosts[2], nil)
 		old := c.backup(voter)
 		c.start(voter)
 		c.eventually("the voter is past the guard", func() bool { return passedGuard(voter) })
@@ -214,12 +214,12 @@ func TestRestoredBackupDoesNotVoteTwiceInATerm(t *testing.T) {
 func TestGuardStartsOverWhenAPeerRestarts(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	restless := c.actor(c.hosts[1], nil)
-	restless.restless.Store(true)
-	c.actor(c.hosts[2], nil)
+	restless := c.scriptedPeer(c.hosts[1], nil)
+	restless.restarting.Store(true)
+	c.scriptedPeer(c.hosts[2], nil)
 	c.start(c.hosts[0])
 	c.waitsAtGuard(c.hosts[0], "replica-1 restarted")
-	restless.restless.Store(false)
+	restless.restarting.Store(false)
 	c.eventually("it passes", func() bool { return passedGuard(c.hosts[0]) })
 }
 
@@ -234,10 +234,10 @@ func TestGuardRefusesABadCopy(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, 3)
 			genesis := string(c.backup(c.hosts[1]))
-			c.actor(c.hosts[1], func(stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
-				return stream.Send(&memberpb.Chunk{Data: spoil(stream.Context(), []byte(genesis))})
+			c.scriptedPeer(c.hosts[1], func(stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
+				return stream.Send(&raftkvpb.Chunk{Data: spoil(stream.Context(), []byte(genesis))})
 			}).index.Store(7)
-			c.actor(c.hosts[2], nil)
+			c.scriptedPeer(c.hosts[2], nil)
 			c.start(c.hosts[0])
 			c.waitsAtGuard(c.hosts[0], because)
 		})

@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // A member that stopped cleanly, and can prove that its file is the one that it stopped with, has forgotten
@@ -21,7 +21,7 @@ import (
 // HandOver lets the next start pass the guard without a majority of the other members. Call it after Run has returned.
 func (m *Store) HandOver(ctx context.Context) error {
 	defer m.disk.close()
-	if m.held.Load() == nil {
+	if m.state.Load() == nil {
 		return errors.New("the ledger's file had not been read")
 	}
 	if !m.isVoting() {
@@ -35,11 +35,11 @@ func (m *Store) HandOver(ctx context.Context) error {
 		return err
 	}
 	// The file's last records may not be synced, and it may have damage that no scrub has found yet.
-	im := *m.held.Load()
-	if err := m.disk.rewrite(im); err != nil {
+	state := *m.state.Load()
+	if err := m.disk.rewrite(state); err != nil {
 		return err
 	}
-	return handover.Write(m.folder(), im.digest(), tokens)
+	return handover.Write(m.folder(), state.digest(), tokens)
 }
 
 func (m *Store) folder() lanedisk.Folder { return lanedisk.Folder(m.disk.dir) }
@@ -60,7 +60,7 @@ func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 		conn := m.self.RPC.DialNew(name) // the shared one may be waiting to redial a member that has just restarted
 		defer conn.Close()
 		go func() {
-			reply, _ := memberpb.NewMemberClient(conn).Handover(ctx, &memberpb.HandoverRequest{Life: m.life})
+			reply, _ := raftkvpb.NewPeerClient(conn).Handover(ctx, &raftkvpb.HandoverRequest{RunId: m.runID})
 			replies <- issued{i, reply.GetToken()}
 		}()
 	}
@@ -77,13 +77,13 @@ func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 }
 
 // digest is the hash of the image's encoding, or zero for an empty disk.
-func (im image) digest() (sum audit.Hash) {
-	if im.view == nil {
+func (state persistentState) digest() (sum audit.Hash) {
+	if state.view == nil {
 		return sum
 	}
 	h := sha256.New()
 	w := recordWriter{w: h}
-	if w.writeImage(im) == nil {
+	if w.writeImage(state) == nil {
 		h.Sum(sum[:0])
 	}
 	return sum
@@ -91,12 +91,12 @@ func (im image) digest() (sum audit.Hash) {
 
 // readNote returns the note of a clean stop, if it is for the image that was loaded.
 func (m *Store) readNote() (handover.Note, error) {
-	return handover.Read(m.folder(), len(m.names), m.held.Load().digest)
+	return handover.Read(m.folder(), len(m.names), m.state.Load().digest)
 }
 
 // fromCleanStop makes one attempt to pass the guard on the member's own file.
 func (m *Store) fromCleanStop(ctx context.Context) error {
-	note, err := m.note()
+	note, err := m.readNoteOnce()
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (m *Store) fromCleanStop(ctx context.Context) error {
 	asking, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
 	for holder, token := range note.Tokens {
-		reply, err := m.peer(m.names[holder]).Handover(asking, &memberpb.HandoverRequest{Life: m.life, Token: token})
+		reply, err := m.peer(m.names[holder]).Handover(asking, &raftkvpb.HandoverRequest{RunId: m.runID, Token: token})
 		if err != nil {
 			return handover.ErrSilent
 		}
@@ -114,21 +114,21 @@ func (m *Store) fromCleanStop(ctx context.Context) error {
 			return handover.ErrVoid
 		}
 	}
-	im := *m.held.Load()
-	im = im.applyTo(im.commit, nil)
-	if err := m.disk.rewrite(im); err != nil { // which also opens it for appending
+	state := *m.state.Load()
+	state = state.applyTo(state.commit, nil)
+	if err := m.disk.rewrite(state); err != nil { // which also opens it for appending
 		sleep.For(ctx, diskRetry)
 		return err
 	}
-	m.held.Store(&im)
-	m.self.Log.Info("ledger guard passed", "from", "a clean stop", "term", im.term, "index", im.last().index)
+	m.state.Store(&state)
+	m.self.Log.Info("ledger guard passed", "from", "a clean stop", "term", state.term, "index", state.last().index)
 	return nil
 }
 
-func (s service) Handover(ctx context.Context, req *memberpb.HandoverRequest) (*memberpb.HandoverReply, error) {
+func (s service) Handover(ctx context.Context, req *raftkvpb.HandoverRequest) (*raftkvpb.HandoverReply, error) {
 	caller := int(s.m.idOf(rpc.Caller(ctx).Name))
 	if req.Token == 0 {
-		return &memberpb.HandoverReply{Token: s.m.tokens.Issue(caller, req.Life)}, nil
+		return &raftkvpb.HandoverReply{Token: s.m.tokens.Issue(caller, req.RunId)}, nil
 	}
-	return &memberpb.HandoverReply{Redeemed: s.m.tokens.Redeem(caller, req.Life, req.Token)}, nil
+	return &raftkvpb.HandoverReply{Redeemed: s.m.tokens.Redeem(caller, req.RunId, req.Token)}, nil
 }

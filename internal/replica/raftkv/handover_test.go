@@ -23,7 +23,7 @@ import (
 func (c *cluster) stopCleanly(h *host) (holders []*host) {
 	c.t.Helper()
 	c.kill(h)
-	m := h.member.Load()
+	m := h.store.Load()
 	c.must(m.HandOver(c.t.Context()))
 	note, err := m.readNote()
 	c.must(err)
@@ -60,7 +60,7 @@ func TestABareMajorityRestartsCleanlyInTurnAndLosesNothing(t *testing.T) {
 				clients.Go(func() {
 					rng := rand.New(rand.NewPCG(uint64(i), 1))
 					for sleep.For(ctx, 2*time.Millisecond) {
-						record.step(ctx, h.member.Load(), rng)
+						record.step(ctx, h.store.Load(), rng)
 					}
 				})
 			}
@@ -116,7 +116,7 @@ func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 		"a copy after catching up from as few holders as possible": {handover.ErrVoid, func(c *cluster, h *host, holders []*host, leave func()) {
 			restore := c.copyFolder(h)
 			for _, holder := range holders[:len(c.hosts)/2-1] {
-				holder.deafTo.Store(h.name, true)
+				holder.partitionedFrom.Store(h.name, true)
 			}
 			c.start(h)
 			c.eventually(h.name+" passes the guard", func() bool { return passedGuard(h) })
@@ -155,7 +155,7 @@ func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 				test.spoil(c, h, holders, func() { c.kill(rest...) })
 				c.start(h)
 				c.eventually(h.name+" decides", func() bool {
-					return passedGuard(h) || bytes.Contains(fmt.Append(nil, h.member.Load().Err()), []byte(test.refusal.Error()))
+					return passedGuard(h) || bytes.Contains(fmt.Append(nil, h.store.Load().Err()), []byte(test.refusal.Error()))
 				})
 				if passedGuard(h) {
 					t.Fatal("it trusted the disk")
@@ -189,7 +189,7 @@ func TestAStopThatNobodyWitnessesLeavesNoNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.kill(c.hosts...)
-	m := c.hosts[0].member.Load()
+	m := c.hosts[0].store.Load()
 	if err := m.HandOver(t.Context()); err != handover.ErrTooFew {
 		t.Errorf("handing over gave %v", err)
 	}
@@ -206,7 +206,7 @@ func TestPlantedFaultsInResumingAreCaught(t *testing.T) {
 		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},
 		{"ignore the digest", shared, "note.Digest != digest()", "false"},
 		{"ignore a refusal", "handover.go", "!reply.Redeemed", "reply == nil"},
-		{"let a survey leave the token valid", "peers.go", "req.GetLife() != 0", "false"},
+		{"let a survey leave the token valid", "peers.go", "req.GetRunId() != 0", "false"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			path, err := filepath.Abs(p.file)

@@ -15,15 +15,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// An image is all that a member holds. It has one encoding, whether it is the member's file, the
+// An persistentState is all that a member holds. It has one encoding, whether it is the member's file, the
 // guard's copy from a peer, or a Raft snapshot. Images are immutable.
 //
 // Invariants: log continues from applied without a gap, its terms never fall or pass term, and
 // applied.index <= commit <= last().index. The zero image is an empty disk.
-type image struct {
+type persistentState struct {
 	cluster            []byte
 	term, vote, commit uint64   // Raft's hard state
 	applied            position // of the last log entry that view reflects
@@ -39,44 +39,44 @@ func (p position) compare(q position) int {
 	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index))
 }
 
-func (im image) last() position { return im.at(len(im.log)) }
+func (state persistentState) last() position { return state.at(len(state.log)) }
 
 // at returns the position after n entries of the log.
-func (im image) at(n int) position {
+func (state persistentState) at(n int) position {
 	if n == 0 {
-		return im.applied
+		return state.applied
 	}
-	return position{im.log[n-1].GetTerm(), im.log[n-1].GetIndex()}
+	return position{state.log[n-1].GetTerm(), state.log[n-1].GetIndex()}
 }
 
 // appendOf describes im's hard state, with entries for its log.
-func (im image) appendOf(entries []*raftpb.Entry) *memberpb.Append {
-	a := &memberpb.Append{Term: im.term, Vote: im.vote, Commit: im.commit}
+func (state persistentState) appendOf(entries []*raftpb.Entry) *raftkvpb.Append {
+	a := &raftkvpb.Append{Term: state.term, Vote: state.vote, Commit: state.commit}
 	for _, e := range entries {
-		a.Log = append(a.Log, &memberpb.LogEntry{Term: e.GetTerm(), Index: e.GetIndex(), Data: e.Data})
+		a.Log = append(a.Log, &raftkvpb.LogEntry{Term: e.GetTerm(), Index: e.GetIndex(), Data: e.Data})
 	}
 	return a
 }
 
 // extend returns im after a, or an error if that would break an invariant.
-func (im image) extend(a *memberpb.Append) (image, error) {
+func (state persistentState) extend(a *raftkvpb.Append) (persistentState, error) {
 	for _, e := range a.Log {
-		if e.Index <= im.commit || e.Index > im.last().index+1 {
-			return im, fmt.Errorf("log entry %d does not follow the log", e.Index)
+		if e.Index <= state.commit || e.Index > state.last().index+1 {
+			return state, fmt.Errorf("log entry %d does not follow the log", e.Index)
 		}
-		if n := int(e.Index - im.applied.index - 1); n < len(im.log) {
-			im.log = slices.Clip(im.log[:n]) // earlier images still see what was there
+		if n := int(e.Index - state.applied.index - 1); n < len(state.log) {
+			state.log = slices.Clip(state.log[:n]) // earlier images still see what was there
 		}
-		if e.Term < im.last().term {
-			return im, fmt.Errorf("log entry %d goes back a term", e.Index)
+		if e.Term < state.last().term {
+			return state, fmt.Errorf("log entry %d goes back a term", e.Index)
 		}
-		im.log = append(im.log, &raftpb.Entry{Term: new(e.Term), Index: new(e.Index), Data: e.Data})
+		state.log = append(state.log, &raftpb.Entry{Term: new(e.Term), Index: new(e.Index), Data: e.Data})
 	}
-	if a.Term < max(im.term, im.last().term) || a.Commit < im.commit || a.Commit > im.last().index {
-		return im, errors.New("the term or commit index does not fit the log")
+	if a.Term < max(state.term, state.last().term) || a.Commit < state.commit || a.Commit > state.last().index {
+		return state, errors.New("the term or commit index does not fit the log")
 	}
-	im.term, im.vote, im.commit = a.Term, a.Vote, a.Commit
-	return im, nil
+	state.term, state.vote, state.commit = a.Term, a.Vote, a.Commit
+	return state, nil
 }
 
 // A record is a 4-byte length, a protobuf message, and a CRC-32C of every length and message in
@@ -122,43 +122,43 @@ func (w *recordWriter) write(m proto.Message) error {
 
 // writeAppend splits a, if need be, so that any prefix of its records is a sound image too.
 // committed is the commit index before a.
-func (w *recordWriter) writeAppend(a *memberpb.Append, committed uint64) error {
+func (w *recordWriter) writeAppend(a *raftkvpb.Append, committed uint64) error {
 	log, size := a.Log, 0
 	for n := 0; n < len(log)-1; {
 		size += proto.Size(log[n]) + 4
 		n++
 		if size >= recordTarget {
-			if err := w.write(&memberpb.Append{Term: a.Term, Vote: a.Vote, Commit: committed, Log: log[:n]}); err != nil {
+			if err := w.write(&raftkvpb.Append{Term: a.Term, Vote: a.Vote, Commit: committed, Log: log[:n]}); err != nil {
 				return err
 			}
 			log, size, n = log[n:], 0, 0
 		}
 	}
-	return w.write(&memberpb.Append{Term: a.Term, Vote: a.Vote, Commit: a.Commit, Log: log})
+	return w.write(&raftkvpb.Append{Term: a.Term, Vote: a.Vote, Commit: a.Commit, Log: log})
 }
 
-func (w *recordWriter) writeImage(im image) error {
-	left := im.view.Len()
-	err := w.write(&memberpb.Header{
-		Version: formatVersion, Cluster: im.cluster, Index: im.applied.index, Term: im.applied.term,
-		Revision: im.view.Revision(), Count: uint64(left),
+func (w *recordWriter) writeImage(state persistentState) error {
+	left := state.view.Len()
+	err := w.write(&raftkvpb.Header{
+		Version: formatVersion, Cluster: state.cluster, Index: state.applied.index, Term: state.applied.term,
+		Revision: state.view.Revision(), Count: uint64(left),
 	})
 	if err != nil {
 		return err
 	}
-	batch, size := new(memberpb.Entries), 0
-	for e := range im.view.Range("", "") {
-		batch.Entries = append(batch.Entries, &memberpb.Entry{Key: []byte(e.Key), Value: e.Value, Revision: e.Revision})
+	batch, size := new(raftkvpb.Entries), 0
+	for e := range state.view.Range("", "") {
+		batch.Entries = append(batch.Entries, &raftkvpb.Entry{Key: []byte(e.Key), Value: e.Value, Revision: e.Revision})
 		size += len(e.Key) + len(e.Value) + 16
 		left--
 		if left == 0 || size >= recordTarget {
 			if err := w.write(batch); err != nil {
 				return err
 			}
-			batch, size = new(memberpb.Entries), 0
+			batch, size = new(raftkvpb.Entries), 0
 		}
 	}
-	return w.writeAppend(im.appendOf(im.log), im.applied.index)
+	return w.writeAppend(state.appendOf(state.log), state.applied.index)
 }
 
 type recordReader struct {
@@ -233,54 +233,54 @@ func (r *recordReader) read(m proto.Message) error {
 
 // readImage decodes an image. With an error it returns what the sound records before the error
 // amount to, which is an earlier state of the same member, or the zero image.
-func readImage(from io.Reader) (image, error) {
+func readImage(from io.Reader) (persistentState, error) {
 	r := newRecordReader(from)
-	im, err := r.readHeader()
+	state, err := r.readHeader()
 	if err == io.EOF || err == errTorn { // no crash does this: an image is renamed into place
 		err = r.damaged("the image is cut short")
 	}
 	if err != nil {
-		return image{}, err
+		return persistentState{}, err
 	}
 	for {
-		var a memberpb.Append
+		var a raftkvpb.Append
 		if err := r.read(&a); err == io.EOF {
-			return im, nil
+			return state, nil
 		} else if err != nil {
-			return im, err
+			return state, err
 		}
-		next, err := im.extend(&a)
+		next, err := state.extend(&a)
 		if err != nil {
-			return im, r.damaged(err)
+			return state, r.damaged(err)
 		}
-		im = next
+		state = next
 	}
 }
 
-func (r *recordReader) readHeader() (image, error) {
-	var c memberpb.Header
+func (r *recordReader) readHeader() (persistentState, error) {
+	var c raftkvpb.Header
 	if err := r.read(&c); err != nil {
-		return image{}, err
+		return persistentState{}, err
 	}
 	if c.Version != formatVersion {
-		return image{}, fmt.Errorf("format version %d needs another version of tapseal", c.Version)
+		return persistentState{}, fmt.Errorf("format version %d needs another version of tapseal", c.Version)
 	}
 	var entries []Entry
 	for uint64(len(entries)) < c.Count {
-		var batch memberpb.Entries
+		var batch raftkvpb.Entries
 		if err := r.read(&batch); err != nil {
-			return image{}, err
+			return persistentState{}, err
 		}
 		for _, e := range batch.Entries {
 			if e.Revision == 0 || e.Revision > c.Revision {
-				return image{}, r.damaged("impossible revision")
+				return persistentState{}, r.damaged("impossible revision")
 			}
 			entries = append(entries, Entry{Key: string(e.Key), Value: e.Value, Revision: e.Revision})
 		}
 	}
 	v, distinct := kv.Restore(c.Revision, entries)
 	if c.Index == 0 || uint64(len(entries)) != c.Count || !distinct {
-		return image{}, r.damaged("the header does not match its entries")
+		return persistentState{}, r.damaged("the header does not match its entries")
 	}
-	return image{cluster: c.Cluster, term: c.Term, commit: c.Index, applied: position{c.Term, c.Index}, view: v}, nil
+	return persistentState{cluster: c.Cluster, term: c.Term, commit: c.Index, applied: position{c.Term, c.Index}, view: v}, nil
 }

@@ -12,43 +12,43 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-func encode(im image) []byte {
+func encode(state persistentState) []byte {
 	var b bytes.Buffer
 	w := recordWriter{w: &b}
-	w.writeImage(im)
+	w.writeImage(state)
 	return b.Bytes()
 }
 
 // sampleFile returns a file whose log is overwritten once, and its image at each record's end.
-func sampleFile(t testing.TB) (file []byte, states map[int]image) {
+func sampleFile(t testing.TB) (file []byte, states map[int]persistentState) {
 	v := kv.Empty()
 	v.Apply(Txn{Create: []Entry{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}})
-	im := image{cluster: []byte("c"), term: 1, commit: 1, applied: position{1, 1}, view: v}
+	state := persistentState{cluster: []byte("c"), term: 1, commit: 1, applied: position{1, 1}, view: v}
 	var b bytes.Buffer
 	w := recordWriter{w: &b}
-	w.writeImage(im)
-	states = map[int]image{b.Len(): im}
-	command, _ := proto.Marshal(&memberpb.Command{Term: 3, Txns: []*memberpb.Txn{txnToProto(create("c", "3"))}})
-	for _, a := range []*memberpb.Append{
-		{Term: 2, Vote: 1, Commit: 1, Log: []*memberpb.LogEntry{{Term: 2, Index: 2}, {Term: 2, Index: 3}}},
-		{Term: 3, Vote: 2, Commit: 3, Log: []*memberpb.LogEntry{{Term: 3, Index: 3, Data: command}}},
+	w.writeImage(state)
+	states = map[int]persistentState{b.Len(): state}
+	command, _ := proto.Marshal(&raftkvpb.Command{Term: 3, Txns: []*raftkvpb.Txn{txnToProto(create("c", "3"))}})
+	for _, a := range []*raftkvpb.Append{
+		{Term: 2, Vote: 1, Commit: 1, Log: []*raftkvpb.LogEntry{{Term: 2, Index: 2}, {Term: 2, Index: 3}}},
+		{Term: 3, Vote: 2, Commit: 3, Log: []*raftkvpb.LogEntry{{Term: 3, Index: 3, Data: command}}},
 	} {
-		w.writeAppend(a, im.commit)
+		w.writeAppend(a, state.commit)
 		var err error
-		if im, err = im.extend(a); err != nil {
+		if state, err = state.extend(a); err != nil {
 			t.Fatal(err)
 		}
-		states[b.Len()] = im
+		states[b.Len()] = state
 	}
 	return b.Bytes(), states
 }
 
-func isEarlierState(im image, states map[int]image) bool {
+func isEarlierState(state persistentState, states map[int]persistentState) bool {
 	for _, s := range states {
-		if im.view == nil || bytes.Equal(encode(im), encode(s)) {
+		if state.view == nil || bytes.Equal(encode(state), encode(s)) {
 			return true
 		}
 	}
@@ -61,8 +61,8 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	for bit := range 8 * len(file) {
 		bad := bytes.Clone(file)
 		bad[bit/8] ^= 1 << (bit % 8)
-		im, err := readImage(bytes.NewReader(bad))
-		if !errors.Is(err, errDamaged) && !errors.Is(err, errTorn) || !isEarlierState(im, states) {
+		state, err := readImage(bytes.NewReader(bad))
+		if !errors.Is(err, errDamaged) && !errors.Is(err, errTorn) || !isEarlierState(state, states) {
 			t.Fatalf("bit %d: %v", bit, err)
 		}
 	}
@@ -70,14 +70,14 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 
 func TestEveryTornTailLeavesAnEarlierState(t *testing.T) {
 	file, states := sampleFile(t)
-	var want image
+	var want persistentState
 	for size := range len(file) + 1 {
-		im, err := readImage(bytes.NewReader(file[:size]))
+		state, err := readImage(bytes.NewReader(file[:size]))
 		s, whole := states[size]
 		if whole {
 			want = s
 		}
-		if want.view != nil && (!bytes.Equal(encode(im), encode(want)) || (err == nil) != whole || errors.Is(err, errDamaged)) {
+		if want.view != nil && (!bytes.Equal(encode(state), encode(want)) || (err == nil) != whole || errors.Is(err, errDamaged)) {
 			t.Fatalf("%d bytes: %v", size, err)
 		}
 	}
@@ -87,12 +87,12 @@ func TestEveryTornTailLeavesAnEarlierState(t *testing.T) {
 }
 
 func TestLongLogIsSplitIntoRecords(t *testing.T) {
-	im := image{term: 2, commit: 9, applied: position{1, 1}, view: kv.Empty()}
+	state := persistentState{term: 2, commit: 9, applied: position{1, 1}, view: kv.Empty()}
 	for i := range uint64(10) {
-		im.log = append(im.log, &raftpb.Entry{Term: new(uint64(2)), Index: new(i + 2), Data: make([]byte, kv.MaxTxnBytes)})
+		state.log = append(state.log, &raftpb.Entry{Term: new(uint64(2)), Index: new(i + 2), Data: make([]byte, kv.MaxTxnBytes)})
 	}
-	got, err := readImage(bytes.NewReader(encode(im)))
-	if err != nil || got.last() != im.last() || got.commit != 9 {
+	got, err := readImage(bytes.NewReader(encode(state)))
+	if err != nil || got.last() != state.last() || got.commit != 9 {
 		t.Fatalf("last %v, commit %d: %v", got.last(), got.commit, err)
 	}
 }
@@ -116,19 +116,19 @@ func FuzzImage(f *testing.F) {
 		var framed bytes.Buffer
 		w := recordWriter{w: &framed}
 		for record := range bytes.SplitSeq(data, []byte(separator)) {
-			raw := new(memberpb.StepReply)
+			raw := new(raftkvpb.StepReply)
 			raw.ProtoReflect().SetUnknown(record)
 			w.write(raw)
 		}
-		im, _ := readImage(&framed)
-		if im.view == nil {
+		state, _ := readImage(&framed)
+		if state.view == nil {
 			return
 		}
-		again, err := readImage(bytes.NewReader(encode(im)))
-		if err != nil || !bytes.Equal(encode(again), encode(im)) {
+		again, err := readImage(bytes.NewReader(encode(state)))
+		if err != nil || !bytes.Equal(encode(again), encode(state)) {
 			t.Fatalf("the image did not survive a round trip: %v", err)
 		}
-		im.applyTo(im.commit, nil)
+		state.applyTo(state.commit, nil)
 	})
 }
 

@@ -13,30 +13,30 @@ type metrics struct {
 func newMetrics(m *Store) metrics {
 	with := promauto.With(m.self.Metrics)
 	opts := func(name, help string) prometheus.GaugeOpts {
-		return prometheus.GaugeOpts{Name: "tapseal_member_" + name, Help: help}
+		return prometheus.GaugeOpts{Name: "tapseal_raft_" + name, Help: help}
 	}
 	flag := func(name, help string, is func() bool) {
-		m.self.Gauge("member_"+name, help, func() float64 {
+		m.self.Gauge("raft_"+name, help, func() float64 {
 			if is() {
 				return 1
 			}
 			return 0
 		})
 	}
-	held := func(name, help string, of func(*image) int) {
-		m.self.Gauge("member_"+name, help, func() float64 {
-			if im := m.held.Load(); im != nil && im.view != nil {
-				return float64(of(im))
+	held := func(name, help string, of func(*persistentState) int) {
+		m.self.Gauge("raft_"+name, help, func() float64 {
+			if state := m.state.Load(); state != nil && state.view != nil {
+				return float64(of(state))
 			}
 			return 0
 		})
 	}
 	flag("serving", "Whether this member of the ledger is serving. Its log says why not.", func() bool { return m.Err() == nil })
 	flag("leader", "Whether this member leads the ledger.", m.IsLeader)
-	held("term", "The Raft term, which rises with each election.", func(im *image) int { return int(im.term) })
-	held("revision", "Writes and deletions applied since the genesis.", func(im *image) int { return int(im.view.Revision()) })
-	held("entries", "Keys in the ledger.", func(im *image) int { return im.view.Len() })
-	held("unapplied", "Log entries stored but not yet applied.", func(im *image) int { return len(im.log) })
+	held("term", "The Raft term, which rises with each election.", func(state *persistentState) int { return int(state.term) })
+	held("revision", "Writes and deletions applied since the genesis.", func(state *persistentState) int { return int(state.view.Revision()) })
+	held("entries", "Keys in the ledger.", func(state *persistentState) int { return state.view.Len() })
+	held("unapplied", "Log entries stored but not yet applied.", func(state *persistentState) int { return len(state.log) })
 	return metrics{
 		guardSeconds: with.NewGauge(opts("guard_seconds", "How long the start-up guard took; 0 until it is passed.")),
 		fileBytes:    with.NewGauge(opts("file_bytes", "The size of the ledger's file.")),

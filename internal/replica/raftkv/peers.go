@@ -16,7 +16,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 const (
@@ -28,41 +28,41 @@ var errNotReady = grpcstatus.Error(codes.Unavailable, "this member is starting o
 
 // service answers the other members.
 type service struct {
-	memberpb.UnimplementedMemberServer
+	raftkvpb.UnimplementedPeerServer
 	m *Store
 }
 
-func (s service) Position(ctx context.Context, req *memberpb.PositionRequest) (*memberpb.PositionReply, error) {
-	if req.GetLife() != 0 {
-		s.m.tokens.Hear(int(s.m.idOf(rpc.Caller(ctx).Name)), req.Life)
+func (s service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
+	if req.GetRunId() != 0 {
+		s.m.tokens.Hear(int(s.m.idOf(rpc.Caller(ctx).Name)), req.RunId)
 	}
-	if s.m.held.Load() == nil {
+	if s.m.state.Load() == nil {
 		return nil, errNotReady
 	}
 	lost := s.m.lost.Load() // before the image, so that an empty image is never reported as sound
-	im := s.m.held.Load()
-	last := im.last()
-	return &memberpb.PositionReply{
-		Cluster: s.m.cluster, Life: s.m.life, Term: im.term, LastTerm: last.term, LastIndex: last.index,
+	state := s.m.state.Load()
+	last := state.last()
+	return &raftkvpb.PositionReply{
+		Cluster: s.m.cluster, RunId: s.m.runID, Term: state.term, LastTerm: last.term, LastIndex: last.index,
 		Lost: lost, Voting: s.m.isVoting(),
 	}, nil
 }
 
-func (s service) Image(req *memberpb.ImageRequest, stream grpc.ServerStreamingServer[memberpb.Chunk]) error {
+func (s service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
 	if req.Barrier {
 		if _, err := s.m.propose(stream.Context(), nil); err != nil {
 			return grpcstatus.Error(codes.Unavailable, err.Error())
 		}
 	}
-	im := s.m.held.Load()
-	if im == nil || im.view == nil {
+	state := s.m.state.Load()
+	if state == nil || state.view == nil {
 		return errNotReady
 	}
 	w := recordWriter{w: chunkWriter(stream.Send)}
-	return w.writeImage(*im)
+	return w.writeImage(*state)
 }
 
-func (s service) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb.StepReply]) error {
+func (s service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
 	m, ctx := s.m, stream.Context()
 	from := m.idOf(rpc.Caller(ctx).Name)
 	if from == 0 || from == m.id {
@@ -75,7 +75,7 @@ func (s service) Step(stream grpc.ClientStreamingServer[memberpb.Chunk, memberpb
 	for {
 		c, err := stream.Recv()
 		if err == io.EOF {
-			return stream.SendAndClose(&memberpb.StepReply{})
+			return stream.SendAndClose(&raftkvpb.StepReply{})
 		} else if err != nil {
 			return err
 		}
@@ -119,12 +119,12 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 		}
 	}
 	if msg.GetType() == raftpb.MsgSnap {
-		im, err := readImage(bytes.NewReader(msg.Snapshot.GetData()))
+		state, err := readImage(bytes.NewReader(msg.Snapshot.GetData()))
 		if err != nil {
 			return nil, err
 		}
 		meta := msg.Snapshot.GetMetadata()
-		if im.applied != (position{meta.GetTerm(), meta.GetIndex()}) || len(im.log) > 0 {
+		if state.applied != (position{meta.GetTerm(), meta.GetIndex()}) || len(state.log) > 0 {
 			return nil, errors.New("the snapshot is not what it claims")
 		}
 	}
@@ -132,12 +132,12 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 }
 
 // A chunkWriter sends each Write as one message, in chunks that gRPC will carry.
-type chunkWriter func(*memberpb.Chunk) error
+type chunkWriter func(*raftkvpb.Chunk) error
 
 func (send chunkWriter) Write(p []byte) (int, error) {
 	n := 0
 	for data := range slices.Chunk(p, chunkBytes) {
-		if err := send(&memberpb.Chunk{Data: data, More: n+len(data) < len(p)}); err != nil {
+		if err := send(&raftkvpb.Chunk{Data: data, More: n+len(data) < len(p)}); err != nil {
 			return n, err
 		}
 		n += len(data)
@@ -145,19 +145,19 @@ func (send chunkWriter) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-func (m *Store) peer(name string) memberpb.MemberClient {
-	return memberpb.NewMemberClient(m.self.RPC.Dial(name))
+func (m *Store) peer(name string) raftkvpb.PeerClient {
+	return raftkvpb.NewPeerClient(m.self.RPC.Dial(name))
 }
 
-// A delivery tells Raft of a message that was lost, or a snapshot that was sent.
-type delivery struct {
+// A sendReport tells Raft of a message that was lost, or a snapshot that was sent.
+type sendReport struct {
 	to             uint64
 	snapshot, lost bool
 }
 
-// deliver sends a queue of messages to one member, until ctx ends. It drops what it cannot send.
-func (m *Store) deliver(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- delivery) {
-	var stream memberpb.Member_StepClient
+// sendLoop sends a queue of messages to one member, until ctx ends. It drops what it cannot send.
+func (m *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- sendReport) {
+	var stream raftkvpb.Peer_StepClient
 	send := func(msg *raftpb.Message) error {
 		b, err := proto.Marshal(msg)
 		if err != nil {
@@ -181,7 +181,7 @@ func (m *Store) deliver(ctx context.Context, name string, queue <-chan *raftpb.M
 		case <-ctx.Done():
 			return
 		}
-		d := delivery{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: send(msg) != nil}
+		d := sendReport{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: send(msg) != nil}
 		if d.lost || d.snapshot {
 			select {
 			case report <- d:

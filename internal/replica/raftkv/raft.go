@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/internal/sleep"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 const (
@@ -33,11 +33,11 @@ type loop struct {
 	*Store
 	node    *raft.RawNode
 	storage storage
-	im      image
+	latest  persistentState
 	queues  map[uint64]chan *raftpb.Message
-	waiting waiting
+	pending pending
 
-	candidates map[uint64]uint64 // for each member, the life in which it last asked for a vote
+	candidateRuns map[uint64]uint64 // for each member, the life in which it last asked for a vote
 
 	leader       uint64
 	caughtUp     bool
@@ -53,12 +53,12 @@ type storage struct {
 }
 
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	im := *s.m.held.Load()
-	im.log, im.commit = nil, im.applied.index
+	state := *s.m.state.Load()
+	state.log, state.commit = nil, state.applied.index
 	var data bytes.Buffer
 	w := recordWriter{w: &data}
-	err := w.writeImage(im)
-	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: s.metadata(im.applied)}, err
+	err := w.writeImage(state)
+	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: s.metadata(state.applied)}, err
 }
 
 func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
@@ -70,26 +70,26 @@ func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
 }
 
 func newLoop(m *Store) (*loop, error) {
-	im := *m.held.Load()
-	l := &loop{Store: m, im: im, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
-	if err := l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: l.storage.metadata(im.applied)}); err != nil {
+	state := *m.state.Load()
+	l := &loop{Store: m, latest: state, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
+	if err := l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: l.storage.metadata(state.applied)}); err != nil {
 		return nil, err
 	}
-	if err := l.storage.Append(im.log); err != nil {
+	if err := l.storage.Append(state.log); err != nil {
 		return nil, err
 	}
-	if err := l.storage.SetHardState(&raftpb.HardState{Term: &im.term, Vote: &im.vote, Commit: &im.commit}); err != nil {
+	if err := l.storage.SetHardState(&raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}); err != nil {
 		return nil, err
 	}
 	var err error
 	l.node, err = raft.NewRawNode(&raft.Config{
-		ID: m.id, Storage: l.storage, Applied: im.applied.index,
+		ID: m.id, Storage: l.storage, Applied: state.applied.index,
 		HeartbeatTick: 1, ElectionTick: electionTicks, CheckQuorum: true, PreVote: true,
 		MaxSizePerMsg: chunkBytes, MaxInflightMsgs: 128, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
 		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(m.self.Log.Handler(), slog.LevelDebug)},
 	})
-	l.candidates = map[uint64]uint64{}
-	l.waiting = waiting{node: l.node, life: m.life}
+	l.candidateRuns = map[uint64]uint64{}
+	l.pending = pending{node: l.node, runID: m.runID}
 	return l, err
 }
 
@@ -103,16 +103,16 @@ func (m *Store) runRaft(ctx context.Context) error {
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	deliveries := make(chan delivery)
+	deliveries := make(chan sendReport)
 	for _, name := range m.names {
 		if name != m.self.Name {
 			queue := make(chan *raftpb.Message, 512)
 			l.queues[m.idOf(name)] = queue
-			helpers.Go(func() { m.deliver(ctx, name, queue, deliveries) })
+			helpers.Go(func() { m.sendLoop(ctx, name, queue, deliveries) })
 		}
 	}
 	first := &read{ctx: ctx, done: make(chan struct{})}
-	l.waiting.addRead(first)
+	l.pending.addRead(first)
 	caughtUp := first.done
 	l.publish()
 	close(m.voting)
@@ -131,13 +131,13 @@ func (m *Store) runRaft(ctx context.Context) error {
 			return nil
 		case <-tick.C:
 			l.node.Tick()
-			l.waiting.tick()
+			l.pending.tick()
 		case msg := <-m.inbox:
 			l.step(msg)
 		case p := <-m.proposals:
-			l.waiting.addProposal(p)
+			l.pending.addProposal(p)
 		case r := <-m.reads:
-			l.waiting.addRead(r)
+			l.pending.addRead(r)
 		case d := <-deliveries:
 			l.report(d)
 		case <-caughtUp:
@@ -167,16 +167,16 @@ func (l *loop) advance(ctx context.Context) error {
 		l.step(<-l.inbox)
 	}
 	for range len(l.proposals) {
-		l.waiting.addProposal(<-l.proposals)
+		l.pending.addProposal(<-l.proposals)
 	}
 	for range len(l.reads) {
-		l.waiting.addRead(<-l.reads)
+		l.pending.addRead(<-l.reads)
 	}
-	for l.waiting.submit(); l.node.HasReady(); l.waiting.submit() {
+	for l.pending.submit(); l.node.HasReady(); l.pending.submit() {
 		rd := l.node.Ready()
 		// Nothing is sent before it is stored, even by a leader, which Raft would allow. The guard
 		// depends on it: whoever was asked to acknowledge an entry can get it back from the asker.
-		if err := l.store(ctx, rd); err != nil {
+		if err := l.persist(ctx, rd); err != nil {
 			return err
 		}
 		l.send(rd.Messages)
@@ -184,10 +184,10 @@ func (l *loop) advance(ctx context.Context) error {
 			l.leader = rd.Lead
 		}
 		if n := len(rd.CommittedEntries); n > 0 {
-			l.im = l.im.applyTo(rd.CommittedEntries[n-1].GetIndex(), l.waiting.applied)
+			l.latest = l.latest.applyTo(rd.CommittedEntries[n-1].GetIndex(), l.pending.applied)
 		}
 		l.publish()
-		l.waiting.answer(l.im.applied, rd.ReadStates)
+		l.pending.release(l.latest.applied, rd.ReadStates)
 		l.node.Advance(rd)
 		if err := l.trim(rd.Entries); err != nil {
 			return err
@@ -197,17 +197,17 @@ func (l *loop) advance(ctx context.Context) error {
 	return nil
 }
 
-// store makes rd's snapshot, entries and hard state durable, however long that takes.
-func (l *loop) store(ctx context.Context, rd raft.Ready) error {
+// persist makes rd's snapshot, entries and hard state durable, however long that takes.
+func (l *loop) persist(ctx context.Context, rd raft.Ready) error {
 	hasSnapshot, hasState := !raft.IsEmptySnap(rd.Snapshot), !raft.IsEmptyHardState(rd.HardState)
 	if !hasSnapshot && !hasState && len(rd.Entries) == 0 {
 		return nil
 	}
-	a := l.im.appendOf(rd.Entries)
+	a := l.latest.appendOf(rd.Entries)
 	if hasState {
 		a.Term, a.Vote, a.Commit = rd.GetTerm(), rd.GetVote(), rd.GetCommit()
 	}
-	before := l.im
+	before := l.latest
 	var err error
 	if hasSnapshot {
 		if before, err = readImage(bytes.NewReader(rd.Snapshot.Data)); err != nil {
@@ -216,9 +216,9 @@ func (l *loop) store(ctx context.Context, rd raft.Ready) error {
 		if err = l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: rd.Snapshot.Metadata}); err != nil {
 			return err
 		}
-		l.waiting.lostTrack()
+		l.pending.failSubmitted()
 	}
-	if l.im, err = before.extend(a); err != nil {
+	if l.latest, err = before.extend(a); err != nil {
 		return err
 	}
 	if hasSnapshot || l.disk.append(a, before.commit, rd.MustSync) != nil {
@@ -226,7 +226,7 @@ func (l *loop) store(ctx context.Context, rd raft.Ready) error {
 			return ctx.Err()
 		}
 	}
-	l.held.Store(new(l.im))
+	l.state.Store(new(l.latest))
 	return l.storage.Append(rd.Entries)
 }
 
@@ -234,7 +234,7 @@ func (l *loop) store(ctx context.Context, rd raft.Ready) error {
 // Until then the member is silent, which to the others is just a pause.
 func (l *loop) repair(ctx context.Context) bool {
 	for {
-		err := l.disk.rewrite(l.im)
+		err := l.disk.rewrite(l.latest)
 		if err == nil {
 			return true
 		}
@@ -248,15 +248,15 @@ func (l *loop) repair(ctx context.Context) bool {
 // compact keeps the file in proportion to the ledger.
 func (l *loop) compact() {
 	const perEntry = 24 // at most, besides its key and value
-	live := l.im.view.Bytes() + perEntry*int64(l.im.view.Len())
-	for _, e := range l.im.log {
+	live := l.latest.view.Bytes() + perEntry*int64(l.latest.view.Len())
+	for _, e := range l.latest.log {
 		live += int64(len(e.Data)) + perEntry
 	}
 	l.metrics.fileBytes.Set(float64(l.disk.w.size))
 	if l.disk.w.size < 2*live+compactionSlack || time.Now().Before(l.compactAfter) {
 		return
 	}
-	if err := l.disk.rewrite(l.im); err != nil {
+	if err := l.disk.rewrite(l.latest); err != nil {
 		l.self.Log.Warn("ledger file could not be compacted", "err", err)
 		l.compactAfter = time.Now().Add(scrubEvery)
 	}
@@ -272,7 +272,7 @@ func (l *loop) trim(added []*raftpb.Entry) error {
 		return nil
 	}
 	upTo := l.trimmedAt
-	l.trimmedAt, l.untrimmed = l.im.applied.index, 0
+	l.trimmedAt, l.untrimmed = l.latest.applied.index, 0
 	if err := l.storage.Compact(upTo); err != raft.ErrCompacted {
 		return err
 	}
@@ -286,9 +286,9 @@ func (l *loop) trim(added []*raftpb.Entry) error {
 func (l *loop) step(msg *raftpb.Message) {
 	switch msg.GetType() {
 	case raftpb.MsgVote:
-		l.candidates[msg.GetFrom()] = msg.GetVote()
+		l.candidateRuns[msg.GetFrom()] = msg.GetVote()
 	case raftpb.MsgVoteResp:
-		if msg.GetVote() != l.life {
+		if msg.GetVote() != l.runID {
 			return
 		}
 	}
@@ -299,19 +299,19 @@ func (l *loop) send(msgs []*raftpb.Message) {
 	for _, msg := range msgs {
 		switch msg.GetType() {
 		case raftpb.MsgVote:
-			msg.Vote = new(l.life)
+			msg.Vote = new(l.runID)
 		case raftpb.MsgVoteResp:
-			msg.Vote = new(l.candidates[msg.GetTo()])
+			msg.Vote = new(l.candidateRuns[msg.GetTo()])
 		}
 		select {
 		case l.queues[msg.GetTo()] <- msg:
 		default:
-			l.report(delivery{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: true})
+			l.report(sendReport{to: msg.GetTo(), snapshot: msg.GetType() == raftpb.MsgSnap, lost: true})
 		}
 	}
 }
 
-func (l *loop) report(d delivery) {
+func (l *loop) report(d sendReport) {
 	outcome := raft.SnapshotFinish
 	if d.lost {
 		outcome = raft.SnapshotFailure
@@ -323,8 +323,8 @@ func (l *loop) report(d delivery) {
 }
 
 func (l *loop) publish() {
-	l.held.Store(new(l.im))
-	if old := l.view.Swap(l.im.view); old != l.im.view {
+	l.state.Store(new(l.latest))
+	if old := l.view.Swap(l.latest.view); old != l.latest.view {
 		old.Supersede()
 	}
 }
@@ -342,11 +342,11 @@ func (l *loop) reportStatus() {
 
 // applyTo returns im with its log applied up to a committed index. If applied is not nil, it is
 // told each command's results.
-func (im image) applyTo(index uint64, applied func(*memberpb.Command, []Result)) image {
-	n := int(index - im.applied.index)
-	v := im.view.Draft()
-	for _, e := range im.log[:n] {
-		var c memberpb.Command
+func (state persistentState) applyTo(index uint64, applied func(*raftkvpb.Command, []Result)) persistentState {
+	n := int(index - state.applied.index)
+	v := state.view.Draft()
+	for _, e := range state.log[:n] {
+		var c raftkvpb.Command
 		if proto.Unmarshal(e.Data, &c) != nil || c.Term != e.GetTerm() {
 			continue // on every member alike; a new leader's empty entry ends here too
 		}
@@ -358,9 +358,9 @@ func (im image) applyTo(index uint64, applied func(*memberpb.Command, []Result))
 			applied(&c, results)
 		}
 	}
-	if v.Revision() != im.view.Revision() {
-		im.view = v
+	if v.Revision() != state.view.Revision() {
+		state.view = v
 	}
-	im.applied, im.log = im.at(n), im.log[n:]
-	return im
+	state.applied, state.log = state.at(n), state.log[n:]
+	return state
 }

@@ -32,11 +32,11 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/rpc"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// patience is how long a read, or a megabyte of transactions, waits for a majority.
-const patience = 5 * time.Second
+// requestTimeout is how long a read, or a megabyte of transactions, waits for a majority.
+const requestTimeout = 5 * time.Second
 
 // ErrUnavailable means that this member cannot answer now; another may. A transaction that
 // returned it may have been committed, or may still be.
@@ -52,10 +52,10 @@ var (
 // Access lets only replicas call a member. Members know each other by name alone, so an
 // amendment can change a replica's key or host without Raft noticing.
 var Access = rpc.Access{
-	memberpb.Member_Position_FullMethodName: {audit.Replica},
-	memberpb.Member_Image_FullMethodName:    {audit.Replica},
-	memberpb.Member_Step_FullMethodName:     {audit.Replica},
-	memberpb.Member_Handover_FullMethodName: {audit.Replica},
+	raftkvpb.Peer_Position_FullMethodName: {audit.Replica},
+	raftkvpb.Peer_State_FullMethodName:    {audit.Replica},
+	raftkvpb.Peer_Step_FullMethodName:     {audit.Replica},
+	raftkvpb.Peer_Handover_FullMethodName: {audit.Replica},
 }
 
 // A Store's methods may be called from any goroutine, before Run too.
@@ -64,20 +64,20 @@ type Store struct {
 	cluster []byte   // the accord's identity
 	names   []string // of all members, sorted
 	id      uint64   // in Raft: the place of its name, from 1
-	life    uint64
+	runID   uint64
 	disk    *disk // owned by Run
 	metrics metrics
 
 	// held is everything this member has promised. It is stored before any message that
 	// depends on it is sent. It is nil until the file has been read.
-	held   atomic.Pointer[image]
+	state  atomic.Pointer[persistentState]
 	view   atomic.Pointer[View]
 	status atomic.Pointer[status]
 	// lost is set from when the file is found missing or damaged at the start until the guard is passed.
 	lost atomic.Bool
 
-	note   func() (handover.Note, error) // of its own clean stop; read once, at the guard
-	tokens handover.Keeper               // for the others' clean stops
+	readNoteOnce func() (handover.Note, error) // of its own clean stop; read once, at the guard
+	tokens       handover.Keeper               // for the others' clean stops
 
 	proposals chan *proposal
 	reads     chan *read
@@ -98,7 +98,7 @@ func New(self *node.Self) *Store {
 		self:      self,
 		cluster:   cluster[:],
 		names:     slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))),
-		life:      rand.Uint64(),
+		runID:     rand.Uint64(),
 		disk:      newDisk(self.Dir),
 		proposals: make(chan *proposal, 256),
 		reads:     make(chan *read, 256),
@@ -107,7 +107,7 @@ func New(self *node.Self) *Store {
 		stopped:   make(chan struct{}),
 	}
 	m.id = m.idOf(self.Name)
-	m.note = sync.OnceValues(m.readNote)
+	m.readNoteOnce = sync.OnceValues(m.readNote)
 	m.view.Store(kv.Empty())
 	m.status.Store(&status{err: errStarting})
 	m.metrics = newMetrics(m)
@@ -120,7 +120,7 @@ func (m *Store) idOf(name string) uint64 { return uint64(slices.Index(m.names, n
 // Register adds the service that members call on each other. It must be served while Run
 // waits at the guard, since the others may be waiting there too.
 func (m *Store) Register(s grpc.ServiceRegistrar) {
-	memberpb.RegisterMemberServer(s, service{m: m})
+	raftkvpb.RegisterPeerServer(s, service{m: m})
 }
 
 // Run passes the guard and then takes part in the ledger, until ctx ends. It repairs a damaged
@@ -170,7 +170,7 @@ func (m *Store) Local() *View { return m.view.Load() }
 // Read returns a view that includes every transaction committed, through any member, before the
 // call. It costs one round trip to a majority, shared among concurrent callers.
 func (m *Store) Read(ctx context.Context) (*View, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	r := &read{ctx: ctx, done: make(chan struct{})}
 	if err := request(ctx, m, m.reads, r, r.done); err != nil {
@@ -183,7 +183,7 @@ func (m *Store) Read(ctx context.Context) (*View, error) {
 // returns their results once a majority has synced them. After an error, any number of the
 // leading transactions may have been applied.
 func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
-	var batches [][]*memberpb.Txn
+	var batches [][]*raftkvpb.Txn
 	room := -1
 	for _, t := range txns {
 		if slices.Contains(t.DeletePrefix, "") {
@@ -212,8 +212,8 @@ func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 }
 
 // propose commits one log entry, which may hold no transactions, and waits until this member has applied it.
-func (m *Store) propose(ctx context.Context, txns []*memberpb.Txn) ([]Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (m *Store) propose(ctx context.Context, txns []*raftkvpb.Txn) ([]Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	p := &proposal{ctx: ctx, txns: txns, done: make(chan struct{})}
 	if err := request(ctx, m, m.proposals, p, p.done); err != nil {

@@ -19,18 +19,18 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 func TestOneOfManyCreatorsWins(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
-	changed := c.hosts[2].member.Load().Local().Changed()
+	changed := c.hosts[2].store.Load().Local().Changed()
 	var winners atomic.Int32
 	var creators sync.WaitGroup
 	for i := range 30 {
 		creators.Go(func() {
-			m := c.hosts[i%3].member.Load()
+			m := c.hosts[i%3].store.Load()
 			results, err := m.Commit(t.Context(), create("k", fmt.Sprint(i)))
 			if err != nil {
 				t.Error(err)
@@ -61,7 +61,7 @@ func TestTensOfThousandsOfFactsInOneCall(t *testing.T) {
 	if n := c.read(followers[1]).Count("vote/"); n != 20000 {
 		t.Fatalf("%d facts", n)
 	}
-	if _, err := followers[0].member.Load().Commit(t.Context(), create("big", strings.Repeat("x", kv.MaxTxnBytes))); err == nil {
+	if _, err := followers[0].store.Load().Commit(t.Context(), create("big", strings.Repeat("x", kv.MaxTxnBytes))); err == nil {
 		t.Error("an oversized transaction was accepted")
 	}
 }
@@ -75,13 +75,13 @@ func TestCutOffLeaderNeitherReadsNorCommits(t *testing.T) {
 	go func() {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := leader.member.Load().Commit(ctx, create("k", "minority"))
+		_, err := leader.store.Load().Commit(ctx, create("k", "minority"))
 		lonely <- err
 	}()
 	c.commit(followers[0], create("k", "majority"))
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	if _, err := leader.member.Load().Read(ctx); !errors.Is(err, ErrUnavailable) {
+	if _, err := leader.store.Load().Read(ctx); !errors.Is(err, ErrUnavailable) {
 		t.Errorf("read: %v", err)
 	}
 	if err := <-lonely; !errors.Is(err, ErrUnavailable) {
@@ -96,7 +96,7 @@ func TestCommitOutlivesItsLeaderAndIsAppliedOnce(t *testing.T) {
 	c := startCluster(t, 3)
 	leader, followers := c.roles()
 	c.isolate(leader)
-	results, err := followers[0].member.Load().Commit(t.Context(), Txn{Put: []Entry{{Key: "tick"}}})
+	results, err := followers[0].store.Load().Commit(t.Context(), Txn{Put: []Entry{{Key: "tick"}}})
 	c.must(err)
 	c.heal()
 	if got := c.read(leader).Revision(); !results[0].OK || got != 1 {
@@ -129,7 +129,7 @@ func TestFullDiskIsOutwaited(t *testing.T) {
 	full, others := c.roles()
 	full.full.Store(true)
 	c.commit(others[0], create("a", "1"))
-	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.member.Load().Err(), syscall.ENOSPC) })
+	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 
 	c.kill(others[1]) // a member with a full disk still answers the guard
 	c.start(others[1])
@@ -137,7 +137,7 @@ func TestFullDiskIsOutwaited(t *testing.T) {
 
 	c.kill(full) // and waits there itself
 	c.start(full)
-	c.eventually("it says so again", func() bool { return errors.Is(full.member.Load().Err(), syscall.ENOSPC) })
+	c.eventually("it says so again", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 	full.full.Store(false)
 	c.expect("a", "1", full)
 
@@ -146,7 +146,7 @@ func TestFullDiskIsOutwaited(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	if _, err := full.member.Load().Commit(ctx, create("b", "2")); !errors.Is(err, ErrUnavailable) {
+	if _, err := full.store.Load().Commit(ctx, create("b", "2")); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("with every disk full: %v", err)
 	}
 	for _, h := range c.hosts {
@@ -171,10 +171,10 @@ func TestAFailedWriteIsRepairedFromMemoryWithOneMemberDead(t *testing.T) {
 	full.full.Store(true)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	if _, err := full.member.Load().Commit(ctx, create("unknown", "3")); !errors.Is(err, ErrUnavailable) {
+	if _, err := full.store.Load().Commit(ctx, create("unknown", "3")); !errors.Is(err, ErrUnavailable) {
 		t.Fatalf("with one member dead and one full: %v", err)
 	}
-	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.member.Load().Err(), syscall.ENOSPC) })
+	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 	c.must(os.WriteFile(full.path(), old, 0o600)) // nothing in the file may be relied on
 	full.full.Store(false)
 
@@ -224,8 +224,8 @@ func TestOnlyReplicasMayCall(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.start(c.hosts[0])
-	peer := memberpb.NewMemberClient(c.nodes.Self("office-0").RPC.Dial("replica-0"))
-	stream, err := peer.Image(t.Context(), &memberpb.ImageRequest{}, grpc.WaitForReady(true))
+	peer := raftkvpb.NewPeerClient(c.nodes.Self("office-0").RPC.Dial("replica-0"))
+	stream, err := peer.State(t.Context(), &raftkvpb.StateRequest{}, grpc.WaitForReady(true))
 	c.must(err)
 	if _, err := stream.Recv(); grpcstatus.Code(err) != codes.PermissionDenied {
 		t.Errorf("the office asked for an image: %v", err)

@@ -2,7 +2,7 @@ package raftkv
 
 import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // The data model is defined in package kv, so that code which does no I/O can use it.
@@ -14,38 +14,38 @@ type (
 )
 
 // txnToProto returns the form in which a transaction is sent and logged.
-func txnToProto(t Txn) *memberpb.Txn {
+func txnToProto(t Txn) *raftkvpb.Txn {
 	keys := func(keys []string) (out [][]byte) {
 		for _, k := range keys {
 			out = append(out, []byte(k))
 		}
 		return out
 	}
-	writes := func(entries []Entry) (out []*memberpb.Entry) {
+	writes := func(entries []Entry) (out []*raftkvpb.Entry) {
 		for _, e := range entries {
-			out = append(out, &memberpb.Entry{Key: []byte(e.Key), Value: e.Value})
+			out = append(out, &raftkvpb.Entry{Key: []byte(e.Key), Value: e.Value})
 		}
 		return out
 	}
-	p := &memberpb.Txn{
+	p := &raftkvpb.Txn{
 		Absent: keys(t.Absent), Present: keys(t.Present),
 		Create: writes(t.Create), Put: writes(t.Put), DeletePrefix: keys(t.DeletePrefix),
 	}
 	for _, e := range t.Unchanged {
-		p.Unchanged = append(p.Unchanged, &memberpb.Entry{Key: []byte(e.Key), Revision: e.Revision})
+		p.Unchanged = append(p.Unchanged, &raftkvpb.Entry{Key: []byte(e.Key), Revision: e.Revision})
 	}
 	return p
 }
 
 // txnFromProto is the inverse of txnToProto.
-func txnFromProto(p *memberpb.Txn) Txn {
+func txnFromProto(p *raftkvpb.Txn) Txn {
 	keys := func(keys [][]byte) (out []string) {
 		for _, k := range keys {
 			out = append(out, string(k))
 		}
 		return out
 	}
-	entries := func(entries []*memberpb.Entry) (out []Entry) {
+	entries := func(entries []*raftkvpb.Entry) (out []Entry) {
 		for _, e := range entries {
 			out = append(out, Entry{Key: string(e.Key), Value: e.Value, Revision: e.Revision})
 		}

@@ -45,7 +45,7 @@ type Sender struct {
 	sign   func(audit.Statement)
 
 	tree      merkle.CompactRange // of every record added
-	tally     audit.Counters
+	counters  audit.Counters
 	base      uint64 // the index of the first record in records
 	records   []byte
 	committed uint64        // how many records a majority has synced
@@ -56,8 +56,8 @@ type Sender struct {
 	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
 	measured        time.Duration // when latest was measured
 
-	boots    []uint64 // each replica's highest known incarnation number
-	replicas []follower
+	incarnations []uint64 // each replica's highest known incarnation number
+	replicas     []follower
 }
 
 // A batch is a size at which the sender signed a head.
@@ -70,18 +70,18 @@ type batch struct {
 
 // A follower is what the sender knows of one replica.
 type follower struct {
-	held, boot uint64 // the highest size that it has acknowledged, and its incarnation at the time
+	held, incarnation uint64 // the highest size that it has acknowledged, and its incarnation at the time
 
-	next    uint64        // the first record not sent to it
-	lost    bool          // next is unknown, so probe with an empty batch once nothing is in flight
-	flying  int           // batches not yet answered
-	waiting time.Duration // since when an answer has been due
-	pause   time.Duration // until when to send nothing
+	next         uint64        // the first record not sent to it
+	probing      bool          // next is unknown, so probe with an empty batch once nothing is in flight
+	inFlight     int           // batches not yet answered
+	waitingSince time.Duration // since when an answer has been due
+	retryAt      time.Duration // until when to send nothing
 }
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
 func NewSender(lane audit.LaneID, replicas int, sign func(audit.Statement), l Limits) *Sender {
-	return &Sender{limits: l, lane: lane, sign: sign, batches: []batch{{}}, boots: make([]uint64, replicas), replicas: make([]follower, replicas)}
+	return &Sender{limits: l, lane: lane, sign: sign, batches: []batch{{}}, incarnations: make([]uint64, replicas), replicas: make([]follower, replicas)}
 }
 
 // Lane returns the lane that the sender writes.
@@ -100,7 +100,7 @@ func (s *Sender) Fenced() bool { return s.fenced }
 func (s *Sender) signed() uint64 { return s.batches[len(s.batches)-1].size }
 
 // Add appends records. No head is ever signed in the middle of them, so they all fall in one epoch.
-func (s *Sender) Add(records []audit.Record, tally audit.Counters, now time.Duration) {
+func (s *Sender) Add(records []audit.Record, counters audit.Counters, now time.Duration) {
 	if s.tree.Size == s.signed() {
 		s.gathering = now
 	}
@@ -109,7 +109,7 @@ func (s *Sender) Add(records []audit.Record, tally audit.Counters, now time.Dura
 		s.records = records[i].Append(s.records)
 	}
 	s.tree.Add(s.records[start:])
-	s.tally = tally
+	s.counters = counters
 	if s.tree.Size-s.signed() >= s.limits.Batch {
 		s.signBatch(now)
 	}
@@ -117,7 +117,7 @@ func (s *Sender) Add(records []audit.Record, tally audit.Counters, now time.Dura
 
 // signBatch signs a head that covers every record added so far.
 func (s *Sender) signBatch(now time.Duration) {
-	head := audit.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Counters: s.tally}
+	head := audit.Head{Lane: s.lane, Size: s.tree.Size, Root: s.tree.Root(), Counters: s.counters}
 	s.sign(&head)
 	s.batches = append(s.batches, batch{head.Size, audit.Marshal(&head), s.gathering, now})
 }
@@ -126,10 +126,10 @@ func (s *Sender) signBatch(now time.Duration) {
 func (s *Sender) due(i int, now time.Duration) bool {
 	f := &s.replicas[i]
 	switch {
-	case s.fenced || s.tree.Size == 0 || f.flying >= s.window() || now < f.pause:
+	case s.fenced || s.tree.Size == 0 || f.inFlight >= s.window() || now < f.retryAt:
 		return false
-	case f.lost:
-		return f.flying == 0
+	case f.probing:
+		return f.inFlight == 0
 	}
 	return f.next < s.signed() || s.maySign(now)
 }
@@ -160,15 +160,15 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 		return nil
 	}
 	f := &s.replicas[i]
-	if s.signed() == 0 || !f.lost && f.next == s.signed() {
+	if s.signed() == 0 || !f.probing && f.next == s.signed() {
 		s.signBatch(now)
 	}
-	f.flying++
-	if f.flying == 1 {
-		f.waiting = now
+	f.inFlight++
+	if f.inFlight == 1 {
+		f.waitingSince = now
 	}
 	last := len(s.batches) - 1
-	if f.lost {
+	if f.probing {
 		return &pb.Batch{Head: s.batches[last].head, From: s.signed()}
 	}
 	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.limits.Batch {
@@ -182,11 +182,11 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 // Ack takes replica i's answer to the oldest batch in flight to it.
 func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	f, status := &s.replicas[i], ack.Status
-	f.flying, f.waiting = max(f.flying-1, 0), now
-	if len(ack.Boots) == len(s.boots) {
-		s.hear(ack.Boots)
+	f.inFlight, f.waitingSince = max(f.inFlight-1, 0), now
+	if len(ack.Incarnations) == len(s.incarnations) {
+		s.mergeIncarnations(ack.Incarnations)
 	}
-	if status == pb.Ack_HELD && (len(ack.Boots) != len(s.boots) || ack.Boots[i] < s.boots[i]) {
+	if status == pb.Ack_HELD && (len(ack.Incarnations) != len(s.incarnations) || ack.Incarnations[i] < s.incarnations[i]) {
 		status = pb.Ack_LATER
 	}
 	if status == pb.Ack_FENCED || ack.Size > s.signed() { // a longer lane means that another process is writing with our key
@@ -197,32 +197,32 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	next, known := ack.Size, false
 	switch status {
 	case pb.Ack_HELD:
-		f.held, f.boot, known = max(f.held, ack.Size), ack.Boots[i], true
+		f.held, f.incarnation, known = max(f.held, ack.Size), ack.Incarnations[i], true
 		s.commit(now)
 	case pb.Ack_BEHIND:
-		f.lost, known = true, next < s.signed()
+		f.probing, known = true, next < s.signed()
 	case pb.Ack_DIVERGED:
 		// The replica holds a different history. Send it all our records, from which it may be able to prove the fork.
-		f.lost, f.pause, next, known = true, now+retryAfter, s.base, s.base < s.signed()
+		f.probing, f.retryAt, next, known = true, now+retryAfter, s.base, s.base < s.signed()
 	default:
-		f.lost = true
+		f.probing = true
 	}
-	if f.lost && f.flying == 0 {
+	if f.probing && f.inFlight == 0 {
 		if known && next >= s.base {
-			f.lost, f.next = false, next
+			f.probing, f.next = false, next
 		} else {
-			f.pause = now + retryAfter
+			f.retryAt = now + retryAfter
 		}
 	}
 }
 
-// hear merges a replica's list of incarnation numbers into ours. If some replica has restarted since
+// mergeIncarnations merges a replica's list of incarnation numbers into ours. If some replica has restarted since
 // it acknowledged, its acknowledgement is discarded, because it may have come back with an older disk.
-func (s *Sender) hear(boots []uint64) {
-	for i, id := range boots {
-		s.boots[i] = max(s.boots[i], id)
-		if f := &s.replicas[i]; f.held > 0 && f.boot < id {
-			f.held, f.lost = 0, true
+func (s *Sender) mergeIncarnations(incarnations []uint64) {
+	for i, id := range incarnations {
+		s.incarnations[i] = max(s.incarnations[i], id)
+		if f := &s.replicas[i]; f.held > 0 && f.incarnation < id {
+			f.held, f.probing = 0, true
 		}
 	}
 }
@@ -247,18 +247,18 @@ func (s *Sender) commit(now time.Duration) {
 	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
 	for i := range s.replicas {
 		if f := &s.replicas[i]; f.next < base {
-			f.lost = true
+			f.probing = true
 		}
 	}
 }
 
 // Stalled reports whether the stream to replica i should be given up.
 func (s *Sender) Stalled(i int, now time.Duration) bool {
-	return s.replicas[i].flying > 0 && now-s.replicas[i].waiting > redialAfter
+	return s.replicas[i].inFlight > 0 && now-s.replicas[i].waitingSince > redialAfter
 }
 
 // Disconnected notes that the stream to replica i has ended, with whatever was in flight on it.
-func (s *Sender) Disconnected(i int) { s.replicas[i].flying, s.replicas[i].lost = 0, true }
+func (s *Sender) Disconnected(i int) { s.replicas[i].inFlight, s.replicas[i].probing = 0, true }
 
 // Err says why the tap must refuse, if it must.
 func (s *Sender) Err(now time.Duration) error {

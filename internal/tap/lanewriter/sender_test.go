@@ -59,7 +59,7 @@ func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration,
 				if w.now > time.Second {
 					busy[i] = max(busy[i], w.now) + work
 				}
-				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Boots: []uint64{1, 1, 1}}
+				ack := &pb.Ack{Status: pb.Ack_HELD, Size: batch.From + uint64(len(batch.Records)/audit.RecordSize), Incarnations: []uint64{1, 1, 1}}
 				w.in(max(busy[i]-w.now, 0)+trip, func() { s.Ack(i, ack, w.now); send() })
 			}
 		}

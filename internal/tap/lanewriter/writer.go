@@ -68,12 +68,12 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 // It copies them and never waits for the network. No head is signed in the middle of them, so they all fall in one epoch.
 //
 // They are kept until they are committed, so the caller must stop admitting work when Err says so.
-func (w *Writer) Append(records []audit.Record, tally audit.Counters) (first uint64) {
+func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	first, now := w.sender.Size(), time.Since(w.start)
 	if len(records) > 0 {
-		w.sender.Add(records, tally, now)
+		w.sender.Add(records, counters, now)
 		w.send(now)
 	}
 	return first
@@ -127,7 +127,7 @@ func (w *Writer) InStep() (n int) {
 	defer w.mu.Unlock()
 	now := time.Since(w.start)
 	for _, f := range w.sender.replicas {
-		if !f.lost && f.held > 0 && (f.flying == 0 || now-f.waiting < refuseAfter) {
+		if !f.probing && f.held > 0 && (f.inFlight == 0 || now-f.waitingSince < refuseAfter) {
 			n++
 		}
 	}

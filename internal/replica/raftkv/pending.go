@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/tapseal/tapseal/proto/memberpb"
+	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
 // A proposal is a batch of transactions on its way through Raft.
@@ -20,7 +20,7 @@ import (
 // applied without it, it never will be, and it is submitted again.
 type proposal struct {
 	ctx  context.Context
-	txns []*memberpb.Txn
+	txns []*raftkvpb.Txn
 
 	number  uint64
 	term    uint64 // 0 while it is not submitted
@@ -37,46 +37,46 @@ type read struct {
 	done  chan struct{}
 }
 
-// waiting holds the callers that the Raft loop owes an answer.
-type waiting struct {
+// pending holds the callers that the Raft loop owes an answer.
+type pending struct {
 	node      *raft.RawNode
-	life      uint64
+	runID     uint64
 	counter   uint64
 	proposals []*proposal // by number
 	reads     []*read
 
-	question []byte // names the one request for a read index that is in flight, if any
-	askedOf  uint64 // the leader that was last sent it
-	ticks    int    // since then
+	readRequest []byte // names the one request for a read index that is in flight, if any
+	readSentTo  uint64 // the leader that was last sent it
+	ticks       int    // since then
 }
 
-// askAgainTicks is how soon a question is taken for lost.
-const askAgainTicks = 4
+// readRetryTicks is how soon a question is taken for lost.
+const readRetryTicks = 4
 
-func (w *waiting) addProposal(p *proposal) {
+func (w *pending) addProposal(p *proposal) {
 	w.counter++
 	p.number = w.counter
 	w.proposals = append(w.proposals, p)
 }
 
-func (w *waiting) addRead(r *read) { w.reads = append(w.reads, r) }
+func (w *pending) addRead(r *read) { w.reads = append(w.reads, r) }
 
 // tick forgets the callers that have given up.
-func (w *waiting) tick() {
+func (w *pending) tick() {
 	w.ticks++
 	w.proposals = slices.DeleteFunc(w.proposals, func(p *proposal) bool { return p.ctx.Err() != nil })
 	w.reads = slices.DeleteFunc(w.reads, func(r *read) bool { return r.ctx.Err() != nil })
 }
 
 // submit hands Raft whatever it does not have yet.
-func (w *waiting) submit() {
+func (w *pending) submit() {
 	s := w.node.BasicStatus()
 	if s.Lead == raft.None {
 		return
 	}
 	for _, p := range w.proposals {
 		if p.term == 0 && p.ctx.Err() == nil {
-			data, err := proto.Marshal(&memberpb.Command{Life: w.life, Number: p.number, Term: s.GetTerm(), Txns: p.txns})
+			data, err := proto.Marshal(&raftkvpb.Command{RunId: w.runID, Number: p.number, Term: s.GetTerm(), Txns: p.txns})
 			if err != nil || w.node.Propose(data) != nil {
 				break // the leader has too much uncommitted
 			}
@@ -84,23 +84,23 @@ func (w *waiting) submit() {
 		}
 	}
 	// A read may share only a question that is first asked after it began.
-	if w.question == nil && slices.ContainsFunc(w.reads, func(r *read) bool { return !r.asked }) {
+	if w.readRequest == nil && slices.ContainsFunc(w.reads, func(r *read) bool { return !r.asked }) {
 		for _, r := range w.reads {
 			r.asked = true
 		}
 		w.counter++
-		w.question = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.life), w.counter)
-		w.askedOf = raft.None
+		w.readRequest = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.runID), w.counter)
+		w.readSentTo = raft.None
 	}
-	if w.question != nil && (w.askedOf != s.Lead || w.ticks >= askAgainTicks) {
-		w.askedOf, w.ticks = s.Lead, 0
-		w.node.ReadIndex(w.question)
+	if w.readRequest != nil && (w.readSentTo != s.Lead || w.ticks >= readRetryTicks) {
+		w.readSentTo, w.ticks = s.Lead, 0
+		w.node.ReadIndex(w.readRequest)
 	}
 }
 
 // applied notes a command's results, if it is this member's.
-func (w *waiting) applied(c *memberpb.Command, results []Result) {
-	if c.Life != w.life {
+func (w *pending) applied(c *raftkvpb.Command, results []Result) {
+	if c.RunId != w.runID {
 		return
 	}
 	if i := slices.IndexFunc(w.proposals, func(p *proposal) bool { return p.number == c.Number }); i >= 0 {
@@ -108,8 +108,8 @@ func (w *waiting) applied(c *memberpb.Command, results []Result) {
 	}
 }
 
-// lostTrack fails the submitted proposals: a snapshot does not say whether it includes them.
-func (w *waiting) lostTrack() {
+// failSubmitted fails the submitted proposals: a snapshot does not say whether it includes them.
+func (w *pending) failSubmitted() {
 	for _, p := range w.proposals {
 		if p.term != 0 {
 			p.err = fmt.Errorf("%w: this member fell behind", ErrUnavailable)
@@ -117,8 +117,8 @@ func (w *waiting) lostTrack() {
 	}
 }
 
-// answer releases the callers that a published view, applied up to at, satisfies.
-func (w *waiting) answer(at position, states []raft.ReadState) {
+// release releases the callers that a published view, applied up to at, satisfies.
+func (w *pending) release(at position, states []raft.ReadState) {
 	w.proposals = slices.DeleteFunc(w.proposals, func(p *proposal) bool {
 		if p.results != nil || p.err != nil {
 			close(p.done)
@@ -130,10 +130,10 @@ func (w *waiting) answer(at position, states []raft.ReadState) {
 		return false
 	})
 	for _, s := range states {
-		if w.question == nil || !bytes.Equal(s.RequestCtx, w.question) {
+		if w.readRequest == nil || !bytes.Equal(s.RequestCtx, w.readRequest) {
 			continue
 		}
-		w.question = nil
+		w.readRequest = nil
 		for _, r := range w.reads {
 			if r.asked && r.index == 0 {
 				r.index = s.Index

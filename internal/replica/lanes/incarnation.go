@@ -29,8 +29,8 @@ const (
 	journalPerLane = 256 << 10
 )
 
-// A setting is what a replica is given from outside, and keeps from one boot to the next.
-type setting struct {
+// A environment is what a replica is given from outside, and keeps from one boot to the next.
+type environment struct {
 	limits
 	Hooks
 	me, replicas int // its place among the accord's replicas, and their number
@@ -39,40 +39,40 @@ type setting struct {
 	net          network
 	log          *slog.Logger
 	behind       chan struct{} // signalled when there is something to copy from the others
-	counts       counts
+	counters     counters
 }
 
-type counts struct{ batches, records, copied, mended, rewrites atomic.Uint64 }
+type counters struct{ batches, records, copied, repaired, rewrites atomic.Uint64 }
 
-// A boot is one run of a replica's lanes: from opening the disk until a crash, or until
+// A incarnation is one run of a replica's lanes: from opening the disk until a crash, or until
 // something happens after which the disk cannot be vouched for. A failed write alone is not
 // that: the replica is silent until it is repaired, which to the others is just a pause. It is safe for concurrent use.
-type boot struct {
-	*setting
-	shelf *logstore.Store
+type incarnation struct {
+	*environment
+	logs  *logstore.Store
 	blobs *blob.Store
-	life  uint64 // random, so that others can tell that it restarted before it has a boot id
+	runID uint64 // random, so that others can tell that it restarted before it has a boot id
 
-	id    atomic.Uint64         // its boot id; zero until it has caught up
-	space atomic.Pointer[space] // as last measured
+	number atomic.Uint64         // its boot id; zero until it has caught up
+	space  atomic.Pointer[space] // as last measured
 
 	storing sync.Mutex // held from finding room for blobs until they have taken it
 
 	predecessor predecessor
 	tokens      handover.Keeper // for other replicas' clean stops
 
-	mu      sync.Mutex
-	awake   time.Duration                  // time for which it has been running and caught up
-	heard   map[audit.LaneID]time.Duration // when, by awake, each writer last spoke
-	damaged map[tile.Damage]bool
+	mu        sync.Mutex
+	uptime    time.Duration                  // time for which it has been running and caught up
+	lastHeard map[audit.LaneID]time.Duration // when, by awake, each writer last spoke
+	damaged   map[tile.Damage]bool
 }
 
 // open starts a boot: it recovers what the disk holds, and checks it.
-func (s *setting) open(random uint64) (*boot, error) {
-	b := &boot{setting: s, life: random, heard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
+func (s *environment) open(random uint64) (*incarnation, error) {
+	b := &incarnation{environment: s, runID: random, lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
 	var inLanes, inBlobs []error
 	var err error
-	if b.shelf, inLanes, err = logstore.Open(s.disk, s.accord().ID(), s.journal, random); err != nil {
+	if b.logs, inLanes, err = logstore.Open(s.disk, s.accord().ID(), s.journal, random); err != nil {
 		return nil, err
 	}
 	if b.blobs, inBlobs, err = blob.Open(s.disk); err != nil {
@@ -84,11 +84,11 @@ func (s *setting) open(random uint64) (*boot, error) {
 	for _, problem := range append(inLanes, inBlobs...) {
 		s.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
 	}
-	b.shelf.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, s.replicas)})
-	if err := b.blobs.Drop(b.shelf.Metadata().Dropped); err != nil {
+	b.logs.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, s.replicas)})
+	if err := b.blobs.Drop(b.logs.Metadata().Dropped); err != nil {
 		return nil, err
 	}
-	for _, damage := range b.shelf.Scan() {
+	for _, damage := range b.logs.Scan() {
 		b.noteDamage(damage)
 	}
 	budget := int64(startCheck)
@@ -102,19 +102,19 @@ func (s *setting) open(random uint64) (*boot, error) {
 		}
 	}
 	b.predecessor = b.readPredecessor()
-	return b, b.measure()
+	return b, b.measureSpace()
 }
 
-func (b *boot) ready() bool { return b.id.Load() != 0 }
+func (b *incarnation) ready() bool { return b.number.Load() != 0 }
 
 // end ends the boot: it sends no more replies.
-func (b *boot) end(why error) error {
-	b.shelf.Stop(why)
+func (b *incarnation) end(why error) error {
+	b.logs.Stop(why)
 	return why
 }
 
 // noteDamage remembers the damage that err reports, if it does, and returns err.
-func (b *boot) noteDamage(err error) error {
+func (b *incarnation) noteDamage(err error) error {
 	if damage, ok := errors.AsType[tile.Damage](err); ok {
 		b.mu.Lock()
 		defer b.mu.Unlock()
@@ -127,8 +127,8 @@ func (b *boot) noteDamage(err error) error {
 	return err
 }
 
-// damage lists the damaged tiles, each lane's last first, since a copy is checked against the tile after it.
-func (b *boot) damage() []tile.Damage {
+// damagedTiles lists the damaged tiles, each lane's last first, since a copy is checked against the tile after it.
+func (b *incarnation) damagedTiles() []tile.Damage {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(b.damaged), func(x, y tile.Damage) int {
@@ -136,49 +136,49 @@ func (b *boot) damage() []tile.Damage {
 	})
 }
 
-// age counts time towards silence. The caller leaves out time for which the process did not run.
-func (b *boot) age(d time.Duration) {
+// addUptime counts time towards silence. The caller leaves out time for which the process did not run.
+func (b *incarnation) addUptime(d time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.ready() {
-		b.awake += d
+		b.uptime += d
 	}
 }
 
-// hear ends a writer's silence. It keeps nothing about a lane that no replica has asked about, since a tap can name any.
-func (b *boot) hear(id audit.LaneID) {
+// heardFrom ends a writer's silence. It keeps nothing about a lane that no replica has asked about, since a tap can name any.
+func (b *incarnation) heardFrom(id audit.LaneID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, watched := b.heard[id]; watched {
-		b.heard[id] = b.awake
+	if _, watched := b.lastHeard[id]; watched {
+		b.lastHeard[id] = b.uptime
 	}
 }
 
 // silence returns for how long a writer has not spoken, counting from the first call.
-func (b *boot) silence(id audit.LaneID) time.Duration {
+func (b *incarnation) silence(id audit.LaneID) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if _, ok := b.heard[id]; !ok {
-		b.heard[id] = b.awake
+	if _, ok := b.lastHeard[id]; !ok {
+		b.lastHeard[id] = b.uptime
 	}
-	return b.awake - b.heard[id]
+	return b.uptime - b.lastHeard[id]
 }
 
-// snapshot makes one if the journal has nearly used its space.
-func (b *boot) snapshot() error {
-	if bytes, lanes := b.shelf.Journalled(); bytes < max(b.journal*3/4, min(int64(lanes)*journalPerLane, 8*b.journal)) {
-		return b.shelf.Err()
+// snapshotIfDue makes one if the journal has nearly used its space.
+func (b *incarnation) snapshotIfDue() error {
+	if bytes, lanes := b.logs.Journalled(); bytes < max(b.journal*3/4, min(int64(lanes)*journalPerLane, 8*b.journal)) {
+		return b.logs.Err()
 	}
-	return b.shelf.Snapshot()
+	return b.logs.Snapshot()
 }
 
-// repair makes one attempt to go on after a failed write. The process has kept running, so it still knows
+// repairFromMemory makes one attempt to go on after a failed write. The process has kept running, so it still knows
 // all that it has promised, and needs no other replica. After logstore.ErrBeyondRepair the boot is over.
-func (b *boot) repair() error {
+func (b *incarnation) repairFromMemory() error {
 	if b.space.Load().free == 0 {
-		return b.shelf.Err() // the snapshot would fail, after every tile had been read
+		return b.logs.Err() // the snapshot would fail, after every tile had been read
 	}
-	err := b.shelf.Repair(func() error {
+	err := b.logs.Repair(func() error {
 		err := b.blobs.CheckPresent()
 		if err != nil && !disk.Inconclusive(err) {
 			return fmt.Errorf("%w: %w", logstore.ErrBeyondRepair, err)
@@ -188,55 +188,55 @@ func (b *boot) repair() error {
 	if err != nil {
 		return err
 	}
-	b.counts.rewrites.Add(1)
+	b.counters.rewrites.Add(1)
 	signal(b.behind)
 	return b.sweep() // of whatever expired meanwhile
 }
 
-// mark durably sets marks on the lanes of some heads.
-func (b *boot) mark(heads []audit.Head, marks func(*audit.Head) logstore.Flags) error {
+// raiseFlags durably sets marks on the lanes of some heads.
+func (b *incarnation) raiseFlags(heads []audit.Head, marks func(*audit.Head) logstore.Flags) error {
 	expired := false
 	for _, head := range heads {
-		was, _ := b.shelf.Lane(head.Lane)
-		now := b.shelf.RaiseFlags(head.Lane, marks(&head))
+		was, _ := b.logs.Lane(head.Lane)
+		now := b.logs.RaiseFlags(head.Lane, marks(&head))
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {
 		return b.sweep()
 	}
-	return b.shelf.Sync()
+	return b.logs.Sync()
 }
 
 // sweep gives back the disk and memory that expired lanes took.
-func (b *boot) sweep() error {
-	err := b.shelf.Sweep()
-	lanes := b.shelf.Lanes()
+func (b *incarnation) sweep() error {
+	err := b.logs.Sweep()
+	lanes := b.logs.Lanes()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	maps.DeleteFunc(b.heard, func(id audit.LaneID, _ time.Duration) bool {
+	maps.DeleteFunc(b.lastHeard, func(id audit.LaneID, _ time.Duration) bool {
 		_, kept := slices.BinarySearchFunc(lanes, id, audit.LaneID.Compare)
 		return !kept
 	})
 	return err
 }
 
-// drop deletes the blobs of every epoch up to the given one. It deletes before it syncs, since the sync
+// dropBlobs deletes the blobs of every epoch up to the given one. It deletes before it syncs, since the sync
 // may need the room. After a crash in between, the ledger or another replica says again that they are finished.
-func (b *boot) drop(through uint64) error {
-	b.shelf.RaiseMetadata(logstore.Metadata{Dropped: through})
+func (b *incarnation) dropBlobs(through uint64) error {
+	b.logs.RaiseMetadata(logstore.Metadata{Dropped: through})
 	if err := b.blobs.Drop(through); err != nil {
 		return err
 	}
-	return b.shelf.Sync()
+	return b.logs.Sync()
 }
 
 // scrub rehashes everything once, at a pace in bytes, unless ctx ends first.
-func (b *boot) scrub(ctx context.Context, pace *rate.Limiter) {
-	b.shelf.Snapshot() // replaces the snapshot and the journal, rot and all; a failure leads to a repair
-	for _, id := range b.shelf.Lanes() {
-		_, tree := b.shelf.Lane(id)
+func (b *incarnation) scrub(ctx context.Context, pace *rate.Limiter) {
+	b.logs.Snapshot() // replaces the snapshot and the journal, rot and all; a failure leads to a repair
+	for _, id := range b.logs.Lanes() {
+		_, tree := b.logs.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {
-			_, tree := b.shelf.Lane(id) // afresh, or pruning would look like damage
+			_, tree := b.logs.Lane(id) // afresh, or pruning would look like damage
 			b.noteDamage(tree.Verify(n))
 			if pace.WaitN(ctx, tile.Bytes) != nil {
 				return
@@ -252,10 +252,10 @@ func (b *boot) scrub(ctx context.Context, pace *rate.Limiter) {
 	}
 }
 
-func (b *boot) scrubPack(pack blob.Pack) (read int64) {
+func (b *incarnation) scrubPack(pack blob.Pack) (read int64) {
 	read, damaged, err := b.blobs.Scrub(pack)
 	if damaged {
-		b.counts.mended.Add(1)
+		b.counters.repaired.Add(1)
 		b.log.Warn("blobs will be copied from another replica", "problem", errors.Join(fmt.Errorf("%s is damaged", pack.File), err))
 		signal(b.behind)
 	}

@@ -37,8 +37,8 @@ type space struct{ free, reserve uint64 }
 // fits reports whether a write of the given priority and size may be made.
 func (s *space) fits(p priority, size int) bool { return s.free >= s.reserve*uint64(p)/8+uint64(size) }
 
-// measure finds out how much room the disk has.
-func (b *boot) measure() error {
+// measureSpace finds out how much room the disk has.
+func (b *incarnation) measureSpace() error {
 	free, total, err := b.disk.Space()
 	if err != nil {
 		return err
@@ -52,26 +52,26 @@ func (b *boot) measure() error {
 }
 
 // full reports whether the disk had no room for new work when it was last measured.
-func (b *boot) full() bool { return !b.space.Load().fits(newWork, 0) }
+func (b *incarnation) full() bool { return !b.space.Load().fits(newWork, 0) }
 
 // hasRoom measures the disk, and reports whether a write of the given priority and size may be made.
-func (b *boot) hasRoom(p priority, size int) bool {
-	return b.measure() == nil && b.space.Load().fits(p, size)
+func (b *incarnation) hasRoom(p priority, size int) bool {
+	return b.measureSpace() == nil && b.space.Load().fits(p, size)
 }
 
 // hasRoomForBlobs reports whether the replica takes that many bytes of an epoch's blobs.
-func (b *boot) hasRoomForBlobs(epoch uint64, size int) bool {
+func (b *incarnation) hasRoomForBlobs(epoch uint64, size int) bool {
 	if epoch == Permanent {
 		return b.hasRoom(archiving, size)
 	}
 	// A later epoch's blobs may cross into the reserve, which makes the disk full. If they were refused
 	// before that, the replica would go on serving while it took no openings.
-	oldest := b.shelf.Metadata().Dropped + 1
+	oldest := b.logs.Metadata().Dropped + 1
 	return b.hasRoom(oldestEpoch, size) && (epoch <= oldest || !b.full())
 }
 
 // copyPriority is the priority of filling in what this replica lacks.
-func (b *boot) copyPriority() priority {
+func (b *incarnation) copyPriority() priority {
 	if b.ready() {
 		return newWork
 	}
@@ -80,7 +80,7 @@ func (b *boot) copyPriority() priority {
 
 // ListBlobs returns the hashes of the blobs that this replica holds of an epoch, even while it is catching up.
 func (s *Store) ListBlobs(epoch uint64) []audit.Hash {
-	if b := s.boot.Load(); b != nil {
+	if b := s.current.Load(); b != nil {
 		return b.blobs.List(epoch)
 	}
 	return nil
@@ -89,7 +89,7 @@ func (s *Store) ListBlobs(epoch uint64) []audit.Hash {
 // FreeBlobs deletes some of an epoch's blobs from this replica alone, even while it is catching up.
 // The caller must know that nobody will ever need them. They are not copied again until the next boot.
 func (s *Store) FreeBlobs(epoch uint64, hashes []audit.Hash) error {
-	if b := s.boot.Load(); b != nil {
+	if b := s.current.Load(); b != nil {
 		return b.blobs.Free(epoch, hashes)
 	}
 	return ErrCatchingUp
