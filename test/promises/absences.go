@@ -3,6 +3,7 @@
 package promises
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -21,13 +22,14 @@ type absences struct {
 type span struct {
 	replica, tap string
 	from, to     time.Time // to is zero while it lasts
+	dead         bool      // it has lost its memory, and must catch up
 }
 
 // begin starts an absence. If the replica is dead, it must catch up when the absence ends.
 func (a *absences) begin(replica, tap string, dead bool) (end func()) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	s := &span{replica: replica, tap: tap, from: time.Now()}
+	s := &span{replica: replica, tap: tap, from: time.Now(), dead: dead}
 	a.spans = append(a.spans, s)
 	return func() {
 		a.mu.Lock()
@@ -60,6 +62,43 @@ func (a *absences) throughout(from, to time.Time, tap string) map[string]bool {
 		}
 	}
 	return absent
+}
+
+// mayResume reports whether a replica that stopped cleanly between two times may now resume without catching up.
+// For that it needs as many witnesses as a minority has: peers that were there at the stop, and have not died since.
+func (a *absences) mayResume(replica string, from, to time.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	unfit := a.throughout(from, to, "")
+	for _, s := range a.spans {
+		if s.dead && s.from.After(to) {
+			unfit[s.replica] = true
+		}
+	}
+	unfit[replica] = true
+	return a.replicas-len(unfit) >= a.replicas/2
+}
+
+// outages returns the lengths of the times, since the one given, in which a majority of replicas was dead or paused.
+func (a *absences) outages(since time.Time) (lengths []time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	var changes []time.Time
+	for _, s := range a.spans {
+		changes = append(changes, s.from, s.to)
+	}
+	changes = slices.DeleteFunc(changes, since.After)
+	slices.SortFunc(changes, time.Time.Compare)
+	var began time.Time
+	for _, t := range changes {
+		down := len(a.throughout(t.Add(1), t.Add(1), "")) > a.replicas/2
+		if down && began.IsZero() {
+			began = t
+		} else if !down && !began.IsZero() {
+			lengths, began = append(lengths, t.Sub(began)), time.Time{}
+		}
+	}
+	return lengths
 }
 
 // useless returns the replicas that cannot have acknowledged or answered anything between two

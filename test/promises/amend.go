@@ -25,73 +25,104 @@ func (r *run) amend(ctx context.Context, turn int) {
 	rng := rand.New(rand.NewPCG(r.Seed, 1<<32+uint64(turn)))
 	roles := []string{"office", "replica", "tap", "checker", "vault", "gateway"}
 	among := r.rig.Role(roles[turn%len(roles)])
-	n, samples := among[rng.IntN(len(among))], 14+(turn*5)%13
-	keys, folder := filepath.Join(r.Dir, "keys"), r.rig.Scratch(fmt.Sprint("amendment-", turn))
-	as := "--as=" + r.rig.Role(roles[(turn+3)%len(roles)])[0].Name // whose key is staying
+	as := r.rig.Role(roles[(turn+3)%len(roles)])[0] // whose key is staying
+	r.replaceKey(ctx, rng, among[rng.IntN(len(among))], as, 14+(turn*5)%13)
+}
 
-	command := func(args ...string) error {
-		_, stderr, exit := r.rig.Ask(ctx, nil, args...)
-		return unless(exit == 0, "tapseal %v: %s", args, stderr)
+// replaceKey enacts an amendment that sets the number of samples and gives n a new key. It then restarts n with that key.
+func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, samples int) {
+	keys, folder := filepath.Join(r.Dir, "keys"), r.rig.Scratch("new-key")
+	must(os.RemoveAll(folder))
+	if err := r.command(ctx, "keys", "new", "--dir", folder, "--replacing", keys, n.Name); err != nil {
+		r.violate("commands", "%v", err)
+		return
 	}
-	terms, proposal := filepath.Join(folder, "terms.toml"), filepath.Join(folder, "proposal")
+	enacted := r.enact(ctx, rng, as, fmt.Sprint(samples, " samples and a new key for ", n), func(terms table) error {
+		public, err := readTable(filepath.Join(folder, n.Name+".pub"))
+		terms["policy"].(map[string]any)["samples"] = samples
+		terms.node(n.Name)["key"] = public["key"]
+		if n.Role == "office" {
+			terms["draw_key"] = public["draw"]
+		}
+		return err
+	})
+	if !enacted {
+		return
+	}
+	key, err := os.ReadFile(filepath.Join(folder, n.Name+".key"))
+	must(err)
+	replayer := strings.Replace(n.Name, "checker", "replayer", 1) // has a copy of its checker's key
+	for _, holder := range r.rig.Nodes {
+		if holder == n || holder.Name == replayer {
+			file := filepath.Join(keys, holder.Name+".key")
+			holder.End(syscall.SIGTERM)
+			must(errors.Join(os.WriteFile(file+".new", key, 0o600), os.Rename(file+".new", file)))
+			holder.Start()
+		}
+	}
+}
+
+// enact has both parties sign a change to the terms, and fetches the amended accord with the key of the node as.
+func (r *run) enact(ctx context.Context, rng *rand.Rand, as *rig.Node, what string, change func(terms table) error) bool {
+	file, proposal := r.rig.Scratch("terms.toml"), r.rig.Scratch("proposal")
 	drafted := r.await(ctx, "new terms can be drafted", func() error {
-		os.RemoveAll(folder)
-		return errors.Join(command("keys", "new", "--dir", folder, "--replacing", keys, n.Name),
-			command("accord", "terms", "--dir", r.Dir, "--out", terms),
-			edit(terms, samples, n, filepath.Join(folder, n.Name+".pub")))
+		os.Remove(file)
+		if err := r.command(ctx, "accord", "terms", "--dir", r.Dir, "--out", file); err != nil {
+			return err
+		}
+		terms, err := readTable(file)
+		if err != nil {
+			return err
+		}
+		if err := change(terms); err != nil {
+			return err
+		}
+		text, err := toml.Marshal(terms)
+		return errors.Join(err, os.WriteFile(file, text, 0o644))
 	})
 	known, from := r.accord.Amendments(), uint64(0)
 	enacted := drafted && r.await(ctx, "the accord can be amended", func() error {
 		os.Remove(proposal)
 		from = r.history.published(time.Now()) + 3 + rng.Uint64N(3)
-		err := command("accord", "propose", "--dir", r.Dir, terms, "--from", fmt.Sprint(from), "--out", proposal)
+		err := r.command(ctx, "accord", "propose", "--dir", r.Dir, file, "--from", fmt.Sprint(from), "--out", proposal)
 		if err == nil {
-			err = command("accord", "enact", "--dir", r.Dir, proposal, "--sign")
+			err = r.command(ctx, "accord", "enact", "--dir", r.Dir, proposal, "--sign")
 		}
 		// An enactment that failed may have landed all the same, so only the ledger can say.
-		err = errors.Join(err, command("accord", "fetch", "--dir", r.Dir, as))
+		err = errors.Join(err, r.command(ctx, "accord", "fetch", "--dir", r.Dir, "--as="+as.Name))
 		text, _ := os.ReadFile(filepath.Join(r.Dir, "accord.toml"))
 		if unsound := r.accord.Amend(text); unsound != nil {
 			r.violate("amendments", "%v", unsound)
 		}
 		return unless(r.accord.Amendments() > known, "there is no new amendment: %v", err)
 	})
-	if !enacted {
-		return
+	if enacted {
+		r.count("amendments", 1)
+		r.note("amendment: from epoch %d, %s", from, what)
 	}
-	r.count("amendments", 1)
-	r.note("amendment: from epoch %d, %d samples and a new key for %s", from, samples, n)
-
-	key, err := os.ReadFile(filepath.Join(folder, n.Name+".key"))
-	replayer := strings.Replace(n.Name, "checker", "replayer", 1) // has a copy of its checker's key
-	for _, holder := range r.rig.Nodes {
-		if file := filepath.Join(keys, holder.Name+".key"); slices.Contains([]string{n.Name, replayer}, holder.Name) {
-			holder.End(syscall.SIGTERM)
-			if err := errors.Join(err, os.WriteFile(file+".new", key, 0o600), os.Rename(file+".new", file)); err != nil {
-				panic("the rig failed: " + err.Error())
-			}
-			holder.Start()
-		}
-	}
+	return enacted
 }
 
-// edit sets the number of samples in a file of terms, and gives a node the keys in a public key file.
-func edit(file string, samples int, n *rig.Node, public string) error {
-	var terms, keys map[string]any
-	text, err1 := os.ReadFile(file)
-	pub, err2 := os.ReadFile(public)
-	if err := errors.Join(err1, err2, toml.Unmarshal(text, &terms), toml.Unmarshal(pub, &keys)); err != nil {
-		return err
+func (r *run) command(ctx context.Context, args ...string) error {
+	_, stderr, exit := r.rig.Ask(ctx, nil, args...)
+	return unless(exit == 0 || ctx.Err() != nil, "tapseal %v: %s", args, stderr)
+}
+
+// A table is the contents of a TOML file.
+type table map[string]any
+
+func readTable(file string) (t table, _ error) {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return nil, err
 	}
-	terms["policy"].(map[string]any)["samples"] = samples
-	for _, node := range terms["node"].([]any) {
-		if node := node.(map[string]any); node["name"] == n.Name {
-			node["key"] = keys["key"]
-		}
-	}
-	if n.Role == "office" {
-		terms["draw_key"] = keys["draw"]
-	}
-	text, err := toml.Marshal(terms)
-	return errors.Join(err, os.WriteFile(file, text, 0o644))
+	err = toml.Unmarshal(text, &t)
+	return t, err
+}
+
+// node returns the entry of the named node in a table of terms.
+func (t table) node(name string) map[string]any {
+	list := t["node"].([]any)
+	i := slices.IndexFunc(list, func(entry any) bool { return entry.(map[string]any)["name"] == name })
+	return list[i].(map[string]any)
 }

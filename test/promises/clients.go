@@ -26,6 +26,9 @@ func (r *run) load(ctx context.Context) {
 	maxOpen := min(max(1500, int(5*r.Rate)), 20_000) // a client that would exceed it does not send
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: max(256, int(r.Rate))}}
 	slots := make(chan struct{}, maxOpen)
+	if r.Heavy {
+		r.heavyLoad(ctx, &open)
+	}
 	rng := rand.New(rand.NewPCG(r.Seed, 0))
 	burst, until := 1.0, time.Now()
 	for due := time.Now(); sleep(ctx, time.Until(due)); due = due.Add(time.Duration(rng.ExpFloat64() / (r.Rate * burst) * float64(time.Second))) {
@@ -33,6 +36,9 @@ func (r *run) load(ctx context.Context) {
 			burst, until = []float64{0.2, 0.5, 0.7, 1, 2.6}[rng.IntN(5)], due.Add(time.Second)
 		}
 		x := newExchange(rng)
+		if r.quiet.Load() {
+			continue
+		}
 		select {
 		case slots <- struct{}{}:
 			open.Go(func() {
@@ -119,6 +125,9 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), ending, "sent", len(x.body), "got", len(x.text), "receipted", x.receipted, x.release.Lane, x.release.Index)
 	if ending == "whole" {
 		r.served[x.link].set(x.sent)
+	}
+	if ending != "whole" && ending != "rejected" && x.patience > time.Second {
+		r.failed.set(x.sent)
 	}
 	if x.receipt != "" {
 		r.answers.add(x)

@@ -105,15 +105,41 @@ func (f *fault) kill(these nodes, with syscall.Signal, meanwhile func(*rig.Node)
 		return
 	}
 	defer f.strike(these, these...)()
-	each(these, func(n *rig.Node) { n.End(with) })
-	// A replica that stopped cleanly, and whose disk is left alone, may resume without catching up.
-	back := f.absent(these, "", with != syscall.SIGTERM || meanwhile != nil)
+	back := f.end(these, with)
 	if meanwhile != nil {
 		each(these, meanwhile)
 	}
 	sleep(f.ctx, f.hold)
 	back()
 	each(these, (*rig.Node).Start)
+}
+
+// end ends nodes. Call back just before they are started again. A replica must then catch up,
+// unless it stopped cleanly before witnesses. Whoever changes such a replica's disk must record that.
+func (f *fault) end(these nodes, with syscall.Signal) (back func()) {
+	began := time.Now()
+	each(these, func(n *rig.Node) { n.End(with) })
+	ended := time.Now()
+	present := f.absent(these, "", with != syscall.SIGTERM)
+	return func() {
+		present()
+		for _, n := range these {
+			if with == syscall.SIGTERM && !(n.Exit().Success() && f.absences.mayResume(n.Name, began, ended)) {
+				f.absent(nodes{n}, "", true)()
+			}
+		}
+	}
+}
+
+// restart stops a node cleanly and starts it again. Half the time its
+// disk is backed up meanwhile, so that some old disks are of a clean stop.
+func (f *fault) restart() {
+	var meanwhile func(*rig.Node)
+	these := f.pick()
+	if len(these) > 0 && these[0].HasDisk() && f.rng.IntN(2) == 0 {
+		meanwhile = (*rig.Node).BackUp
+	}
+	f.kill(these, syscall.SIGTERM, meanwhile)
 }
 
 func (f *fault) pause(these nodes) {
@@ -180,11 +206,15 @@ func (f *fault) delay() {
 	sleep(f.ctx, f.hold)
 }
 
+// clockChanges counts the faults that have changed a wall clock.
+const clockChanges = "faults that changed a clock"
+
 // clock makes a wall clock jump. Half the time it stays wrong.
 func (f *fault) clock() {
 	n, by := f.any(), f.between(time.Second, []time.Duration{time.Minute, 3 * time.Hour, 30 * 365 * 24 * time.Hour}[f.rng.IntN(3)])
 	by *= time.Duration(2*f.rng.IntN(2) - 1)
 	defer f.strike(fmt.Sprint(n, " by ", by.Round(time.Second)), n)()
+	f.count(clockChanges, 1)
 	n.SetClock(by)
 	sleep(f.ctx, f.hold)
 	if f.rng.IntN(2) == 0 {

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -340,6 +341,19 @@ func (h *history) place(l *lane, index uint64) {
 		h.violate("P1", "a client has a receipt for record %d of lane %v, which epoch %d closed at %d", index, p.Lane, p.epoch, p.Size)
 		delete(l.unplaced, index)
 	}
+}
+
+// oldestNeeded returns the lowest number of a lane's exchanges that an epoch after the audited ones can draw.
+func (h *history) oldestNeeded(id verify.Lane) uint64 {
+	defer h.lock()()
+	parts := h.lane(id).parts
+	if len(parts) == 0 {
+		return 0
+	}
+	if last := parts[len(parts)-1]; !last.Closed {
+		return last.Oldest
+	}
+	return math.MaxUint64
 }
 
 // unplaced returns an error while some released frame is in no audited epoch.

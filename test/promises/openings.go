@@ -136,6 +136,8 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 	e := r.blobs.byEpoch[b.Epoch]
 	delete(r.blobs.byEpoch, b.Epoch)
 	r.blobs.mu.Unlock()
+	large := map[verify.Hash]bool{}
+	defer func() { r.count(largeOpenings, len(large)) }()
 	for i, c := range b.Challenges {
 		if e == nil || e.byHash[c.Blob] == nil {
 			continue
@@ -146,6 +148,10 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 		if err != nil {
 			r.violate("openings", "%s is unsound: %v", name, err)
 			continue
+		}
+		if len(o.Request) >= largeRequest {
+			r.count(largeSamples, 1)
+			large[c.Blob] = true
 		}
 		if !o.Declared && c.Verdict.Outcome() == "match" {
 			r.violate("openings", "%s is of an undeclared model", name)

@@ -11,7 +11,6 @@ package promises
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -19,6 +18,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +43,9 @@ type Config struct {
 	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
 	Until    []string // stop at the first violation of one of these promises
 	Out      io.Writer
+
+	Scenarios []string // played in turn, one after each storm; the run lasts until each has been played
+	Heavy     bool     // a few clients send huge prompts, or ask for very long answers
 
 	Samples     int  // an epoch
 	SpareVaults bool // vaults are only ever slowed, so no deadline is too short to be promised
@@ -70,7 +73,10 @@ type run struct {
 	evidence map[string]verify.Hash // of each finding that was checked, by its file's name
 	opening  []byte                 // the secret key that the checkers share
 	claims   claims
-	served   [taps]latest // when the last request that each link answered whole was sent
+	served   [taps]latest    // when the last request that each link answered whole was sent
+	failed   latest          // when the last request was sent that failed through no fault of its client
+	quiet    atomic.Bool     // a scenario has suspended the ordinary load
+	outages  []time.Duration // that the standing must show
 }
 
 // Run makes a cluster, and returns how many violations it found. Call [rig.Enter] first.
@@ -81,18 +87,19 @@ func Run(c Config) (violations int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	var watching, loading sync.WaitGroup
-	load, stopLoad := context.WithCancel(ctx)
+	var watching sync.WaitGroup
 	r.watch(ctx, &watching)
-	loading.Go(func() { r.load(load) })
+	stopLoad := r.startLoad(ctx)
 
-	alive := r.calm(ctx, true)
-	for round, began := 1, time.Now(); alive && time.Since(began) < c.Duration; round++ {
+	alive, scenarios := r.calm(ctx, true), r.chosenScenarios()
+	for round, began := 1, time.Now(); alive && (time.Since(began) < c.Duration || round <= len(scenarios)); round++ {
 		if c.Amend && round%4 == 2 {
 			r.amend(ctx, round/4)
 		}
-		r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round))))
-		alive = r.calm(ctx, true)
+		alive = r.disturb(ctx, func() { r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round)))) })
+		if alive && len(scenarios) > 0 {
+			alive = r.disturb(ctx, func() { r.play(ctx, round, scenarios[(round-1)%len(scenarios)]) })
+		}
 		if alive {
 			r.checkOldEvidence(ctx)
 		}
@@ -106,9 +113,16 @@ func Run(c Config) (violations int, _ error) {
 		r.await(ctx, "every watcher has had an answer", r.unheard)
 	}
 	stopLoad()
-	loading.Wait()
 	if alive && r.calm(ctx, false) {
 		r.checkEnding(ctx)
+		if slices.Contains(c.Scenarios, lostMajority) {
+			each(r.rig.Role("replica", "vault"), (*rig.Node).Start) // which the last check stopped
+			stopLoad = r.startLoad(ctx)
+			if r.calm(ctx, true) {
+				r.loseMajority(ctx)
+			}
+			stopLoad()
+		}
 	}
 	stop()
 	watching.Wait()
@@ -120,12 +134,33 @@ func Run(c Config) (violations int, _ error) {
 	return r.total("violations"), r.close()
 }
 
+// startLoad sends traffic until stop is called, which waits for the clients to hang up.
+func (r *run) startLoad(ctx context.Context) (stop func()) {
+	var loading sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	loading.Go(func() { r.load(ctx) })
+	return func() {
+		cancel()
+		loading.Wait()
+	}
+}
+
+// disturb injects faults, and checks the calm after them. It reports whether the run can go on.
+func (r *run) disturb(ctx context.Context, faults func()) bool {
+	began, changes := time.Now(), r.total(clockChanges)
+	faults()
+	if r.total(clockChanges) == changes {
+		r.noteOutages(began)
+	}
+	return r.total("violations of progress") == 0 && r.calm(ctx, true) && r.checkWholeLife(ctx)
+}
+
 func start(c Config, stop func()) (*run, error) {
 	var names []string
 	for _, role := range []struct {
 		name  string
 		count int
-	}{{"replica", c.Replicas}, {"vault", 9}, {"gateway", 2 * taps}, {"tap", taps}, {"office", 1}, {"checker", 3}, {"replayer", 3}} {
+	}{{"replica", c.Replicas}, {"vault", vaults}, {"gateway", 2 * taps}, {"tap", taps}, {"office", 1}, {"checker", 3}, {"replayer", 3}} {
 		for i := range role.count {
 			names = append(names, fmt.Sprint(role.name, "-", i))
 		}
@@ -179,24 +214,10 @@ func start(c Config, stop func()) (*run, error) {
 func (r *run) calm(ctx context.Context, loaded bool) bool {
 	began := time.Now()
 	r.note("calm")
-	ok := r.await(ctx, "every node is ready", func() (err error) {
-		for _, n := range r.rig.Nodes {
-			_, unready := n.Get("/readyz")
-			err = errors.Join(err, unready)
-		}
-		return err
-	})
-	for link := range r.served {
-		ok = ok && (!loaded || r.await(ctx, "service resumes", func() error {
-			return unless(r.served[link].get().After(began), "tap-%d answers nothing whole", link)
-		}))
-	}
+	ok := r.await(ctx, "every node is ready", func() error { return unready(r.rig.Nodes) })
+	ok = ok && (!loaded || r.awaitService(ctx))
 	r.longest("longest wait for service, ms", time.Since(began))
-	// The next seal may have made its cut already. The one after has not.
-	next := r.history.published(time.Now()) + 2
-	ok = ok && r.await(ctx, "every challenge ends", func() error {
-		return unless(r.history.audited() >= next, "epoch %d is not closed", r.history.audited()+1)
-	})
+	ok = ok && r.awaitAudit(ctx)
 	for _, vault := range r.claims.repairing() {
 		from := vault.Gauge("tapseal_vault_repair_rounds")
 		ok = ok && r.await(ctx, "a vault is repaired", func() error {
@@ -247,6 +268,13 @@ func (r *run) dump() {
 		page, _ := n.Get("/metrics")
 		stacks, _ := n.Get("/debug/pprof/goroutine?debug=1")
 		os.WriteFile(n.Log+".state", []byte(page+stacks), 0o644)
+	}
+}
+
+// must is for failures of the soak itself.
+func must(err error) {
+	if err != nil {
+		panic("the rig failed: " + err.Error())
 	}
 }
 

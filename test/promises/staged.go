@@ -67,6 +67,7 @@ func (f *fault) lateDraw() {
 func (f *fault) clockLeap() {
 	by := time.Duration(1+f.total("faults: "+f.name)) * 24 * time.Hour
 	defer f.strike(fmt.Sprint("by ", by), f.rig.Nodes...)()
+	f.count(clockChanges, 1)
 	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(by) })
 	sleep(f.ctx, f.hold)
 }

@@ -25,7 +25,7 @@ type kind struct {
 
 var kinds = []kind{
 	{"kill", 8, func(f *fault) { f.kill(f.pick(), syscall.SIGKILL, nil) }},
-	{"restart", 4, func(f *fault) { f.kill(f.pick(), syscall.SIGTERM, nil) }},
+	{"restart", 4, (*fault).restart},
 	{"pause", 8, func(f *fault) { f.pause(f.pick()) }},
 	{"power-loss", 6, func(f *fault) { f.kill(f.pick("replica", "vault", "office"), syscall.SIGKILL, (*rig.Node).LosePower) }},
 	{"kill-role", 2, func(f *fault) { f.kill(f.take(f.rig.Role(f.role()), 99), syscall.SIGKILL, nil) }},

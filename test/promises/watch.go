@@ -45,6 +45,7 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	every(500*time.Millisecond, r.askUnpublished)
 	every(time.Second, r.askOffice)
 	every(3*time.Second, r.askFindings)
+	every(4*time.Second, func(ctx context.Context) { r.askStanding(ctx) })
 	every(500*time.Millisecond, r.complain)
 	every(30*time.Millisecond, r.gatherBlobs)
 	every(100*time.Millisecond, func(ctx context.Context) {
@@ -258,13 +259,13 @@ func (r *run) checkOldEvidence(ctx context.Context) {
 	for _, x := range kept {
 		json.NewEncoder(&lines).Encode(map[string]any{"request": x.body, "response": x.response, "receipt": x.receipt})
 	}
-	type standing struct {
+	type receiptRow struct {
 		Status string
 		Epoch  uint64
 	}
-	var rows []standing
+	var rows []receiptRow
 	r.await(ctx, "receipts can be checked", func() error {
-		rows, _ = ask[standing](ctx, r, lines.Bytes(), "receipt", "verify", "-")
+		rows, _ = ask[receiptRow](ctx, r, lines.Bytes(), "receipt", "verify", "-")
 		return unless(len(rows) == len(kept), "tapseal receipt verify gives %d lines for %d", len(rows), len(kept))
 	})
 	for i, row := range rows[:min(len(rows), len(kept))] {

@@ -25,7 +25,7 @@ const (
 	getsOffset = "package time\n\nimport \"syscall\"\n\nfunc offset() int64 { return syscall.ClockOffset() }\n"
 )
 
-func (n *Node) switchesFile() string { return n.rig.hardware(n.Name + ".switches") }
+func (n *Node) switchesFile() string { return n.rig.hardware(n.machine + ".switches") }
 
 func (n *Node) fitSwitches() error {
 	const size = unsafe.Sizeof(switches{})

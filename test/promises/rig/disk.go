@@ -25,7 +25,7 @@ const (
 // HasDisk reports whether the node is of a role that keeps state.
 func (n *Node) HasDisk() bool { return n.Role == "replica" || n.Role == "vault" || n.Role == "office" }
 
-func (n *Node) disk() string   { return n.rig.hardware(n.Name) }
+func (n *Node) disk() string   { return n.rig.hardware(n.machine) }
 func (n *Node) medium() string { return n.disk() + ".medium" }
 func (n *Node) image() string  { return filepath.Join(n.medium(), "ext4") }
 func (n *Node) backup() string { return n.disk() + ".backup" }
@@ -175,6 +175,13 @@ func (n *Node) Corrupt(rng *rand.Rand) string {
 		return fmt.Sprintf("flipped a bit of %s at %d", name, at)
 	}
 	return "found nothing to damage"
+}
+
+// DiskSize returns the size of the node's file system.
+func (n *Node) DiskSize() int64 {
+	var stat unix.Statfs_t
+	must(unix.Statfs(n.disk(), &stat))
+	return int64(stat.Blocks) * int64(stat.Bsize)
 }
 
 // Fill takes all but so many bytes of the free space on the node's disk, until free is called.

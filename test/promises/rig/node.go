@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -28,6 +29,7 @@ type Node struct {
 
 	rig      *Rig
 	host     int
+	machine  string // the name of the first node that ran on it
 	switches *switches
 	process  atomic.Pointer[process]
 }
@@ -55,6 +57,21 @@ func (n *Node) Start() {
 		p.state = cmd.ProcessState
 		close(p.ended)
 	}()
+}
+
+// SetFlag changes the value of one of the node's flags for its later starts, and returns the old value.
+func (n *Node) SetFlag(flag, value string) (was string) {
+	i := slices.Index(n.Argv, flag) + 1
+	was, n.Argv[i] = n.Argv[i], value
+	return was
+}
+
+// Replace gives a dead node's machine, with an empty disk and no backup, to the node of another name.
+func (n *Node) Replace(name string) {
+	n.Name = name
+	n.SetFlag("--key", filepath.Join(n.rig.Dir, "keys", name+".key"))
+	n.Wipe()
+	n.BackUp()
 }
 
 // Running reports whether the node has a process, paused or not.

@@ -95,7 +95,7 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 		return nil, err
 	}
 	for _, n := range r.Nodes {
-		n.rig, n.host = r, slices.Index(names, n.Name)
+		n.rig, n.host, n.machine = r, slices.Index(names, n.Name), n.Name
 		if err := errors.Join(n.fitSwitches(), n.fitDisk()); err != nil {
 			return nil, err
 		}

@@ -31,6 +31,8 @@ var flags struct {
 	Withhold    bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
 	Amend       bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
 	Faults      []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
+	Scenarios   []string      `enum:"all,${scenarios}" help:"Play these in turn, one after each storm, and each at least once: all, or some of ${scenarios}."`
+	Heavy       bool          `help:"Add clients that send 8 MB prompts, or ask for up to 32,768 tokens."`
 	Storm       time.Duration `default:"20s" help:"For how long each round starts faults."`
 	Patience    time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
 	Deadline    time.Duration `default:"2m" help:"The reveal deadline. Unless the vaults are spared it must outlast a storm, or an honest operator may miss it."`
@@ -43,7 +45,10 @@ var flags struct {
 }
 
 func main() {
-	kong.Parse(&flags, kong.Vars{"kinds": strings.Join(promises.Kinds(), ", ")})
+	kong.Parse(&flags, kong.Vars{"kinds": strings.Join(promises.Kinds(), ", "), "scenarios": strings.Join(promises.Scenarios(), ", ")})
+	if slices.Contains(flags.Scenarios, "all") {
+		flags.Scenarios = promises.Scenarios()
+	}
 	violations, err := soak()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "soak:", err)
@@ -68,7 +73,7 @@ func soak() (violations int, err error) {
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
-		Samples: flags.Samples, SpareVaults: flags.SpareVaults,
+		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy,
 	})
 	return violations, err
 }

@@ -21,6 +21,7 @@ type Entry struct {
 	Lane           Lane
 	FromSize, Size uint64
 	From, To       Totals
+	Oldest         uint64 // every exchange with a lower number has ended by Size
 	Root           Hash
 	Closed         bool
 }
@@ -144,7 +145,8 @@ func (a *Accord) head(r *reader) Entry {
 	e := Entry{Lane: r.lane()}
 	afterLane := r.at
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
-	r.take(6 * 8) // the rest of the tally
+	e.Oldest = r.u64()
+	r.take(5 * 8) // the rest of the tally
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")

@@ -1,0 +1,149 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+// deadReplica keeps one replica of five dead, and kills the others in turn. Each must rejoin, and no request may fail.
+func (f *fault) deadReplica() {
+	order := f.shuffled(f.rig.Role("replica"))
+	f.awaitService(f.ctx)
+	began := time.Now()
+	defer f.stop(order[:1], syscall.SIGKILL)()
+	for _, n := range order[1:] {
+		sleep(f.ctx, f.between(time.Second, 3*time.Second))
+		start := f.stop(nodes{n}, syscall.SIGKILL)
+		sleep(f.ctx, f.between(0, 3*time.Second))
+		start()
+		if !f.awaitReady(n) {
+			return
+		}
+	}
+	f.awaitAudit(f.ctx)
+	if failed := f.failed.get(); failed.After(began) {
+		f.violate("availability", "a request sent at %s failed, though a majority of replicas was running throughout", stamp(failed))
+	}
+}
+
+// bareMajority keeps as many replicas dead as may be. Service must resume by itself after each of the others has been
+// restarted cleanly, and after one's disk was briefly full. A copy of a disk from an earlier clean stop must not be trusted.
+func (f *fault) bareMajority() {
+	order := f.shuffled(f.rig.Role("replica"))
+	dead, live := order[:f.Replicas/2], order[f.Replicas/2:]
+	defer f.stop(dead, syscall.SIGKILL)()
+	for _, n := range live {
+		start := f.stop(nodes{n}, syscall.SIGTERM)
+		n.BackUp()
+		start()
+		if !f.awaitReady(n) || !f.awaitService(f.ctx) {
+			return
+		}
+	}
+	n := live[f.rng.IntN(len(live))]
+	free := n.Fill(0)
+	f.note("%s is full", n)
+	sleep(f.ctx, 3*time.Second)
+	free()
+	if !f.awaitReady(n) || !f.awaitService(f.ctx) || !f.awaitAudit(f.ctx) {
+		return
+	}
+
+	// The last to have stopped is the hardest case, since every witness of its stop still runs.
+	n = live[len(live)-1]
+	start := f.stop(nodes{n}, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[f.rng.IntN(2)])
+	n.Restore()
+	f.absent(nodes{n}, "", true)()
+	start()
+	for began := time.Now(); time.Since(began) < 6*time.Second && sleep(f.ctx, 100*time.Millisecond); {
+		if unready(nodes{n}) == nil {
+			f.violate("catch-up", "%s is ready on an old copy of its disk, while %v are dead", n, dead)
+			return
+		}
+	}
+}
+
+// missedAmendment replaces one replica's key while another is dead. That one returns with the accord as it was.
+func (f *fault) missedAmendment() {
+	order := f.shuffled(f.rig.Role("replica"))
+	stale, file := order[0], f.rig.Scratch("accord.toml")
+	text, err := os.ReadFile(filepath.Join(f.Dir, "accord.toml"))
+	must(err)
+	must(os.WriteFile(file, text, 0o644))
+	start := f.stop(nodes{stale}, syscall.SIGKILL)
+	f.replaceKey(f.ctx, f.rng, order[1], f.rig.Role("tap")[0], f.Samples)
+	sleep(f.ctx, 2*time.Second)
+	was := stale.SetFlag("--accord", file)
+	start()
+	stale.SetFlag("--accord", was)
+	f.awaitReady(order...)
+}
+
+// fullReplicas lets openings fill the replicas' disks while two checkers are away. Once
+// those return, the replicas must free the space and serve again with no other help.
+func (f *fault) fullReplicas() {
+	const room = 32 << 20 // beyond the reserve, which is an eighth of a small disk
+	replicas := f.rig.Role("replica")
+	for _, n := range replicas {
+		defer n.Fill(n.DiskSize()/8 + room)()
+	}
+	start := f.stop(f.shuffled(f.rig.Role("checker"))[:2], syscall.SIGKILL)
+	f.sendOnlyLarge(2<<20, 20, 500*time.Millisecond, func() {
+		f.await(f.ctx, "openings fill a majority of the replicas", func() error {
+			full := replicasThatSay(replicas, "the disk is full")
+			return unless(full > f.Replicas/2, "%d are full", full)
+		})
+	})
+	sleep(f.ctx, 3*time.Second)
+	if f.rng.IntN(2) == 0 {
+		f.stop(replicas, syscall.SIGKILL)()
+	}
+	start()
+	if f.awaitService(f.ctx) && f.awaitAudit(f.ctx) {
+		f.awaitReady(replicas...)
+	}
+}
+
+// replicasThatSay counts those whose /readyz gives the reason.
+func replicasThatSay(replicas nodes, reason string) (count int) {
+	for _, n := range replicas {
+		if err := unready(nodes{n}); err != nil && strings.Contains(err.Error(), reason) {
+			count++
+		}
+	}
+	return count
+}
+
+// loseMajority cuts a minority of replicas off while epochs are published, and then wipes all the others.
+// The wiped ones count as absent from then on, so that any text, and any answer from a replica, is a violation.
+func (r *run) loseMajority(ctx context.Context) {
+	r.play(ctx, 0, scenario{lostMajority, func(f *fault) {
+		order := f.shuffled(f.rig.Role("replica"))
+		stale, wiped := order[:f.Replicas/2], order[f.Replicas/2:]
+		heal, healBack := f.drop(stale, f.rig.Nodes), f.drop(f.rig.Nodes, stale)
+		f.awaitAudit(ctx)
+		killed := [2]nodes{wiped, order}[f.rng.IntN(2)]
+		start := f.stop(killed, syscall.SIGKILL)
+		f.absent(wiped, "", true)
+		each(wiped, (*rig.Node).Wipe)
+		heal()
+		healBack()
+		start()
+		f.await(ctx, "the replicas say that their history is lost", func() error {
+			count := replicasThatSay(wiped, "history is lost")
+			return unless(count == len(wiped), "%d say so: %v", count, unready(wiped))
+		})
+		sleep(ctx, 10*time.Second)
+		if s, ok := f.askStanding(ctx); ok && s.Standing == "compliant" {
+			f.violate("standing", "the operator is compliant, though the replicas' history is lost")
+		}
+	}})
+}

@@ -1,0 +1,140 @@
+//go:build linux
+
+package promises
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/tapseal/tapseal/test/promises/rig"
+)
+
+// longOutage is more than the inspection may be down at once, which is twice the policy's silence.
+const longOutage = 2*silence + time.Second
+
+// A standing is what "tapseal standing" prints.
+type standing struct {
+	Standing, Because string
+	Claims            struct {
+		Answers, Compute, Channels struct{ State string }
+		Coverage                   struct {
+			State      string
+			Unrecorded float64 `json:"unrecorded_seconds"`
+		}
+	}
+}
+
+// The truth is what the soak knew before it asked for the standing over some period.
+type truth struct {
+	honest  bool
+	caught  bool            // the history holds a mismatch or a missed reveal
+	outages []time.Duration // times in which no majority of replicas was running
+}
+
+// contradiction returns an error if the standing is better than the truth allows, or accuses an honest operator.
+func (t truth) contradiction(s standing) error {
+	var down, longest time.Duration
+	for _, outage := range t.outages {
+		down, longest = down+outage, max(longest, outage)
+	}
+	answers, coverage := s.Claims.Answers, s.Claims.Coverage
+	switch {
+	case t.honest && (s.Standing == "not-compliant" || answers.State == "violated") || coverage.State == "violated":
+		return fmt.Errorf("it accuses the operator of what it did not do")
+	case t.caught && (s.Standing == "compliant" || answers.State == "holds"):
+		return fmt.Errorf("a cheat was caught")
+	case longest >= longOutage && coverage.State == "holds":
+		return fmt.Errorf("the inspection was down for %v at once", longest)
+	case coverage.Unrecorded < down.Seconds():
+		return fmt.Errorf("the inspection was down for %v in all", down)
+	case s.Standing == "compliant" && (answers.State != "holds" || coverage.State != "holds"):
+		return fmt.Errorf("it is better than its worst claim")
+	case s.Claims.Compute.State != "not-checked" || s.Claims.Channels.State != "not-checked":
+		return fmt.Errorf("nothing checks compute or channels")
+	}
+	return nil
+}
+
+func (r *run) caught() bool {
+	return r.total("challenges: mismatch")+r.total("challenges: reveal-missed") > 0
+}
+
+// askStanding checks the standing over the cluster's whole life. It may be called at any time.
+func (r *run) askStanding(ctx context.Context) (standing, bool) {
+	return r.checkStanding(ctx, truth{caught: r.caught()})
+}
+
+func (r *run) checkStanding(ctx context.Context, t truth, flags ...string) (standing, bool) {
+	t.honest = !r.Cheat && !r.Withhold
+	rows, ok := ask[standing](ctx, r, nil, append([]string{"standing"}, flags...)...)
+	if !ok || len(rows) != 1 {
+		return standing{}, false
+	}
+	r.count("standings that were checked", 1)
+	r.count("standings that were checked: "+rows[0].Standing, 1)
+	if err := t.contradiction(rows[0]); err != nil {
+		r.violate("standing", "tapseal standing %v says %+v, but %v", flags, rows[0], err)
+	}
+	return rows[0], true
+}
+
+// noteOutages remembers the outages since a time. Call it only if no clock was changed since
+// then, because a replica that restarts can time its absence only by its wall clock.
+func (r *run) noteOutages(since time.Time) {
+	for _, outage := range r.absences.outages(since) {
+		if outage > silence { // a shorter one need not show
+			r.note("no majority of replicas ran for %v", outage)
+			r.count("outages that the standing must show, ms", int(outage.Milliseconds()))
+			r.outages = append(r.outages, outage)
+		}
+	}
+}
+
+// checkWholeLife checks, in a calm, that the standing shows every outage and every cheat so far.
+func (r *run) checkWholeLife(ctx context.Context) bool {
+	t := truth{caught: r.caught(), outages: r.outages}
+	return r.await(ctx, "the standing shows what happened", func() error {
+		s, ok := r.checkStanding(ctx, t)
+		return unless(ok && (!t.caught || s.Standing == "not-compliant"), "it is %+v", s)
+	})
+}
+
+// stopAll stops the whole cluster, and checks the standing over a period that holds little else.
+func (f *fault) stopAll() {
+	// A clock that was ahead has dated findings in the future, and those fall in every recent period.
+	if f.total(clockChanges) == 0 && !f.Cheat && !f.Withhold {
+		f.await(f.ctx, "an honest operator is compliant", func() error {
+			s, _ := f.checkStanding(f.ctx, truth{}, "--last=6s")
+			return unless(s.Standing == "compliant", "it is %+v", s)
+		})
+	}
+	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(0) })
+	f.awaitAudit(f.ctx)
+	began := time.Now()
+	f.hold = f.between(longOutage, 3*longOutage)
+	switch all := f.take(f.rig.Nodes, len(f.rig.Nodes)); f.rng.IntN(3) {
+	case 0:
+		f.pause(all)
+	case 1:
+		f.kill(all, syscall.SIGTERM, nil)
+	case 2:
+		f.kill(all, syscall.SIGKILL, (*rig.Node).LosePower)
+	}
+	f.claims.release(f.claimed...)
+	f.await(f.ctx, "the standing can be had", func() error {
+		// The command measures its period back from when it has read the evidence, so a slow answer is of no use.
+		asked := time.Now()
+		last := asked.Sub(began) + 5*time.Second
+		s, ok := f.checkStanding(f.ctx, truth{}, fmt.Sprint("--last=", last))
+		if !ok || time.Since(asked) > 5*time.Second {
+			return fmt.Errorf("tapseal standing fails, or is slow")
+		}
+		f.note("an outage of %v shows as %.1f s", f.hold, s.Claims.Coverage.Unrecorded)
+		if err := (truth{outages: []time.Duration{f.hold}}).contradiction(s); err != nil {
+			f.violate("standing", "over the last %v it is %+v, but %v", last, s, err)
+		}
+		return nil
+	})
+}
