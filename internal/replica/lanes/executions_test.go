@@ -360,6 +360,8 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	s.want(s.on(C, func(b *incarnation) error { return b.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
 	free, _, _ := s.replica(B).disk.Space()
 	s.want(free == left, "lanes ate into the ledger's reserve")
+	s.replica(B).disk.SetFree(1) // too little even for the epoch that the reserve is kept for
+	s.want(s.on(C, func(b *incarnation) error { return b.putBlobs(context.Background(), 1, nil) }) != nil, "a majority claims that it could store the oldest epoch's blob")
 
 	s.replica(A).disk.SetFree(1 << 30)
 	s.replica(B).disk.SetFree(1 << 30)
