@@ -4,6 +4,7 @@ package promises
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"io"
 	"strings"
 	"testing"
@@ -127,4 +128,78 @@ func TestOnlyACertainAbsenceCounts(t *testing.T) {
 	want(sent, "tap-1", true)
 	resume()
 	want(sent, "tap-1", false)
+}
+
+func TestACleanStopExcusesCatchingUpOnlyWithWitnesses(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, after func(*absences)
+		want          bool
+	}{
+		"one peer is dead":    {func(a *absences) { a.begin("replica-1", "", true) }, func(*absences) {}, true},
+		"both peers are away": {func(a *absences) { a.begin("replica-1", "", true); a.begin("replica-2", "", false) }, func(*absences) {}, false},
+		"the witness dies":    {func(a *absences) { a.begin("replica-1", "", true) }, func(a *absences) { a.begin("replica-2", "", true)() }, false},
+		"the witness pauses":  {func(a *absences) { a.begin("replica-1", "", true) }, func(a *absences) { a.begin("replica-2", "", false)() }, true},
+	} {
+		a := &absences{replicas: 3}
+		test.before(a)
+		time.Sleep(time.Millisecond)
+		stopped := time.Now()
+		time.Sleep(time.Millisecond)
+		test.after(a)
+		if got := a.mayResume("replica-0", stopped, stopped); got != test.want {
+			t.Errorf("%s: it may resume is %v", name, got)
+		}
+	}
+}
+
+func TestAnOutageIsTheTimeWithoutAMajority(t *testing.T) {
+	start := time.Now()
+	at := func(seconds time.Duration) time.Time { return start.Add(seconds * time.Second) }
+	a := &absences{replicas: 3, spans: []*span{
+		{replica: "replica-0", from: at(1), to: at(6)},
+		{replica: "replica-1", from: at(3), to: at(9)},
+		{replica: "replica-2", from: at(5), to: at(8)},
+		{replica: "replica-0", tap: "tap-0", from: at(7), to: at(20)},
+	}}
+	if got := a.outages(start); len(got) != 1 || got[0] != 5*time.Second {
+		t.Errorf("the outages are %v", got)
+	}
+}
+
+func TestEachCheckOfTheStandingCanFail(t *testing.T) {
+	const green = `{"standing": "compliant", "claims": {"answers": {"state": "holds"}, "coverage": {"state": "holds", "unrecorded_seconds": 6},
+		"compute": {"state": "not-checked"}, "channels": {"state": "not-checked"}}}`
+	for name, test := range map[string]struct {
+		truth    truth
+		old, new string
+	}{
+		"nothing":                   {truth: truth{honest: true, outages: []time.Duration{3 * time.Second, 3 * time.Second}}},
+		"a false accusation":        {truth{honest: true}, `"compliant"`, `"not-compliant"`},
+		"a cheat passes":            {truth: truth{caught: true}},
+		"a long outage passes":      {truth: truth{outages: []time.Duration{6 * time.Second}}},
+		"outages look shorter":      {truth: truth{outages: []time.Duration{3 * time.Second, 4 * time.Second}}},
+		"better than a claim":       {truth{}, `"holds"`, `"unconfirmed"`},
+		"an unchecked claim passes": {truth{}, `"not-checked"`, `"holds"`},
+	} {
+		var s standing
+		if err := json.Unmarshal([]byte(strings.Replace(green, test.old, test.new, 1)), &s); err != nil {
+			t.Fatal(err)
+		}
+		if err := test.truth.contradiction(s); (err == nil) != (name == "nothing") {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAStripeIsWholeOnlyWithDistinctShardsOnDistinctVaults(t *testing.T) {
+	for h, want := range map[holders]bool{
+		{1, 2, 4, 8, 16, 32, 64, 128, 256}: true,
+		{1, 2, 4, 8, 16, 32, 64, 128, 0}:   false,
+		{1, 2, 4, 8, 16, 32, 64, 128, 128}: false,
+		{3, 0, 4, 8, 16, 32, 64, 128, 256}: false,
+	} {
+		if h.whole() != want {
+			t.Errorf("%x is whole: %v", h, !want)
+		}
+	}
 }

@@ -50,17 +50,18 @@ func soak(t *testing.T, flags ...string) (output string, exit int) {
 	return out.String(), cmd.ProcessState.ExitCode()
 }
 
-func wantKept(t *testing.T, flags ...string) {
+func wantKept(t *testing.T, flags ...string) (output string) {
 	out, exit := soak(t, flags...)
 	if exit != 0 {
 		t.Fatalf("soak %v: exit status %d", flags, exit)
 	}
 	for _, total := range []string{"faults", "challenges", "bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
-		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed"} {
+		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed", "standings that were checked"} {
 		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {
 			t.Errorf("the run shows nothing, since it had no %s", total)
 		}
 	}
+	return out
 }
 
 func TestPromisesHoldThroughOneStorm(t *testing.T) {
@@ -89,6 +90,28 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
+}
+
+// Between them, these two play every scenario. Storms are left out, because the soaks above have them.
+func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	wantPlayed(t, "--seed=11", "--replicas=3", "--scenarios=stop-all,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
+}
+
+// This one does not run beside the other soaks, because no request may fail in it.
+func TestNoRequestFailsWhileReplicasRestartBesideADeadOne(t *testing.T) {
+	longtest.Only(t)
+	wantPlayed(t, "--seed=13", "--replicas=5", "--scenarios=dead-replica")
+}
+
+func wantPlayed(t *testing.T, seed, replicas, scenarios string) {
+	out := wantKept(t, seed, replicas, scenarios, "--duration=0s", "--storm=0s")
+	for name := range strings.SplitSeq(strings.TrimPrefix(scenarios, "--scenarios="), ",") {
+		if !strings.Contains(out, " 1 scenarios: "+name+"\n") {
+			t.Errorf("%s was not played", name)
+		}
+	}
 }
 
 // eachBug runs a subtest for each planted bug, with the words of its header's fields.

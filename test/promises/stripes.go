@@ -4,6 +4,7 @@ package promises
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -132,6 +133,9 @@ func (c *census) check(wanted inventory, ok func(holders) bool) error {
 		}
 	}
 	c.count("stripes checked in the vaults' files", needed)
+	if needed == 0 {
+		return errors.New("the vaults' files show no stripe to check, so their format may have changed")
+	}
 	return unless(wrong == 0, "%d of %d stripes lack shards, such as %s", wrong, needed, example)
 }
 
