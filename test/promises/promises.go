@@ -63,20 +63,21 @@ const (
 type run struct {
 	Config
 	*record
-	rig      *rig.Rig
-	accord   *verify.Accord
-	absences *absences
-	secrets  *secrets
-	history  *history
-	answers  answers
-	blobs    blobs
-	evidence map[string]verify.Hash // of each finding that was checked, by its file's name
-	opening  []byte                 // the secret key that the checkers share
-	claims   claims
-	served   [taps]latest    // when the last request that each link answered whole was sent
-	failed   latest          // when the last request was sent that failed through no fault of its client
-	quiet    atomic.Bool     // a scenario has suspended the ordinary load
-	outages  []time.Duration // that the standing must show
+	rig          *rig.Rig
+	accord       *verify.Accord
+	absences     *absences
+	secrets      *secrets
+	history      *history
+	answers      answers
+	blobs        blobs
+	evidence     map[string]verify.Hash // of each finding that was checked, by its file's name
+	opening      []byte                 // the secret key that the checkers share
+	claims       claims
+	served       [taps]latest    // when the last request that each link answered whole was sent
+	failed       latest          // when the last request was sent that failed through no fault of its client
+	quiet        atomic.Bool     // a scenario has suspended the ordinary load
+	majorityLost atomic.Bool     // a majority of the replicas' disks has been wiped, so the office must raise its alarm
+	outages      []time.Duration // that the standing must show
 }
 
 // Run makes a cluster, and returns how many violations it found. Call [rig.Enter] first.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -98,7 +99,7 @@ func (f *fault) fullReplicas() {
 	start := f.stop(f.shuffled(f.rig.Role("checker"))[:2], syscall.SIGKILL)
 	f.sendOnlyLarge(2<<20, 20, 500*time.Millisecond, func() {
 		f.await(f.ctx, "openings fill a majority of the replicas", func() error {
-			full := replicasThatSay(replicas, "the disk is full")
+			full := nodesThatSay(replicas, "the disk is full")
 			return unless(full > f.Replicas/2, "%d are full", full)
 		})
 	})
@@ -112,9 +113,9 @@ func (f *fault) fullReplicas() {
 	}
 }
 
-// replicasThatSay counts those whose /readyz gives the reason.
-func replicasThatSay(replicas nodes, reason string) (count int) {
-	for _, n := range replicas {
+// nodesThatSay counts those whose /readyz gives the reason.
+func nodesThatSay(these nodes, reason string) (count int) {
+	for _, n := range these {
 		if err := unready(nodes{n}); err != nil && strings.Contains(err.Error(), reason) {
 			count++
 		}
@@ -133,13 +134,15 @@ func (r *run) loseMajority(ctx context.Context) {
 		killed := [2]nodes{wiped, order}[f.rng.IntN(2)]
 		start := f.stop(killed, syscall.SIGKILL)
 		f.absent(wiped, "", true)
+		f.majorityLost.Store(true)
 		each(wiped, (*rig.Node).Wipe)
 		heal()
 		healBack()
 		start()
-		f.await(ctx, "the replicas say that their history is lost", func() error {
-			count := replicasThatSay(wiped, "history is lost")
-			return unless(count == len(wiped), "%d say so: %v", count, unready(wiped))
+		f.await(ctx, "the replicas and the office say that the history is lost", func() error {
+			these := slices.Concat(wiped, f.rig.Role("office"))
+			count := nodesThatSay(these, "history is lost")
+			return unless(count == len(these), "%d say so: %v", count, unready(these))
 		})
 		sleep(ctx, 10*time.Second)
 		if s, ok := f.askStanding(ctx); ok && s.Standing == "compliant" {

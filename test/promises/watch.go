@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -175,7 +176,8 @@ func (r *run) askOffice(ctx context.Context) {
 		}
 	}
 	r.page(ctx, []string{"/", "/api/v1/findings", fmt.Sprint("/api/v1/epochs/", r.history.audited())}[rand.N(3)])
-	if _, err := r.rig.Role("office")[0].Get("/readyz"); err != nil && bytes.Contains([]byte(err.Error()), []byte("contradicts")) {
+	err := unready(r.rig.Role("office"))
+	if err != nil && strings.Contains(err.Error(), "contradicts") && !r.majorityLost.Load() {
 		r.violate("P2", "%v", err)
 	}
 }
