@@ -58,6 +58,7 @@ const (
 	receiptWindow = 40 * time.Second
 	silence       = 2 * time.Second
 	grace         = 8 * time.Second
+	gapBudget     = 30 * time.Second // the default
 )
 
 type run struct {

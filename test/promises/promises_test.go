@@ -96,7 +96,7 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	wantPlayed(t, "--seed=11", "--replicas=3", "--scenarios=stop-all,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
+	wantPlayed(t, "--seed=11", "--replicas=3", "--scenarios=stop-all,dark-link,replace-vaults,two-then-two,bare-majority,missed-amendment,full-replicas,large-exchanges,lost-majority")
 }
 
 // This one does not run beside the other soaks, because no request may fail in it.

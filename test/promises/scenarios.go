@@ -22,6 +22,7 @@ type scenario struct {
 
 var scenarios = []scenario{
 	{"stop-all", (*fault).stopAll},
+	{"dark-link", (*fault).darkLink},
 	{"replace-vaults", (*fault).replaceVaults},
 	{"two-then-two", (*fault).twoVaultsThenTwoMore},
 	{"dead-replica", (*fault).deadReplica},

@@ -4,6 +4,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"syscall"
 	"time"
@@ -30,7 +31,7 @@ type standing struct {
 type truth struct {
 	honest  bool
 	caught  bool            // the history holds a mismatch or a missed reveal
-	outages []time.Duration // times in which no majority of replicas was running
+	outages []time.Duration // times in which some link certainly recorded nothing
 }
 
 // contradiction returns an error if the standing is better than the truth allows, or accuses an honest operator.
@@ -42,17 +43,17 @@ func (t truth) contradiction(s standing) error {
 	answers, coverage := s.Claims.Answers, s.Claims.Coverage
 	switch {
 	case t.honest && (s.Standing == "not-compliant" || answers.State == "violated") || coverage.State == "violated":
-		return fmt.Errorf("it accuses the operator of what it did not do")
+		return errors.New("it accuses the operator of what it did not do")
 	case t.caught && (s.Standing == "compliant" || answers.State == "holds"):
-		return fmt.Errorf("a cheat was caught")
+		return errors.New("a cheat was caught")
 	case longest >= longOutage && coverage.State == "holds":
-		return fmt.Errorf("the inspection was down for %v at once", longest)
+		return fmt.Errorf("there was an outage of %v", longest)
 	case coverage.Unrecorded < down.Seconds():
-		return fmt.Errorf("the inspection was down for %v in all", down)
+		return fmt.Errorf("the outages lasted %v in all", down)
 	case s.Standing == "compliant" && (answers.State != "holds" || coverage.State != "holds"):
-		return fmt.Errorf("it is better than its worst claim")
+		return errors.New("it is better than its worst claim")
 	case s.Claims.Compute.State != "not-checked" || s.Claims.Channels.State != "not-checked":
-		return fmt.Errorf("nothing checks compute or channels")
+		return errors.New("nothing checks compute or channels")
 	}
 	return nil
 }
@@ -101,8 +102,36 @@ func (r *run) checkWholeLife(ctx context.Context) bool {
 	})
 }
 
-// stopAll stops the whole cluster, and checks the standing over a period that holds little else.
+// stopAll pauses or stops the whole cluster, for longer than the inspection may be down.
 func (f *fault) stopAll() {
+	f.hold = f.between(longOutage, 3*longOutage)
+	f.measureOutage(func() {
+		all := f.take(f.rig.Nodes, len(f.rig.Nodes))
+		switch f.rng.IntN(3) {
+		case 0:
+			f.pause(all)
+		case 1:
+			f.kill(all, syscall.SIGTERM, nil)
+		case 2:
+			f.kill(all, syscall.SIGKILL, (*rig.Node).LosePower)
+		}
+	})
+}
+
+// darkLink pauses or kills a tap, for longer than its budget for gaps.
+func (f *fault) darkLink() {
+	f.hold = gapBudget + 2*time.Second
+	f.measureOutage(func() {
+		if f.rng.IntN(2) == 0 {
+			f.pause(f.pick("tap"))
+		} else {
+			f.kill(f.pick("tap"), syscall.SIGKILL, nil)
+		}
+	})
+}
+
+// measureOutage injects an outage that lasts f.hold. Once service is back, it checks the standing over a period that holds little else.
+func (f *fault) measureOutage(inject func()) {
 	// A clock that was ahead has dated findings in the future, and those fall in every recent period.
 	if f.total(clockChanges) == 0 && !f.Cheat && !f.Withhold {
 		f.await(f.ctx, "an honest operator is compliant", func() error {
@@ -113,23 +142,19 @@ func (f *fault) stopAll() {
 	each(f.rig.Nodes, func(n *rig.Node) { n.SetClock(0) })
 	f.awaitAudit(f.ctx)
 	began := time.Now()
-	f.hold = f.between(longOutage, 3*longOutage)
-	switch all := f.take(f.rig.Nodes, len(f.rig.Nodes)); f.rng.IntN(3) {
-	case 0:
-		f.pause(all)
-	case 1:
-		f.kill(all, syscall.SIGTERM, nil)
-	case 2:
-		f.kill(all, syscall.SIGKILL, (*rig.Node).LosePower)
-	}
+	inject()
 	f.claims.release(f.claimed...)
+	if !f.awaitService(f.ctx) || !f.awaitAudit(f.ctx) {
+		return
+	}
 	f.await(f.ctx, "the standing can be had", func() error {
 		// The command measures its period back from when it has read the evidence, so a slow answer is of no use.
+		const slack = 5 * time.Second
 		asked := time.Now()
-		last := asked.Sub(began) + 5*time.Second
+		last := asked.Sub(began) + slack
 		s, ok := f.checkStanding(f.ctx, truth{}, fmt.Sprint("--last=", last))
-		if !ok || time.Since(asked) > 5*time.Second {
-			return fmt.Errorf("tapseal standing fails, or is slow")
+		if !ok || time.Since(asked) > slack {
+			return errors.New("tapseal standing fails, or is slow")
 		}
 		f.note("an outage of %v shows as %.1f s", f.hold, s.Claims.Coverage.Unrecorded)
 		if err := (truth{outages: []time.Duration{f.hold}}).contradiction(s); err != nil {
