@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// absences says when replicas were certainly of no use. An absence begins once its fault is in
+// absences records when replicas certainly could not take part. An absence begins once its fault is in
 // force and ends before the fault is undone, so a busy machine can only make it look shorter.
 type absences struct {
 	replicas int
@@ -18,7 +18,7 @@ type absences struct {
 	started map[string]time.Time // when each replica's last dead spell ended
 }
 
-// A span is a time in which a replica could say nothing to a tap, or to anyone if tap is empty.
+// A span is a time in which a replica could not reach the named tap, or could not reach anyone if tap is empty.
 type span struct {
 	replica, tap string
 	from, to     time.Time // to is zero while it lasts
@@ -44,7 +44,7 @@ func (a *absences) begin(replica, tap string, dead bool) (end func()) {
 	}
 }
 
-// forget drops what ended long ago, which can only excuse a violation.
+// forget drops absences that ended long ago. That can hide a violation, but cannot cause a false one.
 func (a *absences) forget() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -101,9 +101,9 @@ func (a *absences) outages(since time.Time) (lengths []time.Duration) {
 	return lengths
 }
 
-// useless returns the replicas that cannot have acknowledged or answered anything between two
-// times: the absent, and those that have had too few peers to catch up from ever since they started.
-// It also says whether that leaves no majority.
+// useless returns the replicas that cannot have acknowledged or answered anything between two times.
+// Those are the absent ones, and any that have had too few peers to catch up from ever since they started.
+// It also reports whether the remaining replicas are too few for a quorum.
 func (a *absences) useless(from, to time.Time, tap string) (useless map[string]bool, noMajority bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()

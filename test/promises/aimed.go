@@ -53,8 +53,9 @@ const (
 	ledgerOnly = 12 << 20
 )
 
-// lastCopy leaves a dead tap's last records on one slow replica. A minority never had room for them,
-// and the rest lose their disks and come back out of its reach. Together those are a majority.
+// lastCopy leaves the last records of a dead tap on one slow replica. A minority of replicas had no room for them.
+// The rest lose their disks, and restart unable to reach the slow one. The full and the wiped replicas together are a majority,
+// so they could close the lane without those records if they did not wait to catch up.
 func (f *fault) lastCopy() {
 	replicas, tap := f.take(f.rig.Role("replica"), f.Replicas), f.take(f.rig.Role("tap")[:1], 1)
 	if len(replicas) < f.Replicas || tap == nil {
@@ -85,34 +86,34 @@ func (f *fault) lastCopy() {
 	tap[0].Start()
 }
 
-// catch returns the node that next comes to a moment, paused there and claimed.
-func (f *fault) catch(moment string, within time.Duration) nodes {
-	if _, busy := aimed.LoadOrStore(moment, true); busy {
+// catch waits for some node to pause at a failpoint, and returns it locked. It returns nil if none does in time.
+func (f *fault) catch(failpoint string, within time.Duration) nodes {
+	if _, busy := aimed.LoadOrStore(failpoint, true); busy {
 		return nil
 	}
-	defer aimed.Delete(moment)
+	defer aimed.Delete(failpoint)
 	ctx, cancel := context.WithTimeout(f.ctx, within)
 	defer cancel()
-	n := f.rig.Aim(ctx, moment)
+	n := f.rig.Aim(ctx, failpoint)
 	if n == nil {
 		return nil
 	}
 	caught := f.take(nodes{n}, 1)
 	if caught == nil { // another fault has it, and may have paused it too
-		for !f.claims.claim(n) {
+		for !f.locks.tryLock(n) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		n.Signal(syscall.SIGCONT)
-		f.claims.release(n)
+		f.locks.unlock(n)
 	}
 	return caught
 }
 
-var aimed sync.Map // the moments that some fault is waiting for
+var aimed sync.Map // the failpoints that some fault is waiting for
 
-func (f *fault) aim(moment string) {
-	if caught := f.catch(moment, 4*time.Second); caught != nil {
-		f.name = "at " + moment
+func (f *fault) aim(failpoint string) {
+	if caught := f.catch(failpoint, 4*time.Second); caught != nil {
+		f.name = "at " + failpoint
 		f.hit(caught)
 	}
 }
@@ -135,7 +136,8 @@ func (f *fault) hit(caught nodes) {
 	}
 }
 
-// untilFenced pauses one of some taps until a replica comes to fence its lane. It gives then that replica, paused there.
+// untilFenced pauses one of the taps until a replica is about to fence its lane. It then calls then with
+// that replica, which is paused at the failpoint, and with a function that resumes the tap.
 func (f *fault) untilFenced(taps nodes, then func(sealer nodes, resume func())) {
 	tap := f.take(taps, 1)
 	if tap == nil {

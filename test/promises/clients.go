@@ -56,7 +56,7 @@ type exchange struct {
 	link                      int
 	body                      []byte
 	stream, everyRelease, bad bool
-	patience                  time.Duration // when the client hangs up
+	timeout                   time.Duration // when the client hangs up
 
 	sent      time.Time
 	request   []byte // in canonical form
@@ -69,7 +69,7 @@ type exchange struct {
 }
 
 func newExchange(rng *rand.Rand) *exchange {
-	x := &exchange{link: []int{0, 0, 0, 0, 0, 0, 0, 1, 1, 2}[rng.IntN(10)], stream: rng.IntN(5) > 0, patience: 40 * time.Second}
+	x := &exchange{link: []int{0, 0, 0, 0, 0, 0, 0, 1, 1, 2}[rng.IntN(10)], stream: rng.IntN(5) > 0, timeout: 40 * time.Second}
 	x.everyRelease = x.stream && rng.IntN(5) > 0
 	logNormal := func(median, most float64) int { return int(min(most, 1+median*math.Exp(1.1*rng.NormFloat64()))) }
 	prompt := []byte(marker)
@@ -91,7 +91,7 @@ func newExchange(rng *rand.Rand) *exchange {
 	case 4:
 		x.bad, q["stop"] = true, marker // it would change the answer, so it must not be ignored
 	case 2, 3:
-		x.patience = time.Duration(rng.IntN(400)) * time.Millisecond
+		x.timeout = time.Duration(rng.IntN(400)) * time.Millisecond
 	}
 	x.body, _ = json.Marshal(q)
 	return x
@@ -104,7 +104,7 @@ func (x *exchange) String() string {
 }
 
 func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
-	ctx, cancel := context.WithTimeout(ctx, x.patience)
+	ctx, cancel := context.WithTimeout(ctx, x.timeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, "POST", r.rig.Links[x.link]+"/v1/chat/completions", bytes.NewReader(x.body))
 	request.Header.Set("Authorization", "Bearer "+marker)
@@ -126,7 +126,7 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	if ending == "whole" {
 		r.served[x.link].set(x.sent)
 	}
-	if ending != "whole" && ending != "rejected" && x.patience > time.Second {
+	if ending != "whole" && ending != "rejected" && x.timeout > time.Second {
 		r.failed.set(x.sent)
 	}
 	if x.receipt != "" {

@@ -14,15 +14,16 @@ import (
 	"github.com/tapseal/tapseal/test/promises/rig"
 )
 
-// A fault is one draw from a storm. It has its own randomness, so that others do not disturb it.
+// A fault is one injected failure. It has its own source of randomness,
+// so that its choices do not depend on how it interleaves with other faults.
 type fault struct {
 	*run
-	ctx     context.Context
-	name    string
-	rng     *rand.Rand
-	hold    time.Duration
-	claimed nodes
-	gentle  bool // it only slows its targets
+	ctx    context.Context
+	name   string
+	rng    *rand.Rand
+	hold   time.Duration
+	locked nodes
+	gentle bool // it only slows its targets
 }
 
 // spares reports whether the fault must leave a role alone.
@@ -32,7 +33,7 @@ func (f *fault) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(f.rng.Int64N(int64(most-least)))
 }
 
-// role draws one of the given roles, or of all. Replicas get the most.
+// role picks one of the given roles at random, or any role if none is given. Replicas are the most likely.
 func (f *fault) role(among ...string) string {
 	deck := []string{"replica", "replica", "replica", "replica", "vault", "vault", "tap", "tap", "gateway", "office", "checker", "replayer"}
 	deck = slices.DeleteFunc(deck, func(role string) bool { return among != nil && !slices.Contains(among, role) || f.spares(role) })
@@ -47,21 +48,21 @@ func (f *fault) shuffled(these nodes) nodes {
 
 func (f *fault) any() *rig.Node { return f.shuffled(f.rig.Role(f.role()))[0] }
 
-// pick claims one node, if it can.
+// pick locks one node of one of the roles. It returns nothing if other faults hold them all.
 func (f *fault) pick(roles ...string) nodes { return f.take(f.rig.Role(f.role(roles...)), 1) }
 
-// take claims up to so many of the given nodes.
+// take locks at most the given number of nodes, chosen at random among those that no other fault holds.
 func (f *fault) take(from nodes, most int) (taken nodes) {
 	for _, n := range f.shuffled(from) {
-		if len(taken) < most && !f.spares(n.Role) && f.claims.claim(n) {
+		if len(taken) < most && !f.spares(n.Role) && f.locks.tryLock(n) {
 			taken = append(taken, n)
 		}
 	}
-	f.claimed = append(f.claimed, taken...)
+	f.locked = append(f.locked, taken...)
 	return taken
 }
 
-// strike counts the fault, once it has found a target, and returns what notes its end.
+// strike counts the fault and writes it to the timeline. Call over when it has been undone.
 func (f *fault) strike(what any, targets ...*rig.Node) (over func()) {
 	id := f.count("faults", 1)
 	f.count("faults: "+f.name, 1)
@@ -76,7 +77,7 @@ func (f *fault) strike(what any, targets ...*rig.Node) (over func()) {
 	return func() { f.note("fault %d is over", id) }
 }
 
-// absent records that the replicas among these say nothing until end is called.
+// absent records that the replicas among these nodes cannot take part until end is called.
 func (f *fault) absent(these nodes, tap string, dead bool) (end func()) {
 	var ends []func()
 	for _, n := range these {
@@ -159,7 +160,7 @@ func (f *fault) suspend(these nodes) (resume func()) {
 	})
 }
 
-func (f *fault) cut(from, to nodes, bothWays bool) {
+func (f *fault) partition(from, to nodes, bothWays bool) {
 	show := func(these nodes) any {
 		if len(these) == len(f.rig.Nodes) {
 			return "all"
@@ -175,7 +176,8 @@ func (f *fault) cut(from, to nodes, bothWays bool) {
 	sleep(f.ctx, f.hold)
 }
 
-// drop cuts one direction. A packet that is already past the router can only acknowledge what came before.
+// drop discards all packets in one direction. The replicas count as absent at once,
+// because a packet that has already passed the router can only acknowledge earlier records.
 func (f *fault) drop(from, to nodes) (heal func()) {
 	undo := []func(){f.rig.Cut(from, to)}
 	for _, n := range to {
@@ -196,7 +198,7 @@ func (f *fault) split(these nodes) {
 	if f.rng.IntN(4) == 0 {
 		f.hold += 12 * time.Second // long enough for a seal to be overdue
 	}
-	f.cut(these[:at], these[at:], f.rng.IntN(3) > 0)
+	f.partition(these[:at], these[at:], f.rng.IntN(3) > 0)
 }
 
 func (f *fault) delay() {
@@ -229,12 +231,12 @@ func (f *fault) mayDamage(n *rig.Node) (started func(), ok bool) {
 	if limit == 0 {
 		return func() {}, true
 	}
-	mended, ok := f.claims.damage(n, limit)
+	repaired, ok := f.locks.damage(n, limit)
 	return func() {
 		go func() {
 			for n.Role == "replica" && sleep(f.ctx, 100*time.Millisecond) {
 				if _, err := n.Get("/readyz"); err == nil {
-					mended()
+					repaired()
 					return
 				}
 			}

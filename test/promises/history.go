@@ -14,12 +14,12 @@ import (
 	"github.com/tapseal/tapseal/test/promises/verify"
 )
 
-// A history is all that the cluster has said. Each method checks one new report against it.
+// A history is everything that the cluster has reported. Each method checks one new report against it.
 //
-// Reports overlap, so each thing is kept with the time when it was first heard. A report that
-// was asked for later must not be ignorant of it. One that was asked for earlier may be.
+// Reports overlap in time, so each item is kept with the time when it was first heard. A report that
+// was requested after that time must include the item. One that was requested earlier need not.
 type history struct {
-	*record
+	*recorder
 	cheat, withhold bool // as in Config
 
 	mu       sync.Mutex
@@ -83,9 +83,9 @@ type findingRow struct {
 	Epoch                              uint64
 }
 
-func newHistory(r *record, accord verify.Hash) *history {
+func newHistory(r *recorder, accord verify.Hash) *history {
 	return &history{
-		record: r, last: verify.Seal{Root: accord},
+		recorder: r, last: verify.Seal{Root: accord},
 		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingRow]time.Time{},
 	}
 }

@@ -70,7 +70,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 			second(h, verify.Challenge{Lane: lane, Record: verify.Record{Ending: 1}, Votes: agreed, Verdict: 1})
 		}},
 	} {
-		r, err := newRecord(t.TempDir(), io.Discard, func(string) {})
+		r, err := newRecorder(t.TempDir(), io.Discard, func(string) {})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -23,7 +23,7 @@ func newLargeExchange(link, size, tokens int) *exchange {
 		"model": "nano", "stream": true, "max_tokens": tokens, "ignore_eos": true,
 		"messages": []map[string]string{{"role": "user", "content": marker + strings.Repeat(word, size/len(word))}},
 	})
-	return &exchange{link: link, body: body, stream: true, patience: time.Hour}
+	return &exchange{link: link, body: body, stream: true, timeout: time.Hour}
 }
 
 // heavyLoad adds clients that ask for very long answers, and one that sends huge prompts, until ctx ends.

@@ -66,7 +66,7 @@ func (a *answers) someReceipt() string {
 }
 
 // blobs holds those that were seen on the replicas' disks, until their epoch is audited.
-// No command gives out an opening, so this is the one place where the soak reads a node's own format.
+// No command gives out an opening, so the soak reads the replicas' own file format for this.
 type blobs struct {
 	mu      sync.Mutex
 	byEpoch map[uint64]*epochBlobs

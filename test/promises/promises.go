@@ -6,7 +6,8 @@
 // resume and every challenge end. Clients and watchers record all that they are told, and each
 // report is checked against all before it. No safety check depends on how long anything
 // takes, unless the reveal deadline is made short.
-// The package imports nothing of the product: it knows only its documents and its commands.
+// A round may also play a scenario: a fixed series of faults that has checks of its own.
+// The package imports nothing of the product. It knows only its documents, its commands and two of its file formats.
 package promises
 
 import (
@@ -33,7 +34,7 @@ type Config struct {
 	Seed     uint64        // chooses the faults and the requests
 	Duration time.Duration // no round starts after this
 	Storm    time.Duration // for how long each round starts faults
-	Patience time.Duration // how long a calm may wait for any one sign of progress
+	Timeout  time.Duration // how long a calm may wait for any one sign of progress
 	Deadline time.Duration // for reveals: longer than any vault can be kept out of reach
 	Replicas int
 	Rate     float64  // mean requests a second
@@ -63,7 +64,7 @@ const (
 
 type run struct {
 	Config
-	*record
+	*recorder
 	rig          *rig.Rig
 	accord       *verify.Accord
 	absences     *absences
@@ -73,7 +74,7 @@ type run struct {
 	blobs        blobs
 	evidence     map[string]verify.Hash // of each finding that was checked, by its file's name
 	opening      []byte                 // the secret key that the checkers share
-	claims       claims
+	locks        locks
 	served       [taps]latest    // when the last request that each link answered whole was sent
 	failed       latest          // when the last request was sent that failed through no fault of its client
 	quiet        atomic.Bool     // a scenario has suspended the ordinary load
@@ -184,7 +185,7 @@ func start(c Config, stop func()) (*run, error) {
 	}
 	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}}
 	var err error
-	if r.record, err = newRecord(c.Dir, c.Out, violated); err != nil {
+	if r.recorder, err = newRecorder(c.Dir, c.Out, violated); err != nil {
 		return nil, err
 	}
 	if r.rig, err = rig.New(c.Dir, c.Binary, names, flags); err != nil {
@@ -200,7 +201,7 @@ func start(c Config, stop func()) (*run, error) {
 	if r.opening, err = openingSecret(c.Dir); err != nil {
 		return nil, err
 	}
-	r.history, r.absences = newHistory(r.record, r.accord.ID), &absences{replicas: c.Replicas}
+	r.history, r.absences = newHistory(r.recorder, r.accord.ID), &absences{replicas: c.Replicas}
 	r.history.cheat, r.history.withhold = c.Cheat, c.Withhold
 	r.note("seed %d, %d replicas, flags %v", c.Seed, c.Replicas, flags)
 	if !rig.RealDisks() {
@@ -220,7 +221,7 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	ok = ok && (!loaded || r.awaitService(ctx))
 	r.longest("longest wait for service, ms", time.Since(began))
 	ok = ok && r.awaitAudit(ctx)
-	for _, vault := range r.claims.repairing() {
+	for _, vault := range r.locks.repairing() {
 		from := vault.Gauge("tapseal_vault_repair_rounds")
 		ok = ok && r.await(ctx, "a vault is repaired", func() error {
 			return unless(vault.Gauge("tapseal_vault_repair_rounds") > from+1 && vault.Gauge("tapseal_vault_repair_backlog") == 0, "%s lacks shards", vault)
@@ -230,7 +231,7 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	return ok
 }
 
-// await reports a lack of progress unless done returns nil within the run's patience.
+// await reports a lack of progress unless done returns nil within the run's timeout.
 func (r *run) await(ctx context.Context, what string, done func() error) bool {
 	for began := time.Now(); ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
 		r.restartCrashed()
@@ -238,8 +239,8 @@ func (r *run) await(ctx context.Context, what string, done func() error) bool {
 		if err == nil {
 			return true
 		}
-		if time.Since(began) > r.Patience {
-			r.violate("progress", "%v after the last fault, it is not so that %s: %v", r.Patience, what, err)
+		if time.Since(began) > r.Timeout {
+			r.violate("progress", "%v after the last fault, it is not so that %s: %v", r.Timeout, what, err)
 			r.dump()
 			return false
 		}
@@ -250,7 +251,7 @@ func (r *run) await(ctx context.Context, what string, done func() error) bool {
 // restartCrashed does what a supervisor would for nodes that ended by themselves.
 func (r *run) restartCrashed() {
 	for _, n := range r.rig.Nodes {
-		if !n.Running() && r.claims.claim(n) {
+		if !n.Running() && r.locks.tryLock(n) {
 			if !n.Running() {
 				r.count("exits of a node by itself", 1)
 				r.note("%s ended by itself: %v", n, n.Exit())
@@ -259,7 +260,7 @@ func (r *run) restartCrashed() {
 				}
 				n.Start()
 			}
-			r.claims.release(n)
+			r.locks.unlock(n)
 		}
 	}
 }

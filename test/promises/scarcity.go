@@ -35,7 +35,8 @@ func (f *fault) endure(what any, these nodes, begin func(*rig.Node) (end func())
 	}
 }
 
-// ioErrors fails calls on disks. It claims no node, so others may kill one meanwhile, and sometimes it does so itself.
+// ioErrors makes system calls on disks fail. It locks no node, so other faults may kill one meanwhile.
+// Half the time it restarts the nodes itself.
 func (f *fault) ioErrors() {
 	calls := []rig.Calls{rig.Reads, rig.Reads, rig.Writes, rig.Syncs, rig.Opens, rig.Names, rig.AllCalls, rig.AllCalls}[f.rng.IntN(8)]
 	percent, errno := []int{2, 20, 100}[f.rng.IntN(3)], syscall.EIO
@@ -44,13 +45,13 @@ func (f *fault) ioErrors() {
 	}
 	restart := f.rng.IntN(2) == 0
 	f.endure(fmt.Sprintf("%d%% of %v: %v, restart: %v,", percent, calls, errno, restart), f.oneOrAll("replica", "vault", "office"), func(n *rig.Node) func() {
-		mend := n.FailCalls(calls, percent, errno)
-		if restart && f.claims.claim(n) {
+		undo := n.FailCalls(calls, percent, errno)
+		if restart && f.locks.tryLock(n) {
 			n.End(syscall.SIGKILL)
 			n.Start()
-			f.claims.release(n)
+			f.locks.unlock(n)
 		}
-		return mend
+		return undo
 	})
 }
 
@@ -98,7 +99,8 @@ func (f *fault) starve() {
 	f.endure(fmt.Sprint("run every ", apart), f.take(these, 99), func(n *rig.Node) func() { return n.Starve(apart) })
 }
 
-// slowly lets a fault strike vaults that are spared, and for several deadlines: slow is not silent.
+// slowly marks the fault as one that only slows its targets. It may then hit vaults that are spared,
+// and for several deadlines, because a vault that is slow but still delivers must not miss a reveal.
 func (f *fault) slowly() {
 	f.gentle = true
 	if f.SpareVaults {

@@ -55,7 +55,7 @@ func (r *run) play(ctx context.Context, round int, s scenario) {
 	began := time.Now()
 	r.note("scenario: %s", s.name)
 	s.play(f)
-	r.claims.release(f.claimed...)
+	r.locks.unlock(f.locked...)
 	r.count("scenarios: "+s.name, 1)
 	r.longest("longest scenario "+s.name+", ms", time.Since(began))
 }
@@ -67,7 +67,7 @@ func (f *fault) stop(these nodes, with syscall.Signal) (start func()) {
 	return func() {
 		back()
 		each(these, (*rig.Node).Start)
-		f.claims.release(these...)
+		f.locks.unlock(these...)
 		over()
 	}
 }

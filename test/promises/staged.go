@@ -11,10 +11,10 @@ import (
 	"github.com/tapseal/tapseal/test/promises/rig"
 )
 
-// These faults each bring about a state that chance seldom does, and hold it until it has been seen.
+// Each fault in this file produces a state that random faults seldom reach, and holds it until the soak has observed it.
 
-// until holds a fault until done, and reports whether that came. It gives up
-// in the end, since another fault may stand in the way, and be waiting too.
+// until waits for done to return true, and reports whether it did. It gives up after
+// 30 seconds, because another fault may prevent it while waiting for this one.
 func (f *fault) until(done func() bool) bool {
 	for began := time.Now(); time.Since(began) < 30*time.Second && sleep(f.ctx, 50*time.Millisecond); {
 		if done() {
@@ -87,13 +87,13 @@ func (f *fault) refusal() {
 	}
 }
 
-// lastWord pauses the busiest tap until its lane is being closed. The lane is surveyed twice: to open
-// its gap, and for the seal. The sealer is held after the second, until the tap has answered a request.
+// lastWord pauses the busiest tap until its lane is being closed. The coordinator surveys the lane twice: once to record
+// the gap, and once for the seal. It is held after the second survey, until the resumed tap has answered a request.
 func (f *fault) lastWord() {
 	f.untilFenced(f.rig.Role("tap")[:1], func(first nodes, resume func()) {
 		first[0].Signal(syscall.SIGCONT)
-		f.claimed = slices.DeleteFunc(f.claimed, func(n *rig.Node) bool { return n == first[0] })
-		f.claims.release(first...)
+		f.locked = slices.DeleteFunc(f.locked, func(n *rig.Node) bool { return n == first[0] })
+		f.locks.unlock(first...)
 		if sealer := f.catch("fence", f.hold); sealer != nil {
 			f.note("%v held at the seal's fence", sealer)
 			defer f.suspend(sealer)()

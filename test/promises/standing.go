@@ -143,7 +143,7 @@ func (f *fault) measureOutage(inject func()) {
 	f.awaitAudit(f.ctx)
 	began := time.Now()
 	inject()
-	f.claims.release(f.claimed...)
+	f.locks.unlock(f.locked...)
 	if !f.awaitService(f.ctx) || !f.awaitAudit(f.ctx) {
 		return
 	}

@@ -31,9 +31,9 @@ var kinds = []kind{
 	{"kill-role", 2, func(f *fault) { f.kill(f.take(f.rig.Role(f.role()), 99), syscall.SIGKILL, nil) }},
 	{"kill-all", 1, func(f *fault) { f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, nil) }},
 	{"blackout", 2, func(f *fault) { f.kill(f.take(f.rig.Nodes, 99), syscall.SIGKILL, (*rig.Node).LosePower) }},
-	{"isolate", 5, func(f *fault) { f.cut(nodes{f.any()}, f.rig.Nodes, true) }},
-	{"mute", 3, func(f *fault) { f.cut(nodes{f.any()}, f.rig.Nodes, false) }},
-	{"deafen", 3, func(f *fault) { f.cut(f.rig.Nodes, nodes{f.any()}, false) }},
+	{"isolate", 5, func(f *fault) { f.partition(nodes{f.any()}, f.rig.Nodes, true) }},
+	{"mute", 3, func(f *fault) { f.partition(nodes{f.any()}, f.rig.Nodes, false) }},
+	{"deafen", 3, func(f *fault) { f.partition(f.rig.Nodes, nodes{f.any()}, false) }},
 	{"split", 3, func(f *fault) { f.split(f.rig.Nodes) }},
 	{"split-replicas", 4, func(f *fault) { f.split(f.rig.Role("replica", "tap")) }},
 	{"delay", 6, (*fault).delay},
@@ -58,11 +58,12 @@ var kinds = []kind{
 	{"no-descriptors", 3, (*fault).noDescriptors},
 	{"slow-disk", 3, (*fault).slowDisk},
 	{"starve", 4, (*fault).starve},
-	{"aim", 16, func(f *fault) { f.aim(moments[f.rng.IntN(len(moments))]) }},
+	{"aim", 16, func(f *fault) { f.aim(failpoints[f.rng.IntN(len(failpoints))]) }},
 }
 
-// moments are the product's pause points, but for "fence", which only a zombie tap brings about.
-var moments = []string{"release", "seal", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune"}
+// failpoints lists the product's failpoints, except "fence". A replica reaches that one only
+// after a tap has gone silent, so faults of their own aim at it.
+var failpoints = []string{"release", "seal", "cosign", "accept", "draw", "reveal", "admit", "vote", "drop", "freeze", "archive", "prune"}
 
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {
@@ -95,7 +96,7 @@ func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 		}
 		faults.Go(func() {
 			k.inject(f)
-			r.claims.release(f.claimed...)
+			r.locks.unlock(f.locked...)
 		})
 		if gap == 0 || r.Faults != nil {
 			faults.Wait()
@@ -117,15 +118,15 @@ func (r *run) backUp(rng *rand.Rand) {
 	}
 }
 
-// claims keeps two faults off one process, and keeps lost disks within what is promised:
+// locks keeps two faults from acting on one process at once. It also limits lost disks to what the promises cover:
 // a minority of replicas until they are ready again, and one vault until it is repaired.
-type claims struct {
+type locks struct {
 	mu            sync.Mutex
 	held, damaged map[*rig.Node]int
 	damages       int
 }
 
-func (c *claims) claim(n *rig.Node) bool {
+func (c *locks) tryLock(n *rig.Node) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.held == nil {
@@ -136,7 +137,7 @@ func (c *claims) claim(n *rig.Node) bool {
 	return free
 }
 
-func (c *claims) release(these ...*rig.Node) {
+func (c *locks) unlock(these ...*rig.Node) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range these {
@@ -144,9 +145,9 @@ func (c *claims) release(these ...*rig.Node) {
 	}
 }
 
-// damage reports whether n may lose its disk, given how many of its role may.
-// Calling mended says that it is whole again, unless it has been damaged since.
-func (c *claims) damage(n *rig.Node, limit int) (mended func(), ok bool) {
+// damage reports whether n may lose its disk, given that at most limit nodes of its role may be damaged at once.
+// Call repaired once n has recovered. That does nothing if n has been damaged again in the meantime.
+func (c *locks) damage(n *rig.Node, limit int) (repaired func(), ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for other := range c.damaged {
@@ -170,7 +171,7 @@ func (c *claims) damage(n *rig.Node, limit int) (mended func(), ok bool) {
 }
 
 // repairing returns the vaults that lost a disk, and forgets all damage. Only a calm may call it.
-func (c *claims) repairing() nodes {
+func (c *locks) repairing() nodes {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	defer clear(c.damaged)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -37,6 +38,8 @@ func (f *fault) replaceVaults() {
 	all, order := f.rig.Role("vault"), f.shuffled(f.rig.Role("vault"))
 	for turn, n := range order[:5] {
 		wanted := c.confirmed()
+		var absence sync.WaitGroup
+		defer absence.Wait()
 		if turn == 0 {
 			if !f.replaceVault(n) {
 				return
@@ -46,8 +49,10 @@ func (f *fault) replaceVaults() {
 			n.Wipe()
 			startOther := f.stop(order[4+turn:][:1], syscall.SIGKILL)
 			start()
-			sleep(f.ctx, 2500*time.Millisecond)
-			startOther()
+			absence.Go(func() {
+				sleep(f.ctx, 2500*time.Millisecond)
+				startOther()
+			})
 		}
 		if !f.awaitReady(n) {
 			return
@@ -56,6 +61,7 @@ func (f *fault) replaceVaults() {
 		if err := c.check(wanted, func(h holders) bool { return h[i] != 0 }); err != nil {
 			f.violate("readiness", "%s is ready, though %v", n, err)
 		}
+		absence.Wait()
 		if !f.awaitReady(all...) {
 			return
 		}

@@ -55,8 +55,8 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	})
 }
 
-// unheard returns an error while some watcher has had nothing to check. A short
-// run on a busy machine could otherwise end before it had, and would show nothing.
+// unheard returns an error while some watcher has not yet had anything to check.
+// A short run on a busy machine could otherwise end without having tested much.
 func (r *run) unheard() (err error) {
 	for _, what := range []string{
 		"reports by the office", "reports of challenges", "complaints that were rightly dismissed",
@@ -152,7 +152,7 @@ func (r *run) page(ctx context.Context, path string) ([]byte, bool) {
 	return page, err == nil && response.StatusCode == http.StatusOK
 }
 
-// askOffice takes the office's word, which may be old but must not be wrong.
+// askOffice checks what the office reports, which may be out of date but must not be wrong.
 func (r *run) askOffice(ctx context.Context) {
 	if page, ok := r.page(ctx, "/checkpoint"); ok {
 		if n, root, err := r.accord.Checkpoint(string(page)); err != nil {
@@ -182,7 +182,7 @@ func (r *run) askOffice(ctx context.Context) {
 	}
 }
 
-// complain doubts a true receipt, new or old. Whatever the replicas have been through, none may call it missing.
+// complain files a complaint about a valid receipt, new or old. The replicas must never call it missing.
 func (r *run) complain(ctx context.Context) {
 	receipt := r.answers.someReceipt()
 	if receipt == "" {

@@ -55,7 +55,7 @@ func goCommand(dir string, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// Build builds the product from the module of the working directory, with its pause points, a clock that can be set
+// Build builds the product from the module of the working directory, with its failpoints, a clock that can be set
 // and system calls that can fail. A patch, if one is named, is applied to copies of the files that it touches.
 func Build(binary, patch string) error {
 	scratch, err := os.MkdirTemp("", "tapseal-overlay")

@@ -123,9 +123,9 @@ func (c Calls) String() (text string) {
 	return text[min(1, len(text)):]
 }
 
-// FailCalls makes a share of some calls on the node's disk fail, through restarts, until mend is called.
+// FailCalls makes a share of some calls on the node's disk fail, through restarts, until undo is called.
 // Half of those that change something do so all the same. It replaces an earlier failure or slowness.
-func (n *Node) FailCalls(calls Calls, percent int, with syscall.Errno) (mend func()) {
+func (n *Node) FailCalls(calls Calls, percent int, with syscall.Errno) (undo func()) {
 	n.switches.errno.Store(int64(with))
 	n.switches.percent.Store(int64(percent))
 	n.switches.calls.Store(int64(calls))
@@ -133,7 +133,7 @@ func (n *Node) FailCalls(calls Calls, percent int, with syscall.Errno) (mend fun
 }
 
 // SlowCalls is like [Node.FailCalls], but the calls only wait, for a random time up to a limit.
-func (n *Node) SlowCalls(calls Calls, percent int, by time.Duration) (mend func()) {
+func (n *Node) SlowCalls(calls Calls, percent int, by time.Duration) (undo func()) {
 	n.switches.delay.Store(int64(by))
 	return n.FailCalls(calls, percent, 0)
 }

@@ -67,9 +67,9 @@ func (n *Node) noteDevice() error {
 
 // Exhaust makes the medium under the node's file system refuse blocks that it has not stored before, as a thin
 // volume does whose pool is full. The kernel then fails a sync, once, and goes on showing the data that it could not
-// write, for as long as it has them in memory. Call [Node.LosePower] after mend, in case the file system has given up.
+// write, for as long as it has them in memory. Call [Node.LosePower] after undo, in case the file system has given up.
 // Without [RealDisks] it does nothing.
-func (n *Node) Exhaust() (mend func()) {
+func (n *Node) Exhaust() (undo func()) {
 	if !RealDisks() {
 		return func() {}
 	}
@@ -78,7 +78,7 @@ func (n *Node) Exhaust() (mend func()) {
 	resize := func(size any) error {
 		return syscall.Mount("", n.medium(), "", syscall.MS_REMOUNT, fmt.Sprint("size=", size))
 	}
-	mended, done := make(chan struct{}), make(chan struct{})
+	undone, done := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(done)
 		for { // since what is deleted makes room
@@ -86,14 +86,14 @@ func (n *Node) Exhaust() (mend func()) {
 			must(unix.Statfs(n.medium(), &medium))
 			resize((medium.Blocks - medium.Bfree) * uint64(medium.Bsize)) // which fails if it has grown meanwhile
 			select {
-			case <-mended:
+			case <-undone:
 				return
 			case <-time.After(20 * time.Millisecond):
 			}
 		}
 	}()
 	return func() {
-		close(mended)
+		close(undone)
 		<-done
 		must(resize(diskSize))
 	}

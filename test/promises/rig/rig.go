@@ -81,7 +81,7 @@ func New(dir, binary string, names, flags []string) (*Rig, error) {
 			return nil, err
 		}
 	}
-	if err := errors.Join(r.network.build(names), os.Mkdir(r.hardware("moments"), 0o755)); err != nil {
+	if err := errors.Join(r.network.build(names), os.Mkdir(r.hardware("failpoints"), 0o755)); err != nil {
 		return nil, err
 	}
 	var hosts strings.Builder
@@ -111,7 +111,7 @@ func (r *Rig) hardware(parts ...string) string {
 func (r *Rig) Scratch(name string) string { return r.hardware("scratch-" + name) }
 
 func (r *Rig) env() []string {
-	return append(os.Environ(), "TAPSEAL_CONSOLE_TOKEN="+Token, "TAPSEAL_FAILPOINTS="+r.hardware("moments"), "TAPSEAL_PROFILE=1", "GOMAXPROCS=2")
+	return append(os.Environ(), "TAPSEAL_CONSOLE_TOKEN="+Token, "TAPSEAL_FAILPOINTS="+r.hardware("failpoints"), "TAPSEAL_PROFILE=1", "GOMAXPROCS=2")
 }
 
 // found runs "tapseal up" until it has written cluster.json.
@@ -153,20 +153,20 @@ func (r *Rig) Ask(ctx context.Context, stdin []byte, args ...string) (stdout, st
 	return stdout, []byte(complaints.String()), cmd.ProcessState.ExitCode()
 }
 
-// Aim waits for some node to pause at the named moment, and returns it, or nil once ctx ends.
-// Only one caller at a time may aim at a moment.
-func (r *Rig) Aim(ctx context.Context, moment string) *Node {
-	armed := r.hardware("moments", moment)
+// Aim waits for some node to pause at the named failpoint, and returns it, or nil once ctx ends.
+// Only one caller at a time may aim at a failpoint.
+func (r *Rig) Aim(ctx context.Context, failpoint string) *Node {
+	armed := r.hardware("failpoints", failpoint)
 	must(os.WriteFile(armed, nil, 0o644))
 	for ; ; time.Sleep(5 * time.Millisecond) {
 		if ctx.Err() != nil && os.Remove(armed) == nil {
 			return nil
 		}
-		claims, _ := filepath.Glob(armed + ".*")
-		for _, claim := range claims {
-			must(os.Remove(claim))
+		marks, _ := filepath.Glob(armed + ".*")
+		for _, mark := range marks {
+			must(os.Remove(mark))
 			for _, n := range r.Nodes {
-				if p := n.process.Load(); p != nil && claim == fmt.Sprint(armed, ".", p.Pid) {
+				if p := n.process.Load(); p != nil && mark == fmt.Sprint(armed, ".", p.Pid) {
 					p.awaitPause()
 					return n
 				}

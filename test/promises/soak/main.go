@@ -34,7 +34,7 @@ var flags struct {
 	Scenarios   []string      `enum:"all,${scenarios}" help:"Play these in turn, one after each storm, and each at least once: all, or some of ${scenarios}."`
 	Heavy       bool          `help:"Add clients that send 8 MB prompts, or ask for up to 32,768 tokens."`
 	Storm       time.Duration `default:"20s" help:"For how long each round starts faults."`
-	Patience    time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
+	Timeout     time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
 	Deadline    time.Duration `default:"2m" help:"The reveal deadline. Unless the vaults are spared it must outlast a storm, or an honest operator may miss it."`
 	Samples     int           `default:"20" help:"Samples in each epoch of two seconds."`
 	SpareVaults bool          `help:"Faults only slow the vaults, and never stop them or cut them off. Give a short --deadline too."`
@@ -71,7 +71,7 @@ func soak() (violations int, err error) {
 	}
 	fmt.Println("the timeline and the logs are in", dir)
 	violations, err = promises.Run(promises.Config{
-		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Patience: flags.Patience, Deadline: flags.Deadline,
+		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
 		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy,
 	})

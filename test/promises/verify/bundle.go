@@ -146,7 +146,7 @@ func (a *Accord) head(r *reader) Entry {
 	afterLane := r.at
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
-	r.take(5 * 8) // the rest of the tally
+	r.take(5 * 8) // the rest of the counters
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
