@@ -64,6 +64,7 @@ These are from a 32-core machine shared with other jobs, at load averages of 50 
 
 - At 500 requests a second, a wiped vault was ready after 1.1 to 1.3 s, with 0.3 to 2.6 MB rebuilt, and no request failed
   (`TAPSEAL_LONG=1 go test -v -run WipedUnderLoad ./test/retention`). A large vault takes as long as its repair, at 24 MiB/s.
+- A quiet, paced cluster takes 0.957 of its text on disk, against 0.94 before and a limit of 1 (one run of `TAPSEAL_LONG=1 go test -v -run AQuietCluster ./test/retention`).
 - Readiness does not flap. Under `tapseal load --rate 2000` for 20 s, all 1,593 calls of the vaults' `/readyz` gave 200 and a margin of 3.
 
 ## What is left
