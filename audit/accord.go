@@ -12,10 +12,11 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Role is what a node does, and so what it may ask of others.
+// A Role says what a node does. It decides which statements the node may sign and which calls it may
+// make.
 type Role string
 
-// Replayers have no role of their own: they hold their checker's key.
+// The roles. A replayer has no role of its own, because it uses its checker's key.
 const (
 	Tap     Role = "tap"
 	Gateway Role = "gateway"
@@ -28,10 +29,10 @@ const (
 // Roles lists every role.
 var Roles = []Role{Tap, Gateway, Vault, Replica, Office, Checker}
 
-// Checkers is how many checkers there are. Two of them make a verdict.
+// Checkers is the number of checkers in every accord. Two that agree make a verdict.
 const Checkers = 3
 
-// A Node is one machine that the accord names.
+// A Node is one process that the accord names, with its role and its public key.
 type Node struct {
 	Name     string   `toml:"name"`
 	Role     Role     `toml:"role"`
@@ -58,26 +59,36 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // Policy holds the numbers that the parties agreed on.
 type Policy struct {
-	Epoch         Duration `toml:"epoch"`          // time between seals
-	Samples       uint32   `toml:"samples"`        // challenges for an epoch of that length
-	Deadline      Duration `toml:"deadline"`       // ledger time allowed for revealing that many
-	Overdue       Duration `toml:"overdue"`        // lateness at which a missing seal stops service, and a missing draw or verdict is a finding
-	Grace         Duration `toml:"grace"`          // wait for a third checker, after an epoch's last verdict
-	ReceiptWindow Duration `toml:"receipt_window"` // how long a finished epoch's records are kept
-	Silence       Duration `toml:"silence"`        // silence after which a lane is fenced
-	Probe         Duration `toml:"probe"`          // mean time between a checker's probes of a healthy link
+	// Epoch is the intended time between two seals.
+	Epoch Duration `toml:"epoch"`
+	// Samples is the number of challenges for an epoch of that length. A longer epoch gets more.
+	Samples uint32 `toml:"samples"`
+	// Deadline is the ledger time that the operator has for revealing that many samples.
+	Deadline Duration `toml:"deadline"`
+	// Overdue is how late a stage of the audit may be. Beyond it, a missing seal stops service, and a
+	// missing draw or verdict becomes a finding.
+	Overdue Duration `toml:"overdue"`
+	// Grace is how long the replicas wait for the third checker's votes after an epoch's last verdict.
+	Grace Duration `toml:"grace"`
+	// ReceiptWindow is how long the replicas keep a finished epoch's records, so that receipts can be
+	// looked up.
+	ReceiptWindow Duration `toml:"receipt_window"`
+	// Silence is how long a tap may go unheard before the replicas fence its lane.
+	Silence Duration `toml:"silence"`
+	// Probe is the mean time between one checker's probes of a healthy link.
+	Probe Duration `toml:"probe"`
 
-	MaxBody   uint32   `toml:"max_body"`   // bytes in a request
-	MaxTokens uint32   `toml:"max_tokens"` // tokens in an answer
-	MaxAge    Duration `toml:"max_age"`    // life of an exchange
+	MaxBody   uint32   `toml:"max_body"`   // the most bytes in a request
+	MaxTokens uint32   `toml:"max_tokens"` // the most tokens in an answer
+	MaxAge    Duration `toml:"max_age"`    // how long an exchange may run before the tap cancels it
 
-	// Budgets, for each link in each epoch.
-	GapBudget        Duration `toml:"gap_budget"`
-	RestartBudget    uint32   `toml:"restart_budget"`
+	// The budgets apply to each link in each epoch. Exceeding one is a finding.
+	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording
+	RestartBudget    uint32   `toml:"restart_budget"`    // number of lanes that ended
 	UnansweredBudget uint64   `toml:"unanswered_budget"` // input bytes of exchanges with no output
 }
 
-// Terms are the text of an accord.
+// Terms are the contents of an accord, as the parties wrote them. [NewAccord] validates them.
 type Terms struct {
 	Name       string  `toml:"name"`
 	Nonce      Hash    `toml:"nonce"`       // random, so that no two accords share an identity
@@ -125,7 +136,7 @@ func (p *Policy) code(c *canon.Coder) {
 	c.U64(&p.UnansweredBudget)
 }
 
-// codeDuration codes nanoseconds.
+// codeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
 func codeDuration(c *canon.Coder, d *time.Duration) {
 	canon.I64(c, d)
 	c.Require(*d >= 0, "negative duration")
@@ -137,7 +148,7 @@ var (
 	validText = regexp.MustCompile(`^[ -~]{0,255}$`)
 )
 
-// check returns everything that is wrong with t.
+// check validates the terms. It reports every problem, and not only the first.
 func (t *Terms) check() error {
 	var errs []error
 	want := func(ok bool, format string, args ...any) {
@@ -196,15 +207,18 @@ func (t *Terms) check() error {
 	return errors.Join(errs...)
 }
 
-// An Accord is a set of valid terms, with the terms that it amended. It never changes.
+// An Accord is a validated set of terms. An amended accord embeds the latest terms, and links to the
+// terms that they replaced, so that [Accord.At] can return the ones in force for any epoch.
+//
+// An Accord is immutable and safe for concurrent use. [Accord.Amend] returns a new one.
 type Accord struct {
 	Terms
 	id        Hash
 	byName    map[string]Node
 	byKey     map[Key]Node
-	amendment *Amendment // nil for the first terms
-	previous  *Accord
-	loss      *Loss // set only on the first terms of a successor
+	amendment *Amendment // the amendment that introduced these terms; nil for the first terms
+	previous  *Accord    // the accord before that amendment
+	loss      *Loss      // set only on the first terms of a successor
 }
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.
@@ -220,7 +234,7 @@ func NewAccord(t Terms) (*Accord, error) {
 	return a, nil
 }
 
-// ID is the accord's identity: the hash of its first terms. Amendments keep it.
+// ID returns the accord's identity, which is the hash of its first terms. Amendments do not change it.
 func (a *Accord) ID() Hash { return a.id }
 
 // Node returns the node with the given name.
@@ -240,7 +254,7 @@ func (a *Accord) Names(role Role) []string {
 	return names
 }
 
-// Majority is the number of replicas that make one.
+// Majority returns the number of replicas that form a quorum.
 func (a *Accord) Majority() int { return len(a.Names(Replica))/2 + 1 }
 
 // Model returns the digest declared under the given name.

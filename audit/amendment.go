@@ -11,19 +11,20 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// An Amendment replaces the accord's terms from an epoch on.
-// The operator agrees to it, and then the office signs it.
+// An Amendment replaces the accord's terms, starting at a given epoch. It needs two signatures: the
+// operator first calls [Amendment.Agree], and the office then calls [Sign].
 type Amendment struct {
-	Number    uint64 // from 1, with no holes
+	Number    uint64 // amendments are numbered consecutively from 1
 	From      uint64 // the first epoch under the new terms
 	Terms     Terms
-	Agreement [ed25519.SignatureSize]byte // the operator's
+	Agreement [ed25519.SignatureSize]byte // the operator's signature over the fields above
 	Signed
 }
 
 func (*Amendment) kind() string  { return "amendment" }
 func (m *Amendment) Key() string { return fmt.Sprintf("amendment/%010d", m.Number) }
 
+// proposal encodes the part of the amendment that the operator signs.
 func (m *Amendment) proposal(c *canon.Coder) {
 	c.U64(&m.Number)
 	c.U64(&m.From)
@@ -40,7 +41,8 @@ func (m *Amendment) Agree(a *Accord, operator ed25519.PrivateKey) {
 	copy(m.Agreement[:], ed25519.Sign(operator, canon.Append(a.Domain("agreement"), m.proposal)))
 }
 
-// Verify checks m against the terms that it amends, which a must include.
+// Verify checks that m is a valid amendment of the terms that came before it. The accord must include
+// every earlier amendment, and may include later ones.
 func (m *Amendment) Verify(a *Accord) error {
 	for a.amendment != nil && a.amendment.Number >= m.Number {
 		a = a.previous
@@ -49,7 +51,7 @@ func (m *Amendment) Verify(a *Accord) error {
 	return err
 }
 
-// Amend returns the accord with its next amendment applied.
+// Amend verifies that m is the accord's next amendment, and returns the accord with m applied.
 func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 	var last Amendment
 	if a.amendment != nil {
@@ -64,7 +66,7 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 	if !ed25519.Verify(a.Operator[:], canon.Append(a.Domain("agreement"), m.proposal), m.Agreement[:]) {
 		return nil, errors.New("the operator did not sign this amendment")
 	}
-	next, err := a.successor(m.Terms)
+	next, err := a.withTerms(m.Terms)
 	if err != nil {
 		return nil, err
 	}
@@ -72,13 +74,14 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 	return next, nil
 }
 
-// CheckChange reports why no amendment could put t in the place of a's terms, if that is so.
+// CheckChange returns an error if no amendment could replace a's terms with t.
 func (a *Accord) CheckChange(t Terms) error {
-	_, err := a.successor(t)
+	_, err := a.withTerms(t)
 	return err
 }
 
-func (a *Accord) successor(t Terms) (*Accord, error) {
+// withTerms validates t as a replacement for a's terms. The result is not yet linked to a.
+func (a *Accord) withTerms(t Terms) (*Accord, error) {
 	next, err := NewAccord(t)
 	if err != nil {
 		return nil, err
@@ -100,18 +103,26 @@ func (a *Accord) successor(t Terms) (*Accord, error) {
 	if replaced > 1 {
 		return nil, errors.New("an amendment may replace only one replica's key or host, so that the others hold its data and vouch for it")
 	}
-	if err := checkRing(a.Names(Vault), next.Names(Vault)); err != nil {
+	if err := checkVaultChange(a.Names(Vault), next.Names(Vault)); err != nil {
 		return nil, err
 	}
 	return next, nil
 }
 
-// WidestStripe is how many neighbouring vaults share each thing that is retained. Where there are fewer, all do.
+// WidestStripe is the most vaults over which one block of retained data is erasure-coded. If the accord
+// has fewer vaults, every block is spread over all of them.
 const WidestStripe = 9
 
-// checkRing refuses a change of vaults that could lose what they hold. Nobody reads a retired vault, and a
-// confirmed write is only sure to survive one loss. Repair then needs a vault to rebuild on. Keeping the order keeps each vault's peers few.
-func checkRing(was, is []string) error {
+// checkVaultChange refuses a change to the list of vaults that could lose stored data. It has three
+// rules:
+//
+//   - At most one vault is retired. Nobody reads from a retired vault, and a confirmed write is only
+//     guaranteed to survive the loss of one.
+//   - Enough vaults remain to hold a whole stripe, so that repair has somewhere to rebuild the retired
+//     vault's shards.
+//   - The remaining vaults keep their order. Stripes go to neighbours in the list, so each vault then
+//     goes on sharing data with only a few others.
+func checkVaultChange(was, is []string) error {
 	shared := func(names, others []string) []string {
 		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(others, name) })
 	}
@@ -126,8 +137,9 @@ func checkRing(was, is []string) error {
 	return nil
 }
 
-// Merge returns the accord with those of the amendments, oldest first, that it lacks.
-// It fails if any is invalid, or differs from the one that a has under its number.
+// Merge applies those of the given amendments that the accord does not have yet. They must be in order,
+// oldest first. It fails if one is invalid, or differs from the accord's amendment with the same
+// number.
 func (a *Accord) Merge(amendments []Amendment) (*Accord, error) {
 	known := a.Amendments()
 	for i := range amendments {
@@ -146,7 +158,7 @@ func (a *Accord) Merge(amendments []Amendment) (*Accord, error) {
 	return a, nil
 }
 
-// At returns the accord as it stands for the given epoch.
+// At returns the accord with the terms that are in force in the given epoch. At(0) has the first terms.
 func (a *Accord) At(epoch uint64) *Accord {
 	for a.amendment != nil && a.amendment.From > epoch {
 		a = a.previous
@@ -154,17 +166,23 @@ func (a *Accord) At(epoch uint64) *Accord {
 	return a
 }
 
-// CancelTime is how long a tap gives a gateway to end an over-age exchange, before it disconnects and records the end itself.
+// CancelTime is how long a tap waits for a gateway to end an exchange that has passed [Policy.MaxAge].
+// After that, the tap closes the connection and records the end of the exchange itself.
 const CancelTime = 30 * time.Second
 
-// Earliest returns the first epoch from which new terms may apply, given the last one sealed.
-// That is never the open epoch. If they withdraw a model, it is late enough for every
-// exchange that is running on that model to have ended.
+// Earliest returns the first epoch from which the terms t may apply, given the last sealed epoch.
+//
+// An amendment never applies to the open epoch, so the answer is at least sealed+2. If t withdraws a
+// model, the answer is later still: every exchange that is running on that model must have ended and
+// been sealed first, or an honest answer could be judged against terms that no longer declare its
+// model.
 func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
 	if !slices.ContainsFunc(a.Models, func(m Model) bool { return !slices.Contains(t.Models, m) }) {
 		return sealed + 2
 	}
-	epoch, silence := a.Policy.Epoch.Duration, a.Policy.Silence.Duration // a silent tap's records may still turn up
+	// Assume the shortest epoch and the longest silence of any terms from the open epoch on. The
+	// silence counts because a tap's records can arrive that late.
+	epoch, silence := a.Policy.Epoch.Duration, a.Policy.Silence.Duration
 	for open := a.At(sealed + 1); a != open; {
 		a = a.previous
 		epoch, silence = min(epoch, a.Policy.Epoch.Duration), max(silence, a.Policy.Silence.Duration)
@@ -172,8 +190,9 @@ func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
 	return sealed + 3 + uint64((a.Policy.MaxAge.Duration+CancelTime+silence)/epoch)
 }
 
-// Serves reports whether the name stands for one declared model in the given epoch and in all
-// later ones. Only then can an honest answer not be a mismatch, whichever epoch it falls in.
+// Serves reports whether a model name stands for the same declared weights in the given epoch and under
+// all later terms. A tap serves only such models, because it cannot know in which epoch an answer will
+// fall, and an answer from weights that are not declared in that epoch is a mismatch.
 func (a *Accord) Serves(name string, epoch uint64) bool {
 	digest, ok := a.Model(name)
 	for oldest := a.At(epoch); ok && a != oldest; {

@@ -6,7 +6,8 @@ import (
 	"slices"
 )
 
-// Sampled is one half of one epoch's draw: by request, or by byte.
+// Sampled gives the statistics for one half of an epoch's draw: the samples by request, or those by
+// byte.
 type Sampled struct {
 	Population uint64 // exchanges with output, or bytes of output
 	Samples    uint64 // challenges drawn from them
@@ -19,10 +20,11 @@ func (s *Summary) Sampled(by Basis) Sampled {
 	if by == ByByte {
 		v = s.ByByte
 	}
-	return Sampled{by.of(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
+	return Sampled{by.population(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
 }
 
-// Assurance is the most bad output that is consistent with the verdicts.
+// An Assurance is an upper confidence bound on bad output, which is output that a replay would not
+// match.
 type Assurance struct {
 	Share  float64 `json:"share"`  // of the population, from 0 to 1
 	Amount uint64  `json:"amount"` // in exchanges or bytes
@@ -39,7 +41,8 @@ type Bounds struct {
 // an operator can hide a few huge answers among requests, or many small ones among bytes.
 func (b Bounds) Worse() float64 { return max(b.Requests.Share, b.Bytes.Share) }
 
-// Bound bounds the bad requests and bytes of some epochs. Every challenge that is not a match counts as bad.
+// Bound returns upper bounds on the bad requests and the bad bytes in the given epochs. Every challenge
+// whose verdict is not a match counts as bad, even if it is still pending.
 func Bound(confidence float64, epochs ...*Summary) Bounds {
 	requests, bytes := make([]Sampled, len(epochs)), make([]Sampled, len(epochs))
 	for i, e := range epochs {
@@ -48,14 +51,15 @@ func Bound(confidence float64, epochs ...*Summary) Bounds {
 	return Bounds{confidence, Assure(confidence, requests...), Assure(confidence, bytes...)}
 }
 
-// Assure bounds the bad part of some epochs' output: had there been more,
-// the draws would have found more failures with the given confidence.
+// Assure returns an upper bound on the bad output in the given epochs. Had there been more bad output,
+// the draws would have found more failures than they did, with the given confidence.
 //
-// Epochs get samples by their length and not by their traffic, so the samples
-// cannot simply be pooled: a cheat would hide in the busiest epoch. The
-// verdicts bound the expected number of failures, however unevenly they are
-// spread (Hoeffding, 1956). Assure spends that allowance where it buys most,
-// in the most thinly sampled epochs. An epoch with no samples counts as all bad.
+// The samples of several epochs cannot simply be pooled. An epoch's number of samples depends on its
+// length and not on its traffic, so a cheat would do best to hide in the busiest epoch. Assure
+// therefore works in two steps. It first bounds the expected number of failures, which is valid however
+// unevenly the bad output is spread (Hoeffding, 1956). It then assumes the worst spread that fits that
+// allowance, by filling the most thinly sampled epochs first. An epoch with no samples counts as
+// entirely bad.
 func Assure(confidence float64, epochs ...Sampled) Assurance {
 	var total Sampled
 	for _, e := range epochs {
@@ -85,8 +89,8 @@ func Assure(confidence float64, epochs ...Sampled) Assurance {
 	return Assurance{Share: bad / float64(total.Population), Amount: uint64(math.Ceil(bad))}
 }
 
-// Odds returns the chance that at least one of n independent samples lands in
-// a given share of the output.
+// Odds returns the probability that at least one of n independent samples lands in a given share of the
+// output. For example, Odds(0.01, 300) is about 0.95.
 func Odds(share float64, n uint64) float64 {
 	if n == 0 {
 		return 0
@@ -94,15 +98,15 @@ func Odds(share float64, n uint64) float64 {
 	return -math.Expm1(float64(n) * math.Log1p(-share))
 }
 
-// SamplesFor returns the fewest samples whose Odds against a share reach a
-// confidence. Both must be above 0, and the confidence below 1.
+// SamplesFor returns the smallest n for which Odds(share, n) reaches the given confidence. Both
+// arguments must be above 0, and the confidence must be below 1.
 func SamplesFor(share, confidence float64) uint64 {
 	return max(1, uint64(math.Ceil(math.Log1p(-confidence)/math.Log1p(-share))))
 }
 
-// UpperBound returns the largest rate under which n trials give k hits or fewer
-// with a chance of at least 1-confidence: the one-sided Clopper-Pearson bound.
-// The confidence must be at least one half.
+// UpperBound returns the one-sided Clopper-Pearson bound for k hits in n trials. That is the largest
+// rate at which k hits or fewer still have a probability of at least 1-confidence. The confidence must
+// be at least one half.
 func UpperBound(k, n uint64, confidence float64) float64 {
 	if k >= n {
 		return 1
@@ -124,8 +128,9 @@ func Interval(k, n uint64, confidence float64) (low, high float64) {
 	return 1 - UpperBound(n-k, n, oneSided), UpperBound(k, n, oneSided)
 }
 
-// binomialAtMost returns the chance of at most k hits in n trials of chance p,
-// for k/n ≤ p < 1. The terms then shrink from the k-th down, so few are needed.
+// binomialAtMost returns the probability of at most k hits in n trials that each hit with probability
+// p. It requires k/n ≤ p < 1. The k-th term of the sum is then the largest, so it adds terms from there
+// downwards and stops once they are negligible.
 func binomialAtMost(k, n uint64, p float64) float64 {
 	logFactorial := func(x uint64) float64 {
 		l, _ := math.Lgamma(float64(x) + 1)

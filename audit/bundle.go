@@ -7,11 +7,14 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Bundle is the evidence of one closed epoch. Every part carries its own proof. The replica
-// that assembled it signs the whole as well, so that not even a spare vote can be left out.
+// A Bundle is all the evidence for one epoch, in a form that can be verified offline.
+//
+// Each part carries its own signatures or proofs, so no verdict depends on the replica that assembled
+// the bundle. That replica also signs the whole, so that nobody can later remove a part unnoticed, such
+// as a third vote that no verdict needs.
 type Bundle struct {
-	Amendments []Amendment // all that were known then
-	Previous   *Published  // nil for the first epoch
+	Amendments []Amendment // all that were known when the bundle was assembled
+	Previous   *Published  // the previous epoch's seal; nil for the first epoch
 	Published  Published
 	Draw       Draw
 	Challenges []Challenge // one for each sample, in order
@@ -34,15 +37,18 @@ func (b *Bundle) body(c *canon.Coder) {
 	canon.List(c, &b.Challenges, (*Challenge).code)
 }
 
-// Verify checks the whole bundle, and that every challenge has a verdict.
-// The accord's first terms are enough: the bundle carries the amendments that it needs.
-// But only an accord that includes an amendment can refuse the keys that it retired.
+// Verify checks every part of the bundle, and that every challenge has a verdict. A nil error means
+// that the evidence is sound, and not that the verdicts are matches: use [Bundle.Count] for those.
+//
+// The accord's first terms are enough, because the bundle carries the amendments that it needs. But
+// pass the latest accord if you have it. A forger who holds a retired key could leave out the amendment
+// that retired it.
 func (b *Bundle) Verify(a *Accord) error { return b.verify(a, true) }
 
-// VerifySoFar is like Verify, but lets challenges lack a verdict.
+// VerifySoFar is like [Bundle.Verify], but allows challenges that have no verdict yet.
 func (b *Bundle) VerifySoFar(a *Accord) error { return b.verify(a, false) }
 
-func (b *Bundle) verify(a *Accord, closed bool) error {
+func (b *Bundle) verify(a *Accord, needVerdicts bool) error {
 	a, err := a.Merge(b.Amendments)
 	if err != nil {
 		return err
@@ -65,13 +71,14 @@ func (b *Bundle) verify(a *Accord, closed bool) error {
 		if err := b.Challenges[i].Verify(a, seal, sample); err != nil {
 			return fmt.Errorf("challenge %d: %w", i, err)
 		}
-		if closed && b.Challenges[i].Verdict() == Undecided {
+		if needVerdicts && b.Challenges[i].Verdict() == Undecided {
 			return fmt.Errorf("challenge %d: no two votes agree", i)
 		}
 	}
 	return a.checkSigned(b, seal.Epoch, Replica)
 }
 
+// verifyLink checks that the bundle's seal continues from the previous epoch's.
 func (b *Bundle) verifyLink(a *Accord) error {
 	if b.Previous == nil {
 		return b.Published.Seal.Follows(nil)

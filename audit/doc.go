@@ -1,16 +1,29 @@
-// Package audit holds everything needed to check Tapseal's results without trusting
-// any of its machines. It does no I/O and never sees plaintext.
+// Package audit defines Tapseal's signed statements and the rules for verifying them. It has everything
+// that is needed to check an inspection's results without trusting any of the machines that produced
+// them. The package does no I/O and never sees users' text.
 //
-// The chain of evidence runs through its types in this order:
+// The inspection checks that an operator's cluster ran only the models that it declared. The chain of
+// evidence runs through these types, in this order:
 //
-//   - The [Accord] says who the parties are, which models are declared, and the policy.
-//   - A tap appends each [Record] to its lane, and signs the lane's [Head].
-//   - Once a record is committed the tap releases the text, with a [Receipt].
-//   - A [Seal] cuts every lane at a head. With a majority of cosignatures it is [Published].
-//   - The office's [Draw] picks each [Sample], and a [Proof] ties it to a record.
-//   - The operator answers with a [Reveal], each checker with a [Vote], and two
-//     agreeing votes are the verdict of that [Challenge].
-//   - A [Bundle] holds all of this for one epoch, and verifies offline.
+//   - The [Accord] is the agreement between the operator and the inspectors' office. It lists every
+//     node's key, the declared models and the [Policy].
+//   - A tap is a sealed box between the operator and its customers. It appends a [Record] with the hash
+//     of each batch of output to its lane, an append-only Merkle log, and signs the lane's [Head].
+//   - Once a majority of replicas has stored the record, the tap releases the text to the customer,
+//     with a [Receipt].
+//   - A [Seal] ends an epoch by fixing the head of every lane. Once a majority of replicas has cosigned
+//     it, the seal is [Published].
+//   - The office's [Draw] picks each [Sample] of the epoch at random, and a [Proof] shows which record
+//     holds the sample.
+//   - The operator answers each sample with a [Reveal]. Three checkers run the model again, and each
+//     casts a [Vote]. Two votes that agree are the verdict of that [Challenge].
+//   - A [Bundle] holds all of this for one epoch, and can be verified offline.
+//   - [Assess] turns the verdicts and each [Finding] into the office's overall judgement, the
+//     [Standing].
 //
-// docs/formats.md specifies every byte.
+// To check an epoch, decode its bundle with [Unmarshal] and call [Bundle.Verify]. Decoding never checks
+// a signature: every [Statement] has a Verify method for that.
+//
+// Start reading the source at statement.go and bundle.go. In the repository, docs/formats.md specifies
+// every byte, and docs/glossary.md defines the terms.
 package audit

@@ -15,20 +15,24 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Draw fixes an epoch's samples. Its proof is the office's: nobody else can predict it, and the
-// office can make only one. The replica that accepts it adds the times, and signs.
+// A Draw fixes an epoch's samples. It holds the office's proof of a verifiable random function (VRF) of
+// the epoch's root. Nobody else can predict the function's output, and there is only one valid output,
+// so the office cannot choose it either. The replica that accepts the draw adds the times and signs it.
 type Draw struct {
 	Epoch uint64
 	Root  Hash
-	Proof [80]byte
-	At    time.Duration // ledger time
-	Due   time.Duration // ledger time by which the openings are due; they are missed once none has come for Due - At
+	Proof [80]byte      // the office's VRF proof
+	At    time.Duration // the ledger time at which the draw was accepted
+	// Due is the ledger time by which the openings are due. An operator that is still delivering gets
+	// longer: openings are missed only once none has arrived for Due - At.
+	Due time.Duration
 	Signed
 }
 
 func (*Draw) kind() string  { return "draw" }
 func (d *Draw) Key() string { return EpochPrefix(d.Epoch) + "draw" }
 
+// input encodes the argument of the VRF.
 func (d *Draw) input(c *canon.Coder) {
 	c.U64(&d.Epoch)
 	d.Root.code(c)
@@ -52,7 +56,7 @@ func NewDraw(a *Accord, s *Seal, secret Key) (*Draw, error) {
 	return d, nil
 }
 
-// Seed checks the office's proof and returns its output.
+// Seed checks the office's proof and returns the VRF's output, from which the samples are derived.
 func (d *Draw) Seed(a *Accord) ([]byte, error) {
 	key, err := vrf.NewPublicKey(a.At(d.Epoch).DrawKey[:])
 	if err != nil {
@@ -66,6 +70,7 @@ func (d *Draw) Seed(a *Accord) ([]byte, error) {
 	return nil, fmt.Errorf("the draw of epoch %d has no valid proof by the office", d.Epoch)
 }
 
+// Verify checks the office's proof and the replica's signature.
 func (d *Draw) Verify(a *Accord) error {
 	if _, err := d.Seed(a); err != nil {
 		return err
@@ -73,7 +78,8 @@ func (d *Draw) Verify(a *Accord) error {
 	return a.checkSigned(d, d.Epoch, Replica)
 }
 
-// A Basis is what a sample is uniform over.
+// A Basis is the population from which a sample is drawn uniformly. Drawing by both means that a cheat
+// can hide neither in a few huge answers nor in many tiny ones.
 type Basis uint8
 
 const (
@@ -83,8 +89,8 @@ const (
 
 func (b Basis) String() string { return [...]string{"request", "byte"}[b] }
 
-// of picks the total that b is uniform over.
-func (b Basis) of(t Totals) uint64 {
+// population returns how many exchanges or bytes there are to draw from.
+func (b Basis) population(t Totals) uint64 {
 	if b == ByRequest {
 		return t.Exchanges
 	}
@@ -94,14 +100,15 @@ func (b Basis) of(t Totals) uint64 {
 // A Sample is one drawn exchange or byte.
 type Sample struct {
 	Epoch    uint64
-	Index    uint32
+	Index    uint32 // the sample's number in its epoch, from 0
 	By       Basis
 	Lane     LaneID
-	Position uint64 // counted from 0 at the start of the lane
+	Position uint64 // which exchange or byte, counted from 0 at the start of the lane
 }
 
-// maxStretch bounds the samples of a long epoch, in epochs' worth. Service stops well before it.
-const maxStretch = 64
+// maxSampleMultiple caps the samples of a long epoch, as a multiple of the policy's number. Service
+// stops for an overdue seal well before an epoch gets that long.
+const maxSampleMultiple = 64
 
 // SampleCount returns how many samples the epoch gets: the policy's number,
 // more in proportion if it ran long, and none if it has no output.
@@ -110,8 +117,8 @@ func (s *Seal) SampleCount(a *Accord) int {
 		return 0
 	}
 	p := a.At(s.Epoch).Policy
-	if s.Length/p.Epoch.Duration >= maxStretch {
-		return maxStretch * int(p.Samples)
+	if s.Length/p.Epoch.Duration >= maxSampleMultiple {
+		return maxSampleMultiple * int(p.Samples)
 	}
 	hi, lo := bits.Mul64(uint64(p.Samples), uint64(max(s.Length, p.Epoch.Duration)))
 	n, _ := bits.Div64(hi, lo, uint64(p.Epoch.Duration))
@@ -130,10 +137,12 @@ func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 	return s.Pick(seed, s.SampleCount(a)), nil
 }
 
-// Pick expands a seed into n independent samples: even ones by request and odd ones by byte,
-// unless the epoch has only one kind. If n is not 0, the epoch must have output.
+// Pick expands a seed into n independent samples, drawn with replacement. Samples with an even index
+// are by request and the others by byte, unless the epoch has only one kind to draw from. If n is not
+// 0, the epoch must have output.
 func (s *Seal) Pick(seed []byte, n int) []Sample {
-	before := make([]Totals, len(s.Cut)+1) // what the lanes before each one add
+	// before[i] is the sum of what lanes 0 to i-1 add to the epoch.
+	before := make([]Totals, len(s.Cut)+1)
 	for i := range s.Cut {
 		added := s.Cut[i].Added()
 		before[i+1] = Totals{before[i].Exchanges + added.Exchanges, before[i].Bytes + added.Bytes}
@@ -142,13 +151,13 @@ func (s *Seal) Pick(seed []byte, n int) []Sample {
 	samples := make([]Sample, n)
 	for i := range samples {
 		by := Basis(i % 2)
-		if by.of(total) == 0 {
+		if by.population(total) == 0 {
 			by = 1 - by
 		}
-		k := uniform(seed, uint32(i), by.of(total))
-		lane := sort.Search(len(s.Cut), func(j int) bool { return by.of(before[j+1]) > k })
+		k := uniform(seed, uint32(i), by.population(total))
+		lane := sort.Search(len(s.Cut), func(j int) bool { return by.population(before[j+1]) > k })
 		e := &s.Cut[lane]
-		samples[i] = Sample{s.Epoch, uint32(i), by, e.Head.Lane, by.of(e.From) + k - by.of(before[lane])}
+		samples[i] = Sample{s.Epoch, uint32(i), by, e.Head.Lane, by.population(e.From) + k - by.population(before[lane])}
 	}
 	return samples
 }
@@ -164,7 +173,7 @@ func uniform(seed []byte, index uint32, n uint64) uint64 {
 	}
 }
 
-// Holds reports whether r is the record of its lane that holds the sample.
+// Holds reports whether r, a record of the sample's lane, contains the sampled exchange or byte.
 func (s Sample) Holds(r *Record) bool {
 	if s.By == ByRequest {
 		return r.Kind == ExchangeRecord && r.Size > 0 && r.Totals.Exchanges == s.Position+1
@@ -172,7 +181,8 @@ func (s Sample) Holds(r *Record) bool {
 	return r.Kind == FrameRecord && s.Position < r.Totals.Bytes && r.Totals.Bytes-s.Position <= uint64(r.Size)
 }
 
-// Piece returns which of a frame's leaves holds the sampled byte, or -1. r is the frame's record.
+// Piece returns the index of the leaf that holds the sampled byte, or -1 if none does. The record and
+// the leaves are those of one frame.
 func (s Sample) Piece(r *Record, leaves []Leaf) int {
 	end := r.Totals.Bytes - uint64(r.Size)
 	for i, l := range leaves {
@@ -186,9 +196,9 @@ func (s Sample) Piece(r *Record, leaves []Leaf) int {
 
 // A Proof shows which record of a sealed lane holds a sample.
 type Proof struct {
-	Index  uint64
+	Index  uint64 // of the record in its lane
 	Record Record
-	Path   []Hash // in the lane's tree at the size of the cut
+	Path   []Hash // the record's inclusion path to the lane's head in the epoch's cut
 }
 
 func (p *Proof) code(c *canon.Coder) {

@@ -13,24 +13,48 @@ import (
 type Cause uint8
 
 const (
-	TapReturned        Cause = iota // Lane ended at Head and Next followed, Length later; Count probes found the link dark
-	TapSilent                       // Lane ended at Head, and nothing explains it yet
-	Bypassed                        // Probes
-	ReceiptMissing                  // Lack
-	LaneForked                      // Fork
-	Dissented                       // Votes, for the first such challenge of Epoch
-	SealOverdue                     // Epoch lasted Length
-	DrawOverdue                     // Epoch had no draw after Length
-	VerdictOverdue                  // Count challenges of Epoch had no verdict, Length after their deadline
-	CheckerAbsent                   // Count challenges of Epoch lacked Subject's vote when it was frozen
-	GapsOverBudget                  // the link's gaps in Epoch lasted Length
-	RestartsOverBudget              // Count of the link's lanes ended in Epoch
-	InputOverBudget                 // Unanswered, in Epoch
-	RevealsOverdue                  // openings of Epoch were still coming Length after its draw, with Count owed
-	BypassUnproven                  // Probes, which a third party on the path could have caused
-	HistoryLost                     // the accord succeeds one whose replicas lost their disks, after the office had accepted epoch Count
+	// TapReturned is an outage: Lane ended at Head, and the lane claimed in Next took over Length later.
+	// Count probes got no output from the link in between.
+	TapReturned Cause = iota
+	// TapSilent is a gap that nothing explains yet: Lane ended at Head, and no lane has followed.
+	TapSilent
+	// Bypassed means that two checkers got model output without a valid receipt. Probes has their
+	// reports.
+	Bypassed
+	// ReceiptMissing means that the tap's key signed a receipt for a record that is not in its lane.
+	// NonInclusion has the proof.
+	ReceiptMissing
+	// LaneForked means that the tap's key signed two histories of Lane. Fork has the proof.
+	LaneForked
+	// Dissented means that a checker voted against the other two. Votes has all three votes on the
+	// first such challenge of Epoch.
+	Dissented
+	// SealOverdue means that Epoch lasted too long: Length.
+	SealOverdue
+	// DrawOverdue means that Epoch had waited Length for its draw.
+	DrawOverdue
+	// VerdictOverdue means that Count challenges of Epoch had no verdict, Length after their deadline.
+	VerdictOverdue
+	// CheckerAbsent means that Subject had not voted on Count challenges of Epoch when voting ended.
+	CheckerAbsent
+	// GapsOverBudget means that the link's gaps in Epoch added up to Length, which is over the budget.
+	GapsOverBudget
+	// RestartsOverBudget means that Count of the link's lanes ended in Epoch, which is over the budget.
+	RestartsOverBudget
+	// InputOverBudget means that too much input in Epoch got no output. Unanswered has the amounts.
+	InputOverBudget
+	// RevealsOverdue means that the openings of Epoch were still arriving Length after its draw, with
+	// Count outstanding.
+	RevealsOverdue
+	// BypassUnproven is like Bypassed, but over plain HTTP, where a third party could have removed the
+	// receipts.
+	BypassUnproven
+	// HistoryLost means that this accord succeeds one whose replicas lost their disks. Count is the
+	// last epoch of that accord which the office had accepted. See [Loss].
+	HistoryLost
 )
 
+// causes gives each Cause its name and its kind. Both are part of the public API.
 var causes = [...]struct{ name, kind string }{
 	{"tap-returned", "outage"},
 	{"tap-silent", "unexplained-gap"},
@@ -52,18 +76,20 @@ var causes = [...]struct{ name, kind string }{
 
 func (c Cause) String() string { return causes[c].name }
 
-// A Finding is something that the office should know, signed by the replica that saw it.
-// None is ever rewritten: a later finding about the same lane settles an unexplained gap.
+// A Finding reports something that the inspectors should know, such as an outage or concealment. The
+// replica that observed it signs it. A finding is never rewritten: an unexplained gap, for example, is
+// settled by a later finding about the same lane.
 //
-// Concealment and dissent carry evidence that convinces without the replica's word.
-// Times and counts, which nobody else can sign, rest on it.
+// Findings of concealment and dissent carry signed evidence, which a reader can check without trusting
+// the replica. Durations and counts have no such evidence, so they depend on the replica's honesty.
 type Finding struct {
 	Cause   Cause
 	Subject string    // a node, or "replicas", "checkers" or "vaults"
 	Lane    uint64    // the subject's lane, for gaps and concealment
 	Epoch   uint64    // for gaps and concealment, the epoch that was open
-	Time    time.Time // when it began, by a replica's wall clock; it decides nothing
+	Time    time.Time // when it began, by a replica's wall clock; for display only
 
+	// The Cause says which of the remaining fields are set, and what they mean.
 	Length     time.Duration
 	Count      uint64
 	Unanswered [3]uint64 // input bytes, by Party
@@ -79,12 +105,13 @@ type Finding struct {
 
 func (*Finding) kind() string { return "finding" }
 
-// Key is also the finding's stable name.
+// Key returns the finding's key in the ledger, which also serves as its stable name.
 func (f *Finding) Key() string {
 	return fmt.Sprintf("finding/%s/%s/%010d", f.Cause, f.Subject, f.Number())
 }
 
-// Number tells apart the findings of one cause and subject: it is the lane's, or else the epoch's.
+// Number distinguishes findings that have the same cause and subject. It is the lane's number for gaps
+// and concealment, and otherwise the epoch's.
 func (f *Finding) Number() uint64 {
 	if f.Cause <= LaneForked || f.Cause == BypassUnproven {
 		return f.Lane
@@ -114,7 +141,8 @@ func (f *Finding) body(c *canon.Coder) {
 // Kind returns "outage", "unexplained-gap", "concealment", "dissent", "overdue" or "budget".
 func (f *Finding) Kind() string { return causes[f.Cause].kind }
 
-// Detail says in a sentence what was found. The finding must verify.
+// Detail describes the finding in one sentence. Call it only on a finding that has been verified,
+// because it assumes that the evidence is present.
 func (f *Finding) Detail() string {
 	length := f.Length.Round(100 * time.Millisecond)
 	switch f.Cause {
@@ -202,6 +230,8 @@ func (f *Finding) checkEvidence(a *Accord) error {
 	return nil
 }
 
+// checkBypass verifies that two different checkers each signed a probe of the tap with the given
+// outcome.
 func checkBypass(a *Accord, tap string, probes []Probe, outcome ProbeOutcome) error {
 	if len(probes) != 2 || probes[0].Signer == probes[1].Signer {
 		return errors.New("a bypass needs the probes of two checkers")
@@ -217,6 +247,8 @@ func checkBypass(a *Accord, tap string, probes []Probe, outcome ProbeOutcome) er
 	return nil
 }
 
+// checkDissent verifies that the votes are the three checkers' on one challenge, and that the dissenter
+// disagreed with the other two.
 func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error {
 	at := slices.IndexFunc(votes, func(v Vote) bool { return v.Signer == dissenter })
 	if len(votes) != Checkers || at < 0 {
@@ -240,17 +272,20 @@ func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error
 	return nil
 }
 
-// A NonInclusionProof shows that a tap's key signed a release that its lane does not bear out.
-// Either the lane holds another record in that place, or it was closed short of it.
-// With neither proof, it is a replica's word that the lane had not even been opened.
+// A NonInclusionProof shows that a tap's key signed a release for a record that is not in the tap's
+// lane. It takes one of three forms:
+//
+//   - Head, Record and Path show that the lane has a different record at the release's index.
+//   - Closing shows that the lane was closed before it reached that index.
+//   - With neither, the replica that signed the finding asserts that the lane had never been opened.
 type NonInclusionProof struct {
 	Release Release
 
-	Head   *Head // a head of the lane that covers the place,
-	Record Record
-	Path   []Hash // and the proof that Record is there
+	Head   *Head  // a head of the lane that covers the release's index
+	Record Record // the record at that index
+	Path   []Hash // the record's inclusion path to Head
 
-	Closing *Published // or else the epoch that closed the lane
+	Closing *Published // the epoch whose seal closed the lane
 }
 
 func (l *NonInclusionProof) code(c *canon.Coder) {
@@ -263,7 +298,7 @@ func (l *NonInclusionProof) code(c *canon.Coder) {
 	canon.Optional(c, &l.Closing, (*Published).code)
 }
 
-// Verify checks that the release is genuine, and that the lane lacks it.
+// Verify checks that the release is genuine, and that the evidence contradicts it.
 func (l *NonInclusionProof) Verify(a *Accord) error {
 	r := &l.Release
 	if err := r.Verify(a); err != nil {

@@ -23,7 +23,7 @@ func (f *Fork) code(c *canon.Coder) {
 	canon.List(c, &f.Proof, (*Hash).code)
 }
 
-// Verify checks both signatures, and that the heads cannot be of one history.
+// Verify checks both signatures, and that Short is not a prefix of Long.
 func (f *Fork) Verify(a *Accord) error {
 	if f.Short.Lane != f.Long.Lane || f.Root == f.Short.Root {
 		return errors.New("the two heads do not contradict each other")
@@ -31,7 +31,8 @@ func (f *Fork) Verify(a *Accord) error {
 	return errors.Join(f.Short.Verify(a), f.Long.Verify(a), CheckPrefix(f.Short.Size, f.Root, &f.Long, f.Proof))
 }
 
-// CheckPrefix verifies an RFC 6962 consistency proof: that head's lane had the given root at the given size.
+// CheckPrefix verifies an RFC 6962 consistency proof, which shows that head's lane had the given root
+// when it had the given size.
 func CheckPrefix(size uint64, root Hash, head *Head, proof []Hash) error {
 	if size == 0 || size > head.Size || head.Size > math.MaxInt64/4 {
 		return errors.New("the sizes in a consistency proof are impossible")

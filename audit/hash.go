@@ -45,15 +45,15 @@ func NodeHash(left, right Hash) Hash {
 	return sha256.Sum256(b[:])
 }
 
-// A Tree is a small RFC 6962 tree held whole, level after level, so that every
-// leaf's path is cheap. Frames and seals use it; lanes are too large.
+// A Tree is an RFC 6962 Merkle tree with all its nodes in memory, so that any leaf's inclusion path is
+// cheap to produce. It suits the small trees of frames and seals, and not the large ones of lanes.
 type Tree struct {
 	leaves int
-	nodes  []Hash
+	nodes  []Hash // the leaves, then each level above them, ending with the root
 }
 
-// NewTree builds the tree over the given leaf hashes, of which there must be at least one.
-// It takes over the slice, and uses its spare capacity.
+// NewTree builds the tree over the given leaf hashes, of which there must be at least one. It keeps the
+// slice and appends the interior nodes to it, so the caller must not use the slice afterwards.
 func NewTree(leaves []Hash) Tree {
 	nodes := leaves
 	for level := leaves; len(level) > 1; {
@@ -85,7 +85,9 @@ func CheckPath(leaf Hash, index, size uint64, path []Hash, root Hash) error {
 	if index >= size {
 		return errors.New("the index is outside the tree")
 	}
-	inner := bits.Len64(index ^ (size - 1)) // above this the path runs along the right edge
+	// The lowest inner levels each have a sibling. Above them the path runs along the tree's right
+	// edge, where a sibling can only be on the left, and there is one for each 1 bit of the index.
+	inner := bits.Len64(index ^ (size - 1))
 	if len(path) != inner+bits.OnesCount64(index>>inner) {
 		return errors.New("the inclusion path has the wrong length")
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A LaneID names the log of one shift of one tap. A tap numbers its lanes from 1.
+// A LaneID names a lane, which is the append-only log that one tap writes. A tap opens a new lane each
+// time it starts or finds its lane fenced, and numbers its lanes from 1.
 type LaneID struct {
 	Tap    string
 	Number uint64
@@ -34,10 +35,11 @@ func (id LaneID) checkWriter(a *Accord, s Statement) error {
 	return a.checkSigned(s, anyEpoch, Tap)
 }
 
-// A LaneClaim gives a lane to one tap process.
+// A LaneClaim is a tap's request to open a lane. The ledger accepts only one claim for each lane, so
+// each lane has only one writer.
 type LaneClaim struct {
 	Lane  LaneID
-	Nonce Hash // random, so that a tap can tell its own claim from a twin's
+	Nonce Hash // random, so that two processes with the same key never make the same claim
 	Signed
 }
 
@@ -50,36 +52,36 @@ func (l *LaneClaim) body(c *canon.Coder) {
 	l.Nonce.code(c)
 }
 
-// An FinishReason says how an exchange ended, and so who ended it.
+// A FinishReason says why an exchange ended.
 type FinishReason uint8
 
 const (
-	Open FinishReason = iota // it has not
+	Open FinishReason = iota // the exchange has not ended
 
-	// The operator's pieces may carry these.
+	// The operator's gateway may give these reasons.
 	Stop        // the model ended its answer
 	Length      // the answer reached max_tokens
 	Cancelled   // the operator stopped it, saying that the tap asked
-	Aborted     // the operator cut it short
+	Aborted     // the operator ended it early
 	Overloaded  // refused: the model has no room
-	Unavailable // refused: it cannot be retained, or the model is not loaded
+	Unavailable // refused: the request cannot be retained, or the model is not loaded
 
 	// Only the tap records these.
 	Disconnected // the connection to the gateway ended
-	ClientGone
-	SlowReader
-	Uncommitted // no majority of replicas took a piece in time
-	OverAge
+	ClientGone   // the client closed its connection
+	SlowReader   // the client did not read the answer fast enough
+	Uncommitted  // no majority of replicas took a piece in time
+	OverAge      // the exchange ran for longer than Policy.MaxAge
 )
 
-var endingNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "uncommitted", "over-age"}
+var finishReasonNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "uncommitted", "over-age"}
 
-func (e FinishReason) String() string { return endingNames[e] }
+func (e FinishReason) String() string { return finishReasonNames[e] }
 
 // Refusal reports whether e is one of the operator's refusal codes.
 func (e FinishReason) Refusal() bool { return e == Overloaded || e == Unavailable }
 
-// A Party is who ended an exchange.
+// A Party says who ended an exchange.
 type Party uint8
 
 const (
@@ -90,7 +92,7 @@ const (
 
 func (p Party) String() string { return [...]string{"operator", "client", "tap"}[p] }
 
-// By returns the party behind the ending.
+// By returns the party that is responsible for the finish reason.
 func (e FinishReason) By() Party {
 	switch e {
 	case ClientGone, SlowReader:
@@ -108,10 +110,11 @@ const (
 	HeartbeatRecord  RecordKind = iota // the tap is alive; only Totals is set
 	FrameRecord                        // one frame of pieces
 	ExchangeRecord                     // one exchange that ended
-	DisconnectRecord                   // connection Conn ended after frame Frame
+	DisconnectRecord                   // the connection numbered Conn ended, and Frame was its last frame
 )
 
-// Totals count what can be drawn from a lane.
+// Totals are the running counts of what a draw can pick from a lane. Every record carries them, so a
+// single record shows which exchange or which bytes of the lane it holds.
 type Totals struct {
 	Exchanges uint64 // exchange records with output
 	Bytes     uint64 // bytes of output in frame records
@@ -122,7 +125,7 @@ func (t *Totals) code(c *canon.Coder) {
 	c.U64(&t.Bytes)
 }
 
-// After returns the totals once r follows records with totals t.
+// After returns the lane's totals after appending r, given that t were the totals before.
 func (t Totals) After(r *Record) Totals {
 	switch {
 	case r.Kind == FrameRecord:
@@ -133,18 +136,21 @@ func (t Totals) After(r *Record) Totals {
 	return t
 }
 
-// A Record is one leaf of a lane. Frames are numbered from 1 on each connection;
-// connections and exchanges from 1 in each lane.
+// A Record is one entry in a lane, and one leaf of the lane's Merkle tree. It holds hashes and counts,
+// and never any text. The meaning of some fields depends on its Kind.
+//
+// Frames are numbered from 1 on each connection. Connections and exchanges are numbered from 1 in each
+// lane.
 type Record struct {
 	Kind   RecordKind
 	Finish FinishReason // of an exchange
-	Conn   uint32
-	First  uint64 // the frame of an exchange's first piece, or 0 if it had none
-	Frame  uint64 // a frame's number, or the frame of an exchange's last piece
-	Number uint64 // an exchange's number, or how many pieces a frame has
-	Size   uint32 // bytes of output
-	Digest Hash   // an exchange's last digest, or the root over a frame's leaves
-	Totals Totals // of the lane, this record included
+	Conn   uint32       // the number of the connection to a gateway
+	First  uint64       // the frame of an exchange's first piece, or 0 if it had none
+	Frame  uint64       // a frame's number, or the frame of an exchange's last piece
+	Number uint64       // an exchange's number, or how many pieces a frame has
+	Size   uint32       // bytes of output
+	Digest Hash         // an exchange's last digest, or the root over a frame's leaves
+	Totals Totals       // of the lane, this record included
 }
 
 // RecordSize is the length of every encoded record.
@@ -155,7 +161,7 @@ func (r *Record) code(c *canon.Coder) {
 	canon.Enum(c, &r.Finish, OverAge)
 	by := r.Finish.By()
 	canon.Enum(c, &by, ByTap)
-	c.Require(by == r.Finish.By(), "wrong party for the ending")
+	c.Require(by == r.Finish.By(), "wrong party for the finish reason")
 	c.U32(&r.Conn)
 	c.U64(&r.First)
 	c.U64(&r.Frame)
@@ -174,13 +180,13 @@ func ParseRecord(data []byte) (r Record, err error) {
 	return r, err
 }
 
-// A Counters is what a tap has counted on a lane so far.
+// Counters are what a tap has counted on a lane so far. Each [Head] carries them.
 type Counters struct {
 	Totals                  // those of the last record
 	Oldest        uint64    // every exchange with a lower number has its record
-	Admitted      uint64    // requests sent down the link
-	AdmittedBytes uint64    // their size
-	Unanswered    [3]uint64 // the size of those that ended with no output, by Party
+	Admitted      uint64    // requests passed to the operator
+	AdmittedBytes uint64    // the total size of those requests
+	Unanswered    [3]uint64 // the total size of the requests that got no output, by the Party that ended them
 }
 
 func (t *Counters) code(c *canon.Coder) {
@@ -193,8 +199,8 @@ func (t *Counters) code(c *canon.Coder) {
 	}
 }
 
-// A Head is what a tap signs about its lane at one size. An honest tap signs one head for each size.
-// The head of an empty lane has only Lane set, and no signature.
+// A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never
+// signs two different heads of one size. The head of an empty lane has only Lane set, and no signature.
 type Head struct {
 	Lane     LaneID
 	Size     uint64
@@ -212,6 +218,7 @@ func (h *Head) body(c *canon.Coder) {
 	h.Counters.code(c)
 }
 
+// Verify checks that the lane's own tap signed the head.
 func (h *Head) Verify(a *Accord) error {
 	if h.Size > 0 {
 		return h.Lane.checkWriter(a, h)

@@ -10,16 +10,19 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Loss is the parties' acceptance that an accord's history is lost, with a majority of its replicas' disks.
+// A Loss is the statement, signed by both the office and the operator, that an accord's history is lost
+// because a majority of its replicas' disks are.
 //
-// Nobody can know which epochs and lanes the lost disks held, so that accord never publishes again. The
-// inspection goes on under a successor, which has the same terms and a new identity. An accord's identity is in
-// everything that is signed, so no root, lane or receipt of the successor can contradict one of its predecessor.
+// Nobody can know which epochs and lanes the lost disks held, so that accord must never publish again:
+// it might give an epoch a second root. The inspection continues under a successor accord, which has
+// the same terms and a new identity. The identity is part of everything that is signed, so no root,
+// lane or receipt of the successor can contradict one of its predecessor.
 //
-// Both signatures cover both identities, so a Loss ends one accord and starts one successor.
+// Both signatures cover both identities, so a Loss ends exactly one accord and starts exactly one
+// successor.
 type Loss struct {
 	Predecessor Hash      `toml:"predecessor"` // the identity of the accord that ended
-	Epoch       uint64    `toml:"epoch"`       // the last that the office had accepted, or 0
+	Epoch       uint64    `toml:"epoch"`       // the last epoch that the office had accepted, or 0
 	Root        Hash      `toml:"root"`        // of that epoch
 	Office      Signature `toml:"office"`
 	Operator    Signature `toml:"operator"`
@@ -38,6 +41,7 @@ func (s *Signature) UnmarshalText(text []byte) error {
 	return err
 }
 
+// message returns the bytes that both parties sign.
 func (l *Loss) message(successor *Accord) []byte {
 	return canon.Append(successor.Domain("loss"), func(c *canon.Coder) {
 		l.Predecessor.code(c)
@@ -60,7 +64,8 @@ func (l *Loss) VerifyOffice(successor *Accord) error {
 	return nil
 }
 
-// WithLoss returns a, which must have no amendments, as the successor that both parties signed l for.
+// WithLoss checks that both parties signed l with a as the successor, and returns a copy of a that
+// carries l. The accord must have no amendments.
 func (a *Accord) WithLoss(l *Loss) (*Accord, error) {
 	if err := l.VerifyOffice(a); err != nil {
 		return nil, err
@@ -76,8 +81,9 @@ func (a *Accord) WithLoss(l *Loss) (*Accord, error) {
 // Loss returns the loss that ended a's predecessor, or nil if it has none. The caller must not change it.
 func (a *Accord) Loss() *Loss { return a.At(0).loss }
 
-// CheckSuccessor checks that l ends a, and that the successor has a's latest terms under a new identity.
-// So the keys that signed l are those of a's own office and operator.
+// CheckSuccessor checks that l names a as the accord that ended, and that the successor has a's latest
+// terms under a new identity. Equal terms mean that the successor's office and operator, who sign l,
+// are also a's.
 func (a *Accord) CheckSuccessor(successor *Accord, l *Loss) error {
 	if l.Predecessor != a.id {
 		return fmt.Errorf("it ends accord %s, and this is accord %s: an accepted loss is good for one accord, once", l.Predecessor, a.id)

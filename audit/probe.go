@@ -7,8 +7,8 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A ProbeOutcome is what a checker found at a link's public address.
-// An answer with a valid receipt is the normal case, and is only counted, in a [ProbeReport].
+// A ProbeOutcome says how a checker's request to a link failed to get an answer with a valid receipt. A
+// probe that does get one has no outcome of its own, and is only counted in a [ProbeReport].
 type ProbeOutcome uint8
 
 const (
@@ -19,9 +19,10 @@ const (
 
 func (o ProbeOutcome) String() string { return [...]string{"dark", "bypass", "unproven"}[o] }
 
-// A Probe is a checker's word on one request that it sent to a link.
+// A Probe is a checker's signed report of one request that it sent to a link as an ordinary client, and
+// that got no valid receipt.
 type Probe struct {
-	Lane     LaneID // the link's tap, and its latest lane then, or 0 if it had none
+	Lane     LaneID // the link's tap and its latest lane at the time; the number is 0 if it had none
 	Outcome  ProbeOutcome
 	Nonce    Hash // random, so that each dark probe counts once
 	Request  Hash // of the body sent
@@ -31,7 +32,8 @@ type Probe struct {
 
 func (*Probe) kind() string { return "probe" }
 
-// Key admits one sighting of each kind from each checker for each lane, and any number of dark probes.
+// Key returns the probe's key in the ledger. For each lane and checker, the ledger keeps one bypass and
+// one unproven probe, which are evidence. It keeps any number of dark probes, which are counted.
 func (p *Probe) Key() string {
 	key := fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
 	if p.Outcome == ProbeDark {
@@ -48,6 +50,7 @@ func (p *Probe) body(c *canon.Coder) {
 	p.Response.code(c)
 }
 
+// Verify checks that a checker signed the probe, and that it names a present or former tap.
 func (p *Probe) Verify(a *Accord) error {
 	for terms := a; terms != nil; terms = terms.previous {
 		if n, ok := terms.Node(p.Lane.Tap); ok && n.Role == Tap {

@@ -10,10 +10,11 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Salt keeps a hash from being matched against guesses.
+// A Salt is random bytes that the tap mixes into a hash, so that nobody can confirm a guess of the text
+// from the hash.
 type Salt [32]byte
 
-// Digest commits to an exchange so far, given the hashes of its text and of its metadata.
+// Digest combines the hashes of an exchange's text and metadata into the hash that a tap commits.
 func Digest(text, metadata Hash) Hash {
 	const tag = tagPrefix + "digest\n"
 	var b [len(tag) + 64]byte
@@ -26,10 +27,10 @@ func Digest(text, metadata Hash) Hash {
 // MaxPieces is the most pieces that a tap takes in one frame.
 const MaxPieces = 1 << 17
 
-// A Leaf stands for one piece in its frame.
+// A Leaf represents one piece in the Merkle tree of its frame.
 type Leaf struct {
 	Digest Hash   // of the exchange up to and including the piece
-	Size   uint32 // of the piece's text
+	Size   uint32 // the length of that piece's text
 }
 
 // Hash returns the leaf's hash in the frame's tree.
@@ -49,8 +50,9 @@ func FrameTree(leaves []Leaf) Tree {
 	return NewTree(hashes)
 }
 
-// A Release is a tap's word that a frame record is on a majority of replicas. The tap signs it only
-// then. It says nothing about anyone's text, so a user may hand it to the office as a complaint.
+// A Release is a tap's signed statement that a majority of replicas has stored one frame's record. An
+// honest tap signs it only after that has happened. A release reveals nothing about anyone's text, so a
+// user can safely give it to the office to be looked up.
 type Release struct {
 	Lane   LaneID
 	Index  uint64 // of the frame record in the lane
@@ -83,15 +85,15 @@ func (r *Release) Matches(rec *Record) bool {
 	return rec.Kind == FrameRecord && rec.Number == uint64(r.Pieces) && rec.Digest == r.Root
 }
 
-// A Receipt ties the text that a client has received so far to a committed frame.
-// It is valid if Release verifies and [Receipt.Covers] the text.
+// A Receipt proves that the text which a client has received so far was committed. To check one, verify
+// its Release and call [Receipt.Covers].
 type Receipt struct {
 	Release  Release
-	Piece    uint32 // index in the frame
+	Piece    uint32 // the index of the client's piece in the frame
 	Size     uint32
-	Path     []Hash
-	Salt     Salt // of the text hash
-	Metadata Hash
+	Path     []Hash // the piece's inclusion path to Release.Root
+	Salt     Salt   // needed to compute the hash of the text
+	Metadata Hash   // the hash of the exchange's metadata, which the client does not see
 }
 
 const receiptPrefix = "ts1."
@@ -127,7 +129,8 @@ func ParseReceipt(text string) (*Receipt, error) {
 	return r, canon.Decode(data, r.code)
 }
 
-// Covers checks that the exchange whose text hash is given is in the released frame.
+// Covers checks that the released frame includes an exchange with the given text hash. A client
+// computes that hash from its request and the answer, with TextHash in package link.
 func (r *Receipt) Covers(text Hash) error {
 	leaf := Leaf{Digest(text, r.Metadata), r.Size}
 	if err := CheckPath(leaf.Hash(), uint64(r.Piece), uint64(r.Release.Pieces), r.Path, r.Release.Root); err != nil {

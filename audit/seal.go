@@ -17,8 +17,8 @@ import (
 // An Entry is one lane's part of an epoch: the records from FromSize up to Head.Size.
 type Entry struct {
 	Head     Head
-	FromSize uint64 // where the previous cut left the lane
-	From     Totals // and its totals there
+	FromSize uint64 // the lane's size at the end of the previous epoch
+	From     Totals // the lane's totals at that size
 	Closed   bool   // the lane ends at Head, and is in no later cut
 }
 
@@ -29,17 +29,18 @@ func (e *Entry) code(c *canon.Coder) {
 	c.Bool(&e.Closed)
 }
 
-// Added returns what the lane adds to the epoch.
+// Added returns how many exchanges and bytes the lane adds to the epoch.
 func (e *Entry) Added() Totals {
 	return Totals{e.Head.Counters.Exchanges - e.From.Exchanges, e.Head.Counters.Bytes - e.From.Bytes}
 }
 
-// A Seal fixes an epoch as a cut through the lanes. The replica that made it signs it.
+// A Seal ends an epoch by fixing its cut: the head of every lane that was open in it. The replica that
+// made the seal signs it.
 type Seal struct {
 	Epoch    uint64        // from 1
 	Previous Hash          // the root of the epoch before; for the first, the accord's identity
-	Length   time.Duration // by the replicas' monotonic clocks
-	UnixTime uint64        // seconds, by the signer's wall clock: for people to read, and it decides nothing
+	Length   time.Duration // how long the epoch lasted, by the replicas' monotonic clocks
+	UnixTime uint64        // in seconds, by the signer's wall clock; for display only
 	Cut      []Entry       // in the order of LaneID.Compare
 	Signed
 }
@@ -59,7 +60,8 @@ func (s *Seal) body(c *canon.Coder) {
 	canon.List(c, &s.Cut, (*Entry).code)
 }
 
-// Root returns the epoch root. It does not depend on who signed the seal.
+// Root returns the epoch's root, which is the Merkle root over the seal's header and entries. It does
+// not depend on which replica signed the seal.
 func (s *Seal) Root() Hash {
 	leaves := []Hash{LeafHash(canon.Append([]byte(tagPrefix+"epoch\n"), s.header))}
 	for i := range s.Cut {
@@ -68,7 +70,7 @@ func (s *Seal) Root() Hash {
 	return NewTree(leaves).Root()
 }
 
-// Totals returns how much the epoch holds.
+// Totals returns how many exchanges and bytes the epoch holds.
 func (s *Seal) Totals() (t Totals) {
 	for i := range s.Cut {
 		added := s.Cut[i].Added()
@@ -87,6 +89,8 @@ func (s *Seal) Entry(lane LaneID) *Entry {
 	return &s.Cut[i]
 }
 
+// Verify checks that the cut is well formed, that each tap signed its head, and that a replica signed
+// the seal. See [Seal.Follows] for the checks against the previous epoch.
 func (s *Seal) Verify(a *Accord) error {
 	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
 		return errors.New("epochs start at 1, from the accord's identity")
@@ -97,7 +101,8 @@ func (s *Seal) Verify(a *Accord) error {
 		if i > 0 && s.Cut[i-1].Head.Lane.Compare(e.Head.Lane) >= 0 {
 			return fmt.Errorf("lane %s is out of order in the cut", e.Head.Lane)
 		}
-		if to := e.Head.Counters; e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
+		to := e.Head.Counters
+		if e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
 			return fmt.Errorf("the cut lowers lane %s", e.Head.Lane)
 		}
 		if added := e.Added(); max(added.Exchanges, added.Bytes) > limit {
@@ -110,8 +115,8 @@ func (s *Seal) Verify(a *Accord) error {
 	return a.checkSigned(s, s.Epoch, Replica)
 }
 
-// Follows checks that s takes up every lane exactly where prev left it, so that no
-// record falls between the two epochs or into both. Before the first epoch, prev is nil.
+// Follows checks that s continues every lane exactly where prev left it, so that no record falls
+// between the two epochs or into both. For the first epoch, pass nil.
 func (s *Seal) Follows(prev *Seal) error {
 	if prev == nil {
 		prev = new(Seal)
@@ -120,7 +125,9 @@ func (s *Seal) Follows(prev *Seal) error {
 		return fmt.Errorf("epoch %d does not name the root of epoch %d", s.Epoch, prev.Epoch)
 	}
 	for i := range prev.Cut {
-		if was := &prev.Cut[i]; was.Closed == (s.Entry(was.Head.Lane) != nil) {
+		was := &prev.Cut[i]
+		continued := s.Entry(was.Head.Lane) != nil
+		if continued == was.Closed {
 			return fmt.Errorf("lane %s must be in epoch %d if and only if it is still open", was.Head.Lane, s.Epoch)
 		}
 	}
@@ -129,14 +136,17 @@ func (s *Seal) Follows(prev *Seal) error {
 		if before := prev.Entry(e.Head.Lane); before != nil {
 			was = before.Head
 		}
-		if e.FromSize != was.Size || e.From != was.Counters.Totals || e.Head.Size == was.Size && e.Head.Root != was.Root {
+		startsElsewhere := e.FromSize != was.Size || e.From != was.Counters.Totals
+		rewritten := e.Head.Size == was.Size && e.Head.Root != was.Root
+		if startsElsewhere || rewritten {
 			return fmt.Errorf("lane %s does not go on from where epoch %d left it", e.Head.Lane, prev.Epoch)
 		}
 	}
 	return nil
 }
 
-// A Cosignature is one replica's signature on an epoch's checkpoint.
+// A Cosignature is one replica's signature on an epoch's number and root. It signs the text of the
+// epoch's checkpoint: see [Published.Checkpoint].
 type Cosignature struct {
 	Epoch uint64
 	Root  Hash
@@ -171,6 +181,8 @@ func (p *Published) Verify(a *Accord) error {
 	return a.checkCosigned(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
 }
 
+// checkCosigned verifies that a majority of distinct replicas cosigned the root, and that no
+// cosignature is for another.
 func (a *Accord) checkCosigned(epoch uint64, root Hash, cosignatures []Cosignature) error {
 	signers := map[string]bool{}
 	for _, co := range cosignatures {
@@ -188,17 +200,20 @@ func (a *Accord) checkCosigned(epoch uint64, root Hash, cosignatures []Cosignatu
 	return nil
 }
 
-// Origin is the first line of the accord's checkpoints.
+// Origin returns the first line of the accord's checkpoints, which names the log that they belong to.
 func (a *Accord) Origin() string { return "tapseal/" + a.id.String() }
 
 func (a *Accord) checkpointText(epoch uint64, root Hash) string {
 	return fmt.Sprintf("%s\n%d\n%s\n", a.Origin(), epoch, base64.StdEncoding.EncodeToString(root[:]))
 }
 
-// VerifierKey returns the node's key as signed-note verifiers take it.
+// VerifierKey returns the node's public key in the format of golang.org/x/mod/sumdb/note, for verifying
+// checkpoints.
 func (n Node) VerifierKey() (string, error) { return note.NewEd25519VerifierKey(n.Name, n.Key[:]) }
 
-// Checkpoint returns the epoch's root as a C2SP checkpoint: a signed note whose size is the epoch's number.
+// Checkpoint returns the epoch's root and cosignatures as a signed note, in the checkpoint format of
+// transparency logs (https://c2sp.org/tlog-checkpoint). The line that usually gives the tree's size
+// gives the epoch's number.
 func (p *Published) Checkpoint(a *Accord) ([]byte, error) {
 	return a.checkpoint(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
 }
@@ -208,6 +223,9 @@ func (s *Summary) Checkpoint(a *Accord) ([]byte, error) {
 	return a.checkpoint(s.Epoch, s.Root, s.Cosignatures)
 }
 
+// checkpoint assembles the signed note. A note identifies each signature by a hash of its key, and an
+// amendment may have replaced a replica's key, so it searches the past terms for the key that made each
+// one.
 func (a *Accord) checkpoint(epoch uint64, root Hash, cosignatures []Cosignature) ([]byte, error) {
 	n := &note.Note{Text: a.checkpointText(epoch, root)}
 	for _, co := range cosignatures {

@@ -8,9 +8,11 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// tagPrefix starts everything that Tapseal hashes or signs under a domain tag.
 const tagPrefix = "tapseal/v1/"
 
-// Domain returns the prefix of whatever is hashed or signed for one purpose under this accord.
+// Domain returns the domain-separation prefix for one purpose under this accord. Because of it, a hash
+// or signature that was made for one purpose or accord is never valid for another.
 func (a *Accord) Domain(purpose string) []byte {
 	b := append(make([]byte, 0, 256), tagPrefix...)
 	return append(append(append(b, purpose...), '\n'), a.id[:]...)
@@ -18,23 +20,24 @@ func (a *Accord) Domain(purpose string) []byte {
 
 // A Statement is something that one node signs.
 type Statement interface {
-	// Verify checks the signature, the signer's role, and all else that needs only the accord.
+	// Verify checks the signature, the signer's role, and everything else that can be checked with only
+	// the accord.
 	Verify(*Accord) error
 
-	kind() string
-	body(*canon.Coder)
+	kind() string      // the name of the statement's type, in its encoding and its signature's domain
+	body(*canon.Coder) // encodes or decodes every field except those of Signed
 	signed() *Signed
 }
 
-// A Fact is a statement that the ledger holds, at most once under its key.
-// Only a [Watch] and a [ProbeReport] are ever replaced, by a later version from the same signer.
+// A Fact is a statement that the ledger stores under its Key. Once written, a fact never changes. The
+// exceptions are a [Watch] and a [ProbeReport], whose signer may replace them with a later version.
 type Fact interface {
 	Statement
 	Key() string
 }
 
-// facts makes an empty fact of each kind.
-var facts = []func() Fact{
+// factConstructors has a function for each kind of fact, which returns an empty one to decode into.
+var factConstructors = []func() Fact{
 	func() Fact { return new(Vote) },
 	func() Fact { return new(Reveal) },
 	func() Fact { return new(LaneClaim) },
@@ -49,7 +52,7 @@ var facts = []func() Fact{
 	func() Fact { return new(Summary) },
 }
 
-// Signed is the last part of every statement.
+// Signed is embedded at the end of every statement. It names the signing node and holds its signature.
 type Signed struct {
 	Signer    string
 	Signature [ed25519.SignatureSize]byte
@@ -74,11 +77,13 @@ func (a *Accord) message(s Statement) []byte {
 	})
 }
 
-// anyEpoch is for statements that belong to no one epoch: every key that the signer ever had will do.
+// anyEpoch is passed to checkSigned for statements that belong to no particular epoch. It accepts any
+// key that the signer has ever had.
 const anyEpoch = 0
 
-// checkSigned verifies that s was signed by a node in one of the given roles, with the key
-// that it had for the given epoch or one that it was given later.
+// checkSigned verifies that a node in one of the given roles signed s. It accepts the key that the node
+// had in the given epoch, and any that an amendment gave it later, because a node may work on an old
+// epoch after its key has been replaced. It refuses a key that was retired before that epoch.
 func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
 	sig, oldest := s.signed(), a.At(epoch)
 	for terms := a; ; terms = terms.previous {
@@ -92,15 +97,16 @@ func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
 	}
 }
 
-// codeSigned codes a statement whose kind is known from its place.
+// codeSigned encodes or decodes a statement that is nested in another, so that its kind need not be
+// stated.
 func codeSigned[S Statement](s S, c *canon.Coder) {
 	s.body(c)
 	c.Name(&s.signed().Signer)
 	c.Fixed(s.signed().Signature[:])
 }
 
-// tagged codes a statement that stands alone.
-func tagged(s Statement) func(*canon.Coder) {
+// codeWithKind returns the encoding of a statement that stands alone, which starts with its kind.
+func codeWithKind(s Statement) func(*canon.Coder) {
 	return func(c *canon.Coder) {
 		kind := s.kind()
 		c.Name(&kind)
@@ -110,16 +116,16 @@ func tagged(s Statement) func(*canon.Coder) {
 }
 
 // Marshal returns the canonical encoding of s.
-func Marshal(s Statement) []byte { return canon.Encode(tagged(s)) }
+func Marshal(s Statement) []byte { return canon.Encode(codeWithKind(s)) }
 
 // Unmarshal decodes s, which it does not verify.
-func Unmarshal(data []byte, s Statement) error { return canon.Decode(data, tagged(s)) }
+func Unmarshal(data []byte, s Statement) error { return canon.Decode(data, codeWithKind(s)) }
 
 // ParseFact decodes a fact of any kind, which it does not verify.
 func ParseFact(data []byte) (Fact, error) {
 	if len(data) > 0 && len(data) > int(data[0]) {
 		kind := string(data[1:][:data[0]])
-		for _, empty := range facts {
+		for _, empty := range factConstructors {
 			if f := empty(); f.kind() == kind {
 				return f, Unmarshal(data, f)
 			}
@@ -128,5 +134,6 @@ func ParseFact(data []byte) (Fact, error) {
 	return nil, fmt.Errorf("%w: not a fact", canon.ErrMalformed)
 }
 
-// EpochPrefix starts the key of every fact that leaves the ledger when its epoch is archived.
+// EpochPrefix returns the common prefix of the keys of an epoch's draw, reveals and votes. The ledger
+// deletes those facts when it archives the epoch in a bundle.
 func EpochPrefix(epoch uint64) string { return fmt.Sprintf("epoch/%010d/", epoch) }

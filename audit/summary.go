@@ -24,29 +24,32 @@ func (v *Verdicts) code(c *canon.Coder) {
 	c.Require(uint64(v.Match)+uint64(v.Mismatch)+uint64(v.Missed) <= uint64(v.Challenges), "more verdicts than challenges")
 }
 
-// A Participation is one checker's part in an epoch.
+// Participation counts one checker's votes in an epoch.
 type Participation struct {
 	Checker  string
 	Votes    uint32
 	Dissents uint32 // votes that differ from the verdict
 }
 
-// A Summary is a published epoch's root, with a replica's count of its verdicts. The root
-// rests on the cosignatures. All the rest is one replica's word, so a reader who acts on it
-// makes its own summary from the signed votes, with [Bundle.Count].
+// A Summary is a published epoch's root, with one replica's count of its verdicts.
 //
-// The ledger holds one for each archived epoch, for ever. For the others, replicas sign one on request.
+// The cosignatures prove the root. Everything else is only as trustworthy as the replica that signed
+// the summary. Before acting on the counts, fetch the epoch's bundle and recount them from the signed
+// votes with [Bundle.Count].
+//
+// The ledger keeps the summary of each archived epoch for ever. For a newer epoch, a replica signs one
+// on request.
 type Summary struct {
 	Epoch        uint64
 	Root         Hash
 	Previous     Hash
 	Cosignatures []Cosignature
-	Time         time.Time // of the seal, by a replica's wall clock; it decides nothing
+	Time         time.Time // of the seal, by a replica's wall clock; for display only
 	Length       time.Duration
 	Totals       Totals
 
 	Drawn         bool
-	Reveals       uint32 // challenges whose reveal is settled, one way or the other
+	Reveals       uint32 // challenges that have been revealed or have missed their deadline
 	ByRequest     Verdicts
 	ByByte        Verdicts
 	Participation []Participation // in the accord's order of checkers
@@ -78,7 +81,7 @@ func (s *Summary) body(c *canon.Coder) {
 	s.Bundle.code(c)
 }
 
-// codeTime codes milliseconds since 1970, as a signed number.
+// codeTime encodes or decodes a time as a signed number of milliseconds since 1970.
 func codeTime(c *canon.Coder, t *time.Time) {
 	ms := t.UnixMilli()
 	canon.I64(c, &ms)
@@ -144,7 +147,8 @@ func (s *Summary) Verdicts() Verdicts {
 // Closed reports whether every challenge has a verdict.
 func (s *Summary) Closed() bool { return s.Drawn && s.Verdicts().Pending() == 0 }
 
-// Archived reports whether the epoch's facts have left the ledger for its bundle.
+// Archived reports whether the epoch's bundle is final, and has replaced its draw, reveals and votes in
+// the ledger.
 func (s *Summary) Archived() bool { return s.Bundle != Hash{} }
 
 // State returns "sealed", "drawn" or "closed".
@@ -158,6 +162,7 @@ func (s *Summary) State() string {
 	return "sealed"
 }
 
+// Verify checks the cosignatures and the replica's signature. It cannot check the counts.
 func (s *Summary) Verify(a *Accord) error {
 	if err := a.checkCosigned(s.Epoch, s.Root, s.Cosignatures); err != nil {
 		return err

@@ -7,12 +7,13 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Reveal settles whether a challenge was answered in time: a vault signs the hash of the
-// blob that it posted, or a replica signs that the deadline passed.
+// A Reveal records whether the operator answered a challenge in time. Either a vault signs the hash of
+// the encrypted opening that it posted, or a replica signs that the deadline passed. The ledger keeps
+// whichever comes first.
 type Reveal struct {
 	Epoch uint64
 	Index uint32
-	Blob  Hash // zero if the deadline passed
+	Blob  Hash // the SHA-256 of the encrypted opening; zero if the deadline passed
 	Signed
 }
 
@@ -28,6 +29,7 @@ func (r *Reveal) body(c *canon.Coder) {
 	r.Blob.code(c)
 }
 
+// Verify checks that a vault signed the reveal, or that a replica did if it was missed.
 func (r *Reveal) Verify(a *Accord) error {
 	if r.Missed() {
 		return a.checkSigned(r, r.Epoch, Replica)
@@ -35,13 +37,14 @@ func (r *Reveal) Verify(a *Accord) error {
 	return a.checkSigned(r, r.Epoch, Vault)
 }
 
-// MaxOpening is at least the size of the largest blob that can open a sample: a whole prompt,
-// an answer of tokens with 255 bytes and a step each, a full frame's leaves, and the fixed fields.
+// MaxOpening returns an upper bound on the size of an encrypted opening. It allows for the largest
+// prompt, the longest answer at 255 bytes of text and 3 of metadata for each token, the leaves of the
+// fullest frame, and the fixed fields.
 func (p *Policy) MaxOpening() int {
 	return int(p.MaxBody) + int(p.MaxTokens)*(255+3) + MaxPieces*36 + 1024
 }
 
-// LargestOpening is at least the MaxOpening of any valid policy.
+// LargestOpening is an upper bound on [Policy.MaxOpening] for any valid policy.
 const LargestOpening = 21 << 20
 
 // An Outcome is how a challenge ends.
@@ -58,18 +61,19 @@ func (o Outcome) String() string {
 	return [...]string{"pending", "match", "mismatch", "reveal-missed"}[o]
 }
 
-// A Reason is what a checker found. It is a code, never text, so it cannot carry plaintext.
+// A Reason is what a checker found when it judged a challenge. It is a code and not free text, so that
+// a vote cannot leak users' text.
 type Reason uint8
 
 const (
-	Undecided Reason = iota
-	Replayed
-	TextDiffers
-	MetadataDiffers // the text is the same, but not the tokens' lengths, the ending or the model's state
-	UndeclaredModel
-	ImpossibleMetadata
-	DeadlinePassed
-	BadOpening // what was posted does not open the commitment
+	Undecided          Reason = iota // there is no verdict yet; never the reason of a vote
+	Replayed                         // the replay gave the committed text and metadata
+	TextDiffers                      // the replay gave different text
+	MetadataDiffers                  // the text is the same, but the tokens' lengths, the finish reason or the model's final state differ
+	UndeclaredModel                  // the answer names weights that the accord does not declare for the requested model
+	ImpossibleMetadata               // no run of the model could have had the committed metadata
+	DeadlinePassed                   // the operator posted no opening in time
+	BadOpening                       // the operator posted something that does not match the committed hash
 )
 
 var reasons = [...]struct {
@@ -91,11 +95,11 @@ func (r Reason) String() string { return reasons[r].name }
 // Outcome returns the outcome that follows from r.
 func (r Reason) Outcome() Outcome { return reasons[r].outcome }
 
-// A Vote is one checker's final word on one challenge.
+// A Vote is one checker's judgement of one challenge. The ledger takes only one from each checker.
 type Vote struct {
 	Epoch  uint64
 	Index  uint32
-	Blob   Hash // that of the reveal
+	Blob   Hash // the same as the reveal's, to show which opening was judged
 	Reason Reason
 	Signed
 }
@@ -115,8 +119,9 @@ func (v *Vote) body(c *canon.Coder) {
 	c.Require(v.Reason != Undecided, "a vote needs a reason")
 }
 
-// Verdict returns the reason that two different checkers gave for one challenge, or Undecided.
-// There are three checkers and each votes once, so a further vote can never change a verdict.
+// Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.
+// The votes must all be on one challenge. There are three checkers and each votes once, so a further
+// vote can never change a verdict.
 func Verdict(votes []Vote) Reason {
 	for i, v := range votes {
 		for _, w := range votes[:i] {
@@ -131,11 +136,11 @@ func Verdict(votes []Vote) Reason {
 // A Challenge is what is known so far about one sample.
 type Challenge struct {
 	Proof  Proof
-	Reveal *Reveal // nil until it is settled
+	Reveal *Reveal // nil until the operator answers or the deadline passes
 	Votes  []Vote  // in the order of their signers' names
 }
 
-// By returns the half of the draw that the challenge is from, which the kind of its record shows.
+// By returns whether the challenge was drawn by request or by byte.
 func (ch *Challenge) By() Basis {
 	if ch.Proof.Record.Kind == FrameRecord {
 		return ByByte

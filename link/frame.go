@@ -10,16 +10,24 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// An Engine runs models. The stand-in is one; a GPU engine would be another.
+// An Engine runs models for a gateway. The lab's stand-in model is one, and an adapter to a GPU server
+// would be another.
 type Engine interface {
-	// Start begins an exchange, without blocking. The engine calls emit with each piece, one
-	// call at a time, from any goroutine and perhaps before Start returns. The last call has an
-	// ending, also after cancel or a refusal. emit must not block, nor keep the piece or its
-	// slices. cancel must not block or call emit itself, and may come late or twice.
+	// Start begins an exchange and returns without blocking.
+	//
+	// The engine calls emit with each piece of the answer. It makes one call at a time, from any
+	// goroutine, and perhaps before Start returns. The last piece has a finish reason, even if the
+	// exchange was cancelled or refused. emit must not block, and must not keep the piece or its
+	// slices.
+	//
+	// cancel asks the engine to end the exchange early. It must not block or call emit itself. It may
+	// be called twice, or after the exchange has ended.
 	Start(x *Exchange, emit func(*Piece)) (cancel func())
 }
 
-// Steps say how each token was made: two bytes of batch size, then one of length. Neither is 0.
+// Steps is the metadata that a replay needs about each token. A step is three bytes: two for the size
+// of the batch in which the token was computed, and one for the token's length in bytes. Neither is
+// ever 0.
 type Steps []byte
 
 // StepSize is the length of one step.
@@ -38,9 +46,9 @@ func (s Steps) At(i int) (batch, length int) {
 	return int(binary.BigEndian.Uint16(s[i*StepSize:])), int(s[i*StepSize+2])
 }
 
-// A Piece is whole tokens of one exchange's answer, with what a replay needs.
+// A Piece is a run of whole tokens from one exchange's answer, with the metadata that a replay needs.
 type Piece struct {
-	Exchange uint64
+	Exchange uint64     // the exchange's number
 	Model    audit.Hash // the weights' digest, on the first piece only; zero on a refusal
 	Text     []byte
 	Steps    Steps
@@ -68,7 +76,7 @@ func (p *Piece) Code(c *canon.Coder) {
 	}
 }
 
-// Extend adds the exchange's next piece to p, copying it.
+// Extend appends a copy of the exchange's next piece to p.
 func (p *Piece) Extend(next *Piece) {
 	if next.Model != (audit.Hash{}) {
 		p.Model = next.Model
@@ -77,7 +85,8 @@ func (p *Piece) Extend(next *Piece) {
 	p.Finish, p.State = next.Finish, next.State
 }
 
-// Check reports whether the piece is well formed, taken alone.
+// Check returns an error if the piece is malformed. It does not compare the piece with the rest of its
+// exchange.
 func (p *Piece) Check() error {
 	if len(p.Steps)%StepSize != 0 {
 		return errors.New("a piece has part of a step")
@@ -94,7 +103,7 @@ func (p *Piece) Check() error {
 	case total != len(p.Text):
 		return errors.New("a piece's tokens do not add up to its text")
 	case total == 0 && p.Finish == audit.Open:
-		return errors.New("a piece has neither text nor an ending")
+		return errors.New("a piece has neither text nor a finish reason")
 	case total > 0 && p.Finish.Refusal():
 		return errors.New("a refusal has text")
 	case !utf8.Valid(p.Text):
@@ -103,13 +112,14 @@ func (p *Piece) Check() error {
 	return nil
 }
 
-// HeartbeatInterval is how often a gateway speaks when it has no frame, so that a tap can tell it from one that hangs.
+// HeartbeatInterval is how often an idle gateway sends an empty message, so that a tap can tell it from
+// one that has hung.
 const HeartbeatInterval = 50 * time.Millisecond
 
-// A Frame is what a connection's exchanges produced since its last frame:
-// at least one piece, and at most one for each exchange.
+// A Frame is one message from a gateway to a tap. It holds the output that the connection's exchanges
+// have produced since the last frame: at least one piece, and at most one for each exchange.
 type Frame struct {
-	Number uint64 // from 1 on each connection, with no holes
+	Number uint64 // frames are numbered consecutively from 1 on each connection
 	Pieces []Piece
 }
 

@@ -12,26 +12,29 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A JointOpening opens any number of an epoch's samples that fall in one exchange. It holds the request
-// and the answer once, however often they were drawn. A sample by byte commits to the answer only as far
-// as its own piece, so each drawn record has a prefix that says how much of the answer it covers.
+// A JointOpening opens all of an epoch's samples that fall in one exchange. It holds the request and
+// the answer only once, however often they were drawn.
+//
+// A sample by byte commits to the answer only up to the end of the piece that holds the byte. So
+// different samples need different amounts of the answer, and each has a [Prefix] that says how much.
 type JointOpening struct {
 	Exchange Exchange
-	Answer   Piece    // as far as the last prefix reaches
+	Answer   Piece    // up to the end of the longest prefix
 	Prefixes []Prefix // in order of extent, and then of index
 }
 
-// A Prefix opens one record: for the sample that it names, and for any other in the same piece or exchange record.
+// A Prefix is the part of a joint opening that is specific to one committed digest. It serves the
+// sample that it names, and any other sample in the same piece or exchange record.
 type Prefix struct {
-	Index uint32 // of a sample that the record holds
+	Index uint32 // the sample's index in its epoch
 	Extent
 	Leaves []audit.Leaf // of the record's frame, for a sample by byte
 }
 
-// An Extent is a part of an answer, from its start.
+// An Extent says how much of an answer is meant, counting from its start.
 type Extent struct {
 	Tokens   uint32
-	Finished bool // it includes the answer's ending, which may have come in a piece of its own
+	Finished bool // whether the finish reason is included, which may have come in a piece of its own
 }
 
 // Code describes the extent's encoding.
@@ -40,6 +43,7 @@ func (e *Extent) Code(c *canon.Coder) {
 	c.Bool(&e.Finished)
 }
 
+// compare orders extents by length. The finish reason counts as half a token.
 func (e Extent) compare(other Extent) int {
 	length := func(e Extent) uint64 {
 		if e.Finished {
@@ -57,7 +61,8 @@ func comparePrefixes(a, b Prefix) int {
 // Extent returns the extent of the whole piece.
 func (p *Piece) Extent() Extent { return Extent{uint32(p.Steps.Len()), p.Finish != audit.Open} }
 
-// Split divides a well-formed piece after an extent. Both parts share the piece's memory.
+// Split divides a well-formed piece into the part within an extent and the rest. Both share the piece's
+// memory.
 func (p *Piece) Split(e Extent) (head, rest Piece) {
 	tokens, size := int(min(e.Tokens, uint32(p.Steps.Len()))), 0
 	for i := range tokens {
@@ -77,11 +82,12 @@ func (p *Piece) Split(e Extent) (head, rest Piece) {
 // Hashes are the two halves of a transcript.
 type Hashes struct{ Text, Metadata audit.Hash }
 
-// Digest is what a tap commits.
+// Digest returns the combined hash, which is what a tap commits.
 func (h Hashes) Digest() audit.Hash { return audit.Digest(h.Text, h.Metadata) }
 
-// HashPrefixes returns an exchange's hashes at each of some extents of a well-formed answer, which must
-// be in order. It reads the request and the answer once. An extent beyond the answer gets all its tokens.
+// HashPrefixes returns the exchange's hashes at the end of each extent, in one pass over the request
+// and the answer. The answer must be well formed, and the extents in increasing order. An extent that
+// is longer than the answer covers all of its tokens.
 func HashPrefixes(a *audit.Accord, x *Exchange, answer *Piece, extents []Extent) []Hashes {
 	t, hashes := NewTranscript(a, x), make([]Hashes, len(extents))
 	rest, done := *answer, uint32(0)
@@ -95,8 +101,8 @@ func HashPrefixes(a *audit.Accord, x *Exchange, answer *Piece, extents []Extent)
 	return hashes
 }
 
-// Join makes one opening of several, which must all be of one exchange. They are given by the index
-// of a sample, at least one in all and only one for each record. The result shares their memory.
+// Join combines openings of one exchange, keyed by their samples' indexes. There must be at least one,
+// and no two for the same record. The result shares their memory.
 func Join(openings map[uint32]*Opening) *JointOpening {
 	j := new(JointOpening)
 	for index, o := range openings {
@@ -108,7 +114,8 @@ func Join(openings map[uint32]*Opening) *JointOpening {
 	return j
 }
 
-// maxPrefixes allows a piece for each token of the longest answer, one for its ending, and its exchange record.
+// maxPrefixes is the most digests that one exchange can have: one for each token of the longest answer,
+// one for a piece with only the finish reason, and one for the exchange record.
 const maxPrefixes = 32768 + 2
 
 // Code describes the opening's canonical encoding.
@@ -147,17 +154,23 @@ func (j *JointOpening) Extents() []Extent {
 	return extents
 }
 
-// Verify checks that every prefix opens the record of its sample, and returns the hashes that each one
-// commits to. The samples and proofs are the epoch's, by index. An opening is sound as a whole or not at all,
-// and may hold no more of the answer than was drawn, so it has no room for bytes that nobody checks.
+// Verify checks that every prefix matches the digest that the tap committed for its sample, and returns
+// the hashes of each prefix. The samples and proofs are all those of the epoch, by index, and the
+// caller must have checked the proofs.
+//
+// One bad prefix makes the whole opening invalid. So does any answer beyond the longest prefix, because
+// that would be room for bytes that nobody checks.
 func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []audit.Proof) ([]Hashes, bool) {
 	whole := j.Answer.Extent()
-	// Without the first check, steps could pass for an ending and hash the same.
+	// A malformed answer could include an all-zero step, and so hash the same as one that has finished.
 	if j.Answer.Check() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
 		return nil, false
 	}
 	for i, p := range j.Prefixes {
-		if uint64(p.Index) >= uint64(len(samples)) || p.Finished && p.Extent != whole || i > 0 && comparePrefixes(j.Prefixes[i-1], p) >= 0 {
+		unknownSample := uint64(p.Index) >= uint64(len(samples))
+		finishesEarly := p.Finished && p.Extent != whole
+		outOfOrder := i > 0 && comparePrefixes(j.Prefixes[i-1], p) >= 0
+		if unknownSample || finishesEarly || outOfOrder {
 			return nil, false
 		}
 	}
@@ -173,12 +186,14 @@ func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []
 
 var kem = hpke.DHKEM(ecdh.X25519())
 
-// openingInfo binds a blob to its epoch. The prefixes inside it name the challenges.
+// openingInfo returns the HPKE context string, which binds an encrypted opening to its accord and
+// epoch.
 func openingInfo(a *audit.Accord, epoch uint64) []byte {
 	return binary.BigEndian.AppendUint64(a.Domain("opening"), epoch)
 }
 
-// Encrypt returns the blob that answers the opening's samples in an epoch. Only the checkers can read it.
+// Encrypt encodes the opening and encrypts it with HPKE to the checkers' key for the epoch. The result
+// is the blob that a vault posts.
 func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
 	key, err := kem.NewPublicKey(a.At(epoch).OpeningKey[:])
 	if err != nil {
@@ -189,11 +204,12 @@ func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), canon.Append(room, j.Code))
 }
 
-// ErrBadBlob means that a blob is not an opening for the epoch. That is the operator's doing.
+// ErrBadBlob means that a blob does not decrypt to an opening for the epoch. The operator is at fault.
 var ErrBadBlob = errors.New("the blob is not an opening for this epoch")
 
-// DecryptOpening reads a blob. Any error but [ErrBadBlob] is the checker's own fault,
-// such as holding another key than the accord's.
+// DecryptOpening reverses [JointOpening.Encrypt], and does not verify the result. Any error other than
+// [ErrBadBlob] is the checker's own fault, such as holding the wrong key, and must not be held against
+// the operator.
 func DecryptOpening(a *audit.Accord, secret audit.Key, epoch uint64, blob []byte) (*JointOpening, error) {
 	key, err := kem.NewPrivateKey(secret[:])
 	if err != nil {

@@ -2,11 +2,12 @@ package link
 
 import "github.com/tapseal/tapseal/audit"
 
-// An Opening is what lies behind one sample. It reaches the checkers as part of a [JointOpening].
+// An Opening is the request and the output behind one sample's committed hash. It reaches the checkers
+// as part of a [JointOpening].
 type Opening struct {
 	Exchange Exchange
-	Answer   Piece        // all of the exchange's pieces up to the record's frame, as one
-	Leaves   []audit.Leaf // of the record's frame, for a sample by byte
+	Answer   Piece        // the exchange's pieces up to and including the record's frame, joined into one
+	Leaves   []audit.Leaf // all the leaves of the record's frame, for a sample by byte; otherwise empty
 }
 
 // Hashes returns the hashes of the text and the metadata that the opening claims.
@@ -18,7 +19,7 @@ func (o *Opening) Hashes(a *audit.Accord) (text, meta audit.Hash) {
 
 // Opens reports whether o is what the tap committed in r, the record that holds the sample.
 func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) bool {
-	// Without this check, steps could pass for an ending and hash the same.
+	// A malformed answer could include an all-zero step, and so hash the same as one that has finished.
 	if o.Answer.Check() != nil {
 		return false
 	}
@@ -27,8 +28,10 @@ func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) b
 }
 
 // Committed returns the digest that the tap committed for a sample, given the record that holds it.
-// A sample by byte needs the leaves of the record's frame, and one by request needs none.
-// It returns false if the leaves are not those.
+//
+// For a sample by request, the digest is in the record, and leaves must be empty. For a sample by byte,
+// the record has only the root over its frame, and leaves must be that frame's leaves. Committed
+// returns false if they are not.
 func Committed(sample audit.Sample, r *audit.Record, leaves []audit.Leaf) (digest audit.Hash, ok bool) {
 	if sample.By == audit.ByRequest {
 		return r.Digest, len(leaves) == 0

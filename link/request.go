@@ -1,8 +1,16 @@
-// Package link defines what crosses the link between a tap and a gateway, and how it is hashed.
+// Package link defines the messages between a tap and a gateway, and how they are hashed and later
+// revealed.
 //
-// Requests go down the link and frames of pieces come up. A [Transcript] turns them into the
-// digests that a tap commits, and an [Opening] shows a checker what was behind one. Everything
-// here can hold plaintext, so replicas and the office never import this package.
+// A tap sends each [Exchange] to the operator's gateway in a [RequestBatch] (request.go). The gateway
+// runs it on an [Engine], and sends the output back in frames, each with one [Piece] of every answer
+// that has grown (frame.go). The tap feeds the request and the pieces to a [Transcript], and commits
+// its digest (transcript.go). If the exchange is drawn, the operator shows the checkers what was behind
+// the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
+// together, as an encrypted [JointOpening] (joint.go).
+//
+// Each type's Code method describes its canonical encoding, and serves for both encoding and decoding.
+//
+// Everything here can hold users' text, so the replicas and the office never import this package.
 package link
 
 import (
@@ -23,14 +31,14 @@ const (
 	Assistant
 )
 
-// A Request is the canonical form of a chat completion request.
-// The tap makes it; the gateway and the replayers see nothing else.
+// A Request is the canonical form of a chat completion request. The tap builds it from the client's
+// JSON, which neither the gateway nor the replayers ever see.
 type Request struct {
 	Model       string
 	MaxTokens   uint32
 	Temperature float32
-	Seed        *uint64 // the client's, if it gave one
-	IgnoreEOS   bool
+	Seed        *uint64 // nil unless the client gave a seed
+	IgnoreEOS   bool    // generate up to MaxTokens even if the model ends its answer
 	Stream      bool
 	Prompt      []byte // the messages, each as AppendMessage writes it
 }
@@ -40,11 +48,12 @@ func AppendMessage(prompt []byte, speaker Speaker, text []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(append(prompt, byte(speaker)), uint32(len(text))), text...)
 }
 
-// PromptTokens is the prompt's length as usage reports it: a token for every four bytes.
+// PromptTokens returns the prompt's length as an answer's "usage" field reports it: one token for every
+// four bytes.
 func (r *Request) PromptTokens() int { return (len(r.Prompt) + 3) / 4 }
 
-// settings codes everything but the prompt.
-func (r *Request) settings(c *canon.Coder) {
+// codeSettings encodes or decodes every field but the prompt.
+func (r *Request) codeSettings(c *canon.Coder) {
 	c.Name(&r.Model)
 	c.U32(&r.MaxTokens)
 	bits := math.Float32bits(r.Temperature)
@@ -60,13 +69,13 @@ func (r *Request) settings(c *canon.Coder) {
 
 // An Exchange is a request that a tap has admitted.
 type Exchange struct {
-	Number   uint64     // in the tap's lane; on one connection, numbers only rise
-	TextSalt audit.Salt // the client learns this from its receipt
-	MetaSalt audit.Salt // the client never does
+	Number   uint64     // unique in the tap's lane, and increasing on each connection
+	TextSalt audit.Salt // for the hash of the text; the client learns it from its receipt
+	MetaSalt audit.Salt // for the hash of the metadata; the client never learns it
 	Request
 
-	// Authorization is the client's header, for the operator.
-	// It is not part of Code, so it is never hashed, retained or revealed.
+	// Authorization is the client's HTTP header of that name, which the operator needs. [Exchange.Code]
+	// leaves it out, so it is never hashed, retained or revealed.
 	Authorization string
 }
 
@@ -75,11 +84,12 @@ func (x *Exchange) Code(c *canon.Coder) {
 	c.U64(&x.Number)
 	c.Fixed(x.TextSalt[:])
 	c.Fixed(x.MetaSalt[:])
-	x.settings(c)
+	x.codeSettings(c)
 	c.Bytes(&x.Prompt)
 }
 
-// SamplingSeed is the client's seed, or else one from the tap. The operator never chooses it.
+// SamplingSeed returns the seed for sampling the answer: the client's if it gave one, and otherwise one
+// derived from the tap's random salt. The operator can therefore never choose it.
 func (x *Exchange) SamplingSeed() uint64 {
 	if x.Seed != nil {
 		return *x.Seed
@@ -87,7 +97,7 @@ func (x *Exchange) SamplingSeed() uint64 {
 	return binary.BigEndian.Uint64(x.TextSalt[:])
 }
 
-// A ConnID names one connection from a tap to a gateway, for ever.
+// A ConnID names one connection from a tap to a gateway. It is never reused.
 type ConnID struct {
 	Lane audit.LaneID
 	Conn uint32
@@ -100,21 +110,23 @@ func (id *ConnID) Code(c *canon.Coder) {
 	c.U32(&id.Conn)
 }
 
-// RequestBatch are what a tap sends down a connection, after its ConnID.
+// A RequestBatch is one message from a tap to a gateway. A connection carries its [ConnID] first, and
+// then any number of batches.
 type RequestBatch struct {
-	Start  []*Exchange
-	Cancel []uint64 // exchanges whose clients no longer want an answer
-	Closed []ClosedConn
+	Start  []*Exchange  // new exchanges
+	Cancel []uint64     // the numbers of the exchanges that the gateway should stop
+	Closed []ClosedConn // other connections of the lane that have closed
 }
 
-// ClosedConn says that another connection of the lane is over. Its own gateway may be dead,
-// and only the tap can say that nothing more of it will be committed.
+// A ClosedConn tells a gateway that another connection of the same lane has closed, so that it can tell
+// the vaults. That connection's own gateway may be dead, and in any case only the tap knows that
+// nothing more from the connection will be committed.
 type ClosedConn struct {
 	Conn  uint32
-	Limit uint64 // above the number of every exchange that it had
+	Limit uint64 // every exchange of the connection has a lower number
 }
 
-// Code describes the orders' encoding.
+// Code describes the batch's encoding. Unlike [Exchange.Code], it includes each Authorization header.
 func (o *RequestBatch) Code(c *canon.Coder) {
 	canon.List(c, &o.Start, func(x **Exchange, c *canon.Coder) {
 		if c.Reading() {

@@ -13,11 +13,11 @@ import (
 // and one over the metadata. Neither depends on how the answer was split into pieces.
 type Transcript struct {
 	text, meta hash.Hash
-	started    bool     // it has had a piece
+	started    bool     // whether Add has been called
 	scratch    [64]byte // spares an allocation for each piece
 }
 
-// NewTranscript starts the transcript of an exchange.
+// NewTranscript starts the transcript of an exchange, and hashes its request.
 func NewTranscript(a *audit.Accord, x *Exchange) *Transcript {
 	t := &Transcript{text: newTextHash(a, x.TextSalt, &x.Request), meta: sha256.New()}
 	t.meta.Write(append(a.Domain("metadata"), x.MetaSalt[:]...))
@@ -28,22 +28,24 @@ func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hash.Hash {
 	h, size := sha256.New(), uint32(len(r.Prompt))
 	h.Write(canon.Append(a.Domain("text"), func(c *canon.Coder) {
 		c.Fixed(salt[:])
-		r.settings(c)
+		r.codeSettings(c)
 		c.U32(&size)
 	}))
 	h.Write(r.Prompt)
 	return h
 }
 
-// TextHash is the half of a transcript that a client can compute, for [audit.Receipt.Covers].
+// TextHash returns the hash of a request and its answer's text, which is the half of a transcript that
+// a client can compute. Pass it to [audit.Receipt.Covers], and take the salt from the receipt.
 func TextHash(a *audit.Accord, salt audit.Salt, r *Request, text []byte) audit.Hash {
 	h := newTextHash(a, salt, r)
 	h.Write(text)
 	return audit.Hash(h.Sum(nil))
 }
 
-// Add hashes the exchange's next piece. Its metadata is the model's digest if it is the first,
-// its steps, and if it is the last an empty step, the ending and the state.
+// Add hashes the exchange's next piece. Over a whole answer, the metadata hash receives the model's
+// digest, then every step, and finally an all-zero step, the finish reason and the model's state. No
+// real step is zero, so the end cannot be confused with more steps.
 func (t *Transcript) Add(p *Piece) {
 	t.text.Write(p.Text)
 	if !t.started {
@@ -62,10 +64,11 @@ func (t *Transcript) Hashes() (text, meta audit.Hash) {
 	return audit.Hash(sums), audit.Hash(sums[32:])
 }
 
-// Digest commits to the exchange so far.
+// Digest returns the hash that a tap commits for the exchange so far.
 func (t *Transcript) Digest() audit.Hash { return audit.Digest(t.Hashes()) }
 
-// Code saves or restores the transcript's state, which holds up to a block of plaintext.
+// Code saves or restores the transcript's state. The state includes up to one SHA-256 block of unhashed
+// input, so protect it like the text itself.
 func (t *Transcript) Code(c *canon.Coder) {
 	c.Bool(&t.started)
 	for _, h := range []*hash.Hash{&t.text, &t.meta} {

@@ -24,10 +24,10 @@ const (
 type Report_State int32
 
 const (
-	Report_WORKING    Report_State = 0 // sent twice a second until the job ends
-	Report_REPLAYED   Report_State = 1
+	Report_WORKING    Report_State = 0 // a heartbeat, sent twice a second until the job ends
+	Report_REPLAYED   Report_State = 1 // the hashes are set
 	Report_IMPOSSIBLE Report_State = 2 // no run of the model has this metadata
-	Report_FAILED     Report_State = 3 // the replayer's own fault
+	Report_FAILED     Report_State = 3 // the replayer could not run the job, which says nothing about the operator
 )
 
 // Enum value maps for Report_State.
@@ -121,7 +121,7 @@ type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         Report_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.checker.Report_State" json:"state,omitempty"`
 	TextHash      []byte                 `protobuf:"bytes,2,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`             // 32 bytes for each of the job's extents
-	MetadataHash  []byte                 `protobuf:"bytes,3,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"` // likewise
+	MetadataHash  []byte                 `protobuf:"bytes,3,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"` // 32 bytes for each of the job's extents
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

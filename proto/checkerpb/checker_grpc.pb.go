@@ -26,9 +26,11 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Checker is served by a checker, and called only with that checker's own key. It carries plaintext.
+// Checker is served by a checker to its own replayers, which use the checker's key. It carries
+// plaintext.
 type CheckerClient interface {
-	// Replay is one slot of a replayer. The checker sends a job whenever the slot is free.
+	// Replay offers the checker one slot, which runs one job at a time. The checker sends the next
+	// job once the last has its final report.
 	Replay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Job], error)
 }
 
@@ -57,9 +59,11 @@ type Checker_ReplayClient = grpc.BidiStreamingClient[Report, Job]
 // All implementations must embed UnimplementedCheckerServer
 // for forward compatibility.
 //
-// Checker is served by a checker, and called only with that checker's own key. It carries plaintext.
+// Checker is served by a checker to its own replayers, which use the checker's key. It carries
+// plaintext.
 type CheckerServer interface {
-	// Replay is one slot of a replayer. The checker sends a job whenever the slot is free.
+	// Replay offers the checker one slot, which runs one job at a time. The checker sends the next
+	// job once the last has its final report.
 	Replay(grpc.BidiStreamingServer[Report, Job]) error
 	mustEmbedUnimplementedCheckerServer()
 }

@@ -28,8 +28,9 @@ const (
 //
 // Link is served by gateways, and called by taps. It carries plaintext.
 type LinkClient interface {
-	// Connect is one connection. The tap sends a link.ConnID, and then link.Orders.
-	// The gateway sends frames, and an empty message whenever it has been quiet for a while.
+	// Connect is one connection from a tap to a gateway. The tap sends a link.ConnID, and then any
+	// number of link.RequestBatch. The gateway sends link.Frame, and a message without data as a
+	// heartbeat.
 	Connect(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Message, Message], error)
 }
 
@@ -60,8 +61,9 @@ type Link_ConnectClient = grpc.BidiStreamingClient[Message, Message]
 //
 // Link is served by gateways, and called by taps. It carries plaintext.
 type LinkServer interface {
-	// Connect is one connection. The tap sends a link.ConnID, and then link.Orders.
-	// The gateway sends frames, and an empty message whenever it has been quiet for a while.
+	// Connect is one connection from a tap to a gateway. The tap sends a link.ConnID, and then any
+	// number of link.RequestBatch. The gateway sends link.Frame, and a message without data as a
+	// heartbeat.
 	Connect(grpc.BidiStreamingServer[Message, Message]) error
 	mustEmbedUnimplementedLinkServer()
 }
