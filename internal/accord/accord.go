@@ -1,5 +1,8 @@
-// Package accord reads and writes the files that a cluster starts from:
-// the accord, which all parties hold, and each node's secrets.
+// Package accord reads and writes the TOML files that a cluster starts from: the accord, which every
+// party holds, and each node's secret keys. The accord's rules are in package audit.
+//
+// Read accord.go first, for the accord's file. secrets.go has the key files, and party.go has the steps
+// by which separate parties make their keys and assemble an accord from the public halves.
 package accord
 
 import (
@@ -18,7 +21,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// DefaultPolicy returns a policy for the given epoch length, samples in an epoch and reveal deadline.
+// DefaultPolicy returns a policy with the given epoch length, samples for each epoch and reveal
+// deadline, and with defaults for everything else.
 func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) audit.Policy {
 	d := func(d time.Duration) audit.Duration { return audit.Duration{Duration: d} }
 	return audit.Policy{
@@ -39,8 +43,8 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 	}
 }
 
-// A file is accord.toml: the first terms, which fix the accord's identity, then the loss that
-// ended its predecessor if it has one, and then any amendments.
+// A file is the layout of accord.toml. It has the first terms, which fix the accord's identity, then
+// the loss that ended its predecessor, if any, and then the amendments.
 type file struct {
 	audit.Terms
 	Loss       *audit.Loss       `toml:"loss,omitempty"`
@@ -76,7 +80,7 @@ func Load(path string) (*audit.Accord, error) {
 	return a, nil
 }
 
-// Update writes an accord with its amendments, in place of any file at path.
+// Update writes an accord with its amendments, atomically replacing any file at path.
 func Update(path string, a *audit.Accord) error {
 	f := file{Terms: a.At(0).Terms, Loss: a.Loss()}
 	for _, m := range a.Amendments() {
@@ -112,18 +116,21 @@ func Save(path string, t audit.Terms) error { return create(path, t, 0o644) }
 // versionLine starts every file that this package writes. One written by hand may leave it out.
 const versionLine = "version = 1"
 
-// statesVersion finds that line wherever a tool that edits TOML has put it.
-var statesVersion = regexp.MustCompile(`(?m)^[ \t]*version[ \t]*=[ \t]*([^\s#]*)`)
+// versionPattern finds the version line anywhere in a file, since a tool that edits TOML may have moved
+// it.
+var versionPattern = regexp.MustCompile(`(?m)^[ \t]*version[ \t]*=[ \t]*([^\s#]*)`)
 
+// read decodes a TOML file into v. It rejects unknown versions and unknown keys, so that a misspelt key
+// is not silently ignored.
 func read(path string, v any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if stated := statesVersion.FindSubmatch(data); stated != nil && string(stated[1]) != "1" {
+	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "1" {
 		return fmt.Errorf("%s is of a version that this binary cannot read", path)
 	}
-	data = statesVersion.ReplaceAll(data, nil)
+	data = versionPattern.ReplaceAll(data, nil)
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := at.Position()
@@ -134,6 +141,7 @@ func read(path string, v any) error {
 	return nil
 }
 
+// create writes v to a new TOML file and fsyncs it. It fails if the file exists.
 func create(path string, v any, mode os.FileMode) error {
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
@@ -152,7 +160,8 @@ func replace(path string, v any, mode os.FileMode) error {
 	return os.Rename(path+".new", path)
 }
 
-// SetPolicy changes one line of a policy, given as in "grace=5s".
+// SetPolicy changes one field of a policy. The setting names the field by its TOML key, as in
+// "grace=5s".
 func SetPolicy(p *audit.Policy, setting string) error {
 	key, value, _ := strings.Cut(setting, "=")
 	if _, err := strconv.ParseUint(value, 10, 64); err != nil {

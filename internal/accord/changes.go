@@ -10,8 +10,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Changes lists how two sets of terms differ, for a person about to sign:
-// a line with "-" for each thing that goes, and one with "+" for each that comes.
+// Changes lists the differences between two sets of terms, for a person who is about to sign an
+// amendment. As in a diff, each line starts with "-" for something that is removed, or "+" for
+// something that is added.
 func Changes(before, after audit.Terms) []string {
 	var changes []string
 	only := func(sign string, these, notThose []string) {
@@ -27,7 +28,8 @@ func Changes(before, after audit.Terms) []string {
 	return changes
 }
 
-// clauses writes out everything that terms say, in lines that each make sense alone.
+// clauses renders terms as one line for each value. Each line names the node or model that it belongs
+// to, so that it makes sense by itself.
 func clauses(t audit.Terms) []string {
 	var lines []string
 	add := func(about string, v any) {

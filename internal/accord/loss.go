@@ -6,8 +6,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// SaveLoss writes a successor accord with its loss, which may not have both signatures yet, in place of
-// any file at path. Once it has both, the file is an accord that [Load] accepts.
+// SaveLoss writes a successor accord with its loss, replacing any file at path. The loss may still lack
+// a signature. Once it has both, the file is an accord that [Load] accepts.
 func SaveLoss(path string, successor *audit.Accord, l *audit.Loss) error {
 	return replace(path, file{Terms: successor.Terms, Loss: l}, 0o644)
 }

@@ -18,20 +18,22 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A Public is what a party hands over for one of its keys, as NAME.pub.
+// Public is the contents of NAME.pub, the file of public keys that a party hands over to be put in the
+// accord.
 type Public struct {
 	Key  audit.Key `toml:"key"`
-	Draw audit.Key `toml:"draw,omitzero"` // the office's
+	Draw audit.Key `toml:"draw,omitzero"` // only the office has one
 }
 
 // openingName names the files of the checkers' opening key: opening.pub and opening.age.
 const openingName = "opening"
 
-// Keygen writes the keys of a node, or of the operator, to dir: NAME.key, which
-// never leaves the party, and NAME.pub. Gateways and vaults share the key that
-// encrypts at rest, which they take from the operator.key in the same folder.
+// Keygen makes the keys of a node, or of the operator, and writes two files to dir: NAME.key, which
+// must stay secret, and NAME.pub. The name decides the role, as in "vault-3". Gateways and vaults all
+// need the same retention key, so Keygen copies theirs from operator.key in the same folder.
 //
-// If the keys replace previous ones, they carry over what older epochs need.
+// To replace a node's keys, pass its old ones as previous. The new file then keeps the secrets that are
+// still needed for earlier epochs. Otherwise pass the zero value.
 func Keygen(dir, name string, previous Secrets) error {
 	s, public := previous, Public{}
 	s.Signing = NewSecret()
@@ -83,8 +85,8 @@ func ShareOpeningKey(dir string, checkers []string) error {
 		recipients = append(recipients, recipient)
 	}
 	secret, public := NewOpeningKey()
-	var sealed bytes.Buffer
-	w, err := age.Encrypt(&sealed, recipients...)
+	var encrypted bytes.Buffer
+	w, err := age.Encrypt(&encrypted, recipients...)
 	if err != nil {
 		return err
 	}
@@ -94,12 +96,12 @@ func ShareOpeningKey(dir string, checkers []string) error {
 	if err := errors.Join(w.Close(), create(filepath.Join(dir, openingName+".pub"), Public{Key: public}, 0o644)); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, openingName+".age"), sealed.Bytes(), 0o644)
+	return os.WriteFile(filepath.Join(dir, openingName+".age"), encrypted.Bytes(), 0o644)
 }
 
-// AcceptOpeningKey decrypts an opening.age, and adds the key to a checker's key
-// file. Anybody could have encrypted it; [Secrets.Fit] shows it to be the accord's.
-func AcceptOpeningKey(keyFile, sealedFile string) error {
+// AcceptOpeningKey decrypts an opening.age, and adds the opening key to a checker's key file. Anybody
+// could have encrypted that file, so [Secrets.Identify] later checks the key against the accord.
+func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	s, err := LoadSecrets(keyFile)
 	if err != nil {
 		return err
@@ -108,24 +110,24 @@ func AcceptOpeningKey(keyFile, sealedFile string) error {
 	if err != nil {
 		return err
 	}
-	sealed, err := os.Open(sealedFile)
+	encrypted, err := os.Open(encryptedFile)
 	if err != nil {
 		return err
 	}
-	defer sealed.Close()
+	defer encrypted.Close()
 	s.retire(s.Opening)
-	plain, err := age.Decrypt(sealed, identity)
+	plain, err := age.Decrypt(encrypted, identity)
 	if err == nil {
 		_, err = io.ReadFull(plain, s.Opening[:])
 	}
 	if err != nil {
-		return fmt.Errorf("%s holds no opening key for %s: %w", sealedFile, keyFile, err)
+		return fmt.Errorf("%s holds no opening key for %s: %w", encryptedFile, keyFile, err)
 	}
 	return replace(keyFile, s, 0o600)
 }
 
-// Assemble completes terms with a nonce and the public keys in dir, and reports
-// every one that is missing.
+// Assemble fills in the terms' nonce, and their public keys from the .pub files in dir. The error lists
+// every file that is missing.
 func Assemble(t *audit.Terms, dir string) error {
 	var errs []error
 	load := func(name string) (public Public) {
@@ -140,8 +142,8 @@ func Assemble(t *audit.Terms, dir string) error {
 	return errors.Join(errs...)
 }
 
-// Identify returns the node of the accord that s belongs to, having checked that s
-// holds every secret that its role needs.
+// Identify returns the accord's node whose key is in s. It fails unless s has every secret that the
+// node's role needs.
 func (s Secrets) Identify(a *audit.Accord) (audit.Node, error) {
 	n, ok := a.NodeWithKey(s.Public())
 	if !ok {

@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Secrets are the keys that one node holds. Those of other roles are zero.
+// Secrets are the secret keys of one node. The keys that its role does not need are zero.
 type Secrets struct {
 	Signing   audit.Key `toml:"signing"`             // Ed25519 seed
 	Draw      audit.Key `toml:"draw,omitempty"`      // the office's VRF key
@@ -21,7 +21,9 @@ type Secrets struct {
 	Retired []audit.Key `toml:"retired,omitempty"`
 }
 
-// For returns s with the draw and opening keys that go with the given terms, if it has them.
+// For returns a copy of s whose Draw and Opening keys are the ones that a's terms name, taking them
+// from Retired if necessary. Use it with [audit.Accord.At] to work on an epoch from before a key was
+// replaced.
 func (s Secrets) For(a *audit.Accord) Secrets {
 	for _, secret := range s.Retired {
 		if publicDrawKey(secret) == a.DrawKey {
@@ -67,7 +69,7 @@ func NewDrawKey() (secret, public audit.Key) {
 	return audit.Key(k.Bytes()), audit.Key(k.PublicKey().Bytes())
 }
 
-// publicDrawKey returns zero if secret is not a VRF key.
+// publicDrawKey returns the public half of a VRF key, or zero if secret is not one.
 func publicDrawKey(secret audit.Key) audit.Key {
 	k, err := vrf.NewPrivateKey(secret[:])
 	if err != nil {
@@ -90,11 +92,13 @@ func publicOpeningKey(secret audit.Key) audit.Key {
 	return audit.Key(k.PublicKey().Bytes())
 }
 
-// OperatorName stands for the operator's amendment key among the results of [Rehearse].
+// OperatorName is the name under which the operator's own keys are stored, as if it were a node. The
+// operator signs amendments with them.
 const OperatorName = "operator"
 
-// GenerateAllKeys makes every party's keys at once, as no real deployment should. It fills the
-// public halves and the nonce into t, and returns the secrets by node name.
+// GenerateAllKeys makes every party's keys at once. That is for demos and tests: in a real deployment,
+// no one person may know all the keys. It fills in t's public keys and nonce, and returns the secrets
+// by node name.
 func GenerateAllKeys(t *audit.Terms) map[string]Secrets {
 	var draw, opening audit.Key
 	draw, t.DrawKey = NewDrawKey()

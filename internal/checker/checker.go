@@ -1,15 +1,22 @@
-// Package checker judges challenges, and probes the links.
+// Package checker is the node that votes on challenges and probes the links, and the replayers that run
+// the model for it.
 //
-// The ledger is a checker's queue and its only state: it asks for the reveals that it has yet to
-// vote on. It never talks to another checker or to a vault, and reads no clock to decide anything.
-// It guarantees that:
+// A checker has no state of its own. It asks the ledger for the reveals on which it has not voted, so
+// after a crash it simply asks again. It never talks to another checker or to a vault, and no vote
+// depends on a clock. It guarantees that:
 //
-//   - A vote is a function of the ledger and the blob alone, so honest checkers agree however late they run.
-//   - Every reveal gets a vote, unless its epoch is frozen first. A fault of the checker's own is
-//     retried and never voted on; whatever the operator can cause is voted on and never retried.
+//   - A vote is a function of the ledger and the revealed blob alone, so honest checkers agree however
+//     late they run.
+//   - Every reveal gets a vote, unless its epoch is frozen first. When a step fails through the
+//     checker's own fault, it retries and does not vote. When the operator could have caused the
+//     failure, it votes and does not retry.
 //   - A blob is fetched and replayed once, however many reveals name it.
-//   - Memory does not grow with the backlog or with the size of openings, and plaintext is never written or logged.
-//   - Replayers may come and go at any time, and never see the text that they are to reproduce.
+//   - Memory does not grow with the backlog or with the size of openings, and plaintext is never
+//     written or logged.
+//   - Replayers may come and go at any time, and never see the text that they must reproduce.
+//
+// Read vote.go first, for the rules of judging. checker.go is the pipeline around them. pool.go and
+// replayer.go are the two ends of a replay. probe.go sends the probes, and report.go counts them.
 package checker
 
 import (
@@ -32,17 +39,19 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// These bound a checker's memory. A blob's size is unknown until a replica has been asked for it.
-// A small one comes at once. A larger one is asked for again, when there is room for it in openingBytes.
+// These limits bound a checker's memory. The checker does not know a blob's size until it asks a
+// replica for the blob. A small blob comes in the first reply. For a larger one the reply has only the
+// size, and the checker asks again once it has reserved that much of openingBytes.
 const (
-	window       = 2048      // challenges taken from the queue whose votes have not been handed on
-	fetchers     = 32        // first requests under way; a checker judges at most this many blobs in a round trip
-	smallBlob    = 256 << 10 // the most that a first request returns
-	openingBytes = 48 << 20  // of the blobs being judged; the largest opening fits twice
-	keptEpochs   = 4         // whose challenges and rulings are remembered
+	window       = 2048      // challenges in progress at once
+	fetchers     = 32        // first requests for blobs in flight at once
+	smallBlob    = 256 << 10 // the largest blob that a first request returns
+	openingBytes = 48 << 20  // total size of the blobs being judged; the largest opening fits twice
+	keptEpochs   = 4         // epochs whose draws and rulings are cached
 )
 
-// voteEvery is how long a trickle of votes gathers. Each write is a sync on every replica, which requests would wait behind.
+// voteEvery is how long votes are collected before they are written, unless many are waiting. Each
+// write is an fsync on every replica, which customers' requests would have to wait behind.
 const voteEvery = 200 * time.Millisecond
 
 // Options change what a checker does.
@@ -50,28 +59,31 @@ type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
 	Vote func(audit.Vote) audit.Vote
 
-	// Probes names a file of the requests to probe the links with. Without one, they are made up.
+	// Probes names a file of probe templates. Without one, the checker makes up its probes.
 	Probes string
 }
 
+// A checker is a pipeline. One goroutine takes reveals from the ledger and starts a goroutine for each,
+// which decides its vote. Another submits the votes in batches.
 type checker struct {
 	Options
 	self   *node.Self
 	ledger *ledger.Client
 	pool   *pool
 
-	epochs   []*epochState // the latest last; only take uses it
-	fetching *semaphore.Weighted
-	openings *semaphore.Weighted
-	votes    chan *audit.Vote
+	epochs   []*epochState       // a cache, latest last; owned by take
+	fetching *semaphore.Weighted // limited to fetchers
+	openings *semaphore.Weighted // limited to openingBytes
+	votes    chan *audit.Vote    // signed votes that wait for submit
 
 	taken, waiting, heldBytes atomic.Int64
 	voted                     *prometheus.CounterVec
 	faults, replays           prometheus.Counter
-	complained                atomic.Int64 // when a fault was last logged, in Unix seconds
+	lastFaultLog              atomic.Int64 // when a fault was last logged, in Unix seconds
 }
 
-// Run is the checker named by self, until ctx ends. It votes only while it has a replayer.
+// Run runs a checker as self until ctx ends. It can replay challenges only while a replayer is
+// connected.
 func Run(ctx context.Context, self *node.Self, o Options) error {
 	c := &checker{
 		Options: o, self: self, ledger: ledger.New(self), pool: newPool(self),
@@ -79,7 +91,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		openings: semaphore.NewWeighted(openingBytes),
 		votes:    make(chan *audit.Vote, ledger.MaxBatch),
 	}
-	c.measure()
+	c.registerMetrics()
 	disguises, err := readDisguises(o.Probes)
 	if err != nil {
 		return err
@@ -99,7 +111,7 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 	return g.Wait()
 }
 
-func (c *checker) measure() {
+func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_challenges", "Challenges taken from the ledger and not yet decided.", load(&c.taken))
 	c.self.Gauge("checker_opening_bytes", "Size of the openings being judged.", load(&c.heldBytes))
 	c.self.Gauge("checker_replays_pending", "Replays that are running or waiting for a slot.", load(&c.waiting))
@@ -112,16 +124,16 @@ func (c *checker) measure() {
 	c.self.Metrics.MustRegister(c.voted, c.faults, c.replays)
 }
 
-// take starts on each reveal in the queue, as soon as the window has room. Nothing waits for
-// a batch or an epoch to finish, so a long replay holds only its own place in the window.
+// take starts a goroutine for each reveal in the queue, as soon as the window has room. It never waits
+// for a batch or an epoch to finish, so a long replay delays no other challenge.
 func (c *checker) take(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	room := semaphore.NewWeighted(window)
 	for queue := c.ledger.Unvoted(); ctx.Err() == nil; {
-		reveals, _ := persist(ctx, c, func() ([]audit.Reveal, error) { return queue.Next(ctx) })
+		reveals, _ := retry(ctx, c, func() ([]audit.Reveal, error) { return queue.Next(ctx) })
 		for _, reveal := range reveals {
-			ch, ok := persist(ctx, c, func() (challenge, error) { return c.challenge(ctx, &reveal) })
+			ch, ok := retry(ctx, c, func() (challenge, error) { return c.challenge(ctx, &reveal) })
 			if !ok || room.Acquire(ctx, 1) != nil {
 				continue
 			}
@@ -135,13 +147,14 @@ func (c *checker) take(ctx context.Context) {
 	}
 }
 
-// An epochState is a verified draw, and what has been made of the blobs that its reveals name.
+// An epochState caches an epoch's verified draw, and the judgments of the blobs that its reveals name.
 type epochState struct {
 	drawn *ledger.Challenges
 	blobs map[audit.Hash]*judgment // only take uses the map
 }
 
-// A judgment is the work on one blob, which all the challenges whose reveals name it share.
+// A judgment is the result of judging one blob. All the challenges whose reveals name the blob share
+// it, and whichever needs it first does the work.
 type judgment struct {
 	mu      sync.Mutex // held while the blob is being judged, so that the other challenges wait for the result
 	done    bool
@@ -155,6 +168,8 @@ type challenge struct {
 	judgment *judgment
 }
 
+// challenge pairs a reveal with its epoch's draw and its blob's judgment. It fetches the draw if that
+// is not cached.
 func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challenge, error) {
 	i := slices.IndexFunc(c.epochs, func(e *epochState) bool { return e.drawn.Draw.Epoch == reveal.Epoch })
 	if i < 0 {
@@ -178,8 +193,9 @@ func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challeng
 	return challenge{e.drawn, *reveal, e.blobs[reveal.Blob]}, nil
 }
 
+// vote decides a challenge, and queues the signed vote for submit.
 func (c *checker) vote(ctx context.Context, ch challenge) {
-	reason, ok := persist(ctx, c, func() (audit.Reason, error) { return c.decide(ctx, ch) })
+	reason, ok := retry(ctx, c, func() (audit.Reason, error) { return c.decide(ctx, ch) })
 	if !ok {
 		return
 	}
@@ -194,6 +210,7 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 	}
 }
 
+// decide returns the reason to vote. An error is never the operator's fault, and the caller retries.
 func (c *checker) decide(ctx context.Context, ch challenge) (audit.Reason, error) {
 	if ch.reveal.Missed() {
 		return audit.DeadlinePassed, nil
@@ -226,7 +243,8 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	})
 }
 
-// fetch returns a reveal's blob once there is room for it, and a function that gives the room back.
+// fetch reserves memory for a reveal's blob and downloads it. The caller must call release when it has
+// finished with the blob.
 func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte, release func(), err error) {
 	if err := c.fetching.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
@@ -257,8 +275,9 @@ func (c *checker) fetch(ctx context.Context, reveal *audit.Reveal) (blob []byte,
 	return blob, release, nil
 }
 
-// submit writes whatever votes have gathered since its last write. The ledger's taking a vote is
-// the commit point: after a crash before it, the challenge is judged again, with the same result.
+// submit writes the queued votes to the ledger in batches, until ctx ends. The ledger's accepting a
+// vote is the commit point. After a crash before it, the challenge is judged again, with the same
+// result.
 func (c *checker) submit(ctx context.Context) {
 	for {
 		var batch []audit.Fact
@@ -272,7 +291,7 @@ func (c *checker) submit(ctx context.Context) {
 			batch = append(batch, <-c.votes)
 		}
 		failpoint.At("vote")
-		results, _ := persist(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
+		results, _ := retry(ctx, c, func() ([]error, error) { return c.ledger.Submit(ctx, batch...) })
 		for i, err := range results {
 			if err == nil {
 				c.voted.WithLabelValues(batch[i].(*audit.Vote).Reason.Outcome().String()).Inc()
@@ -286,8 +305,9 @@ func (c *checker) submit(ctx context.Context) {
 	}
 }
 
-// persist repeats do until it succeeds. It gives up only when ctx ends or the ledger will never want the result.
-func persist[T any](ctx context.Context, c *checker, do func() (T, error)) (none T, ok bool) {
+// retry calls do until it succeeds, with exponential backoff. It gives up only when ctx ends, the epoch
+// is frozen, or the ledger rejects the request.
+func retry[T any](ctx context.Context, c *checker, do func() (T, error)) (none T, ok bool) {
 	for pause := 20 * time.Millisecond; ctx.Err() == nil; pause = min(2*pause, 2*time.Second) {
 		value, err := do()
 		if err == nil || ctx.Err() != nil || errors.Is(err, ledger.ErrFrozen) {
@@ -302,10 +322,11 @@ func persist[T any](ctx context.Context, c *checker, do func() (T, error)) (none
 	return none, false
 }
 
-// fault counts an error, and logs one a second: an outage fails a whole window at once.
+// fault counts an error that is not the operator's. It logs at most one a second, because an outage
+// fails every challenge in the window at once.
 func (c *checker) fault(err error) {
 	c.faults.Inc()
-	if now := time.Now().Unix(); c.complained.Swap(now) != now {
+	if now := time.Now().Unix(); c.lastFaultLog.Swap(now) != now {
 		c.self.Log.Warn("a step of checking failed", "error", err)
 	}
 }

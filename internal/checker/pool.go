@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	pulse       = 500 * time.Millisecond // between a busy slot's reports
-	silence     = 6 * pulse              // after which its job goes to another
-	slowestLink = 100 << 10              // bytes a second allowed for a job to get there
+	heartbeatInterval = 500 * time.Millisecond // between a busy slot's reports
+	slotTimeout       = 6 * heartbeatInterval  // a slot that is silent for this long loses its job
+	minTransferRate   = 100 << 10              // in bytes a second; the first timeout allows for sending the job this slowly
 )
 
 var (
@@ -28,9 +28,10 @@ var (
 	errFailed   = errors.New("a replayer could not run a job: see its log")
 )
 
-// A pool hands jobs to replayers' slots. A slot is one stream, and gets a job only when it is free.
-// So no job queues behind a long one, a slow replayer takes few, and nothing is kept about
-// a replayer that would have to be cleaned up when it goes.
+// A pool hands jobs to replayers. A replayer opens one stream, called a slot, for each job that it can
+// run at once, and a slot takes a job only when it is free. So no job queues behind a long one, a slow
+// replayer takes fewer jobs, and the pool keeps no state that must be cleaned up when a replayer goes
+// away.
 type pool struct {
 	checkerpb.UnimplementedCheckerServer
 	self        *node.Self
@@ -38,10 +39,10 @@ type pool struct {
 	slots, busy atomic.Int64
 }
 
-// An offer is a job that waits for a slot, which answers it exactly once.
+// An offer is a job that is waiting for a slot. The slot that takes it sends exactly one answer.
 type offer struct {
 	data   []byte
-	answer chan *checkerpb.Report // nil if the slot was lost
+	answer chan *checkerpb.Report // receives nil if the slot was lost
 }
 
 func newPool(self *node.Self) *pool {
@@ -54,7 +55,8 @@ func (p *pool) server() *rpc.Server {
 	return srv
 }
 
-// replay runs j on the next free slot. It sets no limit on how long a replay that reports may take.
+// replay runs j on the next free slot. A replay may take any length of time, as long as its slot sends
+// heartbeats.
 func (p *pool) replay(ctx context.Context, j *job) (result, error) {
 	o := offer{canon.Append(make([]byte, 0, len(j.exchange.Prompt)+len(j.steps)+1024), j.code), make(chan *checkerpb.Report, 1)}
 	select {
@@ -87,7 +89,8 @@ func parseReport(report *checkerpb.Report, n int) (r result, err error) {
 	return r, nil
 }
 
-// Replay serves one slot until it is lost.
+// Replay implements the RPC. It feeds jobs to one slot until the stream breaks or the slot falls
+// silent.
 func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	ctx := stream.Context()
 	if rpc.Caller(ctx).Name != p.self.Name {
@@ -114,9 +117,10 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	}
 }
 
-// runOn returns a slot's last report on a job, or nil if the slot broke or fell silent.
+// runOn sends a job to a slot and returns its final report, or nil if the stream broke or the slot fell
+// silent.
 func runOn(stream checkerpb.Checker_ReplayServer, data []byte) *checkerpb.Report {
-	watchdog := time.NewTimer(silence + time.Duration(len(data)/slowestLink)*time.Second)
+	watchdog := time.NewTimer(slotTimeout + time.Duration(len(data)/minTransferRate)*time.Second)
 	defer watchdog.Stop()
 	last := make(chan *checkerpb.Report, 1)
 	go func() { // ends with the stream, at the latest
@@ -130,7 +134,7 @@ func runOn(stream checkerpb.Checker_ReplayServer, data []byte) *checkerpb.Report
 				last <- report
 				return
 			}
-			watchdog.Reset(silence)
+			watchdog.Reset(slotTimeout)
 		}
 	}()
 	select {

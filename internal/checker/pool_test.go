@@ -99,7 +99,7 @@ func TestAVeryLongReplayHoldsUpNothingAndIsNotCutOff(t *testing.T) {
 	})
 	long := b.start(p, 0)
 	b.await("the wait for the long replay to begin", began, nil)
-	outlasted := time.After(silence + 2*pulse)
+	outlasted := time.After(slotTimeout + 2*heartbeatInterval)
 	for number := range byte(200) {
 		b.await("a short replay", b.start(p, number+1), nil)
 	}

@@ -24,14 +24,15 @@ import (
 // slotsPerCore keeps a core busy while a job is in transit, and lets short replays pass long ones.
 const slotsPerCore = 4
 
-// RunReplayer replays jobs for the checker whose key self holds, until ctx ends. It keeps no
-// state and listens on no port: any number may be started or killed at any time. The jobs
-// that it holds are part of their checker's openingBytes, however many slots it has.
+// RunReplayer runs jobs for the checker whose key self holds, until ctx ends. A replayer keeps no state
+// and accepts no RPCs, so any number may be started or killed at any time. The checker's limit on the
+// openings in progress also bounds the size of the jobs that its replayers hold.
 func RunReplayer(ctx context.Context, self *node.Self) error {
 	r := &replayer{self: self, selfCheck: model.SelfCheck, replay: replay}
 	return r.run(ctx, slotsPerCore*runtime.GOMAXPROCS(0))
 }
 
+// A replayer offers slots to its checker. Its functions are fields so that tests can replace them.
 type replayer struct {
 	self      *node.Self
 	selfCheck func() error
@@ -67,6 +68,8 @@ func (r *replayer) run(ctx context.Context, slots int) error {
 	return nil
 }
 
+// serveSlot opens one slot and runs its jobs one after another, sending heartbeats meanwhile, until the
+// stream fails.
 func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClient) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -91,7 +94,7 @@ func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClien
 			select {
 			case report = <-last:
 				working = false
-			case <-time.After(pulse):
+			case <-time.After(heartbeatInterval):
 			}
 			if err := stream.Send(report); err != nil {
 				return err
@@ -100,6 +103,7 @@ func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClien
 	}
 }
 
+// report runs one encoded job and returns the final report on it.
 func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 	r.busy.Add(1)
 	defer r.busy.Add(-1)
@@ -125,14 +129,15 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 	return report
 }
 
-// replay hashes the answer that the declared model gives under the job's metadata, at each of its extents.
+// replay runs the declared model on the job's request and metadata, and hashes the answer at each of
+// the job's extents.
 func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
 	held := model.Declared()
 	i := slices.IndexFunc(held, func(m *model.Model) bool { return m.Digest() == j.model })
 	if i < 0 {
 		return result{}, fmt.Errorf("this replayer lacks the declared weights %s", j.model)
 	}
-	answer, err := held[i].Replay(ctx, &j.exchange, j.steps, j.ending)
+	answer, err := held[i].Replay(ctx, &j.exchange, j.steps, j.finish)
 	if errors.Is(err, model.ErrImpossible) {
 		return result{impossible: true}, nil
 	} else if err != nil {

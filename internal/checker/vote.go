@@ -9,18 +9,19 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A job is all that a replayer learns about an exchange. It lacks the claimed text, token lengths
-// and final state, so a replayer can arrive at the committed hashes only by doing the work.
+// A job is all that a replayer learns about an exchange. It leaves out the text, token lengths and
+// final state that the operator claimed, so a replayer can produce the committed hashes only by really
+// running the model.
 type job struct {
 	exchange link.Exchange
 	model    audit.Hash
-	steps    link.Steps // every length is 0
-	ending   audit.FinishReason
+	steps    link.Steps // only the batch sizes; every length is 0
+	finish   audit.FinishReason
 	extents  []link.Extent // how far into the answer each of the wanted hashes reaches, in order
 }
 
 func newJob(o *link.JointOpening) *job {
-	j := &job{exchange: o.Exchange, model: o.Answer.Model, ending: o.Answer.Finish, extents: o.Extents()}
+	j := &job{exchange: o.Exchange, model: o.Answer.Model, finish: o.Answer.Finish, extents: o.Extents()}
 	for i := range o.Answer.Steps.Len() {
 		batch, _ := o.Answer.Steps.At(i)
 		j.steps = j.steps.Append(batch, 0)
@@ -32,28 +33,29 @@ func (j *job) code(c *canon.Coder) {
 	j.exchange.Code(c)
 	c.Fixed(j.model[:])
 	c.Bytes((*[]byte)(&j.steps))
-	canon.Enum(c, &j.ending, audit.Unavailable)
+	canon.Enum(c, &j.finish, audit.Unavailable)
 	canon.List(c, &j.extents, (*link.Extent).Code)
 }
 
-// A result is what a replay gave: the hashes of an honest answer at each of the job's extents, or that there is none.
+// A result is the outcome of a replay.
 type result struct {
-	impossible bool
-	hashes     []link.Hashes
+	impossible bool          // no run of the model could have the job's metadata
+	hashes     []link.Hashes // otherwise, the hashes of an honest answer at each of the job's extents
 }
 
-// A ruling is the reason for every sample that falls in one piece, or on one exchange record.
+// A ruling is the vote for every sample that falls in one piece, or on one exchange record.
 type ruling struct {
 	lane     audit.LaneID
 	by       audit.Basis
-	from, to uint64 // the positions that it covers, from included and to not
+	from, to uint64 // it covers the positions in [from, to)
 	reason   audit.Reason
 }
 
-// rulings are all that one blob decides. They hold no plaintext.
+// rulings are everything that one blob decides. They hold no plaintext, so they can be cached.
 type rulings []ruling
 
-// reason returns the vote on a sample whose reveal names the blob.
+// reason returns the vote on a sample whose reveal names the blob. If no ruling covers the sample, the
+// blob does not open it. In particular, an invalid blob has no rulings at all.
 func (rs rulings) reason(s audit.Sample) audit.Reason {
 	for _, r := range rs {
 		if r.from <= s.Position && s.Position < r.to && r.by == s.By && r.lane == s.Lane {
@@ -63,7 +65,8 @@ func (rs rulings) reason(s audit.Sample) audit.Reason {
 	return audit.BadOpening
 }
 
-// newRuling covers the samples that have the same commitment as s. The leaves must be verified.
+// newRuling returns a ruling that covers s and every other sample with the same committed digest. The
+// leaves must have been verified.
 func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason audit.Reason) ruling {
 	if s.By == audit.ByRequest {
 		return ruling{s.Lane, s.By, s.Position, s.Position + 1, reason}
@@ -75,12 +78,13 @@ func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason
 	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), reason}
 }
 
-// judge decides every challenge of an epoch that a blob opens, with at most one replay.
-// The draw's records must be proved to hold its samples.
+// judge decides every challenge of an epoch that a blob opens, with at most one replay. The caller must
+// have verified the draw's proofs.
 //
-// The rulings depend on nothing but the accord, the draw and the blob, so honest checkers agree
-// whenever they run, and in whatever order they meet the reveals. Whatever the operator put in
-// the blob ends in a reason. An error is the checker's own fault, and never a vote.
+// The rulings depend only on the accord, the draw and the blob, so honest checkers agree whenever they
+// run, and in whatever order they see the reveals. Nothing that the operator puts in the blob causes an
+// error: an invalid blob gives no rulings, which means a vote of BadOpening. An error is always the
+// checker's own fault, and never becomes a vote.
 func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay func(*job) (result, error)) (rulings, error) {
 	epoch := drawn.Draw.Epoch
 	opening, err := link.DecryptOpening(a, secret, epoch, blob)

@@ -13,18 +13,20 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 )
 
-// storedData names the line about what the vaults hold between them.
+// storedData is the name of the line about the data that the vaults hold together.
 const storedData = "stored-data"
 
-// A vaultAnswer is what one vault says. It is the zero value for a vault that does not answer.
+// A vaultAnswer is one vault's report on the stored data. It is the zero value for a vault that does
+// not answer.
 type vaultAnswer struct {
-	caughtUp, lost bool
-	margin         int // of the stripes that it shares, if it is caught up
+	caughtUp bool // the vault holds every shard that it should
+	lost     bool // the vault knows of confirmed data that cannot be rebuilt
+	margin   int  // how many more vaults its worst stripe can lose; valid only if caughtUp
 }
 
 // surveyData asks every vault about the stored data.
 func surveyData(ctx context.Context, self *node.Self) Line {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	rings := shard.RingsOf(self.Accord())
 	answers := map[string]vaultAnswer{}
@@ -42,6 +44,8 @@ func surveyData(ctx context.Context, self *node.Self) Line {
 	return judgeData(rings, answers)
 }
 
+// askVault collects one vault's report. A vault answers only yes or no, so askVault finds the margin by
+// asking about each value in turn, from the highest possible downwards.
 func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int) (a vaultAnswer) {
 	var failed bool
 	ask := func(question string) bool {
@@ -58,8 +62,12 @@ func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int
 	return a
 }
 
-// judgeData finds the margin of the worst stripe. The vaults know which old placements are still in use,
-// but hear of each other a moment late. So it also counts for itself, and takes the lower figure.
+// judgeData reports the margin of the worst stripe: how many more vaults can be lost before some data
+// is unreadable.
+//
+// It takes the lower of two figures. The vaults' own margins include old placements that are still in
+// use, but a vault notices a moment late that a peer is down. The margin that judgeData computes from
+// who has answered is up to date, but covers only the current placements.
 func judgeData(rings *shard.Rings, answers map[string]vaultAnswer) Line {
 	shape := shard.ShapeFor(len(rings.Vaults()))
 	margin := shape.Parity

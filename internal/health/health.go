@@ -1,7 +1,8 @@
-// Package health says what in a cluster is down or behind, and what to do.
+// Package health reports which parts of a cluster are down or behind, and what to do about each. It is
+// the source of "tapseal status" and of the console's list of nodes. Start at [Survey].
 //
-// It needs only the accord and any one node's key. From other nodes it takes
-// only answers of yes or no, so no party's text reaches another this way.
+// A survey needs only the accord and the key of any one node. It asks other nodes only questions of yes
+// or no, so it cannot carry one party's free text to another.
 package health
 
 import (
@@ -22,8 +23,8 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// patience is how long a node has to answer before it counts as down.
-const patience = 3 * time.Second
+// timeout is how long a node has to answer before it counts as down.
+const timeout = 3 * time.Second
 
 // A State is how a node, the ledger or the stored data is doing.
 type State string
@@ -34,7 +35,7 @@ const (
 	NotReady State = "not-ready"      // it answers that it cannot do its work
 	Behind   State = "behind"         // it works, but its stage of the audit lags
 	Failing  State = "failing-probes" // a checker's probes get no receipts from a link whose tap is running
-	Degraded State = "degraded"       // the stored data can bear fewer losses than its code allows
+	Degraded State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Lost     State = "lost"           // some confirmed data is gone
 )
 
@@ -46,8 +47,8 @@ type Line struct {
 	Advice string `json:"advice,omitempty"`
 }
 
-// advice says what is at stake when a role's node is not well, and what helps.
-// docs/runbook.md has an entry for each.
+// advice says, for each role and bad state, what to do and what is affected meanwhile. docs/runbook.md
+// has an entry for each.
 var advice = map[audit.Role]map[State]string{
 	audit.Replica: {
 		Down:     "start it, with an empty data folder if its disk is lost; another that crashes meanwhile needs a running majority",
@@ -82,7 +83,8 @@ const lossAdvice = `put back the replicas' own disks, never copies; if they are 
 
 // Survey returns a line for the ledger, one for each node of the accord, and one for the data that the vaults store.
 func Survey(ctx context.Context, self *node.Self) []Line {
-	progress, err := readProgress(ctx, ledger.New(self)) // first, since it brings in amendments
+	// Read the ledger first, because doing so fetches any amendments to the list of nodes.
+	progress, err := readProgress(ctx, ledger.New(self))
 	nodes := self.Accord().Nodes
 	lines := make([]Line, len(nodes))
 	var wg sync.WaitGroup
@@ -90,9 +92,9 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 	wg.Go(func() { data = surveyData(ctx, self) })
 	for i, n := range nodes {
 		wg.Go(func() {
-			line := Line{Name: n.Name, State: reach(ctx, self, n)}
+			line := Line{Name: n.Name, State: checkNode(ctx, self, n)}
 			if line.State == OK && err == nil {
-				line.State, line.Detail = progress.of(n)
+				line.State, line.Detail = progress.judge(n)
 			}
 			line.Advice = advice[n.Role][line.State]
 			if err != nil && n.Role == audit.Checker && line.State == NotReady {
@@ -115,10 +117,10 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 	return slices.Concat([]Line{first}, lines, []Line{data})
 }
 
-// reach asks a node whether it is ready. Of a tap or the office, which serve no
-// other node, it can only see that their public address is open.
-func reach(ctx context.Context, self *node.Self, n audit.Node) State {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// checkNode asks a node whether it is ready. Taps and the office serve no RPCs, so for them it only
+// checks that their public address accepts a connection.
+func checkNode(ctx context.Context, self *node.Self, n audit.Node) State {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if public, err := url.Parse(n.Public); err == nil && n.Addr == "" {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", public.Host)
@@ -138,7 +140,7 @@ func reach(ctx context.Context, self *node.Self, n audit.Node) State {
 	return OK
 }
 
-// progress is how far the audit has come, by the replicas' account.
+// progress is what the replicas report about how far the audit has come.
 type progress struct {
 	ledger.Status
 	links  []ledger.Link
@@ -147,7 +149,7 @@ type progress struct {
 }
 
 func readProgress(ctx context.Context, client *ledger.Client) (p progress, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
 	defer cancel()
 	if p.Status, err = client.Status(ctx); err != nil {
 		return p, err
@@ -163,9 +165,9 @@ func readProgress(ctx context.Context, client *ledger.Client) (p progress, err e
 	return p, err
 }
 
-// of judges a node that answers by its work. Work on the newest epoch, or the
-// one before, is still in good time.
-func (p progress) of(n audit.Node) (State, string) {
+// judge returns the state of a node that says it is ready, by whether its stage of the audit is keeping
+// up. A stage may lag the one before it by two epochs before it counts as behind.
+func (p progress) judge(n audit.Node) (State, string) {
 	const slack = 2 // epochs
 	switch n.Role {
 	case audit.Tap:
@@ -186,9 +188,9 @@ func (p progress) of(n audit.Node) (State, string) {
 		}
 		var owed uint32
 		for _, epoch := range p.open {
-			for _, turnout := range epoch.Participation {
-				if turnout.Checker == n.Name && epoch.Epoch+slack <= p.Settled {
-					owed += epoch.Reveals - turnout.Votes
+			for _, participation := range epoch.Participation {
+				if participation.Checker == n.Name && epoch.Epoch+slack <= p.Settled {
+					owed += epoch.Reveals - participation.Votes
 				}
 			}
 		}

@@ -38,7 +38,7 @@ func TestOnlyTheStageThatLagsIsBlamed(t *testing.T) {
 		"a tap was never heard": {progress{links: []ledger.Link{{Tap: "tap-0"}}}, "tap-0"},
 	} {
 		for _, n := range nodes {
-			state, detail := c.of(n)
+			state, detail := c.judge(n)
 			if unwell := state != OK; unwell != (n.Name == c.blamed) || unwell && (detail == "" || advice[n.Role][state] == "") {
 				t.Errorf("%s: %s is %s (%q)", name, n.Name, state, detail)
 			}

@@ -1,9 +1,15 @@
-// Package ledger is how taps, vaults, checkers, the office and the command line use the replicas.
+// Package ledger is the client of the replicas. Taps, vaults, checkers, the office and the command line
+// all use it to read and write the ledger.
 //
-// Every answer is linearizable, whichever replica gives it, and every fact in it has had its
-// signatures checked. A call moves on from a replica that is down at once, and from one that is
-// paused or cut off after a moment. Every write may be repeated, so after [ErrUnavailable],
-// when it may or may not have happened, just call again.
+// Every answer is linearizable, whichever replica gives it, and the client checks the signatures of
+// every fact that it returns. A call fails over to the next replica at once if one is down, and within
+// a second if one is paused or partitioned.
+//
+// Every write is idempotent. [ErrUnavailable] leaves it unknown whether a write happened, and the
+// remedy is to make the same call again.
+//
+// Read client.go first: it has the failover that every method goes through. epochs.go and facts.go have
+// the main methods.
 package ledger
 
 import (
@@ -28,37 +34,49 @@ import (
 )
 
 var (
+	// ErrUnavailable means that no replica answered. The call may be retried.
 	ErrUnavailable = errors.New("no replica can answer")
-	ErrNotYet      = errors.New("not yet")                             // not published, not drawn, or too early to draw
-	ErrFrozen      = errors.New("the epoch is frozen")                 // its facts are in its bundle
-	ErrConflict    = errors.New("the ledger holds another fact there") // and always will
-	ErrRejected    = errors.New("rejected")                            // the request is wrong, or not this role's to make
+	// ErrNotYet means that the epoch has not reached the stage that the call needs: it is not
+	// published, not drawn, or may not be drawn yet.
+	ErrNotYet = errors.New("not yet")
+	// ErrFrozen means that the epoch takes no more votes, and that its facts must be read from its
+	// bundle.
+	ErrFrozen = errors.New("the epoch is frozen")
+	// ErrConflict means that the ledger has a different fact under the same key.
+	ErrConflict = errors.New("the ledger holds another fact there")
+	// ErrRejected means that the request is invalid, or that the caller's role may not make it.
+	ErrRejected = errors.New("rejected")
 )
 
-// PollHold is how long a replica holds a call that waits for news.
+// PollHold is the longest that a replica holds a long poll before it answers that nothing has changed.
 const PollHold = time.Second
 
 const (
-	// A call that is slow looks like a replica that is paused or cut off. To tell them apart,
-	// the replica is asked for its status every so often, and has that long to answer.
+	// A slow call looks the same as a replica that is paused or partitioned. To tell them apart, the
+	// client asks the replica for its status every checkEvery during a call, and allows it that long to
+	// answer.
 	checkEvery = 400 * time.Millisecond
-	stuckAfter = 5 * time.Second // from here the next replica is asked as well, whatever the checks say
+	// After stuckAfter the client also asks the next replica, even if this one passes its checks.
+	stuckAfter = 5 * time.Second
 
-	retryPause = 50 * time.Millisecond
-	patience   = 10 * time.Second // how long to go on when no replica seems to be working on the call
-	callLimit  = time.Minute
+	// retryDelay separates further attempts, once every replica has been asked.
+	retryDelay = 50 * time.Millisecond
+	// A call fails once no replica has passed a check for unresponsiveTimeout, and in any case after
+	// callTimeout.
+	unresponsiveTimeout = 10 * time.Second
+	callTimeout         = time.Minute
 )
 
-// A Client is safe for concurrent use.
+// A Client calls the replicas on behalf of one node. It is safe for concurrent use.
 type Client struct {
 	self      *node.Self
 	replicas  []string
-	preferred atomic.Uint32 // the index of the replica that answered last
-	uploads   *semaphore.Weighted
+	preferred atomic.Uint32       // the index of the replica that answered last
+	uploads   *semaphore.Weighted // limits the bytes of openings in flight to maxUploads
 }
 
-// New returns a client that calls the replicas as self. It keeps self's accord
-// up with the amendments that bear on what it reads.
+// New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has
+// amendments that self lacks, the client fetches them and updates self's accord.
 func New(self *node.Self) *Client {
 	c := &Client{self: self, replicas: self.Accord().Names(audit.Replica), uploads: semaphore.NewWeighted(maxUploads)}
 	c.preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)) % uint32(len(c.replicas)))
@@ -70,13 +88,19 @@ func (c *Client) Pinned(replica string) *Client {
 	return &Client{self: c.self, replicas: []string{replica}, uploads: c.uploads}
 }
 
-// An attempt makes a call on one replica and checks the answer. Several may run at once.
+// An attempt makes a call on one replica and verifies the reply. Several attempts of one call may run
+// at once.
 type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
 
-// call returns the first answer that any replica gives, or the first refusal that all would give.
-// It asks one more replica whenever one fails or stalls, and goes on listening to those that stalled.
+// call runs try on the replicas until one succeeds, or returns an error that every replica would
+// return.
+//
+// It starts with the replica that answered last. Each time an attempt fails or stalls, it starts one on
+// the next replica. A stalled attempt is not cancelled, and may still be the first to answer. A reply
+// that fails verification counts as a failure of that replica, so one faulty replica cannot fail the
+// call.
 func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
-	ctx, cancel := context.WithTimeout(caller, callLimit)
+	ctx, cancel := context.WithTimeout(caller, callTimeout)
 	defer cancel()
 	type answer struct {
 		replica int
@@ -84,28 +108,28 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		err     error
 	}
 	var (
-		n       = len(c.replicas)
-		answers = make(chan answer, n)
-		stalls  = make(chan struct{})
-		busy    = make([]bool, n)
-		errs    = make([]error, n)
-		next    = int(c.preferred.Load())
-		alive   atomic.Pointer[time.Time] // when a replica that has the call last passed a check
-		another = time.NewTimer(0)
+		n         = len(c.replicas)
+		answers   = make(chan answer, n)
+		stalls    = make(chan struct{})
+		busy      = make([]bool, n)
+		errs      = make([]error, n)
+		next      = int(c.preferred.Load())
+		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
+		askNext   = time.NewTimer(0)
 	)
-	defer another.Stop()
-	alive.Store(new(time.Now()))
+	defer askNext.Stop()
+	lastAlive.Store(new(time.Now()))
 	ask := func(i int) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		r := replicapb.NewReplicaClient(c.self.RPC.Dial(c.replicas[i]))
-		go watch(ctx, r, &alive, stalls)
+		go monitor(ctx, r, &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
 	}
 	for asked := 0; ; {
 		select {
-		case <-another.C:
+		case <-askNext.C:
 			for range n {
 				i := next
 				next = (next + 1) % n
@@ -119,7 +143,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 			continue
 		case <-stalls:
 		case a := <-answers:
-			if refusal := final(a.err); a.err == nil || refusal != nil {
+			if refusal := permanentError(a.err); a.err == nil || refusal != nil {
 				c.preferred.Store(uint32(a.replica))
 				return a.value, refusal
 			}
@@ -133,17 +157,19 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		}
 		switch {
 		case asked < n:
-			another.Reset(0)
-		case time.Since(*alive.Load()) < patience:
-			another.Reset(retryPause)
+			askNext.Reset(0)
+		case time.Since(*lastAlive.Load()) < unresponsiveTimeout:
+			askNext.Reset(retryDelay)
 		default:
 			return none, unavailable(caller, errs)
 		}
 	}
 }
 
-// watch reports each check that a replica fails, until ctx ends. It also reports, once, a call that is stuck.
-func watch(ctx context.Context, r replicapb.ReplicaClient, alive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
+// monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records
+// each passed check in lastAlive. It signals stalls for each failed check, and once when the attempt
+// has run for stuckAfter.
+func monitor(ctx context.Context, r replicapb.ReplicaClient, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
 	for stuck := time.After(stuckAfter); ; {
 		select {
 		case <-time.After(checkEvery):
@@ -154,7 +180,7 @@ func watch(ctx context.Context, r replicapb.ReplicaClient, alive *atomic.Pointer
 				return
 			}
 			if err == nil {
-				alive.Store(new(time.Now()))
+				lastAlive.Store(new(time.Now()))
 				continue
 			}
 		case <-stuck:
@@ -168,12 +194,14 @@ func watch(ctx context.Context, r replicapb.ReplicaClient, alive *atomic.Pointer
 	}
 }
 
+// unavailable returns ErrUnavailable, joined with the reason why each replica gave no answer.
 func unavailable(ctx context.Context, errs []error) error {
 	return errors.Join(append([]error{ErrUnavailable, ctx.Err()}, errs...)...)
 }
 
-// final returns the refusal that err stands for, or nil if another replica might do better.
-func final(err error) error {
+// permanentError translates a gRPC error that any replica would return into one of this package's
+// errors. It returns nil for an error that another replica might not return.
+func permanentError(err error) error {
 	s := status.Convert(err)
 	switch s.Code() {
 	case codes.FailedPrecondition:
@@ -186,17 +214,17 @@ func final(err error) error {
 	return nil
 }
 
-// insist repeats do for as long as no replica can answer.
-func insist[T any](ctx context.Context, do func() (T, error)) (T, error) {
+// retry calls do until it returns anything but ErrUnavailable, or until ctx ends.
+func retry[T any](ctx context.Context, do func() (T, error)) (T, error) {
 	for {
 		value, err := do()
-		if !errors.Is(err, ErrUnavailable) || !sleep.For(ctx, retryPause) {
+		if !errors.Is(err, ErrUnavailable) || !sleep.For(ctx, retryDelay) {
 			return value, err
 		}
 	}
 }
 
-// A fact is a pointer to a T that is an audit.Fact.
+// fact constrains a type parameter to *T, where *T implements audit.Fact.
 type fact[T any] interface {
 	*T
 	audit.Fact
@@ -220,8 +248,9 @@ func verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.Repl
 	return facts, nil
 }
 
-// gather reads a whole stream.
-func gather(stream grpc.ServerStreamingClient[replicapb.Data], err error) ([]byte, error) {
+// readStream returns the concatenated data of a server stream. It takes the results of the call that
+// opened the stream.
+func readStream(stream grpc.ServerStreamingClient[replicapb.Data], err error) ([]byte, error) {
 	var all []byte
 	for err == nil {
 		var part *replicapb.Data
@@ -234,7 +263,8 @@ func gather(stream grpc.ServerStreamingClient[replicapb.Data], err error) ([]byt
 	return nil, err
 }
 
-// accord returns self's accord, after fetching from r if it has fewer than that many amendments.
+// accord returns self's accord. If that has fewer than the given number of amendments, it first fetches
+// them from r.
 func (c *Client) accord(ctx context.Context, r replicapb.ReplicaClient, amendments uint64) (*audit.Accord, error) {
 	if a := c.self.Accord(); uint64(len(a.Amendments())) >= amendments {
 		return a, nil

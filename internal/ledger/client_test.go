@@ -122,7 +122,7 @@ func TestARefusalIsFinal(t *testing.T) {
 func TestACallGivesUpWhenEveryReplicaIsPaused(t *testing.T) {
 	t.Parallel()
 	client, start := serve(t, nodetest.New(t, nil), &fake{paused: true}, &fake{paused: true}, &fake{paused: true}), time.Now()
-	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= callLimit {
+	if _, err := client.Seal(t.Context(), 1); !errors.Is(err, ErrUnavailable) || time.Since(start) >= callTimeout {
 		t.Fatal(err, time.Since(start))
 	}
 }

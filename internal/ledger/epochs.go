@@ -11,8 +11,8 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Status says how far the ledger has come. Epochs pass each stage in order, so each
-// number is the last epoch to have passed it, or 0. No field ever falls.
+// Status says how far the audit has progressed. Epochs pass through each stage in order, so a stage is
+// described by the last epoch that has passed it, or 0 if none has. No field ever decreases.
 type Status struct {
 	Time      time.Duration // ledger time
 	Sealed    uint64
@@ -21,8 +21,8 @@ type Status struct {
 	Settled   uint64 // every challenge has its reveal fact
 	Frozen    uint64 // no more votes are taken
 
-	Amendments uint64 // how many there are
-	Findings   uint64
+	Amendments uint64 // the number of amendments
+	Findings   uint64 // the number of findings
 }
 
 // Status returns the ledger's status.
@@ -31,12 +31,12 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return statusOf(p), err
 }
 
-// Await returns as soon as the status satisfies done. It waits through any outage, until ctx ends.
-// A change of Time alone may take up to PollHold to be noticed.
+// Await long-polls the ledger's status, and returns the first that satisfies done. It retries through
+// any outage, until ctx ends. While the replicas answer, it calls done at least once every [PollHold].
 func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, error) {
 	var known *replicapb.Progress
 	for {
-		p, err := insist(ctx, func() (*replicapb.Progress, error) { return c.progress(ctx, known) })
+		p, err := retry(ctx, func() (*replicapb.Progress, error) { return c.progress(ctx, known) })
 		if err != nil || done(statusOf(p)) {
 			return statusOf(p), err
 		}
@@ -44,6 +44,8 @@ func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, err
 	}
 }
 
+// progress fetches the status. If known is not nil, the replica waits up to PollHold for the status to
+// differ from it.
 func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*replicapb.Progress, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Progress, error) {
 		p, err := r.Status(ctx, &replicapb.StatusRequest{Known: known})
@@ -69,6 +71,8 @@ func (c *Client) Seal(ctx context.Context, epoch uint64) (*audit.Published, erro
 	})
 }
 
+// seal fetches an epoch's seal from one replica and verifies it. It also returns the epoch's draw,
+// unverified, if there is one.
 func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64) (p *audit.Published, d *audit.Draw, err error) {
 	reply, err := r.Seal(ctx, &replicapb.Epoch{Epoch: epoch})
 	if err != nil {
@@ -99,8 +103,9 @@ func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint
 	return p, d, p.Verify(a)
 }
 
-// Draw submits the result of [audit.NewDraw], and returns the epoch's one draw, whoever wrote it first.
-// It returns ErrNotYet while the previous epoch holds this one back.
+// Draw submits the result of [audit.NewDraw], and returns the draw as the ledger holds it, with its
+// times and a replica's signature. It returns ErrNotYet while the draw has to wait for the previous
+// epoch's reveals.
 func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 	request := &replicapb.Data{Data: audit.Marshal(d)}
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
@@ -119,7 +124,7 @@ func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 	})
 }
 
-// Challenges is what was drawn in an epoch. Samples and Proofs go by the challenge's index.
+// Challenges is what was drawn in an epoch. Samples and Proofs are indexed by the challenge's index.
 type Challenges struct {
 	Published *audit.Published
 	Draw      *audit.Draw
@@ -127,11 +132,12 @@ type Challenges struct {
 	Proofs    []audit.Proof
 }
 
-// Challenges returns an epoch's draw, having checked the root, the office's proof, and that each
-// record is the one drawn. It returns ErrNotYet before the draw, and ErrFrozen after the freeze.
+// Challenges returns an epoch's draw. It has verified the root, the office's proof, and that each
+// record is the one that was drawn. It returns ErrNotYet before the draw, and ErrFrozen once the epoch
+// is frozen.
 func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
-		data, err := gather(r.Proofs(ctx, &replicapb.Epoch{Epoch: epoch}))
+		data, err := readStream(r.Proofs(ctx, &replicapb.Epoch{Epoch: epoch}))
 		if err != nil {
 			return nil, err
 		}
@@ -215,11 +221,12 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 	}
 }
 
-// Bundle returns a drawn epoch's evidence, or ErrNotYet. All that it holds has been verified, but
-// until the epoch is closed some challenges lack a verdict, and [audit.Bundle.Verify] says so.
+// Bundle returns a drawn epoch's evidence, or ErrNotYet. The bundle has passed
+// [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
+// [audit.Bundle.Verify] would fail.
 func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
 	data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-		return gather(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
+		return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
 	})
 	if err != nil {
 		return nil, err

@@ -18,15 +18,17 @@ import (
 // The client splits larger batches itself.
 const MaxBatch = 1024
 
-// maxBatchBytes is where a batch of openings is split. A larger opening goes alone.
+// maxBatchBytes limits the size of the openings in one call. An opening that is larger is sent by
+// itself.
 const maxBatchBytes = 8 << 20
 
-// maxUploads is the bytes of openings that a client sends at once. It is half of what a replica
-// will hold for a vault, so that those under way can always finish.
+// maxUploads limits the bytes of openings that a client has in flight. It is half of a vault's quota at
+// a replica, so that the replica never stops reading in the middle of them.
 const maxUploads = 64 << 20
 
-// Submit writes signed votes, probes or an amendment. For each fact it returns nil if the ledger
-// has taken it, now or before, or else ErrConflict, ErrFrozen or ErrRejected.
+// Submit writes signed facts, such as votes, probes or an amendment. It returns one result for each
+// fact: nil if the ledger has stored it, now or earlier, and otherwise ErrConflict, ErrFrozen or
+// ErrRejected.
 func (c *Client) Submit(ctx context.Context, facts ...audit.Fact) ([]error, error) {
 	var results []error
 	for chunk := range slices.Chunk(facts, MaxBatch) {
@@ -74,10 +76,12 @@ type Opening struct {
 	Blob  []byte
 }
 
-// Reveal stores each opening on a majority, and then writes its reveal fact, signed as self.
-// The results are as for Submit. ErrConflict means that the challenge is settled
-// without this opening: another came first, or the deadline passed.
-// Consecutive openings with the same blob go in one call, up to MaxBatch of them, and the blob is sent once.
+// Reveal stores each opening on a majority of replicas, and then writes its reveal fact, signed as
+// self. The results are as for [Client.Submit]. ErrConflict means that the challenge was settled
+// without this opening, because another arrived first or the deadline passed.
+//
+// Put openings that have the same blob next to each other. Up to MaxBatch of them then go in one call,
+// which sends the blob once.
 func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) ([]error, error) {
 	var results []error
 	for len(results) < len(openings) {
@@ -108,8 +112,9 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 	return results, nil
 }
 
-// Reveals returns the reveal facts that an epoch has so far, by index, or ErrFrozen.
-// It leaves out the unwanted, so that one who asks often need not verify them each time.
+// Reveals returns the reveals that an epoch has so far, in order of index, or ErrFrozen. It skips those
+// for which wanted returns false, so that a caller who polls does not verify the same signatures every
+// time.
 func (c *Client) Reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) ([]audit.Reveal, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
 		reply, err := r.Reveals(ctx, &replicapb.Epoch{Epoch: epoch})
@@ -130,8 +135,8 @@ func (c *Client) Opening(ctx context.Context, reveal *audit.Reveal) ([]byte, err
 	return blob, err
 }
 
-// OpeningUpTo is Opening for a caller that must make room for a large blob before it arrives.
-// If the blob is over the limit it returns only its size. A limit of 0 is no limit.
+// OpeningUpTo is like [Client.Opening], for a caller that must reserve memory before it fetches a large
+// blob. If the blob is larger than limit, it returns only the blob's size. A limit of 0 means no limit.
 func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit uint32) (blob []byte, size int, _ error) {
 	request := &replicapb.OpeningRequest{Epoch: reveal.Epoch, Index: reveal.Index, Hash: reveal.Blob[:], Limit: limit}
 	reply, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.OpeningReply, error) {
@@ -149,8 +154,9 @@ func (c *Client) OpeningUpTo(ctx context.Context, reveal *audit.Reveal, limit ui
 	return reply.GetBlob(), int(reply.GetSize()), err
 }
 
-// A Queue is a checker's work: the reveals that lack its vote, over all epochs, in the order
-// in which they were settled. It is only a position in the ledger, and is for one goroutine.
+// A Queue lists a checker's work: the reveals of any epoch on which it has not voted, in the order in
+// which they were written. The queue holds only a cursor into the ledger. It is not safe for concurrent
+// use.
 type Queue struct {
 	client *Client
 	after  uint64
@@ -163,7 +169,7 @@ func (c *Client) Unvoted() *Queue { return &Queue{client: c} }
 // It waits for them, through any outage, until ctx ends.
 func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 	for {
-		p, err := insist(ctx, func() (page[audit.Reveal], error) {
+		p, err := retry(ctx, func() (page[audit.Reveal], error) {
 			return fetch[audit.Reveal](ctx, q.client, replicapb.ReplicaClient.Unvoted, q.after)
 		})
 		if err != nil {
@@ -176,8 +182,8 @@ func (q *Queue) Next(ctx context.Context) ([]audit.Reveal, error) {
 	}
 }
 
-// Findings returns the findings made after a cursor, oldest first, and the cursor to go on from.
-// The first cursor is 0.
+// Findings returns the findings that were made after a cursor, oldest first, and the cursor for the
+// next call. Start with a cursor of 0.
 func (c *Client) Findings(ctx context.Context, after uint64) (findings []audit.Finding, cursor uint64, err error) {
 	for {
 		p, err := fetch[audit.Finding](ctx, c, replicapb.ReplicaClient.Findings, after)
@@ -197,6 +203,7 @@ type page[T any] struct {
 	cursor uint64
 }
 
+// A listing is a method of the replicas that returns facts a page at a time.
 type listing func(replicapb.ReplicaClient, context.Context, *replicapb.Cursor, ...grpc.CallOption) (*replicapb.Facts, error)
 
 // fetch returns the page of a listing that follows a cursor.

@@ -15,15 +15,14 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// rememberedFile is the amended accord in a node's data folder. Without it, a
-// node that restarts could not find replicas that have moved since its own
-// accord.toml was written. Losing it costs nothing else.
-const rememberedFile = "amended.toml"
+// amendedFile is a copy of the accord with its amendments, in a node's data folder. It lets a node that
+// restarts find replicas which have moved since its accord.toml was written. The file is only a cache.
+const amendedFile = "amended.toml"
 
-// WithSavedAmendments returns a with the amendments that [Follow] left in a data folder.
-// They are signed, so a file that is old, damaged or foreign adds nothing.
+// WithSavedAmendments returns a with the amendments that [Follow] saved in a data folder. The
+// amendments are signed, so it is safe to ignore a file that is old, damaged or from another accord.
 func WithSavedAmendments(a *audit.Accord, data string) *audit.Accord {
-	if saved, err := accord.Load(filepath.Join(data, rememberedFile)); err == nil {
+	if saved, err := accord.Load(filepath.Join(data, amendedFile)); err == nil {
 		if merged, err := a.Merge(saved.Amendments()); err == nil {
 			return merged
 		}
@@ -31,11 +30,16 @@ func WithSavedAmendments(a *audit.Accord, data string) *audit.Accord {
 	return a
 }
 
-// A node that the ledger has not answered for this long asks its peers for amendments.
-const outOfTouch = 2 * PollHold
+// gossipAfter is how long the ledger may be silent before a node asks its peers for amendments
+// directly.
+const gossipAfter = 2 * PollHold
 
-// Follow keeps self up with the ledger's amendments and its open epoch, until ctx
-// ends or the node loses its [node.Self.Current], and then says which.
+// Follow keeps self informed of the ledger's amendments and its last sealed epoch, and saves the
+// amended accord in self's data folder. It runs until ctx or [node.Self.Current] ends, and returns the
+// reason.
+//
+// A node that missed an amendment may be unable to reach the ledger. So while the ledger is silent,
+// Follow asks the other nodes for amendments instead (see gossip.go in package rpc).
 func Follow(ctx context.Context, self *node.Self) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -49,7 +53,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 		if a := self.Accord(); a != saved {
 			saved = a
 			self.Log.Info("the accord was amended", "amendments", len(a.Amendments()))
-			if err := remember(a, self.Dir); err != nil {
+			if err := saveAmended(a, self.Dir); err != nil {
 				self.Log.Warn("cannot save the amended accord", "error", err)
 			}
 		}
@@ -61,8 +65,8 @@ func Follow(ctx context.Context, self *node.Self) error {
 	var gossip sync.WaitGroup
 	gossip.Go(func() {
 		for sleep.For(ctx, PollHold) {
-			if time.Since(*answered.Load()) >= outOfTouch {
-				self.RPC.LearnAmendments(ctx) // which offers this node's as well
+			if time.Since(*answered.Load()) >= gossipAfter {
+				self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
 			} else if self.Node().Role == audit.Replica {
 				self.RPC.OfferAmendments(ctx)
 			}
@@ -80,9 +84,9 @@ func Follow(ctx context.Context, self *node.Self) error {
 	return cmp.Or(context.Cause(self.Current()), err)
 }
 
-func remember(a *audit.Accord, data string) error {
+func saveAmended(a *audit.Accord, data string) error {
 	if err := os.MkdirAll(data, 0o700); err != nil {
 		return err
 	}
-	return accord.Update(filepath.Join(data, rememberedFile), a)
+	return accord.Update(filepath.Join(data, amendedFile), a)
 }

@@ -15,9 +15,9 @@ import (
 // A Link is what the replicas know of one tap.
 type Link struct {
 	Tap     string
-	Lane    uint64        // its latest, or 0 if it has never opened one
-	Gap     bool          // a majority does not hear the tap
-	Silence time.Duration // for how long, in ledger time
+	Lane    uint64        // the number of the tap's latest lane, or 0 if it has never opened one
+	Gap     bool          // whether a majority of replicas has stopped hearing from the tap
+	Silence time.Duration // how long the tap has been silent, in ledger time
 }
 
 // Links returns the state of every tap, in the accord's order.
@@ -31,11 +31,12 @@ func (c *Client) Links(ctx context.Context) ([]Link, error) {
 	})
 }
 
-// OpenLane opens the next lane of self, a tap, and so supersedes those before it.
-// No other process is ever given the same lane. It waits through any outage, until ctx ends.
+// OpenLane claims the next lane for self, which must be a tap. The new lane supersedes the tap's
+// earlier ones. If another process with the same key claims that number first, OpenLane tries the next,
+// so no two processes ever get the same lane. It retries through any outage, until ctx ends.
 func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
 	for {
-		links, err := insist(ctx, func() ([]Link, error) { return c.Links(ctx) })
+		links, err := retry(ctx, func() ([]Link, error) { return c.Links(ctx) })
 		if err != nil {
 			return audit.LaneID{}, err
 		}
@@ -46,7 +47,7 @@ func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
 		claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: c.self.Name, Number: links[i].Lane + 1}}
 		rand.Read(claim.Nonce[:])
 		c.self.Sign(claim)
-		results, err := insist(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
+		results, err := retry(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
 		if err != nil {
 			return audit.LaneID{}, err
 		}

@@ -13,8 +13,9 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// ErrHistoryLost comes with [ErrUnavailable] when a replica says that a majority of the replicas' disks
-// are empty, damaged or old. The replicas then refuse everything, so that no epoch gets a second root.
+// ErrHistoryLost is joined to [ErrUnavailable] when a replica reports that a majority of the replicas'
+// disks are empty, damaged or out of date. The replicas then refuse every call, so that no epoch can
+// get a second root.
 var ErrHistoryLost = errors.New("the replicas' history is lost")
 
 // replicaError describes why one replica gave no answer.
@@ -26,8 +27,9 @@ func replicaError(replica string, err error) error {
 	return fmt.Errorf("%s: %s", replica, s.Message())
 }
 
-// Remind shows a replica the last seal that the office accepted, or nil if it has accepted none.
-// If the ledger lacks that seal, the replicas stop for good, and the error wraps [ErrHistoryLost].
+// Remind sends a replica the last seal that the office accepted, or nil if it has accepted none. If the
+// ledger does not have that seal, the replicas must have been restored from old copies. They then stop
+// permanently, and the error wraps [ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, accepted *audit.Seal) error {
 	req := new(replicapb.Data)
 	if accepted != nil {

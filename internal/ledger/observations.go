@@ -8,14 +8,16 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Observations are the replicas' watches and the checkers' probe reports, each in the order in which they were written.
+// Observations are the evidence for coverage: the replicas' watches and the checkers' probe reports.
+// Each list is in the order of writing.
 type Observations struct {
 	Watches []*audit.Watch
 	Reports []*audit.ProbeReport
 }
 
-// Observations returns those written or rewritten after a cursor, and the cursor to go on from.
-// The first cursor is 0. One that was rewritten during the call may be listed twice.
+// Observations returns the observations that were written or replaced after a cursor, and the cursor
+// for the next call. Start with a cursor of 0. An observation that is replaced during the call may be
+// listed twice.
 func (c *Client) Observations(ctx context.Context, after uint64) (o Observations, cursor uint64, _ error) {
 	for {
 		p, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (page[audit.Fact], error) {

@@ -9,14 +9,14 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// A State says what became of a release.
+// A State says whether the record that a release promises is in its lane.
 type State uint8
 
 const (
-	Missing   = State(replicapb.Standing_MISSING)   // its lane lacks it
-	Expired   = State(replicapb.Standing_EXPIRED)   // its place in the lane is past the receipt window
-	Committed = State(replicapb.Standing_COMMITTED) // a majority holds it, and no published epoch yet
-	Sealed    = State(replicapb.Standing_SEALED)    // a published epoch holds it
+	Missing   = State(replicapb.Standing_MISSING)   // the lane does not have the record
+	Expired   = State(replicapb.Standing_EXPIRED)   // the record is older than the receipt window, so it cannot be checked
+	Committed = State(replicapb.Standing_COMMITTED) // a majority of replicas has the record, but its epoch is not published yet
+	Sealed    = State(replicapb.Standing_SEALED)    // the record is in a published epoch
 )
 
 func (s State) String() string {
@@ -29,27 +29,28 @@ type ReleaseStatus struct {
 	Epoch uint64
 }
 
-// Releases looks up each release, whose signature the caller has checked.
+// Releases looks up each release. The caller must have verified their signatures.
 func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]ReleaseStatus, error) {
-	standings := make([]ReleaseStatus, 0, len(releases))
+	statuses := make([]ReleaseStatus, 0, len(releases))
 	for batch := range slices.Chunk(releases, MaxBatch) {
 		some, err := c.releases(ctx, batch, false)
 		if err != nil {
 			return nil, err
 		}
-		standings = append(standings, some...)
+		statuses = append(statuses, some...)
 	}
-	return standings, nil
+	return statuses, nil
 }
 
-// Complain looks up a release, and if it is Missing sees to it that a finding of concealment follows:
-// at once, or when the lane has been fenced and closed. A release that the tap did not sign is ErrRejected.
+// Complain looks up a release. If it is Missing, the replicas also make a finding of concealment: at
+// once if they can prove it, and otherwise once they have fenced and closed the lane. Complain returns
+// ErrRejected for a release that the tap did not sign.
 func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseStatus, error) {
-	standings, err := c.releases(ctx, []audit.Release{release}, true)
+	statuses, err := c.releases(ctx, []audit.Release{release}, true)
 	if err != nil {
 		return ReleaseStatus{}, err
 	}
-	return standings[0], nil
+	return statuses[0], nil
 }
 
 func (c *Client) releases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
@@ -57,19 +58,19 @@ func (c *Client) releases(ctx context.Context, releases []audit.Release, complai
 	for i := range releases {
 		request.Releases = append(request.Releases, audit.Marshal(&releases[i]))
 	}
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (standings []ReleaseStatus, _ error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (statuses []ReleaseStatus, _ error) {
 		reply, err := r.Releases(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		for _, s := range reply.Standings {
 			if s.State >= replicapb.Standing_MISSING && s.State <= replicapb.Standing_SEALED {
-				standings = append(standings, ReleaseStatus{State(s.State), s.Epoch})
+				statuses = append(statuses, ReleaseStatus{State(s.State), s.Epoch})
 			}
 		}
-		if len(standings) != len(releases) {
-			return nil, errors.New("the answer does not have a standing for each release")
+		if len(statuses) != len(releases) {
+			return nil, errors.New("the answer does not have a state for each release")
 		}
-		return standings, nil
+		return statuses, nil
 	})
 }

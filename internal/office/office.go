@@ -1,8 +1,13 @@
-// Package office is the verifier: it accepts each published root, and draws that epoch's samples.
+// Package office is the inspectors' node. It accepts each published root, draws that epoch's samples,
+// and serves the console.
 //
-// It draws only for a root that a majority of replicas cosigned, and that extends the last one it
-// accepted. An epoch has one possible draw, so neither a crash nor a lost disk can change it.
-// The office handles hashes, counts and verdicts, and holds no key that opens anything else.
+// The office draws only for a root that a majority of replicas has cosigned and that extends the last
+// root it accepted. An epoch has only one possible draw, so neither a crash nor a lost disk can change
+// the samples. The office handles hashes, counts and verdicts, and has no key that can decrypt users'
+// text.
+//
+// Start at the step method in office.go. Package evidence gathers what the office's standing is judged
+// from, and package console displays it.
 package office
 
 import (
@@ -22,19 +27,23 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// errRewritten means that the replicas contradict what the office has accepted. Honest ones cannot.
+// errRewritten means that the replicas contradict a root that the office has accepted. Honest replicas
+// with intact disks never do.
 var errRewritten = errors.New("the replicas' history contradicts the last root that the office accepted")
 
+// An office follows the ledger and draws each epoch. Its only durable state is the last accepted seal
+// (accepted.go).
 type office struct {
 	self   *node.Self
 	ledger *ledger.Client
-	last   atomic.Pointer[audit.Seal] // the last accepted, or nil
+	last   atomic.Pointer[audit.Seal] // the last accepted seal, or nil
 
-	accepted, published, drawn atomic.Uint64
-	trouble                    atomic.Pointer[error] // why the last step failed
+	accepted, published, drawn atomic.Uint64         // the last epoch known to have reached each stage
+	lastErr                    atomic.Pointer[error] // why the last step failed; it points to a nil error if all is well
 }
 
-// Run is the office, until ctx ends. It serves the console, if the accord gives it an address.
+// Run runs the office as self until ctx ends. It serves the console if the accord gives the office a
+// public address.
 func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	last, err := LastAccepted(self)
 	if err != nil {
@@ -44,8 +53,8 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	if last != nil {
 		o.accept(last)
 	}
-	o.trouble.Store(new(errors.New("waiting for the replicas")))
-	self.SetReady(func() error { return *o.trouble.Load() })
+	o.lastErr.Store(new(errors.New("waiting for the replicas")))
+	self.SetReady(func() error { return *o.lastErr.Load() })
 	for name, epoch := range map[string]*atomic.Uint64{"published": &o.published, "accepted": &o.accepted, "drawn": &o.drawn} {
 		self.Gauge("office_"+name+"_epoch", "The last epoch that the office knows to be "+name+".", func() float64 { return float64(epoch.Load()) })
 	}
@@ -60,33 +69,39 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 	return g.Wait()
 }
 
-// report notes why a step failed, or nil. Only accepting a root ends an alarm, and not some lesser trouble.
-func (o *office) report(err error) {
+// setErr records why a step failed, or clears the error if err is nil. It never replaces errRewritten
+// with a lesser error or with nil: only accepting a root ends that alarm.
+func (o *office) setErr(err error) {
 	if o.alarm() == nil || errors.Is(err, errRewritten) {
-		o.trouble.Store(&err)
+		o.lastErr.Store(&err)
 	}
 }
 
 // alarm returns an error while the office refuses to draw because history was rewritten.
 func (o *office) alarm() error {
-	if err := *o.trouble.Load(); errors.Is(err, errRewritten) {
+	if err := *o.lastErr.Load(); errors.Is(err, errRewritten) {
 		return err
 	}
 	return nil
 }
 
+// follow runs step after step until ctx ends, and waits a second after each failure.
 func (o *office) follow(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := o.step(ctx); err != nil && ctx.Err() == nil {
 			o.self.Log.Error("cannot draw", "accepted", o.accepted.Load(), "error", err)
-			o.report(err)
+			o.setErr(err)
 			sleep.For(ctx, time.Second)
 		}
 	}
 }
 
-// step accepts one root, and sees that its epoch has a draw. It starts from what the ledger and
-// the disk say, so recovery from a crash at any point, or from an old or empty disk, is this same code.
+// step accepts one root, and makes sure that its epoch has a draw.
+//
+// It has two commit points. Saving the seal commits the office to the root, and the ledger's accepting
+// the proof commits the draw. After a crash between them, the next step finds that the last accepted
+// epoch has no draw, and repeats it. Each step starts from what the ledger and the disk say, so
+// recovery from a crash, an old disk or an empty disk needs no other code.
 func (o *office) step(ctx context.Context) error {
 	status, err := o.ledger.Status(ctx)
 	if err != nil {
@@ -96,13 +111,18 @@ func (o *office) step(ctx context.Context) error {
 	if status.Published < accepted {
 		return fmt.Errorf("%w: it accepted epoch %d, and they have published only %d", errRewritten, accepted, status.Published)
 	}
-	o.report(nil)
+	o.setErr(nil)
 	o.drawn.Store(status.Drawn)
-	epoch := max(accepted+1, status.Drawn) // further on only if the disk is older than the office's draws
+	// Normally the next epoch is the one after the last accepted. If the ledger has later draws, the
+	// office's disk is out of date, and it skips to the last of them. If the last accepted epoch has no
+	// draw, it repeats that one.
+	epoch := max(accepted+1, status.Drawn)
 	if status.Drawn < accepted {
 		epoch = accepted
 	}
-	if status, err = o.ledger.Await(ctx, func(s ledger.Status) bool { return s.Published >= epoch || s.Published < accepted }); err != nil {
+	publishedOrRolledBack := func(s ledger.Status) bool { return s.Published >= epoch || s.Published < accepted }
+	status, err = o.ledger.Await(ctx, publishedOrRolledBack)
+	if err != nil {
 		return err
 	}
 	o.published.Store(status.Published)
@@ -120,7 +140,7 @@ func (o *office) step(ctx context.Context) error {
 	if err := extends(o.self.Accord(), o.last.Load(), between, seal); err != nil {
 		return fmt.Errorf("%w: %v", errRewritten, err)
 	}
-	// The seal is stored first, so that no root is drawn for and then forgotten.
+	// Save the seal before drawing, so that the office can never draw for a root and then forget it.
 	if err := saveAccepted(o.self, seal); err != nil {
 		return err
 	}
@@ -129,14 +149,16 @@ func (o *office) step(ctx context.Context) error {
 	return o.draw(ctx, seal)
 }
 
+// accept makes seal the last accepted one in memory, and clears any error or alarm.
 func (o *office) accept(seal *audit.Seal) {
 	o.last.Store(seal)
 	o.accepted.Store(seal.Epoch)
-	o.trouble.Store(new(error))
+	o.lastErr.Store(new(error))
 }
 
-// extends checks that seal is the last accepted one over again, or follows it. The epochs between
-// them were checked in full when the office drew for them, so the chain of their roots is enough.
+// extends checks that seal is either the last accepted seal again, or a descendant of it. between has
+// the summaries of any epochs that lie between the two. The office checked those in full when it drew
+// for them, before its disk fell out of date, so it is enough to check that their roots form a chain.
 func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *audit.Seal) error {
 	epoch, root := uint64(0), a.ID()
 	if last != nil {
@@ -159,7 +181,8 @@ func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *a
 	return nil
 }
 
-// draw commits when the ledger takes the proof. Making it again gives the same one.
+// draw submits the draw of a sealed epoch, and waits until the ledger accepts it. It is safe to repeat,
+// because the proof is deterministic.
 func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 	a := o.self.Accord()
 	draw, err := audit.NewDraw(a, seal, o.self.Secrets.For(a.At(seal.Epoch)).Draw)
@@ -175,6 +198,6 @@ func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 		case !errors.Is(err, ledger.ErrNotYet):
 			return err
 		}
-		sleep.For(ctx, 50*time.Millisecond) // the vault is still answering the epoch before
+		sleep.For(ctx, 50*time.Millisecond) // the vaults are still revealing the previous epoch
 	}
 }

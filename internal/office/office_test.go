@@ -58,9 +58,9 @@ func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 func TestAnOutageDoesNotEndTheAlarm(t *testing.T) {
 	o := new(office)
 	o.accept(new(audit.Seal))
-	o.report(errRewritten)
-	o.report(ledger.ErrUnavailable)
-	o.report(nil)
+	o.setErr(errRewritten)
+	o.setErr(ledger.ErrUnavailable)
+	o.setErr(nil)
 	if o.alarm() == nil {
 		t.Error("replicas that rewrote history ended the alarm by going away and coming back")
 	}

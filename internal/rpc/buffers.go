@@ -5,8 +5,9 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// gRPC's own pool has no size between 32 KiB and 1 MiB, and clears the whole of each buffer that it
-// hands out. A busy link's batches fall in that gap. gRPC allows the pool to be replaced only during initialisation.
+// init replaces gRPC's buffer pool with one that has more sizes. The default has none between 32 KiB
+// and 1 MiB, and clears the whole of each buffer that it hands out, so each of a busy link's batches
+// would cost a megabyte. gRPC allows the pool to be replaced only during initialisation.
 func init() {
 	pool, err := mem.NewBinaryTieredBufferPool(8, 12, 14, 15, 16, 17, 18, 19, 20)
 	if err != nil {

@@ -9,11 +9,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// maxFields is far above what any honest message has.
+// maxFields limits the fields and list elements in one message. It is far above what any honest message
+// has.
 const maxFields = 1 << 20
 
-// A boundedCodec counts a large message's fields before it decodes them. An empty element of a list
-// takes two bytes, so one message full of them would otherwise take gigabytes of memory.
+// A boundedCodec counts a large message's fields before it decodes them. An empty list element takes
+// only two bytes on the wire, so one message full of them would otherwise decode to gigabytes.
 type boundedCodec struct{ encoding.CodecV2 }
 
 var bounded = boundedCodec{encoding.GetCodecV2(proto.Name)}

@@ -16,7 +16,7 @@ const (
 	// MaxMessage bounds every message between nodes. The largest opening fits in it.
 	MaxMessage = 64 << 20
 
-	// Fixed windows spare the pings that gRPC would send to size them.
+	// Fixed flow-control windows save the pings that gRPC would otherwise send to size them.
 	streamWindow = 8 << 20
 	connWindow   = 32 << 20
 	ioBuffer     = 256 << 10

@@ -89,7 +89,7 @@ func anyOf(nodes []audit.Node, try func(audit.Node) bool) bool {
 	return succeeded.Load()
 }
 
-// gossipWith runs gossip with whoever listens at an address.
+// gossipWith exchanges amendments with whoever listens at an address. The results are those of gossip.
 func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
@@ -125,15 +125,17 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 	ctx, cancel := context.WithTimeout(srv.running, gossipTimeout)
 	defer cancel()
 	if caller, err := srv.endpoint.Peer(state); err == nil {
-		if metered := srv.endpoint.connect(conn, caller); metered != nil {
+		if metered := srv.endpoint.meter(conn, caller); metered != nil {
 			conn = metered
 		}
 	}
-	srv.endpoint.gossip(ctx, conn, state, srv.endpoint.config.Ready() != nil) // after an error, the caller tries again
+	learn := srv.endpoint.config.Ready() != nil  // a node that is ready gets its amendments from the ledger
+	srv.endpoint.gossip(ctx, conn, state, learn) // after an error, the caller tries again
 }
 
-// gossip is either end of the exchange, and closes conn. It returns this node's accord with what the peer
-// added, and whether the peer is a replica of that accord. Only in that case has the node adopted it.
+// gossip runs either end of the comparison of amendments, and closes conn. It reads the peer's extra
+// amendments only if learn is set. It returns this node's accord with those applied, and whether the
+// peer is a replica of that accord. Only if the peer is a replica has this node adopted the amendments.
 func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()
@@ -174,8 +176,8 @@ func writeAmendments(w io.Writer, amendments []audit.Amendment) error {
 	return nil
 }
 
-// readAmendments returns a with n more amendments. It verifies each before it reads
-// the next, so a stranger can make it hold no more than one.
+// readAmendments reads n amendments and returns a with them applied. It verifies each before it reads
+// the next, so a stranger can make this node buffer at most one.
 func readAmendments(r io.Reader, a *audit.Accord, n uint32) (*audit.Accord, error) {
 	for range n {
 		var size uint32

@@ -27,7 +27,7 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 	if err != nil {
 		return nil, nil, err
 	}
-	conn, _, err := h.endpoint.remember(secure, auth.(credentials.TLSInfo).State)
+	conn, _, err := h.endpoint.track(secure, auth.(credentials.TLSInfo).State)
 	return conn, auth, err
 }
 
@@ -47,11 +47,11 @@ func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 		h.server.serveGossip(secure, info.State)
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	conn, caller, err := h.endpoint.remember(secure, info.State)
+	conn, caller, err := h.endpoint.track(secure, info.State)
 	if err != nil {
 		return nil, nil, err
 	}
-	info.conn = h.endpoint.connect(conn, caller)
+	info.conn = h.endpoint.meter(conn, caller)
 	if method, ok := strings.CutPrefix(info.State.NegotiatedProtocol, streamProtocol); ok {
 		h.server.serveStream(conn, under, info, method)
 		return nil, nil, credentials.ErrConnDispatched
@@ -73,8 +73,9 @@ func callerOf(ctx context.Context) callerInfo {
 	return p.AuthInfo.(callerInfo)
 }
 
-// remember lists a connection until it is closed, so that CloseRetired can find it, and returns its peer.
-func (e *Endpoint) remember(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
+// track lists a connection until it is closed, so that CloseRetired can find it. It returns the wrapped
+// connection and its peer.
+func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
 	conn := &peerConn{secure, e, state}
 	e.peers.Store(conn, nil)
 	n, err := e.Peer(state)
@@ -85,6 +86,7 @@ func (e *Endpoint) remember(secure net.Conn, state tls.ConnectionState) (net.Con
 	return conn, n, nil
 }
 
+// A peerConn is a connection that removes itself from its endpoint's list when it is closed.
 type peerConn struct {
 	net.Conn
 	endpoint *Endpoint

@@ -17,8 +17,9 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A quota is what one key may take from a node. Each limit is many times what an honest caller needs,
-// and exceeding it costs the caller only time: its connections are read more slowly, or it must retry.
+// A quota limits the resources that one caller may use at a node. Each limit is many times what an
+// honest caller needs. Exceeding one costs the caller only time: its connections are read more slowly,
+// or it must retry.
 type quota struct {
 	conns  int // connections open at once; one more closes the oldest, which a dead process may have left
 	calls  int // calls open at once, and also calls begun in a second
@@ -26,7 +27,8 @@ type quota struct {
 	unread int // bytes of replies that the caller has not yet read
 }
 
-// quotaOf returns a caller's quota at a node, or false if both belong to one party, when there is none.
+// quotaOf returns a caller's quota at a node. It returns false if both belong to the same party, in
+// which case there is no quota.
 func quotaOf(caller, at audit.Node) (quota, bool) {
 	operator := func(n audit.Node) bool { return n.Role == audit.Gateway || n.Role == audit.Vault }
 	switch {
@@ -40,12 +42,12 @@ func quotaOf(caller, at audit.Node) (quota, bool) {
 	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
 }
 
-// An account is what one key is taking, over all its connections.
+// An account tracks one caller's use of its quota, over all its connections.
 //
-// gRPC reads a whole message before any handler sees it, and buffers more for each call that waits,
-// so a handler cannot limit a caller's memory. The account therefore meters the connections beneath
-// gRPC. Everything that gRPC can be holding for a key was read after the key's oldest open call began.
-// When that many bytes reach the quota, the key's connections are not read until a call ends.
+// A handler cannot limit a caller's memory, because gRPC reads a whole message before any handler sees
+// it, and buffers more for each call that waits. The account therefore meters the connections beneath
+// gRPC. Everything that gRPC can be holding for a caller was read after the caller's oldest open call
+// began. When that many bytes reach the quota, the caller's connections are not read until a call ends.
 type account struct {
 	quota
 	callRate, byteRate *rate.Limiter
@@ -53,21 +55,21 @@ type account struct {
 
 	mu    sync.Mutex
 	conns []*meteredConn // oldest first
-	read  int64
-	open  list.List     // for each open call, oldest first: the value of read when it began
-	ended chan struct{} // closed and replaced when a call ends
+	read  int64          // bytes read so far, over all connections
+	open  list.List      // for each open call, oldest first: the value of read when it began
+	ended chan struct{}  // closed and replaced when a call ends
 }
 
-// connect charges a new connection to its caller. It returns nil if the caller has no quota.
-func (e *Endpoint) connect(conn net.Conn, caller audit.Node) *meteredConn {
+// meter puts a new connection under its caller's quota. It returns nil if the caller has no quota.
+func (e *Endpoint) meter(conn net.Conn, caller audit.Node) *meteredConn {
 	r, limited := quotaOf(caller, e.node())
 	if !limited {
 		return nil
 	}
-	seldom := rate.Sometimes{Interval: time.Minute}
+	logSometimes := rate.Sometimes{Interval: time.Minute}
 	throttled := func() {
 		e.throttled.Add(1)
-		seldom.Do(func() { e.config.Log.Warn("a caller is over its quota", "caller", caller.Name) })
+		logSometimes.Do(func() { e.config.Log.Warn("a caller is over its quota", "caller", caller.Name) })
 	}
 	found, _ := e.accounts.LoadOrStore(caller.Name, &account{
 		quota: r, throttled: throttled, ended: make(chan struct{}),
@@ -104,6 +106,7 @@ func charge(ctx context.Context, refusal error) error {
 	return c.begin(ctx)
 }
 
+// begin counts a call as open until ctx ends. It fails if the caller has too many open.
 func (a *account) begin(ctx context.Context) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -139,7 +142,7 @@ type meteredConn struct {
 	*account
 	alive context.Context
 	close context.CancelFunc
-	owed  atomic.Int64 // bytes of answers that gRPC has yet to write
+	owed  atomic.Int64 // bytes of replies that gRPC has yet to write
 }
 
 func (c *meteredConn) Read(b []byte) (int, error) {
@@ -165,7 +168,8 @@ func (c *meteredConn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// debt returns how long until what has been reserved from l is paid for.
+// debt returns how long it will take l to refill the tokens that have been reserved beyond its balance.
+// It is not positive if there are none.
 func debt(l *rate.Limiter) time.Duration {
 	return time.Duration(-l.Tokens() / float64(l.Limit()) * float64(time.Second))
 }

@@ -37,6 +37,7 @@ func charged(ctx context.Context, reply any) (any, error) {
 	return meteredReply{reply.(proto.Message), c}, nil
 }
 
+// marshal encodes the reply, and charges its size to the connection until gRPC frees the buffer.
 func (a meteredReply) marshal() (mem.BufferSlice, error) {
 	data, err := proto.Marshal(a.Message)
 	if err != nil || mem.IsBelowBufferPoolingThreshold(cap(data)) { // gRPC never frees these
@@ -50,7 +51,7 @@ func (a meteredReply) marshal() (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(&data, paid)}, nil
 }
 
-// onFree is a mem.BufferPool that only hears when its one buffer is freed.
+// onFree adapts a function to mem.BufferPool, which is the only way to learn when gRPC frees a buffer.
 type onFree func()
 
 func (onFree) Get(int) *[]byte { panic("not a pool") }

@@ -84,6 +84,8 @@ func (srv *Server) begin(ctx context.Context, call *tap.Info) (context.Context, 
 	return ctx, nil
 }
 
+// admit checks that the peer's role may call a method, and returns a context from which [Caller] can
+// read the peer.
 func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method string) (context.Context, error) {
 	n, err := srv.endpoint.Peer(state)
 	if err != nil {
@@ -120,7 +122,7 @@ func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 			return s.Handler(impl, chargedStream{stream})
 		}
 		if s.ClientStreams && s.ServerStreams {
-			srv.streams["/"+service.ServiceName+"/"+s.StreamName] = func(p *Stream) error { return s.Handler(impl, p) }
+			srv.streams["/"+service.ServiceName+"/"+s.StreamName] = func(stream *Stream) error { return s.Handler(impl, stream) }
 		}
 	}
 	srv.grpc.RegisterService(&guarded, impl)
@@ -134,16 +136,16 @@ func (srv *Server) serveStream(conn net.Conn, under *socket, info callerInfo, me
 	}
 	_ = conn.SetDeadline(time.Time{}) // clear the handshake's deadline
 	ctx, err := srv.admit(srv.running, info.State, method)
-	p := newStream(ctx, conn, under)
+	stream := newStream(ctx, conn, under)
 	switch handle := srv.streams[method]; {
 	case err != nil:
-		p.end(err)
+		stream.end(err)
 	case info.conn != nil && Caller(ctx).Role != audit.Tap:
-		p.end(status.Error(codes.PermissionDenied, "of the callers with a quota, only taps may use a stream"))
+		stream.end(status.Error(codes.PermissionDenied, "of the callers with a quota, only taps may use a stream"))
 	case handle == nil:
-		p.end(status.Errorf(codes.Unimplemented, "%s is not a two-way stream", method))
+		stream.end(status.Errorf(codes.Unimplemented, "%s is not a two-way stream", method))
 	default:
-		p.end(handle(p))
+		stream.end(handle(stream))
 	}
 }
 
@@ -169,8 +171,8 @@ func (e *Endpoint) Serve(ctx context.Context, srv *Server) error {
 	return nil
 }
 
-// Listen listens on the port of an address from the accord. A loopback address is taken as it is;
-// any other may be a name or a translated address, so it means every interface.
+// Listen listens on the port of an address from the accord. It binds a loopback address exactly. Any
+// other address may be a DNS name or behind NAT, so for those it listens on every interface.
 func Listen(addr string) (net.Listener, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil {

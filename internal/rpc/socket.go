@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// keptBuffer is the most that a stream keeps of a buffer for its next message.
+// keptBuffer is the largest buffer that a stream keeps for reuse with its next message.
 const keptBuffer = 1 << 20
 
 // A socket is the TCP connection beneath a framed stream's TLS. It lets a sender write without blocking.
@@ -21,12 +21,12 @@ type socket struct {
 	net.Conn
 	in    *bufio.Reader // nil until takeOver
 	raw   syscall.RawConn
-	heard atomic.Bool // set by each read
+	heard atomic.Bool // set by each read, and cleared by the stream's heartbeat
 
 	mu       sync.Mutex
 	queue    []byte
 	draining bool      // a goroutine is waiting for the kernel to take more
-	drained  sync.Cond // signalled when it takes the queue, or ends
+	drained  sync.Cond // signalled when that goroutine takes the queue, or ends
 	err      error
 }
 
@@ -64,6 +64,8 @@ func (s *socket) Write(b []byte) (int, error) {
 	return len(b), nil
 }
 
+// push writes as much of the queue as the kernel will take without blocking, and starts drain for the
+// rest.
 func (s *socket) push() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -84,6 +86,7 @@ func (s *socket) push() error {
 	return s.err
 }
 
+// drain writes the queue with blocking calls until it is empty. It does not hold s.mu while it writes.
 func (s *socket) drain() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

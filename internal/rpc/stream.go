@@ -55,11 +55,11 @@ type Stream struct {
 	fail    context.CancelCauseFunc
 	conn    io.ReadWriter // TLS, over socket
 	socket  *socket
-	waiting atomic.Int32 // callers that wait for the peer
-	in      []byte
+	waiting atomic.Int32 // callers blocked on the peer; silence counts only while there are some
+	in      []byte       // the receiver's reusable buffer
 
 	mu  sync.Mutex
-	out []byte
+	out []byte // the senders' reusable buffer
 }
 
 // Stream calls a method of the named node. It tries to connect until ctx ends, which also ends the call.
@@ -88,7 +88,7 @@ func (e *Endpoint) dialStream(ctx context.Context, name, method string) (*Stream
 		raw.Close()
 		return nil, err
 	}
-	conn, _, err := e.remember(secure, secure.ConnectionState())
+	conn, _, err := e.track(secure, secure.ConnectionState())
 	if err != nil {
 		return nil, err
 	}
@@ -161,6 +161,8 @@ func (s *Stream) SendMsg(m any) error {
 	return context.Cause(s.ctx)
 }
 
+// write sends one packet without blocking. appendBody appends the packet's body to a buffer. An error
+// ends the stream.
 func (s *Stream) write(kind byte, appendBody func([]byte) ([]byte, error)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -188,7 +190,8 @@ func (s *Stream) RecvMsg(m any) error {
 	return s.check(err)
 }
 
-// readMessage returns the body of the next message, in buffer if it fits. It takes memory only as bytes arrive.
+// readMessage skips heartbeats and returns the body of the next message, in buffer if it fits. It grows
+// the buffer only as bytes arrive, so a peer cannot make it allocate by announcing a large message.
 func readMessage(r io.Reader, buffer []byte) ([]byte, error) {
 	for {
 		header := slices.Grow(buffer[:0], packetHeader)[:packetHeader]

@@ -19,11 +19,11 @@ var errGone = errors.New("the gateway is gone")
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
-	index, end uint64       // of its records in the lane; the first is the frame's
+	index, end uint64       // its records are [index, end) in the lane; the first is the frame's
 	frame      link.Frame   // with no pieces, for a connection's end
-	exchanges  []*exchange  // one for each piece, or all that a disconnection cut off
-	digests    []audit.Hash // one for each piece
-	metadata   []audit.Hash // likewise
+	exchanges  []*exchange  // one for each piece, or all that were open when the connection ended
+	digests    []audit.Hash // each piece's exchange digest
+	metadata   []audit.Hash // each piece's metadata hash, for its receipt
 	hashes     []audit.Hash // the leaf hashes, with room for the tree above them
 	tree       audit.Tree
 }
@@ -33,6 +33,8 @@ type commit struct {
 // collection scans the stack of every client's goroutine.
 var commits = sync.Pool{New: func() any { return new(commit) }}
 
+// recycle returns m to the pool. It keeps the slices' capacity, and drops their references to exchanges
+// and text.
 func (m *commit) recycle() {
 	clear(m.frame.Pieces)
 	clear(m.exchanges)
@@ -43,7 +45,8 @@ func (m *commit) recycle() {
 	commits.Put(m)
 }
 
-// commit checks and hashes a frame, and appends its records. If it fails, nothing has changed.
+// commit checks and hashes a frame, and appends its records to the lane. It does not wait for the
+// replicas: release does. If it returns an error, nothing has changed.
 func (c *conn) commit(data []byte) (*commit, error) {
 	m := commits.Get().(*commit)
 	m.received = time.Now()
@@ -146,17 +149,17 @@ func (c *conn) disconnect() *commit {
 }
 
 // end closes an exchange and returns its record, which the caller appends before it unlocks session.mu.
-func (c *conn) end(x *exchange, ending audit.FinishReason, digest audit.Hash) audit.Record {
-	if x.cancelled != audit.Open && (ending == audit.Cancelled || ending == audit.Disconnected) {
-		ending = x.cancelled
+func (c *conn) end(x *exchange, reason audit.FinishReason, digest audit.Hash) audit.Record {
+	if x.cancelled != audit.Open && (reason == audit.Cancelled || reason == audit.Disconnected) {
+		reason = x.cancelled
 	}
 	if x.size == 0 {
-		c.session.counters.Unanswered[ending.By()] += uint64(x.input)
+		c.session.counters.Unanswered[reason.By()] += uint64(x.input)
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil
 	delete(c.open, x.number)
-	return audit.Record{Kind: audit.ExchangeRecord, Finish: ending, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
+	return audit.Record{Kind: audit.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
 }
 
 // append fills in the records' totals and hands them to the lane together, so that they

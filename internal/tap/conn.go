@@ -28,9 +28,9 @@ type conn struct {
 	number     uint32 // among the lane's connections
 	rank       int    // the gateway's position in the accord's order of preference
 	stream     *rpc.Stream
-	drop       context.CancelCauseFunc
-	pending    chan struct{} // signalled when batch has something to send
-	committing chan *commit  // frames that wait for the replicas, in order
+	drop       context.CancelCauseFunc // closes the connection
+	pending    chan struct{}           // signalled when batch has something to send
+	committing chan *commit            // frames that wait for the replicas, in order
 
 	heard    atomic.Int64  // when the gateway last spoke, as time since the session started
 	refusing atomic.Bool   // the gateway says that it cannot take requests now
@@ -42,7 +42,7 @@ type conn struct {
 	queued int // bytes in batch
 
 	// Owned by receive.
-	frames uint64 // how many were accepted
+	frames uint64 // the number of frames accepted so far
 }
 
 // connect runs one connection to a gateway, from waiting for it to recording its end.
@@ -76,6 +76,7 @@ func (s *session) connect(ctx context.Context, gateway string, rank int) {
 	s.self.Log.Info("connection ended", "gateway", gateway, "conn", c.number, "why", context.Cause(live))
 }
 
+// wake tells send that the batch has something in it.
 func (c *conn) wake() {
 	select {
 	case c.pending <- struct{}{}:
@@ -104,7 +105,7 @@ func (c *conn) send(ctx context.Context) error {
 	}
 }
 
-// receive commits frames until the connection breaks or one breaks the protocol.
+// receive commits frames until the connection fails or a frame breaks the protocol.
 func (c *conn) receive() error {
 	for first := true; ; first = false {
 		msg := new(linkpb.Message)

@@ -25,8 +25,8 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	c.session.committed(m.received)
 	defer c.session.released(time.Now())
 	var r receipts
-	// Two passes, so that clients who wait for their first token are served first.
-	// An exchange's first piece is the one that names a model.
+	// Make two passes, so that the clients who are waiting for their first token are served first. An
+	// exchange's first piece is the one that names a model.
 	for _, first := range []bool{true, false} {
 		for i := range m.frame.Pieces {
 			p, x := &m.frame.Pieces[i], m.exchanges[i]
@@ -60,7 +60,7 @@ func (r *receipts) of(s *session, m *commit, i int) []byte {
 	return r.line
 }
 
-// fail refuses the rest of an exchange to its client.
+// fail sends the client an error in place of the rest of its answer, and cancels the exchange.
 func (x *exchange) fail() {
 	if !x.failed {
 		x.failed = true

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// heartbeat is how often an idle tap appends a record, to show the replicas that it is alive.
-	heartbeat = 250 * time.Millisecond
+	// heartbeatInterval is how often an idle tap appends a record, to show the replicas that it is
+	// alive.
+	heartbeatInterval = 250 * time.Millisecond
 
 	// maxOpen limits the exchanges on one connection, cancelled ones included, whatever capacity its gateway claims.
 	maxOpen = audit.MaxPieces
@@ -36,13 +37,14 @@ type session struct {
 	started     time.Time
 	connections sync.WaitGroup
 
-	// mu batch admissions and appends, so that the counters in a signed head describe exactly the records under it.
+	// mu serializes admissions and appends, so that the counters in a signed head describe exactly the
+	// records under it.
 	mu       sync.Mutex
 	counters audit.Counters
 	open     list.List // of *exchange, oldest first
 	conns    []*conn   // in the accord's order of preference
 	lastConn uint32
-	ended    []link.ClosedConn // recently closed connections; see announce
+	closed   []link.ClosedConn // recently closed connections; see announce
 	appended bool              // whether any record was appended since the last heartbeat
 }
 
@@ -141,6 +143,7 @@ func (x *exchange) cancelLocked(why audit.FinishReason) {
 
 var errNoGateway = errors.New("no gateway is serving")
 
+// ready returns why the session would refuse a new request now, or nil.
 func (s *session) ready() error {
 	if err := s.writer.Err(); err != nil {
 		return err
@@ -156,7 +159,7 @@ func (s *session) ready() error {
 // maintain appends heartbeats, cancels exchanges that are too old, and logs when the tap starts or
 // stops refusing requests. It returns when the lane is fenced or ctx ends.
 func (s *session) maintain(ctx context.Context) error {
-	tick := time.NewTicker(heartbeat)
+	tick := time.NewTicker(heartbeatInterval)
 	defer tick.Stop()
 	refusing := errNoGateway
 	for first := true; ; first = false {
@@ -211,7 +214,7 @@ func (s *session) add(c *conn) {
 	defer s.mu.Unlock()
 	s.conns = append(s.conns, c)
 	slices.SortFunc(s.conns, func(x, y *conn) int { return x.rank - y.rank })
-	c.tell(s.ended...)
+	c.tell(s.closed...)
 }
 
 // announce tells all gateways, including those that connect later, that a connection has closed.
@@ -220,16 +223,16 @@ func (s *session) add(c *conn) {
 func (s *session) announce(over *conn) {
 	const remembered = 16
 	e := link.ClosedConn{Conn: over.number, Limit: s.counters.Admitted + 1}
-	s.ended = append(s.ended[max(0, len(s.ended)+1-remembered):], e)
+	s.closed = append(s.closed[max(0, len(s.closed)+1-remembered):], e)
 	for _, c := range s.conns {
 		c.tell(e)
 	}
 }
 
 // tell queues notices of closed connections for the gateway. The caller holds session.mu.
-func (c *conn) tell(ended ...link.ClosedConn) {
-	c.batch.Closed = append(c.batch.Closed, ended...)
-	if len(ended) > 0 {
+func (c *conn) tell(closed ...link.ClosedConn) {
+	c.batch.Closed = append(c.batch.Closed, closed...)
+	if len(closed) > 0 {
 		c.wake()
 	}
 }
