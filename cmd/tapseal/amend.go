@@ -15,7 +15,7 @@ import (
 )
 
 // current returns an identity whose accord has every amendment, and the ledger's status.
-func (f askFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
+func (f clientFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
 	self, err := f.self()
 	if err != nil {
 		return nil, ledger.Status{}, err
@@ -24,7 +24,7 @@ func (f askFlags) current(ctx context.Context) (*node.Self, ledger.Status, error
 	return self, status, err
 }
 
-type accordFetchCmd struct{ askFlags }
+type accordFetchCmd struct{ clientFlags }
 
 func (c accordFetchCmd) Run(ctx context.Context) error {
 	self, err := c.self()
@@ -44,7 +44,7 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 }
 
 type accordTermsCmd struct {
-	askFlags
+	clientFlags
 	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write them."`
 }
 
@@ -57,7 +57,7 @@ func (c accordTermsCmd) Run(ctx context.Context) error {
 }
 
 type accordProposeCmd struct {
-	askFlags
+	clientFlags
 	Terms string `arg:"" type:"existingfile" help:"The new terms, whole."`
 	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under them. Leave the office time to sign."`
 	Out   string `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
@@ -104,7 +104,7 @@ func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
 }
 
 type accordEnactCmd struct {
-	askFlags
+	clientFlags
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
 	Sign     bool   `help:"Sign it. Without this, only show what it changes."`
 }

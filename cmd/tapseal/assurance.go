@@ -13,7 +13,7 @@ import (
 var confidences = []float64{0.95, 0.99}
 
 type assuranceCmd struct {
-	askFlags
+	clientFlags
 	From  uint64 `placeholder:"N" default:"1" help:"The first epoch."`
 	To    uint64 `placeholder:"N" xor:"range" help:"The last epoch (default: the last that is closed or overdue)."`
 	Epoch uint64 `placeholder:"N" xor:"range" help:"Only this epoch."`

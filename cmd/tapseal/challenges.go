@@ -13,7 +13,7 @@ import (
 )
 
 type challengesCmd struct {
-	askFlags
+	clientFlags
 	Epoch uint64 `required:"" placeholder:"N" help:"The epoch."`
 	outputFlags
 }

@@ -101,7 +101,7 @@ func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) erro
 		defer stop()
 		fmt.Printf("   %d processes are serving; the console is at %s\n", len(m.Nodes), m.Console)
 		d.manifest = m
-		d.self, outcome = (askFlags{Dir: d.up.Dir}).self()
+		d.self, outcome = (clientFlags{Dir: d.up.Dir}).self()
 		if outcome == nil {
 			defer d.self.Close()
 			outcome = do(ctx)
@@ -112,7 +112,7 @@ func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) erro
 
 // showStanding prints what the office may say so far, including what it has not checked.
 func (d *demo) showStanding(ctx context.Context) error {
-	reading, err := askFlags{Dir: d.up.Dir}.reader(d.self).Next(ctx, new(evidence.Reading))
+	reading, err := clientFlags{Dir: d.up.Dir}.reader(d.self).Next(ctx, new(evidence.Reading))
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 	if n := result.Counts(); n.Wrong > 0 {
 		return sum, verificationError{fmt.Errorf("%d answers were wrong", n.Wrong)}
 	}
-	reader := askFlags{Dir: d.up.Dir}.reader(d.self)
+	reader := clientFlags{Dir: d.up.Dir}.reader(d.self)
 	status, err := ledger.New(d.self).Status(ctx)
 	for err == nil && d.reported <= status.Sealed {
 		var next []*audit.Summary

@@ -9,7 +9,7 @@ import (
 )
 
 type epochsCmd struct {
-	askFlags
+	clientFlags
 	Replica string `placeholder:"NAME" help:"Give this replica's own answer, or an error."`
 	From    uint64 `default:"1" help:"The first epoch to list."`
 	outputFlags

@@ -12,7 +12,7 @@ import (
 )
 
 type exportCmd struct {
-	askFlags
+	clientFlags
 	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
 	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write it."`
 	Checkpoint bool   `help:"Write only the epoch's root, as a signed note for transparency tools. The epoch need only be published."`

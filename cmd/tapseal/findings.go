@@ -12,7 +12,7 @@ import (
 )
 
 type findingsCmd struct {
-	askFlags
+	clientFlags
 	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
 	outputFlags
 }

@@ -14,14 +14,14 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// askFlags say which cluster a command asks, and as whom.
-type askFlags struct {
+// clientFlags say which cluster a command asks, and as whom.
+type clientFlags struct {
 	Dir string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
 	As  string `placeholder:"NAME" help:"The node whose key to ask with (default: the office, or else any in keys/)."`
 }
 
 // ledger returns a client of the cluster's replicas.
-func (f askFlags) ledger() (*ledger.Client, error) {
+func (f clientFlags) ledger() (*ledger.Client, error) {
 	self, err := f.self()
 	if err != nil {
 		return nil, err
@@ -30,12 +30,12 @@ func (f askFlags) ledger() (*ledger.Client, error) {
 }
 
 // reader returns a reader that counts verdicts from the votes, and caches its counts in the folder.
-func (f askFlags) reader(self *node.Self) *evidence.Reader {
+func (f clientFlags) reader(self *node.Self) *evidence.Reader {
 	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v1"))
 }
 
 // read reads the whole ledger once.
-func (f askFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, error) {
+func (f clientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, error) {
 	self, err := f.self()
 	if err != nil {
 		return nil, nil, err
@@ -45,7 +45,7 @@ func (f askFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, e
 }
 
 // self returns an identity that the replicas will answer.
-func (f askFlags) self() (*node.Self, error) {
+func (f clientFlags) self() (*node.Self, error) {
 	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())
 	if err != nil {

@@ -19,7 +19,7 @@ type receiptCmd struct {
 }
 
 type receiptVerifyCmd struct {
-	askFlags
+	clientFlags
 	File *os.File `arg:"" help:"One JSON object a line: request and response in base64, and receipt. \"-\" is standard input."`
 	outputFlags
 }
@@ -36,8 +36,8 @@ type receiptRow struct {
 
 func (r receiptRow) bad() bool { return r.Status == "invalid" || r.Status == ledger.Missing.String() }
 
-// abridge keeps every bad row, and of the others the first with each status and epoch.
-func abridge(rows []receiptRow) (kept []receiptRow) {
+// collapseAlike keeps every bad row, and of the others the first with each status and epoch.
+func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 	first := map[receiptRow]int{}
 	for _, row := range rows {
 		kind := receiptRow{Status: row.Status, Epoch: row.Epoch}
@@ -66,7 +66,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	standings, err := client.Releases(ctx, releases)
+	statuses, err := client.Releases(ctx, releases)
 	if err != nil {
 		return err
 	}
@@ -74,7 +74,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	for i := range rows {
 		row := &rows[i]
 		if row.Status == "" {
-			row.Status, row.Epoch = standings[row.release].State.String(), standings[row.release].Epoch
+			row.Status, row.Epoch = statuses[row.release].State.String(), statuses[row.release].Epoch
 		}
 		if row.bad() {
 			bad++
@@ -82,7 +82,7 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	}
 	shown := rows
 	if !c.JSON {
-		shown = abridge(rows)
+		shown = collapseAlike(rows)
 	}
 	err = printRows(c.outputFlags, shown, "RECEIPTS\tSTATUS\tEPOCH\tFIRST LINE\tDETAIL", func(r receiptRow) string {
 		epoch := "-"

@@ -14,7 +14,7 @@ import (
 )
 
 type standingCmd struct {
-	askFlags
+	clientFlags
 	Last time.Duration `placeholder:"DURATION" help:"Only this long before now, such as 24h (default: the inspection's whole life)."`
 	outputFlags
 }

@@ -9,7 +9,7 @@ import (
 )
 
 type statusCmd struct {
-	askFlags
+	clientFlags
 	All bool `help:"List the nodes that are well, too. JSON always does."`
 	outputFlags
 }

@@ -16,7 +16,14 @@ import (
 // ErrMalformed is wrapped by every decoding error. Errors never quote the input.
 var ErrMalformed = errors.New("malformed encoding")
 
-// A Coder either appends the fields that it is shown, or fills them from its input.
+// A Coder either encodes or decodes. Each method takes a pointer to a field. When encoding, it appends the
+// field's value. When decoding, it sets the field from the input, and keeps the first error for [Decode] to
+// return. For example, this one method does both:
+//
+//	func (p *Point) Code(c *canon.Coder) {
+//		c.U32(&p.X)
+//		c.U32(&p.Y)
+//	}
 type Coder struct {
 	buf     []byte
 	reading bool
@@ -41,7 +48,7 @@ func Decode(src []byte, fields func(*Coder)) error {
 	return c.err
 }
 
-// Reading reports whether c fills fields.
+// Reading reports whether c is decoding, as opposed to encoding.
 func (c *Coder) Reading() bool { return c.reading }
 
 // More reports whether a decoding has input left, and has not failed.
@@ -56,7 +63,7 @@ func (c *Coder) Require(ok bool, otherwise string) {
 
 // take consumes n bytes of input, or fails and returns none.
 func (c *Coder) take(n int) []byte {
-	c.Require(n <= len(c.buf), "cut short")
+	c.Require(n <= len(c.buf), "truncated")
 	if c.err != nil {
 		return nil
 	}

@@ -1,8 +1,9 @@
 //go:build !faults
 
-// Package failpoint names the instants between two steps of a protocol, so that a test can aim a
-// fault at one. In a shipped binary it does nothing, and the compiler removes the calls.
+// Package failpoint names places between two steps of a protocol, so that a test can pause a process at
+// exactly that place, and then kill or resume it. Failpoints work only in a binary that was built with the
+// tag "faults": see faults.go. In any other binary, the compiler removes the calls.
 package failpoint
 
-// At marks the named instant.
+// At marks the named failpoint.
 func At(name string) {}

@@ -12,8 +12,9 @@ import (
 
 var folder = os.Getenv("TAPSEAL_FAILPOINTS")
 
-// At pauses this process if a test has armed the instant, by making a file of that name in
-// $TAPSEAL_FAILPOINTS. The first process to come by claims the file, by adding its pid to the name.
+// At stops this process with SIGSTOP if a test has armed the named failpoint, by creating a file of that
+// name in $TAPSEAL_FAILPOINTS. The first process to arrive claims the file by appending its pid to the
+// name. So only one process stops, and the test can tell which.
 func At(name string) {
 	armed := filepath.Join(folder, name)
 	if folder != "" && syscall.Rename(armed, fmt.Sprint(armed, ".", os.Getpid())) == nil {

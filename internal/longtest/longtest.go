@@ -1,6 +1,6 @@
-// Package longtest separates the tests that anybody waits for from those that need a large machine
-// or many minutes. The second kind runs when TAPSEAL_LONG=1. Some of those build the code
-// with a passage changed, and this package does that without touching the source.
+// Package longtest separates the ordinary tests from those that need a large machine or many minutes, which
+// run only when TAPSEAL_LONG=1. It also lets a test plant a bug: it builds the code with one passage
+// changed, through the go command's -overlay flag, so that the source is never touched.
 package longtest
 
 import (
@@ -17,8 +17,8 @@ import (
 	"testing"
 )
 
-// On reports whether the long tests are wanted. It asks each time, so that "go test" sees the
-// question and does not reuse the result of a run with the other answer.
+// On reports whether the long tests are wanted. It reads the environment on every call, so that "go test"
+// records the variable, and does not reuse a cached result from a run with another value.
 func On() bool { return os.Getenv("TAPSEAL_LONG") == "1" }
 
 // Only skips the test unless the long tests are wanted.
@@ -29,8 +29,8 @@ func Only(t testing.TB) {
 	}
 }
 
-// Variant skips a test that a small machine can bear, but whose promise other tests protect too.
-// It runs among the long tests, and with TAPSEAL_VARIANTS=1, which CI sets on every machine.
+// Variant skips a test that is cheap enough for a small machine, but that checks a promise which other
+// tests check too. The test runs with TAPSEAL_LONG=1, or with TAPSEAL_VARIANTS=1, which CI always sets.
 func Variant(t testing.TB) {
 	t.Helper()
 	if !On() && os.Getenv("TAPSEAL_VARIANTS") != "1" {
@@ -46,9 +46,9 @@ func Pick[T any](short, long T) T {
 	return short
 }
 
-// Overlap lets at least four parallel tests run at once, where "go test" would allow one for each
-// core. It is for the TestMain of a package whose tests mostly wait for timers. The -parallel flag
-// overrides it, and the race detector leaves no processor time to spare.
+// Overlap lets at least four parallel tests run at once, where "go test" would allow only one for each
+// core. Call it from the TestMain of a package whose tests mostly wait for timers. The -parallel flag
+// overrides it. It does nothing under the race detector, which leaves no processor time to spare.
 func Overlap() {
 	if !Race() && runtime.GOMAXPROCS(0) < 4 {
 		flag.Set("test.parallel", "4")
@@ -61,8 +61,9 @@ func Race() bool {
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
-// WantCaught builds the package under test with one passage of a file made wrong, and runs its
-// TestSimulation with the given flags. That must fail, and name the seed that showed the fault.
+// WantCaught plants a bug in the package under test, by replacing the passage right with wrong in one file,
+// and runs the package's TestSimulation with the given flags. It fails the test unless the simulation fails
+// and names the seed that exposed the bug.
 func WantCaught(t *testing.T, file, right, wrong string, flags ...string) {
 	t.Helper()
 	path, err := filepath.Abs(file)

@@ -89,7 +89,7 @@ func NewEngine(o Options) *Engine {
 			w := &worker{engine: e, model: m, wake: make(chan struct{}, 1)}
 			e.pools[m.name] = append(e.pools[m.name], w)
 			if o.Pace > 0 {
-				go w.runPaced(newRota(o.Pace, origin))
+				go w.runPaced(newSchedule(o.Pace, origin))
 			} else {
 				go w.run()
 			}

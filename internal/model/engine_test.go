@@ -44,12 +44,12 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 }
 
 // wantReplay waits for the call to end, and checks that a replay is bit-exact.
-func (c *call) wantReplay(t *testing.T, ending audit.FinishReason) {
+func (c *call) wantReplay(t *testing.T, reason audit.FinishReason) {
 	t.Helper()
 	<-c.done
 	p, err := Named(c.x.Model).Replay(t.Context(), c.x, c.whole.Steps, c.whole.Finish)
-	if err != nil || c.whole.Finish != ending || !reflect.DeepEqual(*p, c.whole) {
-		t.Fatalf("exchange %d ended in %s, want %s; it replays as %+v, %v", c.x.Number, c.whole.Finish, ending, p, err)
+	if err != nil || c.whole.Finish != reason || !reflect.DeepEqual(*p, c.whole) {
+		t.Fatalf("exchange %d ended in %s, want %s; it replays as %+v, %v", c.x.Number, c.whole.Finish, reason, p, err)
 	}
 }
 
@@ -173,16 +173,16 @@ func TestPacedStreamsAreNeverFasterThanThePace(t *testing.T) {
 		began := time.Now()
 		c := start(t, e, exchange("nano", 0, tokens))
 		<-c.done
-		least := time.Duration(float64(tokens-newRota(pace, began).run) / pace * float64(time.Second))
+		least := time.Duration(float64(tokens-newSchedule(pace, began).run) / pace * float64(time.Second))
 		if took := time.Since(began); took < least {
 			t.Errorf("%d tokens at %v a second took %v", tokens, pace, took)
 		}
 	}
 }
 
-func TestARotaKeepsItsPace(t *testing.T) {
+func TestAScheduleKeepsItsPace(t *testing.T) {
 	for _, pace := range []float64{0.5, 20, 333, 500, 501, 7777, 1e6} {
-		r := newRota(pace, time.Time{})
+		r := newSchedule(pace, time.Time{})
 		got := float64(r.run) / (r.turn * time.Duration(r.cohorts)).Seconds()
 		if got < pace*0.999 || got > pace*1.001 || r.turn < emitEvery*99/100 || r.turn > 2*emitEvery {
 			t.Errorf("pace %v: %+v gives %v", pace, r, got)

@@ -132,7 +132,7 @@ func TestReplayRefusesImpossibleMetadata(t *testing.T) {
 	for name, c := range map[string]struct {
 		x      *link.Exchange
 		steps  link.Steps
-		ending audit.FinishReason
+		reason audit.FinishReason
 	}{
 		"part of a step":           {x, link.Steps{0, 1}, audit.Open},
 		"an empty batch":           {x, uniformSteps(0, 1), audit.Open},
@@ -142,7 +142,7 @@ func TestReplayRefusesImpossibleMetadata(t *testing.T) {
 		"a refusal with an answer": {x, uniformSteps(1, 1), audit.Overloaded},
 		"one of the tap's endings": {x, uniformSteps(1, 1), audit.OverAge},
 	} {
-		if _, err := Named("nano").Replay(t.Context(), c.x, c.steps, c.ending); !errors.Is(err, ErrImpossible) {
+		if _, err := Named("nano").Replay(t.Context(), c.x, c.steps, c.reason); !errors.Is(err, ErrImpossible) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -170,9 +170,9 @@ func FuzzReplay(f *testing.F) {
 	f.Add([]byte("hello"), []byte{0, 1, 4, 0, 9, 2}, uint32(2), float32(1), uint8(audit.Length))
 	f.Add([]byte{}, []byte{1, 0, 0}, uint32(math.MaxUint32), float32(math.NaN()), uint8(audit.Aborted))
 	f.Add([]byte{}, []byte{0, 1, 1}, uint32(1), float32(math.Inf(1)), uint8(audit.Stop))
-	f.Fuzz(func(t *testing.T, prompt, steps []byte, maxTokens uint32, temperature float32, ending uint8) {
+	f.Fuzz(func(t *testing.T, prompt, steps []byte, maxTokens uint32, temperature float32, reason uint8) {
 		x := &link.Exchange{Request: link.Request{Prompt: prompt, MaxTokens: maxTokens, Temperature: temperature}}
-		p, err := Named("nano").Replay(t.Context(), x, steps, audit.FinishReason(ending))
+		p, err := Named("nano").Replay(t.Context(), x, steps, audit.FinishReason(reason))
 		if err != nil && !errors.Is(err, ErrImpossible) || err == nil && len(p.Steps) > len(steps) {
 			t.Errorf("got %v, %v", p, err)
 		}

@@ -25,8 +25,8 @@ const longestAnswer = 32768
 // result is computed, so a false claim shows as a difference in the hashes.
 // The work is bounded by the request, whatever the steps say, and the error is
 // either ErrImpossible or the context's.
-func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, ending audit.FinishReason) (*link.Piece, error) {
-	if err := possible(x, steps, ending); err != nil {
+func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, reason audit.FinishReason) (*link.Piece, error) {
+	if err := possible(x, steps, reason); err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrImpossible, err)
 	}
 	s := m.Begin(x)
@@ -38,8 +38,8 @@ func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, 
 		batch, _ := steps.At(i)
 		s.Next(batch).AppendTo(p, batch)
 	}
-	p.Finish = ending
-	if ending == audit.Stop || ending == audit.Length {
+	p.Finish = reason
+	if reason == audit.Stop || reason == audit.Length {
 		p.Finish = s.Finish()
 	}
 	if p.Finish != audit.Open {
@@ -48,13 +48,13 @@ func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, 
 	return p, nil
 }
 
-func possible(x *link.Exchange, steps link.Steps, ending audit.FinishReason) error {
+func possible(x *link.Exchange, steps link.Steps, reason audit.FinishReason) error {
 	switch {
 	case len(steps)%link.StepSize != 0:
 		return errors.New("part of a step")
 	case steps.Len() > int(min(x.MaxTokens, longestAnswer)):
 		return errors.New("more tokens than the request allows")
-	case ending > audit.Aborted:
+	case reason > audit.Aborted:
 		return errors.New("not an ending that an answer can have")
 	}
 	for i := range steps.Len() {

@@ -28,15 +28,15 @@ const (
 // A Sequence is one row of a batch: the model's state part way through one
 // answer. It is not safe for concurrent use.
 type Sequence struct {
-	model   *Model
-	hidden  []float32
-	mixed   []float32 // what the heads read
-	context []float32 // the prompt's last input, added to every later one
-	random  rand.PCG
-	cold    float32 // the inverse of the temperature; 0 for greedy decoding
-	last    Token
-	steps   uint32
-	trace   uint64 // a checksum of every logit so far
+	model              *Model
+	hidden             []float32
+	mixed              []float32 // what the heads read
+	context            []float32 // the prompt's last input, added to every later one
+	random             rand.PCG
+	inverseTemperature float32 // the inverse of the temperature; 0 for greedy decoding
+	last               Token
+	steps              uint32
+	trace              uint64 // a checksum of every logit so far
 
 	maxTokens uint32
 	ignoreEOS bool
@@ -48,7 +48,7 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 	s.random.Seed(x.SamplingSeed(), 0)
 	s.maxTokens, s.ignoreEOS = x.MaxTokens, x.IgnoreEOS
 	if x.Temperature >= greedyBelow {
-		s.cold = 1 / x.Temperature
+		s.inverseTemperature = 1 / x.Temperature
 	}
 	return s
 }
@@ -177,14 +177,14 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 			best = i
 		}
 	}
-	if s.cold == 0 {
+	if s.inverseTemperature == 0 {
 		return best
 	}
 
 	var cumulative [Choices]float32
 	total, highest := float32(0), logits[best]
 	for i, l := range &logits {
-		total += exp(float32((l - highest) * s.cold))
+		total += exp(float32((l - highest) * s.inverseTemperature))
 		cumulative[i] = total
 	}
 	target := math.Float32bits(float32(total * float32(float32(u>>8)/(1<<24))))

@@ -95,9 +95,9 @@ func (w *worker) step(rows []*stream) []*stream {
 	closed, kept := w.engine.closed.Load(), rows[:0]
 	for batch := range slices.Chunk(rows, MaxBatch) {
 		for _, s := range batch {
-			switch ending := s.sequence.Finish(); {
-			case ending != audit.Open: // it asked for no tokens
-				s.piece.Finish = ending
+			switch reason := s.sequence.Finish(); {
+			case reason != audit.Open: // it asked for no tokens
+				s.piece.Finish = reason
 			case s.cancelled.Load():
 				s.piece.Finish = audit.Cancelled
 			case closed:
@@ -163,28 +163,28 @@ func (w *worker) run() {
 	}
 }
 
-// A rota holds streams to a pace. Were they all to step at once, 100,000 streams
+// A schedule holds streams to a pace. Were they all to step at once, 100,000 streams
 // would emit in bursts and wait up to a whole period for their first token. So
 // they are divided into cohorts that take turns, about emitEvery apart, and a new
 // stream joins whichever is next. All workers' turns fall at the same instants.
-type rota struct {
+type schedule struct {
 	origin  time.Time
 	turn    time.Duration // from one cohort's turn to the next one's
 	cohorts int64
 	run     int // tokens for each stream in a turn
 }
 
-func newRota(pace float64, origin time.Time) rota {
+func newSchedule(pace float64, origin time.Time) schedule {
 	pace = min(max(pace, 0.01), 1e6)
 	run := math.Ceil(emitEvery.Seconds() * pace)
 	cycle := time.Duration(run / pace * float64(time.Second))
 	cohorts := max(1, cycle/emitEvery)
-	return rota{origin, cycle / cohorts, int64(cohorts), int(run)}
+	return schedule{origin, cycle / cohorts, int64(cohorts), int(run)}
 }
 
 // runPaced steps each cohort in its turn. A worker that falls behind hurries
 // for at most one cycle: beyond that its streams are slower than the pace.
-func (w *worker) runPaced(r rota) {
+func (w *worker) runPaced(r schedule) {
 	cohorts := make([][]*stream, r.cohorts)
 	for w.sleep() {
 		for turn := int64(time.Since(r.origin)/r.turn) + 1; w.load.Load() > 0; turn++ {

@@ -8,8 +8,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Adopt verifies the ledger's amendments, given from the first, applies those that the node lacks, and
-// returns its accord. It applies them in one step, so that a key which a later one replaces is never admitted.
+// Adopt takes a list of amendments that starts at the first, verifies and applies those that the node
+// lacks, and returns the resulting accord. It applies them all in one step. So if one amendment adds a key
+// and a later one replaces it, there is no moment at which that key is admitted.
 func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
@@ -25,8 +26,8 @@ func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
 // It lets an office that has just replaced its own key receive the reply to that amendment.
 const retiredGrace = time.Second
 
-// SetAccord replaces the accord with an amended one. New calls from keys that it
-// retires are refused at once, and their open connections are closed soon after.
+// SetAccord replaces the accord with an amended one. New calls from keys that the amendment retires are
+// refused at once, and their open connections are closed after retiredGrace.
 func (s *Self) SetAccord(a *audit.Accord) {
 	before := s.Node()
 	after, _ := a.Node(s.Name)
@@ -38,7 +39,7 @@ func (s *Self) SetAccord(a *audit.Accord) {
 	time.AfterFunc(retiredGrace, s.RPC.CloseRetired)
 }
 
-// Current returns a context that lasts for as long as the accord describes this process. It ends, with
-// the reason as its cause, once an amendment gives the node another key or address. Only a new process
-// can take those up, and what this one signs from then on may not verify.
+// Current returns a context that ends when an amendment gives this node another key or address. Its cause
+// says so. The process should then exit: only a new process can use the new key or address, and what this
+// one signs from then on may not verify.
 func (s *Self) Current() context.Context { return s.current }

@@ -8,9 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
-// Monitor returns the handler for those who run the node: /metrics for
-// Prometheus, /healthz, which succeeds while the process is alive, and /readyz,
-// which says why if the node cannot do its work. Call it once.
+// Monitor returns the HTTP handler for the people who run the node. It registers metrics, so call it only
+// once.
+//
+//   - /metrics is for Prometheus.
+//   - /healthz succeeds for as long as the process is alive.
+//   - /readyz succeeds if the node can do its work, and otherwise says why it cannot.
 func (s *Self) Monitor() http.Handler {
 	s.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.Gauge("ready", "1 if the node can do its work, and 0 if not.", func() float64 {

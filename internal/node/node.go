@@ -24,26 +24,26 @@ import (
 // Self is one running node. Its methods are safe for concurrent use.
 type Self struct {
 	Name    string
-	Dir     string // holds all of its state; may be missing or old
+	Dir     string // the data folder, which holds all of the node's state; it may be missing or out of date
 	Secrets accord.Secrets
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 	RPC     *rpc.Endpoint // its connections to other nodes
-	Drain   time.Duration // how long exchanges under way may run on, once the node is asked to stop
+	Drain   time.Duration // how long exchanges in progress may continue once the node is asked to stop
 
 	accord  atomic.Pointer[audit.Accord]
-	sealed  atomic.Uint64
+	sealed  atomic.Uint64 // the last sealed epoch that the node has heard of
 	ready   atomic.Pointer[func() error]
 	details atomic.Pointer[Details]
 
-	adopting sync.Mutex // keeps a slow reader from replacing the accord with an older one
+	adopting sync.Mutex // serialises Adopt, so that a slow caller cannot replace the accord with an older one
 
-	current   context.Context // ends when an amendment changes this node's key or address
-	supersede context.CancelCauseFunc
+	current   context.Context         // ends when an amendment changes this node's key or address
+	supersede context.CancelCauseFunc // ends current
 }
 
-// New returns the named node of the accord.
+// New returns the named node of the accord, if secrets holds that node's key. The caller closes it.
 func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
 	if n, ok := a.Node(name); !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
@@ -83,7 +83,7 @@ func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
 // Epoch returns the open epoch, or an earlier one if the node has not heard of the last seals.
 func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
 
-// SetSealed tells the node of the last seal.
+// SetSealed records the last sealed epoch, from which Epoch is derived.
 func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
 
 // Node returns the node's own entry in the accord.
@@ -95,21 +95,23 @@ func (s *Self) Node() audit.Node {
 // Sign signs a statement in place.
 func (s *Self) Sign(st audit.Statement) { audit.Sign(s.Accord(), st, s.Name, s.Key) }
 
-// SetReady installs the role's readiness check, which returns nil if the role can do its work, or else why not.
+// SetReady installs the role's readiness check. The check returns nil if the role can do its work, and
+// otherwise an error that says why it cannot.
 func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
 
 // Details is what a role says about its health, beyond whether it is ready.
 type Details struct {
 	// Note returns a line for /readyz to print while the node is ready.
 	Note func() string
-	// Answer answers a yes or no question from any node of the accord, which names it as the service of a gRPC health check.
+	// Answer answers a yes-or-no question from another node. The question arrives as the service name in a
+	// gRPC health check, and any node of the accord may ask it.
 	Answer func(question string) bool
 }
 
-// SetDetails tells the node how to find its role's details.
+// SetDetails installs the role's details. Both of their functions must be set.
 func (s *Self) SetDetails(d Details) { s.details.Store(&d) }
 
-// answer answers another node's question about this one's health, if its role answers any.
+// answer passes another node's question to the role. If the role has installed no details, known is false.
 func (s *Self) answer(question string) (yes, known bool) {
 	details := s.details.Load()
 	if details == nil {
@@ -131,8 +133,8 @@ func (s *Self) Gauge(name, help string, read func() float64) {
 	s.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tapseal", Name: name, Help: help}, read))
 }
 
-// Stage registers a histogram named tapseal_<name>_seconds, and returns the
-// function that adds to it the time since a piece of work began.
+// Stage registers a histogram named tapseal_<name>_seconds, for one stage of a request's path. It returns a
+// function to call when the stage ends, with the time at which it began.
 func (s *Self) Stage(name, help string) func(began time.Time) {
 	h := prometheus.NewHistogram(prometheus.HistogramOpts{
 		Namespace: "tapseal", Name: name + "_seconds", Help: help, Buckets: prometheus.ExponentialBuckets(125e-6, 2, 16),

@@ -7,30 +7,31 @@ import (
 	"unicode/utf8"
 )
 
-var errForm = errors.New("the response is not a chat completion")
+var errNotCompletion = errors.New("the response is not a chat completion")
 
 // An Answer is what a client can read from the body of a response.
 type Answer struct {
 	Text      []byte
 	Finish    string // "stop" or "length"; empty until the last chunk
-	Tokens    int    // as the server counted them; 0 if it did not say
-	Receipt   string // from a stream's latest comment
-	Done      bool   // the body ended as it should
+	Tokens    int    // the server's count of the answer's tokens, or 0 if it gave none
+	Receipt   string // the receipt in a stream's latest comment
+	Done      bool   // the body reached its proper end
 	ErrorCode string // the code of the error event that ended a stream
 
-	// Nearly every chunk of a stream differs from the one before only in its text. Once one has
-	// been read in full, the rest are known by what surrounds theirs, which is far cheaper.
-	opening []byte // of the last chunk, up to its text, if it was such a one
+	// Nearly every chunk of a stream differs from the previous one only in its text. chunkPrefix holds the
+	// bytes before the text in the last chunk that was fully parsed, if that chunk only added text. A later
+	// chunk with the same prefix and suffix can be read without parsing its JSON, which is far cheaper.
+	chunkPrefix []byte // of the last chunk, up to its text, if it was such a one
 }
 
-// How a chunk that only adds text goes on from its choices, before and after that text.
+// A chunk that only adds text ends with beforeText, the text, and afterText.
 const (
 	beforeText = `"choices":[{"index":0,"delta":{"content":"`
 	afterText  = `"},"finish_reason":null}]}`
 )
 
-// Reset readies a for another response, and keeps its memory.
-func (a *Answer) Reset() { *a = Answer{Text: a.Text[:0], opening: a.opening[:0]} }
+// Reset prepares a for another response, and keeps its buffers.
+func (a *Answer) Reset() { *a = Answer{Text: a.Text[:0], chunkPrefix: a.chunkPrefix[:0]} }
 
 // ReadAnswer reads the body of a response: a completion, or as much of a stream as was received.
 func ReadAnswer(body []byte) (*Answer, error) {
@@ -49,7 +50,7 @@ func ReadAnswer(body []byte) (*Answer, error) {
 // ReadCompletion reads the body of an unstreamed response.
 func (a *Answer) ReadCompletion(body []byte) error {
 	if err := a.readObject(body, "chat.completion", "message"); err != nil || a.Finish == "" {
-		return errForm
+		return errNotCompletion
 	}
 	a.Done = true
 	return nil
@@ -67,42 +68,49 @@ func (a *Answer) ReadLine(line []byte) error {
 	data, ok := bytes.CutPrefix(line, []byte("data: "))
 	switch {
 	case !ok || a.Done || a.ErrorCode != "":
-		return errForm
+		return errNotCompletion
 	case string(data) != "[DONE]":
 		return a.readChunk(data)
 	case a.Finish == "":
-		return errForm
+		return errNotCompletion
 	}
 	a.Done = true
 	return nil
 }
 
+// readChunk reads the JSON of one event in a stream.
 func (a *Answer) readChunk(data []byte) error {
-	rest, usual := bytes.CutSuffix(data, []byte(afterText))
-	if text, like := bytes.CutPrefix(rest, a.opening); usual && like && len(a.opening) > 0 && a.Finish == "" && isLiteral(text) {
+	rest, usualSuffix := bytes.CutSuffix(data, []byte(afterText))
+	text, samePrefix := bytes.CutPrefix(rest, a.chunkPrefix)
+	likeLastChunk := usualSuffix && samePrefix && len(a.chunkPrefix) > 0
+	if likeLastChunk && a.Finish == "" && isLiteral(text) {
 		a.Text = append(a.Text, text...)
 		return nil
 	}
-	a.opening = a.opening[:0]
+	a.chunkPrefix = a.chunkPrefix[:0]
 	if err := a.readObject(data, "chat.completion.chunk", "delta"); err != nil {
 		return err
 	}
-	if i := bytes.LastIndex(rest, []byte(beforeText)); usual && i > 0 && rest[i-1] == ',' && isLiteral(rest[i+len(beforeText):]) {
-		a.opening = append(a.opening, rest[:i+len(beforeText)]...)
+	// The comma shows that beforeText begins a member of the object, and does not start inside a name.
+	i := bytes.LastIndex(rest, []byte(beforeText))
+	onlyAddsText := usualSuffix && i > 0 && rest[i-1] == ',' && isLiteral(rest[i+len(beforeText):])
+	if onlyAddsText {
+		a.chunkPrefix = append(a.chunkPrefix, rest[:i+len(beforeText)]...)
 	}
 	return nil
 }
 
-// isLiteral reports whether text, between quotes, is a JSON string that stands for itself.
-func isLiteral(text []byte) bool { return plainPrefix(text) == len(text) && utf8.Valid(text) }
+// isLiteral reports whether text can stand between quotes in JSON with no escapes.
+func isLiteral(text []byte) bool { return unescapedPrefix(text) == len(text) && utf8.Valid(text) }
 
-// readObject reads an error, or an object of the given type whose text is under the given name.
+// readObject reads an error, or a JSON object whose "object" field has the given value. The holder is the
+// field of a choice that holds the text: "message" in a completion, and "delta" in a chunk.
 func (a *Answer) readObject(data []byte, object, holder string) error {
 	r, typed := newReader(data), false
 	for name := range r.members() {
 		switch string(name) {
 		case "object":
-			typed = r.word() == object
+			typed = r.shortString() == object
 		case "choices":
 			for i := range r.elements() {
 				if i > 0 || a.Finish != "" {
@@ -122,7 +130,7 @@ func (a *Answer) readObject(data []byte, object, holder string) error {
 			a.ErrorCode, typed = "error", true
 			for name := range r.members() {
 				if string(name) == "code" {
-					a.ErrorCode = r.word()
+					a.ErrorCode = r.shortString()
 				} else {
 					r.value()
 				}
@@ -132,7 +140,7 @@ func (a *Answer) readObject(data []byte, object, holder string) error {
 		}
 	}
 	if r.close() != nil || !typed {
-		return errForm
+		return errNotCompletion
 	}
 	return nil
 }
@@ -152,7 +160,7 @@ func (a *Answer) readChoice(r *reader, holder string) {
 				}
 			}
 		case "finish_reason":
-			a.Finish = r.word()
+			a.Finish = r.shortString()
 		case "index":
 			r.int(0, 0)
 		default:

@@ -8,40 +8,47 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// maxUnread is how much of a stream may wait for its client, beyond what the kernel holds.
+// maxUnread is how many bytes of a stream may wait for the client, beyond what the kernel has buffered. A
+// client that falls further behind is cancelled as a slow reader.
 const maxUnread = 256 << 10
 
-// lastOverhead is about how much JSON goes around the last text of an answer.
+// lastOverhead estimates the bytes of JSON around an answer's last text. It only sizes a buffer.
 const lastOverhead = 512
 
 // A Backend answers calls.
 type Backend interface {
-	// Models returns the declared names. Calls for any other are refused before Start.
+	// Models returns the names of the declared models. The server refuses a call for any other model.
 	Models() []string
 
-	// Start begins a call, or refuses it: see [Error]. It must not block. The
-	// backend then ends the call with Release or Fail, even before Start returns.
-	// If the client goes first, cancel is called once, with ClientGone or SlowReader,
-	// and never from inside Release or Fail. It may race with the call's end.
+	// Start begins a call, or refuses it by returning an error. The client sees an [*Error] as it is, and
+	// any other error as [ErrUnavailable]. Start must not block.
+	//
+	// The backend must end every call that it accepts, with Release or Fail, and may do so before Start
+	// returns. If the client leaves or reads too slowly, the server calls cancel once, with ClientGone or
+	// SlowReader. That call may race with the end of the answer, but it is never made from inside Release
+	// or Fail, so the backend may hold its own locks while it calls them.
 	Start(*Call) (cancel func(audit.FinishReason), err error)
 }
 
-// A Call is one request and the way back to its client.
-// Its methods never block, copy what they keep, and do nothing once it has ended.
+// A Call is one request, and the means to answer its client. The backend writes output into the call's
+// buffer, and the connection takes it from there, so a slow client never blocks the backend.
+//
+// Its exported methods are safe for concurrent use. They never block, they copy the bytes that they keep,
+// and they do nothing once the call has ended.
 type Call struct {
-	Request       link.Request // the backend's own: the server does not use it after Start
-	Authorization string
-	EveryRelease  bool // a stream whose client wants a receipt with every release
+	Request       link.Request // owned by the backend: the server does not use it after Start
+	Authorization string       // the request's Authorization header
+	EveryRelease  bool         // the answer is streamed, and the client wants a receipt with every release
 
 	stream bool
 	wake   func() // tells the connection that there is output; must not block
 
-	mu      sync.Mutex
+	mu      sync.Mutex // guards the fields below
 	encoder encoder
-	text    []byte // of an unstreamed answer that comes in several releases
-	output  output // not yet taken by the connection
+	text    []byte // the text so far, of an unstreamed answer that comes in several releases
+	output  output // what the connection has not yet taken
 	ended   bool
-	slow    bool                     // it ended because the client is not reading
+	slow    bool                     // the call ended because the client read too slowly
 	cancel  func(audit.FinishReason) // nil until Start returns
 }
 
@@ -49,14 +56,18 @@ type Call struct {
 type output struct {
 	body    []byte
 	receipt string // for the header of an unstreamed answer
-	refusal *Error // instead of everything else: nothing was released before it
-	last    bool
+	refusal *Error // if set, the whole response is this error, and no text was sent
+	last    bool   // the response ends with this part
 }
 
-// Release sends text, which is valid UTF-8, to the client. Any ending but Open ends the call:
-// Stop and Length as a whole answer, the others as an error after the text.
-// The receipt is in its text form. It may be empty unless the client is owed one.
-func (c *Call) Release(text []byte, tokens int, ending audit.FinishReason, receipt []byte) {
+// Release sends text to the client. The text must be valid UTF-8, and holds the given number of tokens.
+//
+// Any finish reason except Open ends the call. With Stop or Length the client gets a complete answer. With
+// any other reason it gets an error: after the text, if the answer is streamed, and instead of the text if
+// it is not.
+//
+// The receipt is in its text form. It may be empty if the client is not owed one for this release.
+func (c *Call) Release(text []byte, tokens int, reason audit.FinishReason, receipt []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
@@ -71,7 +82,7 @@ func (c *Call) Release(text []byte, tokens int, ending audit.FinishReason, recei
 		}
 		return
 	}
-	finish, cause := outcome(ending)
+	finish, cause := outcome(reason)
 	c.encoder.tokens += tokens
 	if finish != "" {
 		out.body = slices.Grow(out.body, len(text)+len(text)/8+len(receipt)+lastOverhead)
@@ -85,8 +96,9 @@ func (c *Call) Release(text []byte, tokens int, ending audit.FinishReason, recei
 	case !c.stream:
 		c.text = append(c.text, text...)
 	case len(text) > 0 || finish != "" || c.encoder.begun && cause != nil:
+		// A stream that has begun gets an event even for an empty last release, to carry the receipt.
 		out.body = c.encoder.chunk(out.body, text, finish)
-		if c.EveryRelease || ending != audit.Open {
+		if c.EveryRelease || reason != audit.Open {
 			out.body = appendReceipt(out.body, receipt)
 		}
 		if finish != "" {
@@ -101,9 +113,9 @@ func (c *Call) Release(text []byte, tokens int, ending audit.FinishReason, recei
 	}
 }
 
-// outcome translates an ending into a finish reason or an error. Open has neither.
-func outcome(ending audit.FinishReason) (finish string, cause *Error) {
-	switch ending {
+// outcome translates a finish reason into the API's finish_reason, or into an error. Open gives neither.
+func outcome(reason audit.FinishReason) (finish string, cause *Error) {
+	switch reason {
 	case audit.Open:
 		return "", nil
 	case audit.Stop:
@@ -118,15 +130,17 @@ func outcome(ending audit.FinishReason) (finish string, cause *Error) {
 	return "", ErrUnavailable
 }
 
-// Fail ends the call: with an error status if nothing was released, or else an error event.
+// Fail ends the call with an error. The client gets an error status if no text has been sent yet, and
+// otherwise an error event at the end of its stream.
 func (c *Call) Fail(err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.ended {
-		c.fail(public(err))
+		c.fail(clientError(err))
 	}
 }
 
+// fail is Fail for a caller that holds c.mu.
 func (c *Call) fail(e *Error) {
 	out := &c.output
 	if c.encoder.begun {
@@ -138,7 +152,8 @@ func (c *Call) fail(e *Error) {
 	c.wake()
 }
 
-// take returns what is waiting to be sent. Later output is appended to spare.
+// take removes and returns the output that is waiting to be sent. The call reuses the buffer spare for its
+// next output.
 func (c *Call) take(spare []byte) output {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -147,7 +162,8 @@ func (c *Call) take(spare []byte) output {
 	return out
 }
 
-// started gives the call what the backend's Start returned.
+// started stores the cancel function that the backend's Start returned. If the client was found to be too
+// slow before then, started makes the call to cancel that Release could not.
 func (c *Call) started(cancel func(audit.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -157,7 +173,8 @@ func (c *Call) started(cancel func(audit.FinishReason)) {
 	}
 }
 
-// abandon ends a started call whose client can be sent nothing more, and tells the backend.
+// abandon ends a call whose client can receive nothing more, and cancels it in the backend. It does nothing
+// if the call has already ended, and must not be called before started.
 func (c *Call) abandon(why audit.FinishReason) {
 	c.mu.Lock()
 	live := !c.ended

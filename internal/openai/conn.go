@@ -15,25 +15,27 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A conn is a cleartext connection that has sent only plain requests (see [cutPlainHead]).
-// At the first that is not, it goes to net/http for good.
+// A conn is a cleartext connection on the short path. It has sent only simple requests so far, as
+// [parseSimpleHead] defines them. At its first other request, it is handed to net/http for good.
 //
-// Its goroutine only reads. Once a call has started it waits for the next request, which is also
-// how it learns that the client has gone, while the server's writers send the reply. It borrows a
-// buffer only when there are bytes to read, so an open stream holds none.
+// The connection's goroutine reads requests, and writes only refusals. Answers are written by the server's
+// shared [writers]. After starting a call, the goroutine goes straight back to reading, which is also how
+// it learns that the client has left. It borrows a buffer only when there are bytes to read, so an open
+// stream holds none.
 type conn struct {
 	*net.TCPConn
-	server *server
-	raw    syscall.RawConn
-	reply  atomic.Pointer[reply] // under way, or nil
-	armed  time.Time             // when the idle deadline was set; zero if another has replaced it
+	server      *server
+	raw         syscall.RawConn
+	reply       atomic.Pointer[reply] // the response in progress, or nil
+	deadlineSet time.Time             // when the idle deadline was set, or zero if another deadline has replaced it
 }
 
 type buffer [smallBody]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// serveConn serves a connection until it ends, or until it can return it for net/http to serve.
+// serveConn serves a connection on the short path. It returns nil once the connection is closed. If a
+// request needs net/http, it returns a connection from which that request can be read again.
 func (s *server) serveConn(ctx context.Context, tcp *net.TCPConn) net.Conn {
 	raw, err := tcp.SyscallConn()
 	if err != nil {
@@ -42,49 +44,55 @@ func (s *server) serveConn(ctx context.Context, tcp *net.TCPConn) net.Conn {
 	}
 	c := &conn{TCPConn: tcp, server: s, raw: raw}
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
-	c.arm()
+	c.extendIdleDeadline()
 	for open := true; open; {
 		buf, n := c.receive()
 		if buf == nil {
 			break
 		}
-		if r := c.reply.Load(); r != nil { // its last write is just returning, or the client pipelines
+		// Responses must not overlap. The previous one is still in progress if the client pipelines its
+		// requests, or if the writer has sent the last bytes but has not yet recorded that.
+		if r := c.reply.Load(); r != nil {
 			select {
 			case <-r.done:
 			case <-ctx.Done():
-				c.hangUp()
+				c.disconnect()
 				return nil
 			}
 		}
-		h, body, plain := cutPlainHead(buf[:n])
-		if !plain || h.length > s.MaxBody || len(body) > h.length {
+		h, body, simple := parseSimpleHead(buf[:n])
+		pipelined := len(body) > h.length
+		if !simple || h.length > s.MaxBody || pipelined {
 			_ = c.SetReadDeadline(time.Time{})
-			return &rewound{tcp, bytes.Clone(buf[:n])}
+			return &replayConn{tcp, bytes.Clone(buf[:n])}
 		}
 		open = c.serve(h, body)
 		buffers.Put(buf)
-		c.arm()
+		c.extendIdleDeadline()
 	}
-	c.hangUp()
+	c.disconnect()
 	return nil
 }
 
-func (c *conn) hangUp() {
+// disconnect closes the connection, and cancels the call in progress if there is one.
+func (c *conn) disconnect() {
 	c.Close()
 	if r := c.reply.Load(); r != nil {
 		r.call.abandon(audit.ClientGone)
 	}
 }
 
-// arm sets the idle deadline, though not for every request.
-func (c *conn) arm() {
-	if time.Since(c.armed) > idleTimeout/8 {
-		c.armed = time.Now()
-		_ = c.SetReadDeadline(c.armed.Add(idleTimeout))
+// extendIdleDeadline moves the read deadline to idleTimeout from now. To save work on a busy connection, it
+// does nothing if it did so recently.
+func (c *conn) extendIdleDeadline() {
+	if time.Since(c.deadlineSet) > idleTimeout/8 {
+		c.deadlineSet = time.Now()
+		_ = c.SetReadDeadline(c.deadlineSet.Add(idleTimeout))
 	}
 }
 
-// receive waits for bytes. It returns no buffer if the client has gone, or has been idle too long.
+// receive waits for bytes, and returns them in a buffer from the pool. The buffer is nil if the client has
+// left, or has been idle for too long.
 func (c *conn) receive() (buf *buffer, n int) {
 	read := func(fd uintptr) (done bool) {
 		buf = buffers.Get().(*buffer)
@@ -98,126 +106,55 @@ func (c *conn) receive() (buf *buffer, n int) {
 		}
 		return err != syscall.EAGAIN
 	}
-	// A client is idle only after a whole period in which it was owed nothing.
-	for owed := c.reply.Load() != nil; errors.Is(c.raw.Read(read), os.ErrDeadlineExceeded) && owed; c.arm() {
-		owed = c.reply.Load() != nil
+	// A client that is waiting for an answer is not idle. So the deadline ends the connection only if no
+	// answer was in progress when the wait began.
+	for {
+		awaitingAnswer := c.reply.Load() != nil
+		err := c.raw.Read(read)
+		if !awaitingAnswer || !errors.Is(err, os.ErrDeadlineExceeded) {
+			return buf, n
+		}
+		c.extendIdleDeadline()
 	}
-	return buf, n
 }
 
-// serve starts a request, of whose body it has the beginning, and reports whether another may follow.
+// serve reads the rest of a request whose body begins with body, and starts its call or refuses it. It does
+// not wait for the answer. It reports whether the connection can carry another request.
 func (c *conn) serve(h head, body []byte) bool {
 	s := c.server
 	missing := int64(h.length - len(body))
-	ticket, ok := s.admit()
+	reserved, ok := s.admit()
 	if !ok {
 		return c.refuse(ErrOverloaded, missing)
 	}
 	var e *Error
 	if missing > 0 {
 		rest := &io.LimitedReader{R: c.TCPConn, N: missing}
-		body, e = s.readBody(io.MultiReader(bytes.NewReader(body), rest), h.length, c.SetReadDeadline, &ticket)
-		missing, c.armed = rest.N, time.Time{}
+		body, e = s.readBody(io.MultiReader(bytes.NewReader(body), rest), h.length, c.SetReadDeadline, &reserved)
+		missing, c.deadlineSet = rest.N, time.Time{}
 	}
-	r := newReply(c, ticket)
+	r := newReply(c, reserved)
 	if e == nil {
 		r.call, e = s.start(body, h.authorization, h.receipts, r.wake)
 	}
 	if e != nil {
-		ticket.release()
+		reserved.release()
 		return c.refuse(e, missing)
 	}
 	c.reply.Store(r)
-	r.rest(1)
+	r.disown(1) // only now may a writer use the reply, because r.call is set
 	return true
 }
 
-// refuse sends an error, drops the rest of its request, and reports whether another may follow.
+// refuse sends an error response, and discards the bytes of the request's body that are still missing. It
+// reports whether the connection can carry another request.
 func (c *conn) refuse(e *Error, missing int64) bool {
 	c.server.rejected.WithLabelValues(e.Code).Inc()
 	_ = c.SetDeadline(time.Now().Add(c.server.ClientTimeout))
-	c.armed = time.Time{}
-	if _, err := c.Write(e.appendHTTP(make([]byte, 0, 512))); err != nil || e.closing() {
+	c.deadlineSet = time.Time{}
+	if _, err := c.Write(e.appendHTTP(make([]byte, 0, 512))); err != nil || e.closesConnection() {
 		return false
 	}
 	_, err := io.CopyN(io.Discard, c.TCPConn, missing)
 	return err == nil
-}
-
-// A rewound connection gives back what was read from it, before the rest.
-type rewound struct {
-	halfCloser
-	unread []byte
-}
-
-// halfCloser is what net/http uses of a TCP connection, less the shortcuts that would skip unread.
-type halfCloser interface {
-	net.Conn
-	CloseWrite() error
-}
-
-func (c *rewound) Read(b []byte) (int, error) {
-	if c.unread == nil {
-		return c.halfCloser.Read(b)
-	}
-	n := copy(b, c.unread)
-	c.unread = c.unread[n:]
-	if len(c.unread) == 0 {
-		c.unread = nil
-	}
-	return n, nil
-}
-
-// A sieve is the listener that net/http is given. It serves plain requests itself,
-// and yields only connections that turn out to need more.
-type sieve struct {
-	net.Listener
-	ctx    context.Context
-	server *server
-	passed chan net.Conn
-	failed chan error
-}
-
-func (s *server) newSieve(ctx context.Context, l net.Listener, running *sync.WaitGroup) *sieve {
-	v := &sieve{Listener: l, ctx: ctx, server: s, passed: make(chan net.Conn), failed: make(chan error)}
-	running.Go(func() {
-		for ctx.Err() == nil {
-			conn, err := l.Accept()
-			if err == nil {
-				running.Go(func() { v.sift(conn) })
-				continue
-			}
-			select {
-			case v.failed <- err: // net/http backs off, or gives up
-			case <-ctx.Done():
-			}
-		}
-	})
-	return v
-}
-
-func (v *sieve) sift(conn net.Conn) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		conn = v.server.serveConn(v.ctx, tcp)
-		if conn == nil {
-			return
-		}
-	}
-	v.server.passed.Inc()
-	select {
-	case v.passed <- conn:
-	case <-v.ctx.Done():
-		conn.Close()
-	}
-}
-
-func (v *sieve) Accept() (net.Conn, error) {
-	select {
-	case conn := <-v.passed:
-		return conn, nil
-	case err := <-v.failed:
-		return nil, err
-	case <-v.ctx.Done():
-		return nil, net.ErrClosed
-	}
 }

@@ -97,7 +97,7 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				if i%7 != 6 { // or else it leaves
+				if i%7 != 6 { // every seventh client leaves without reading
 					data, _ := io.ReadAll(response.Body)
 					if got, err := openai.ReadAnswer(data); err != nil || !got.Done || string(got.Text) != prompt {
 						t.Errorf("client %d got the wrong answer %d: %v", who, i, err)
@@ -118,20 +118,21 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 	}
 }
 
-// Behind a proxy that shares connections, the answer to such a request would go to another client.
+// Behind a proxy that shares connections between clients, the answer to a request that was smuggled in a
+// body would go to another client.
 func TestTheRestOfARefusedBodyIsNeverTakenForARequest(t *testing.T) {
-	const patience, smuggled = 100 * time.Millisecond, "GET /v1/models HTTP/1.1\r\nHost: x\r\n\r\n"
+	const timeout, smuggled = 100 * time.Millisecond, "GET /v1/models HTTP/1.1\r\nHost: x\r\n\r\n"
 	for name, start := range map[string]string{
 		"short path": head(len(smuggled)),
 		"HTTP/1.0":   strings.Replace(head(len(smuggled)), "1.1\r\n", "1.0\r\nConnection: keep-alive\r\nExpect: 100-continue\r\n", 1),
 		"net/http":   strings.Replace(head(len(smuggled)), "Host", "Not_Plain: x\r\nHost", 1),
 	} {
-		s := newStage(t, openai.Options{MaxCalls: 1, ClientTimeout: patience})
+		s := newStage(t, openai.Options{MaxCalls: 1, ClientTimeout: timeout})
 		s.dial(head(len(streamed)) + streamed)
 		await(t, s.calls)
 		conn, in := s.dial(start)
 		s.wantError(s.read(in), http.StatusTooManyRequests, "overloaded")
-		time.Sleep(5 * patience) // if this is too short, the body is merely dropped
+		time.Sleep(5 * timeout) // if this is too short, the body is merely dropped
 		io.WriteString(conn, smuggled)
 		conn.CloseWrite()
 		if rest, _ := io.ReadAll(in); len(rest) > 0 {

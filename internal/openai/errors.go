@@ -5,8 +5,8 @@ import (
 	"net/http"
 )
 
-// An Error is what a client is told. Its text is ours alone: it never quotes a
-// prompt, an answer or anything that the operator wrote.
+// An Error is a refusal or a failure, as the client is told of it. All of its text comes from this package:
+// it never quotes a prompt, an answer, or anything that the operator wrote.
 type Error struct {
 	Status  int
 	Code    string
@@ -16,7 +16,7 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// What a Backend may refuse or fail a call with.
+// These are the errors with which a Backend may refuse or fail a call.
 var (
 	ErrOverloaded   = &Error{Status: 429, Code: "overloaded", Message: "The server is at capacity. Try again shortly."}
 	ErrUnavailable  = &Error{Status: 503, Code: "unavailable", Message: "The request cannot be served now. Try again shortly."}
@@ -29,26 +29,29 @@ var (
 	errTooLarge = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
 	errTooLong  = &Error{Status: 400, Code: "invalid_value", Message: "The field max_tokens is above the accord's limit.", Param: "max_tokens"}
 	errStalled  = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
-	errBody     = &Error{Status: 400, Code: "invalid_body", Message: "The request body was cut short or badly framed."}
+	errBody     = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
 	errReceipts = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
-	errSlow     = &Error{Status: 408, Code: "slow_reader", Message: "The stream was cut because it was read too slowly."}
+	errSlow     = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
 	errOverAge  = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
 )
 
-// public returns what a client may know of err.
-func public(err error) *Error {
+// clientError returns the error to show to a client. Anything but an [*Error] becomes [ErrUnavailable], so
+// that its text does not leak.
+func clientError(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		return e
 	}
 	return ErrUnavailable
 }
 
+// temporary reports whether the client should retry.
 func (e *Error) temporary() bool {
 	return e.Status == http.StatusTooManyRequests || e.Status == http.StatusServiceUnavailable
 }
 
-// closing reports whether the error leaves it unknown where the next request would begin.
-func (e *Error) closing() bool { return e == errStalled || e == errBody || e == errTooLarge }
+// closesConnection reports whether the connection must be closed after this error, because the server did
+// not read the whole body and cannot tell where the next request begins.
+func (e *Error) closesConnection() bool { return e == errStalled || e == errBody || e == errTooLarge }
 
 func (e *Error) appendJSON(b []byte) []byte {
 	kind := "invalid_request_error"

@@ -13,11 +13,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// maxDrain is how much of a refused body is read and dropped. Many clients read
-// nothing until they have sent it all, and would see only a broken connection.
+// maxDrain is how much of a refused request's body the server reads and discards. Many clients read nothing
+// until they have sent the whole body, and would otherwise see a broken connection instead of the error.
 const maxDrain = 8 * MaxBody
 
-// ServeHTTP serves whatever a [conn] does not: TLS, HTTP/2, and every request that is not plain.
+// ServeHTTP is the general path. It serves TLS, HTTP/2, and every request that a [conn] does not.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
@@ -40,18 +40,19 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// complete serves one call. If it returns an error, it has written nothing.
+// complete serves one chat completion. If it returns an error, it has written nothing, and the caller sends
+// the error.
 func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.ResponseController) *Error {
 	if r.ContentLength > int64(s.MaxBody) {
 		return errTooLarge
 	}
-	ticket, ok := s.admit()
+	reserved, ok := s.admit()
 	if !ok {
 		return ErrOverloaded
 	}
-	defer ticket.release()
+	defer reserved.release()
 	_ = control.SetWriteDeadline(time.Time{}) // only writes are timed, never the wait for the backend
-	body, e := s.readBody(r.Body, int(r.ContentLength), control.SetReadDeadline, &ticket)
+	body, e := s.readBody(r.Body, int(r.ContentLength), control.SetReadDeadline, &reserved)
 	if e != nil {
 		return e
 	}
@@ -74,7 +75,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 		select {
 		case <-woken:
 		case <-r.Context().Done():
-			panic(http.ErrAbortHandler) // so that a half-closed client cannot take this for an answer
+			panic(http.ErrAbortHandler) // returning would send an empty 200 to a client that has only half closed
 		}
 		out = call.take(out.body)
 		if out.refusal != nil {
@@ -96,7 +97,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 			begun = true
 		}
 		_, err := w.Write(out.body)
-		if err == nil && !out.last { // the last goes out with the end of the body
+		if err == nil && !out.last { // net/http flushes the last part itself, with the end of the body
 			err = control.Flush()
 			_ = control.SetWriteDeadline(time.Time{})
 		}
@@ -110,23 +111,26 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	return nil
 }
 
-// refuse sends an error at once, and then drops what is left of the request's body.
+// refuse sends an error at once, and then discards what is left of the request's body.
 func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.ResponseController, e *Error) {
 	_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))
 	_ = control.EnableFullDuplex()
-	expects := r.ProtoMajor == 1 && r.Header.Get("Expect") != "" // so its body may never come
-	if e.closing() || expects {
+	// A client that sent "Expect: 100-continue" may never send its body.
+	awaitsContinue := r.ProtoMajor == 1 && r.Header.Get("Expect") != ""
+	if e.closesConnection() || awaitsContinue {
 		w.Header().Set("Connection", "close")
 	}
 	s.reject(w, e)
-	if r.ProtoMajor != 1 || e == errStalled || expects || control.Flush() != nil {
+	mustDrain := r.ProtoMajor == 1 && e != errStalled && !awaitsContinue
+	if !mustDrain || control.Flush() != nil {
 		return
 	}
-	if _, err := io.CopyN(io.Discard, r.Body, maxDrain); err != io.EOF && !e.closing() {
-		panic(http.ErrAbortHandler) // in full duplex, net/http would take the rest for the next request
+	if _, err := io.CopyN(io.Discard, r.Body, maxDrain); err != io.EOF && !e.closesConnection() {
+		panic(http.ErrAbortHandler) // or net/http would parse the rest of the body as the next request
 	}
 }
 
+// reject counts an error and writes it as the response.
 func (s *server) reject(w http.ResponseWriter, e *Error) {
 	s.rejected.WithLabelValues(e.Code).Inc()
 	if e.temporary() {

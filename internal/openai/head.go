@@ -9,16 +9,19 @@ import (
 
 const requestLine = "POST " + completionsPath + " HTTP/1.1\r\n"
 
-// A head is what matters in the headers of a plain request.
+// A head holds the headers of a simple request that the server uses.
 type head struct {
-	length                  int
+	length                  int // Content-Length
 	authorization, receipts string
 }
 
-// cutPlainHead splits data after its head, if that is whole and plain: a completion on a
-// kept-alive connection, with a declared length, and nothing that parsers could disagree about.
-// It rejects nothing, since whatever is not plain is left for net/http to judge.
-func cutPlainHead(data []byte) (h head, rest []byte, plain bool) {
+// parseSimpleHead parses the request line and headers at the start of data, and returns what follows them.
+// It reports whether they are complete and simple. A simple request is a chat completion on a kept-alive
+// HTTP/1.1 connection, with one Content-Length, and with nothing that two HTTP parsers could read
+// differently, such as a folded line, a repeated length or Transfer-Encoding.
+//
+// It never rejects a request. Anything that is not simple is left for net/http to judge.
+func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
 	rest, ok := bytes.CutPrefix(data, []byte(requestLine))
 	var hosts, lengths, authorizations, receipts int
 	for ok && len(data)-len(rest) < maxHeader {
@@ -37,11 +40,15 @@ func cutPlainHead(data []byte) (h head, rest []byte, plain bool) {
 			hosts++
 		case is("Content-Length"):
 			n, err := strconv.ParseUint(string(value), 10, 31)
-			h.length, lengths, ok = int(n), lengths+1, ok && err == nil
+			h.length = int(n)
+			lengths++
+			ok = ok && err == nil
 		case is("Authorization"):
-			h.authorization, authorizations = string(value), authorizations+1
+			h.authorization = string(value)
+			authorizations++
 		case is(ReceiptsHeader):
-			h.receipts, receipts = string(value), receipts+1
+			h.receipts = string(value)
+			receipts++
 		case is("Connection"):
 			ok = ok && bytes.EqualFold(value, []byte("keep-alive"))
 		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"):
@@ -51,6 +58,7 @@ func cutPlainHead(data []byte) (h head, rest []byte, plain bool) {
 	return head{}, nil, false
 }
 
+// isName reports whether a header's name consists only of letters, digits and hyphens.
 func isName(name []byte) bool {
 	for _, c := range name {
 		if c != '-' && (c < '0' || c > '9') && (c|0x20 < 'a' || c|0x20 > 'z') {
@@ -69,12 +77,15 @@ func isPrintable(value []byte) bool {
 	return true
 }
 
+// appendStatus appends a status line and a Date header. It leaves the last line open: each further header
+// starts with its own line break.
 func appendStatus(b []byte, status int) []byte {
 	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
 	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nDate: "...)
 	return time.Now().UTC().AppendFormat(b, http.TimeFormat)
 }
 
+// appendJSONBody appends the last headers of a response, and then its body.
 func appendJSONBody(b, body []byte) []byte {
 	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	b = strconv.AppendInt(b, int64(len(body)), 10)
@@ -87,13 +98,14 @@ func (e *Error) appendHTTP(b []byte) []byte {
 	if e.temporary() {
 		b = append(b, "\r\nRetry-After: 1"...)
 	}
-	if e.closing() {
+	if e.closesConnection() {
 		b = append(b, "\r\nConnection: close"...)
 	}
 	return appendJSONBody(b, e.appendJSON(make([]byte, 0, 256)))
 }
 
-// appendHTTP appends the output as the next part of an HTTP/1.1 response.
+// appendHTTP appends the output as the next part of an HTTP/1.1 response. A stream uses chunked encoding,
+// and its headers go before the first part.
 func (out *output) appendHTTP(b []byte, stream, first bool) []byte {
 	switch {
 	case out.refusal != nil:

@@ -28,26 +28,26 @@ var heads = map[string]bool{
 	plainHeaders + "Expect: 100-continue\r\n":        false,
 }
 
-func TestOnlyAWholeUnambiguousHeadIsPlain(t *testing.T) {
+func TestOnlyAWholeUnambiguousHeadIsSimple(t *testing.T) {
 	for headers, want := range heads {
 		data := []byte(requestLine + headers + "\r\n")
 		for n := range len(data) + 1 {
-			if _, _, plain := cutPlainHead(data[:n]); plain != (want && n == len(data)) {
-				t.Errorf("%q: plain is %v", data[:n], plain)
+			if _, _, simple := parseSimpleHead(data[:n]); simple != (want && n == len(data)) {
+				t.Errorf("%q: simple is %v", data[:n], simple)
 			}
 		}
 	}
 }
 
-// FuzzPlainHead holds that net/http reads every plain head as we do, and ends it in the same place.
-func FuzzPlainHead(f *testing.F) {
+// FuzzSimpleHead holds that net/http reads every simple head as we do, and ends it in the same place.
+func FuzzSimpleHead(f *testing.F) {
 	for headers := range heads {
 		f.Add(headers + "\r\n{}")
 	}
 	f.Fuzz(func(t *testing.T, headers string) {
 		data := []byte(requestLine + headers)
-		got, rest, plain := cutPlainHead(data)
-		if !plain {
+		got, rest, simple := parseSimpleHead(data)
+		if !simple {
 			return
 		}
 		in := bufio.NewReader(bytes.NewReader(data))

@@ -10,16 +10,16 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// A reader walks one JSON document, once. The decoder under it rejects
-// duplicate names, invalid UTF-8 and lone surrogates, which are the ways for
-// two parsers to read one document differently.
+// A reader parses one JSON document in a single pass. Its decoder rejects duplicate names, invalid UTF-8
+// and lone surrogates, because those let two parsers read one document differently.
 //
-// The first error sticks, and makes every later method do nothing.
+// The reader keeps its first error, after which every method does nothing. Callers can therefore read
+// without checking each step, and get the error from close.
 type reader struct {
 	decoder jsontext.Decoder
-	input   bytes.Buffer // which the decoder reads in place
-	field   []byte       // the name read last
-	text    []byte       // the message being read
+	input   bytes.Buffer // the document, which the decoder reads without copying
+	field   []byte       // the last name that was read, for error messages
+	text    []byte       // the text of the chat message that is being read
 	err     *Error
 }
 
@@ -32,7 +32,7 @@ func newReader(document []byte) *reader {
 	return r
 }
 
-// close ends the use of r, and returns its error if it has one.
+// close checks that nothing follows the document, returns r to the pool, and returns r's error.
 func (r *reader) close() error {
 	if r.err == nil && len(bytes.Trim(r.decoder.UnreadBuffer(), " \t\r\n")) > 0 {
 		r.malformed()
@@ -49,7 +49,7 @@ func (r *reader) close() error {
 	return err
 }
 
-// malformed leaves out the decoder's own error, which quotes its input.
+// malformed records a syntax error. It leaves out the decoder's own message, which quotes the input.
 func (r *reader) malformed() {
 	if r.err == nil {
 		r.err = &Error{Status: 400, Code: "invalid_json", Message: fmt.Sprintf(
@@ -57,13 +57,15 @@ func (r *reader) malformed() {
 	}
 }
 
-// reject blames the field read last. It is named only if its name could not be prose.
+// reject records an error about the last field that was read. The message names the field only if the name
+// is short and looks like an identifier, so that an error can never echo a user's text.
 func (r *reader) reject(code, complaint string) {
 	if r.err != nil {
 		return
 	}
 	r.err = &Error{Status: 400, Code: code, Message: "A value " + complaint + "."}
-	if n := len(r.field); n > 0 && n <= 32 && len(bytes.Trim(r.field, "abcdefghijklmnopqrstuvwxyz_")) == 0 {
+	isIdentifier := len(r.field) > 0 && len(bytes.Trim(r.field, "abcdefghijklmnopqrstuvwxyz_")) == 0
+	if isIdentifier && len(r.field) <= 32 {
 		r.err.Param = string(r.field)
 		r.err.Message = "The field " + r.err.Param + " " + complaint + "."
 	}
@@ -94,7 +96,7 @@ func (r *reader) peek() jsontext.Kind {
 	return kind
 }
 
-// value reads any value. Its bytes last until the next read.
+// value reads a value of any kind. The result is valid only until the next read.
 func (r *reader) value() jsontext.Value {
 	if r.err != nil {
 		return nil
@@ -117,8 +119,8 @@ func (r *reader) take(kind jsontext.Kind) bool {
 	return r.err == nil
 }
 
-// members yields the names in an object, skipping those whose value is null.
-// The loop's body must read the value, after which the name is no longer valid.
+// members yields the names in an object, and skips any whose value is null. The loop's body must read the
+// value. Doing so may overwrite the name.
 func (r *reader) members() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		if !r.take('{') {
@@ -144,6 +146,7 @@ func (r *reader) elements() iter.Seq[int] {
 	}
 }
 
+// unquote appends the text of the JSON string v to dst.
 func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
 	if v.Kind() != '"' {
 		r.invalid("must be a string")
@@ -174,8 +177,8 @@ func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
 
 func (r *reader) appendText(dst []byte) []byte { return r.unquote(dst, r.value()) }
 
-// word reads a short string.
-func (r *reader) word() string { return string(r.appendText(make([]byte, 0, 32))) }
+// shortString reads a short string.
+func (r *reader) shortString() string { return string(r.appendText(make([]byte, 0, 32))) }
 
 func (r *reader) bool() bool {
 	kind := r.value().Kind()

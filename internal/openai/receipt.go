@@ -7,25 +7,27 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A Verifier checks receipts. One signature covers a whole frame, and costs ten times the rest of a
-// check, so it remembers those that it has seen lately. It is safe for concurrent use.
+// A Verifier checks receipts. It is safe for concurrent use.
+//
+// All the receipts from one frame share one signature, and verifying it costs ten times as much as the rest
+// of a check. So a Verifier caches the results for the releases that it has seen recently.
 type Verifier struct {
 	accord *audit.Accord
 
 	mu            sync.Mutex
-	recent, older map[audit.Release]func() error
+	recent, older map[audit.Release]func() error // two generations of the cache; older is dropped when recent is full
 }
 
-// remembered is how many releases make a generation of a Verifier's memory.
-const remembered = 1 << 13
+// cacheGeneration is how many releases one generation of a Verifier's cache holds.
+const cacheGeneration = 1 << 13
 
 // NewVerifier returns a verifier of the receipts of the accord's taps.
 func NewVerifier(a *audit.Accord) *Verifier {
 	return &Verifier{accord: a, recent: map[audit.Release]func() error{}}
 }
 
-// CheckBodies checks that a tap of the accord gave the receipt for the bodies of this request and
-// response. Whether the tap's lane holds what it promised is a question for the replicas.
+// CheckBodies checks that one of the accord's taps gave the receipt for the given request and response
+// bodies. It does not check that the tap's lane holds the release: only the replicas can say that.
 func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit.Receipt, error) {
 	q, _, err := ParseRequest(request, int(v.accord.Policy.MaxTokens))
 	if err != nil {
@@ -38,7 +40,7 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit
 	return v.Check(&q, answer.Text, receipt)
 }
 
-// Check checks a receipt for a request and all the text that came before it.
+// Check checks a receipt against a request, and all the text that was received up to that receipt.
 func (v *Verifier) Check(q *link.Request, text []byte, receipt string) (*audit.Receipt, error) {
 	r, err := audit.ParseReceipt(receipt)
 	if err != nil {
@@ -53,7 +55,8 @@ func (v *Verifier) Check(q *link.Request, text []byte, receipt string) (*audit.R
 	return r, nil
 }
 
-// verification is shared, because a frame reaches all of its clients at the same moment.
+// verification returns a function that verifies the release's signature at most once. A frame reaches all
+// of its clients at the same moment, so concurrent callers share the work as well as the result.
 func (v *Verifier) verification(r *audit.Release) func() error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -62,8 +65,8 @@ func (v *Verifier) verification(r *audit.Release) func() error {
 		verify = v.older[*r]
 	}
 	if verify == nil {
-		if len(v.recent) == remembered {
-			v.recent, v.older = make(map[audit.Release]func() error, remembered), v.recent
+		if len(v.recent) == cacheGeneration {
+			v.recent, v.older = make(map[audit.Release]func() error, cacheGeneration), v.recent
 		}
 		verify = sync.OnceValue(func() error { return r.Verify(v.accord) })
 		v.recent[*r] = verify

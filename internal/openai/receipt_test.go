@@ -31,7 +31,7 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 		valid                            bool
 	}{
 		{"whole", streamed, whole, receipt, true},
-		{"cut short, with comments", streamed, ": hello\n\n" + chunk("one two", "null"), receipt, true},
+		{"truncated, with comments", streamed, ": hello\n\n" + chunk("one two", "null"), receipt, true},
 		{"another prompt", strings.Replace(streamed, "hi", "ho", 1), whole, receipt, false},
 		{"other settings", unstreamed, completion, receipt, false},
 		{"less text", streamed, chunk("one", "null"), receipt, false},
@@ -71,8 +71,8 @@ func FuzzReadAnswer(f *testing.F) {
 	})
 }
 
-// A chunk is read by a short cut if it is like the one before. An Answer that has just been
-// made from its exported fields remembers no such chunk, and so is the naive twin.
+// An Answer skips parsing a chunk that has the same prefix as the previous one. An Answer that is built
+// from its exported fields knows no previous chunk, so it parses each one and serves as the reference.
 func FuzzChunksReadTheSameAloneAndInAStream(f *testing.F) {
 	for _, text := range []string{"b", "é", `\n`, `\`, "\xff", "\t", `","role":"`, `","content":"`} {
 		f.Add(chunk("a", "null") + chunk(text, "null") + chunk("c", "null"))

@@ -13,44 +13,52 @@ import (
 
 // A reply carries one call's output to a [conn].
 //
-// Whoever raises wakes from zero owns the fields below it, and passes them on through the
-// writers' queue, until rest brings it back to zero. So one goroutine writes at a time, and
-// releases that come meanwhile go out together in its next write.
+// A reply has at most one owner at a time, and only the owner writes to the socket or uses the fields after
+// wakes. Ownership is decided by wakes, without a lock:
+//
+//   - Whoever raises wakes from zero becomes the owner, and passes the reply to the writers' queue.
+//   - Any other wake only adds to the count.
+//   - The owner notes the count, sends the call's output, and subtracts what it noted. If the result is not
+//     zero, more output has arrived meanwhile, and the owner queues the reply again.
+//
+// Releases that arrive during a write therefore go out together in the next one. After the last write the
+// count never returns to zero, so a finished reply cannot be queued again.
 type reply struct {
 	conn    *conn
-	raw     syscall.RawConn // conn's, like writers: going through it would cost each token a cache miss
+	raw     syscall.RawConn // this and writers are copied from conn, to save a cache miss on each token
 	writers *writers
 	call    *Call
 	done    chan struct{} // closed once nothing more will be written
 
-	wakes  atomic.Int64
-	ticket ticket
-	begun  bool
-	spare  []byte
+	wakes       atomic.Int64
+	reservation reservation
+	begun       bool   // the response's headers have been written
+	spare       []byte // a buffer for the call's next output
 }
 
-// newReply returns a reply that its caller owns, and must rest.
-func newReply(c *conn, t ticket) *reply {
-	r := &reply{conn: c, raw: c.raw, writers: &c.server.writers, ticket: t, done: make(chan struct{})}
+// newReply returns a reply that the caller owns. The caller must call disown(1) once it has set the call.
+func newReply(c *conn, t reservation) *reply {
+	r := &reply{conn: c, raw: c.raw, writers: &c.server.writers, reservation: t, done: make(chan struct{})}
 	r.wakes.Store(1)
 	return r
 }
 
+// wake tells the reply that its call has output. It never blocks.
 func (r *reply) wake() {
 	if r.wakes.Add(1) == 1 {
 		r.writers.add(r)
 	}
 }
 
-// rest gives the reply up, given how many wakes have been seen to.
-func (r *reply) rest(seen int64) {
+// disown gives up ownership of the reply, after the given number of wakes have been handled.
+func (r *reply) disown(seen int64) {
 	if r.wakes.Add(-seen) > 0 {
 		r.writers.add(r)
 	}
 }
 
-// flush sends what the call has ready, in one write, and never blocks.
-// If the socket is full, the reply gets a goroutine of its own until the client catches up.
+// flush sends the call's waiting output in one write, and never blocks. If the socket's buffer is full, the
+// reply gets a goroutine of its own until the client catches up.
 func (r *reply) flush(w *writer) {
 	seen := r.wakes.Load()
 	out := r.call.take(r.spare)
@@ -58,36 +66,41 @@ func (r *reply) flush(w *writer) {
 		r.conn.server.rejected.WithLabelValues(out.refusal.Code).Inc()
 	}
 	w.wire = out.appendHTTP(w.wire[:0], r.call.stream, !r.begun)
-	r.begun, r.spare = r.begun || len(w.wire) > 0, out.body
-	if cap(r.spare) > 4<<10 {
+	r.begun = r.begun || len(w.wire) > 0
+	r.spare = out.body
+	if cap(r.spare) > 4<<10 { // an open stream should not hold a large buffer
 		r.spare = nil
 	}
 	unsent := w.write(r.raw)
 	if len(unsent) == 0 {
-		r.sent(seen, out.last)
+		r.finishWrite(seen, out.last)
 		return
 	}
-	go r.await(bytes.Clone(unsent), seen, out.last)
+	go r.writeBlocking(bytes.Clone(unsent), seen, out.last)
 }
 
-func (r *reply) await(unsent []byte, seen int64, last bool) {
+// writeBlocking writes the bytes that flush could not. It disconnects a client that does not read them in
+// time.
+func (r *reply) writeBlocking(unsent []byte, seen int64, last bool) {
 	_ = r.conn.SetWriteDeadline(time.Now().Add(r.conn.server.ClientTimeout))
 	_, err := r.conn.Write(unsent)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		r.call.abandon(audit.SlowReader)
 	}
 	if err != nil {
-		r.conn.hangUp()
+		r.conn.disconnect()
 	}
-	r.sent(seen, last || err != nil)
+	r.finishWrite(seen, last || err != nil)
 }
 
-func (r *reply) sent(seen int64, last bool) {
+// finishWrite gives up ownership after a write. After the last write, it frees the connection for the next
+// response instead.
+func (r *reply) finishWrite(seen int64, last bool) {
 	if !last {
-		r.rest(seen)
+		r.disown(seen)
 		return
 	}
-	r.ticket.release()
+	r.reservation.release()
 	r.conn.reply.Store(nil)
 	close(r.done)
 }

@@ -7,23 +7,23 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// No accord allows more than these.
+// No accord may allow a larger request body, or a longer answer, than these.
 const (
 	MaxBody   = 8 << 20
 	MaxTokens = 32768
 )
 
-// defaultTokens limits an answer whose request does not.
+// defaultTokens is the limit on an answer whose request sets none.
 const defaultTokens = 4096
 
-// harmless fields cannot change the answer, whatever their value.
+// harmless lists the fields that cannot change the answer, whatever their value. They are ignored.
 var harmless = []string{
 	"user", "metadata", "store", "service_tier", "safety_identifier",
 	"prompt_cache_key", "prompt_cache_retention", "parallel_tool_calls",
 }
 
-// neutral holds, for fields that would change the answer, the values that do
-// not. Many client libraries send those unasked.
+// neutral lists unsupported fields that could change the answer, each with the values that do not. Those
+// values are accepted, because many client libraries send them by default.
 var neutral = map[string][]string{
 	"n":                 {`1`},
 	"top_p":             {`1`},
@@ -38,7 +38,7 @@ var neutral = map[string][]string{
 	"response_format":   {`{"type":"text"}`},
 	"modalities":        {`["text"]`},
 
-	// In an earlier answer, sent back as a message.
+	// Clients send these when they repeat an earlier answer as a message.
 	"tool_calls":  {`[]`},
 	"annotations": {`[]`},
 }
@@ -56,7 +56,7 @@ func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage b
 	for name := range r.members() {
 		switch string(name) {
 		case "model":
-			q.Model = r.word()
+			q.Model = r.shortString()
 		case "messages":
 			q.Prompt = make([]byte, 0, len(body)) // a message is shorter than its JSON
 			for range r.elements() {
@@ -69,7 +69,7 @@ func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage b
 			}
 			q.MaxTokens = n
 		case "temperature":
-			q.Temperature = float32(math.Abs(r.float(0, 2))) // zero has one encoding
+			q.Temperature = float32(math.Abs(r.float(0, 2))) // Abs turns -0 into 0, so that zero has one encoding
 		case "seed":
 			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
 		case "stream":
@@ -102,7 +102,8 @@ func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage b
 	return q, includeUsage, nil
 }
 
-// readOther reads a field that a request has no place for, and accepts it only if that loses nothing.
+// readOther reads a field that a link.Request cannot hold. It accepts the field only if ignoring it cannot
+// change the answer.
 func readOther(r *reader, name string) {
 	v := r.value()
 	if r.err != nil || slices.Contains(harmless, name) {
@@ -117,6 +118,7 @@ func readOther(r *reader, name string) {
 	r.unsupported()
 }
 
+// readMessage reads one element of "messages", and appends it to prompt.
 func readMessage(r *reader, prompt []byte) []byte {
 	var speaker link.Speaker
 	var hasRole, hasContent bool
@@ -124,7 +126,7 @@ func readMessage(r *reader, prompt []byte) []byte {
 	for name := range r.members() {
 		switch string(name) {
 		case "role":
-			speaker, hasRole = speakers[r.word()]
+			speaker, hasRole = speakers[r.shortString()]
 			if !hasRole {
 				r.invalid("must be system, developer, user or assistant")
 			}
@@ -149,12 +151,13 @@ func readMessage(r *reader, prompt []byte) []byte {
 	return link.AppendMessage(prompt, speaker, r.text)
 }
 
+// readPart reads one part of a message whose content is an array, and appends its text to r.text.
 func readPart(r *reader) {
 	var hasType, hasText bool
 	for name := range r.members() {
 		switch string(name) {
 		case "type":
-			hasType = r.word() == "text"
+			hasType = r.shortString() == "text"
 			if !hasType {
 				r.invalid("must be text: these models take nothing else")
 			}

@@ -91,7 +91,7 @@ var rejected = []struct{ body, code, param string }{
 func TestBadRequestsAreNamedButNotQuoted(t *testing.T) {
 	for _, c := range rejected {
 		_, _, err := ParseRequest([]byte(c.body), MaxTokens)
-		e := public(err)
+		e := clientError(err)
 		if e.Status != 400 || e.Code != c.code || e.Param != c.param || bytes.Contains(e.appendJSON(nil), []byte("Secret")) {
 			t.Errorf("%.100s: got %+v, want %s for %q", c.body, e, c.code, c.param)
 		}
@@ -109,7 +109,7 @@ func FuzzParseRequest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		got, _, err := ParseRequest(body, MaxTokens)
 		if err != nil {
-			if e := public(err); e.Status != 400 || !json.Valid(e.appendJSON(nil)) {
+			if e := clientError(err); e.Status != 400 || !json.Valid(e.appendJSON(nil)) {
 				t.Fatalf("the error is %+v", e)
 			}
 			return

@@ -8,7 +8,8 @@ import (
 	"time"
 )
 
-// Where receipts go.
+// An unstreamed answer carries its receipt in a header. A stream carries receipts in comment lines,
+// which ordinary clients of server-sent events ignore.
 const (
 	// ReceiptHeader holds the receipt of an unstreamed answer.
 	ReceiptHeader = "Tapseal-Receipt"
@@ -23,9 +24,9 @@ const (
 
 // An encoder writes the body of one response.
 type encoder struct {
-	head         []byte // how each of its JSON objects begins
+	head         []byte // the start of each of the response's JSON objects, up to its choices
 	includeUsage bool
-	begun        bool
+	begun        bool // a chunk of the stream has been encoded
 	promptTokens int
 	tokens       int
 }
@@ -51,8 +52,8 @@ func (e *encoder) completion(b, text []byte, finish string) []byte {
 	return e.usage(append(AppendString(b, finish), "}]"...))
 }
 
-// chunk appends the event for one release. If finish is set it is the last,
-// and the usage event follows if the client asked for one.
+// chunk appends the server-sent event for one release. If finish is not empty, this is the last chunk, and
+// an event with the token counts follows it if the client asked for one.
 func (e *encoder) chunk(b, text []byte, finish string) []byte {
 	b = append(append(append(b, "data: "...), e.head...), `{"index":0,"delta":{`...)
 	if !e.begun {
@@ -103,7 +104,7 @@ func appendModel(b []byte, name string) []byte {
 func AppendString[Text string | []byte](b []byte, text Text) []byte {
 	b = append(b, '"')
 	for {
-		n := plainPrefix(text)
+		n := unescapedPrefix(text)
 		b = append(b, text[:n]...)
 		if n == len(text) {
 			return append(b, '"')
@@ -120,8 +121,9 @@ func AppendString[Text string | []byte](b []byte, text Text) []byte {
 	}
 }
 
-// plainPrefix counts the bytes before the first that JSON must escape.
-func plainPrefix[Text string | []byte](text Text) (n int) {
+// unescapedPrefix returns the number of bytes before the first one that JSON must escape. It tests eight
+// bytes at a time.
+func unescapedPrefix[Text string | []byte](text Text) (n int) {
 	const ones, highs = 0x0101010101010101, 0x8080808080808080
 	for ; len(text)-n >= 8; n += 8 {
 		t := text[n : n+8]

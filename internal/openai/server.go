@@ -1,14 +1,22 @@
-// Package openai is the client's side of a link: OpenAI's chat API over HTTP,
-// and the reverse for whoever checks an answer against its receipt.
+// Package openai is the side of a link that faces clients. It serves OpenAI's chat API over HTTP, for the
+// tap and for the bare server. It also parses responses and checks their receipts, for clients and for the
+// checkers' probes.
 //
-// A request is parsed once, strictly, into a [link.Request]. A field that would
-// change the answer and that the request cannot hold is an error, never
-// dropped. Every byte of a response but its text is written here, so a backend
-// cannot send anything else out. No client can make a backend wait, or make
-// the server's memory grow without bound.
+// The server guarantees three things:
 //
-// The usual cleartext request takes a short path of our own (conn.go, reply.go, writers.go).
-// Everything else, TLS and HTTP/2 included, is served by net/http (handler.go).
+//   - A request is parsed once, strictly, into a [link.Request]. A field that would change the answer, and
+//     that a link.Request cannot hold, causes an error. It is never silently dropped.
+//   - Every byte of a response except the answer's text and its receipts is written by this package, so a
+//     backend has no other way to send data to a client.
+//   - No client can make the backend wait, or make the server's memory grow without bound.
+//
+// Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has admission and
+// shutdown, request.go parses requests, and response.go encodes responses.
+//
+// Requests reach the backend by one of two paths. The short path (demux.go, conn.go, head.go, reply.go and
+// writers.go) is a minimal HTTP/1.1 server for the usual cleartext request, which it serves more cheaply
+// than net/http. The general path (handler.go) is net/http, and serves everything else, including TLS and
+// HTTP/2. journal/http-server.md has the measurements behind this design.
 package openai
 
 import (
@@ -37,34 +45,35 @@ const (
 	maxHeader       = 16 << 10
 	idleTimeout     = 2 * time.Minute
 
-	// smallBody is how much of a body does not count against Options.MaxBytes,
-	// so that huge uploads cannot crowd ordinary requests out.
+	// The first smallBody bytes of a body do not count against Options.MaxBytes, so that huge uploads
+	// cannot crowd out ordinary requests. It is also the size of the short path's read buffer.
 	smallBody = 32 << 10
 )
 
 // Options are a server's settings. Each has a default.
 type Options struct {
-	TLS     *tls.Config // with it the server also speaks HTTP/2
+	TLS     *tls.Config // if set, the server speaks TLS, and offers HTTP/2
 	Metrics prometheus.Registerer
 
-	MaxBody, MaxTokens int // the accord's limits; by default the most that any allows
+	MaxBody, MaxTokens int // the accord's limits; the defaults are the most that any accord allows
 
-	MaxCalls      int           // uploads and answers under way; default 32,768
-	MaxBytes      int64         // the size of their bodies, past the first 32 KiB of each; default 512 MiB
-	ClientTimeout time.Duration // with a client that neither sends nor reads; default 10 s
-	Drain         time.Duration // for calls under way to finish, once the server is stopping; default none
+	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
+	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
+	ClientTimeout time.Duration // how long one read from or write to a client may stall; default 10 s
+	Drain         time.Duration // how long calls in progress may continue once the server is stopping; default 0
 }
 
+// A server holds the state that both paths share. It is safe for concurrent use.
 type server struct {
 	Options
 	backend Backend
 	writers writers
 
-	calls, bytes atomic.Int64 // held against MaxCalls and MaxBytes
+	calls, bytes atomic.Int64 // the sums of all reservations, which MaxCalls and MaxBytes limit
 	stopping     atomic.Bool
 	rejected     *prometheus.CounterVec
 	abandoned    *prometheus.CounterVec
-	passed       prometheus.Counter
+	handedOver   prometheus.Counter
 }
 
 func newServer(backend Backend, o Options) *server {
@@ -73,7 +82,7 @@ func newServer(backend Backend, o Options) *server {
 	o.MaxCalls = cmp.Or(o.MaxCalls, 32768)
 	o.MaxBytes = cmp.Or(o.MaxBytes, 512<<20)
 	o.ClientTimeout = cmp.Or(o.ClientTimeout, 10*time.Second)
-	s := &server{Options: o, backend: backend, writers: writers{most: mostWriters()}}
+	s := &server{Options: o, backend: backend, writers: writers{limit: maxWriters()}}
 
 	metrics := promauto.With(o.Metrics)
 	gauge := func(name, help string, value func() int64) {
@@ -82,12 +91,12 @@ func newServer(backend Backend, o Options) *server {
 	gauge("tapseal_http_calls", "Requests being uploaded or answered.", s.calls.Load)
 	gauge("tapseal_http_large_body_bytes", "Bytes that large requests hold.", s.bytes.Load)
 	gauge("tapseal_http_unwritten_replies", "Replies with output that waits for a writer.", s.writers.waiting)
-	s.passed = metrics.NewCounter(prometheus.CounterOpts{
+	s.handedOver = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "tapseal_http_general_connections_total", Help: "Cleartext connections that left the short path."})
 	s.rejected = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "tapseal_http_errors_total", Help: "Responses with an error status."}, []string{"code"})
 	s.abandoned = metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "tapseal_http_cancelled_total", Help: "Calls cancelled for their client's sake."}, []string{"ending"})
+		Name: "tapseal_http_cancelled_total", Help: "Calls cancelled because their client left or read too slowly."}, []string{"finish_reason"})
 	return s
 }
 
@@ -102,8 +111,9 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 		WriteTimeout:      s.ClientTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeader,
-		ErrorLog:          log.New(io.Discard, "", 0), // it would quote what clients send
+		ErrorLog:          log.New(io.Discard, "", 0), // net/http's log could quote what clients send
 	}
+	// The serving context outlives ctx by the length of the drain. Its end closes every connection.
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, func() { s.drain(web); stop() })()
 	var running sync.WaitGroup
@@ -116,10 +126,10 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	if o.TLS != nil {
 		err = web.ServeTLS(l, "", "")
 	} else {
-		err = web.Serve(s.newSieve(serving, l, &running))
+		err = web.Serve(s.newDemuxListener(serving, l, &running))
 	}
 	if ctx.Err() != nil {
-		err = nil // and the drain calls stop
+		err = nil // this is a requested shutdown, and stop will be called when the drain ends
 	} else {
 		stop()
 	}
@@ -127,7 +137,7 @@ func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) erro
 	return err
 }
 
-// drain returns once no call is under way, or its time is up.
+// drain refuses new calls, and returns when no call is in progress or Options.Drain has passed.
 func (s *server) drain(web *http.Server) {
 	s.stopping.Store(true)
 	ctx, cancel := context.WithTimeout(context.Background(), s.Drain)
@@ -138,22 +148,25 @@ func (s *server) drain(web *http.Server) {
 	_ = web.Shutdown(ctx) // net/http sends the end of a response after its handler has returned
 }
 
-// A ticket is one call's hold on the server's memory.
-type ticket struct {
+// A reservation is one call's share of the server's limits: one of MaxCalls, and some of MaxBytes. Its
+// holder must release it exactly once, when the response has been written or abandoned.
+type reservation struct {
 	server *server
 	bytes  int64
 }
 
-func (s *server) admit() (ticket, bool) {
+// admit returns a reservation for one more call, or false if the server already has MaxCalls.
+func (s *server) admit() (reservation, bool) {
 	if s.calls.Add(1) > int64(s.MaxCalls) {
 		s.calls.Add(-1)
-		return ticket{}, false
+		return reservation{}, false
 	}
-	return ticket{server: s}, true
+	return reservation{server: s}, true
 }
 
-// cover makes the ticket good for a body of the given size, if there is room.
-func (t *ticket) cover(size int) bool {
+// grow extends the reservation to a body of the given size, and reports whether that fits in MaxBytes. The
+// bytes stay reserved either way, until release is called.
+func (t *reservation) grow(size int) bool {
 	more := int64(size-smallBody) - t.bytes
 	if more <= 0 {
 		return true
@@ -162,14 +175,15 @@ func (t *ticket) cover(size int) bool {
 	return t.server.bytes.Add(more) <= t.server.MaxBytes
 }
 
-func (t *ticket) release() {
+func (t *reservation) release() {
 	t.server.calls.Add(-1)
 	if t.bytes > 0 {
 		t.server.bytes.Add(-t.bytes)
 	}
 }
 
-// start parses a body, which it does not keep, and gives the call to the backend.
+// start parses a request's body, which it does not keep, and hands the call to the backend. The call
+// invokes wake whenever it has output, possibly before start returns.
 func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
 	if s.stopping.Load() {
 		return nil, ErrUnavailable
@@ -179,7 +193,7 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 	}
 	request, includeUsage, err := ParseRequest(body, s.MaxTokens)
 	if err != nil {
-		return nil, public(err)
+		return nil, clientError(err)
 	}
 	if !slices.Contains(s.backend.Models(), request.Model) {
 		return nil, ErrUnknownModel
@@ -197,7 +211,7 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {
-		return nil, public(err)
+		return nil, clientError(err)
 	}
 	call.started(func(why audit.FinishReason) {
 		s.abandoned.WithLabelValues(why.String()).Inc()
@@ -206,21 +220,24 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 	return call, nil
 }
 
-// minUploadRate, in bytes a second, is what a client must keep up once the server's patience is spent.
+// minUploadRate, in bytes a second, is the average rate that an upload must sustain after its first
+// Options.ClientTimeout. Without it, a client could hold a reservation for ever by sending a byte at a
+// time.
 const minUploadRate = 32 << 10
 
-// readBody reads a body whose size is declared, or is -1. Memory is taken as
-// bytes arrive, so a client cannot reserve it by declaring a size and stalling.
-func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *ticket) ([]byte, *Error) {
+// readBody reads a request's body. The size is the declared length, or -1 if none was declared. Memory is
+// allocated and reserved only as bytes arrive, so a client cannot hold memory by declaring a large size and
+// then stalling.
+func (s *server) readBody(from io.Reader, size int, setDeadline func(time.Time) error, t *reservation) ([]byte, *Error) {
 	limit := size
 	if size < 0 {
-		limit = s.MaxBody + 1
+		limit = s.MaxBody + 1 // one byte more shows that the body is too large
 	}
 	var body []byte
 	for began := time.Now(); len(body) < limit; {
 		if len(body) == cap(body) {
 			room := min(limit, max(smallBody, 4*len(body)))
-			if !t.cover(room) {
+			if !t.grow(room) {
 				return nil, ErrOverloaded
 			}
 			body = append(make([]byte, 0, room), body...)

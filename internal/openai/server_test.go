@@ -28,7 +28,7 @@ const (
 	path       = "/v1/chat/completions"
 )
 
-// A stage is a server whose backend the test plays by hand.
+// A stage is a running server whose backend is the test itself, which receives each call and answers it.
 type stage struct {
 	*testing.T
 	address, url string
@@ -49,7 +49,7 @@ func newStage(t *testing.T, o openai.Options) *stage {
 
 // overEachProtocol runs a test over HTTP/1.1, with and without TLS, and over HTTP/2.
 func overEachProtocol(t *testing.T, o openai.Options, test func(*stage)) {
-	donor := httptest.NewTLSServer(nil) // of a certificate
+	donor := httptest.NewTLSServer(nil) // only its certificate is used
 	defer donor.Close()
 	for _, name := range []string{"http1", "http1+tls", "http2+tls"} {
 		t.Run(name, func(t *testing.T) {
@@ -201,7 +201,7 @@ func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
 func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 	for _, c := range []struct {
 		receipts string
-		ending   audit.FinishReason
+		reason   audit.FinishReason
 		want     string
 	}{
 		{"", audit.Stop, "a|b|R2|[DONE]|"},
@@ -212,7 +212,7 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 			response := s.post(streamed, openai.ReceiptsHeader, c.receipts)
 			call := await(s.T, s.calls)
 			call.Release([]byte("a"), 1, audit.Open, []byte("R1"))
-			call.Release([]byte("b"), 1, c.ending, []byte("R2"))
+			call.Release([]byte("b"), 1, c.reason, []byte("R2"))
 			call.Release([]byte("late"), 1, audit.Open, nil)
 			got := ""
 			for event := range strings.SplitSeq(strings.TrimSuffix(s.body(await(s.T, response)), "\n\n"), "\n\n") {
@@ -248,7 +248,7 @@ func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 		client := s.sdk()
 		stream := client.Chat.Completions.NewStreaming(s.Context(), params)
 		if !stream.Next() || stream.Next() || stream.Err() == nil {
-			s.Errorf("a cut stream ended with %v", stream.Err())
+			s.Errorf("an aborted stream ended with %v", stream.Err())
 		}
 	})
 }

@@ -6,27 +6,28 @@ import (
 	"syscall"
 )
 
-// share is how many replies a writer takes at a time: about 100 µs of work.
-const share = 16
+// writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
+const writerBatch = 16
 
-// writers are the goroutines that flush replies. A frame's releases come in a burst, which costs
-// the backend a few goroutine starts where a goroutine for each reply would cost a wake-up each.
+// writers is a small pool of goroutines that write replies to their sockets. They start on demand, and exit
+// when the queues are empty. The tap releases a whole frame at once, with output for many clients. With the
+// pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
 //
-// A reply that has sent nothing yet goes ahead of the rest. Its client feels the whole of the wait,
-// while one in mid-stream feels only how much the wait varies.
+// A reply that has sent nothing yet goes ahead of the others. Its client notices the whole wait for the
+// first token, whereas a client in mid-stream notices only how much the wait varies.
 type writers struct {
-	most int
+	limit int // the most writers that may run at once
 
 	mu           sync.Mutex
-	first, later []*reply
+	first, later []*reply // queued replies that have not begun, and that have
 	running      int
 }
 
-// mostWriters leaves a thread for the backend. Writers never block, and
-// the runtime looks at the network promptly only while a thread is idle.
-func mostWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
+// maxWriters returns the size of the pool, which leaves one thread for the backend. Writers never block,
+// and Go's runtime polls the network promptly only while some thread is idle.
+func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
 
-// add queues a reply, which its caller owns.
+// add queues a reply that the caller owns, and passes its ownership to the writers.
 func (ws *writers) add(r *reply) {
 	ws.mu.Lock()
 	if r.begun {
@@ -34,10 +35,11 @@ func (ws *writers) add(r *reply) {
 	} else {
 		ws.first = append(ws.first, r)
 	}
-	// Each further writer needs a far longer queue: 16, 256, 1,296. Were all to start for every
-	// burst, they would take the processors from the next frame, which is already on its way.
+	// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
+	// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
+	// the next frame, which is already on its way.
 	n := ws.running
-	more := n < ws.most && len(ws.first)+len(ws.later) > share*n*n*n*n
+	more := n < ws.limit && len(ws.first)+len(ws.later) > writerBatch*n*n*n*n
 	if more {
 		ws.running++
 	}
@@ -47,10 +49,11 @@ func (ws *writers) add(r *reply) {
 	}
 }
 
+// run is one writer. It flushes replies until the queues are empty.
 func (ws *writers) run() {
 	w := writerPool.Get().(*writer)
 	defer writerPool.Put(w)
-	var mine [share]*reply
+	var mine [writerBatch]*reply
 	for n := ws.next(mine[:]); n > 0; n = ws.next(mine[:]) {
 		for _, r := range mine[:n] {
 			r.flush(w)
@@ -58,11 +61,14 @@ func (ws *writers) run() {
 	}
 }
 
-// next fills mine from the queues, and returns how far. If they are empty, the caller must end.
+// next fills mine from the queues, and returns how many replies it took. If that is zero, the calling
+// writer no longer counts as running, and must exit.
 func (ws *writers) next(mine []*reply) int {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	n := dequeue(mine[:len(mine)-min(len(ws.later), len(mine)/2)], &ws.first) // streams are never starved
+	// Up to half of the batch is kept for streams that have begun, so that new replies cannot starve them.
+	keptForLater := min(len(ws.later), len(mine)/2)
+	n := dequeue(mine[:len(mine)-keptForLater], &ws.first)
 	n += dequeue(mine[n:], &ws.later)
 	if n == 0 {
 		ws.running--
@@ -70,7 +76,7 @@ func (ws *writers) next(mine []*reply) int {
 	return n
 }
 
-// dequeue moves the front of a queue to dst, and returns how many that was.
+// dequeue moves replies from the front of a queue to dst, and returns how many it moved.
 func dequeue(dst []*reply, queue *[]*reply) int {
 	q := *queue
 	n := copy(dst, q)
@@ -90,9 +96,9 @@ func (ws *writers) waiting() int64 {
 
 // A writer is the working memory of one of the writers.
 type writer struct {
-	wire    []byte
-	n       int
-	attempt func(fd uintptr)
+	wire    []byte           // the bytes to write
+	n       int              // how many of them the last attempt wrote, or -1
+	attempt func(fd uintptr) // one non-blocking write; it is stored so that no write allocates a closure
 }
 
 var writerPool = sync.Pool{New: func() any {
@@ -101,7 +107,8 @@ var writerPool = sync.Pool{New: func() any {
 	return w
 }}
 
-// write returns what of w.wire the socket did not take at once. Writing that again reports any error.
+// write makes one attempt to send w.wire, and returns the part that the socket did not take. It ignores
+// errors, because the caller will meet the same error when it writes that part.
 func (w *writer) write(raw syscall.RawConn) (unsent []byte) {
 	w.n = 0
 	if len(w.wire) > 0 {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestFirstTokensAreWrittenFirstButStarveNoStream(t *testing.T) {
-	var ws writers // none may start, so the test takes their part
+	var ws writers // the limit is zero, so no writer starts and the test reads the queues itself
 	queue := func(n int, begun bool) (replies []*reply) {
 		for range n {
 			r := &reply{begun: begun}

@@ -8,23 +8,24 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An alarm is a kernel timer that the runtime waits for as it does for a socket.
+// An alarm is a timerfd. Go's runtime waits for it in the network poller, as it does for a socket, so the
+// wait is not rounded to milliseconds.
 type alarm struct {
 	fd    int
-	file  *os.File // closes fd once the pool has let go of it
+	file  *os.File // its finalizer closes fd once the pool has dropped the alarm
 	count [8]byte
 }
 
 var alarms sync.Pool
 
-// usualSlack is the kernel's default.
+// usualSlack is the kernel's default timer slack: how late it may end a thread's sleep.
 const usualSlack = 50 * time.Microsecond
 
-// withKernelTimer sleeps for d, or reports that it cannot.
+// withKernelTimer sleeps for d on a timerfd. It returns false if that failed.
 func withKernelTimer(d time.Duration) bool {
-	// A node starts with much timer slack, which is meant for the runtime's monitor thread alone: on any
-	// other it also stretches the scheduler's pauses of microseconds. Only a thread itself may change
-	// its slack, and sooner or later every thread but the monitor passes here.
+	// The lab starts nodes with a large timer slack, to slow the polling of the runtime's monitor thread.
+	// On any other thread, that slack also stretches the scheduler's pauses of a few microseconds. So each
+	// thread restores the usual slack here, and in time every thread except the monitor does.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0)
 
 	a, _ := alarms.Get().(*alarm)

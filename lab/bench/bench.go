@@ -115,7 +115,7 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 	if c.Bare, err = b.Run(ctx, b.Bare, p); err != nil {
 		return nil, err
 	}
-	return c, errors.Join(b.Audited.whole(), b.Bare.whole())
+	return c, errors.Join(b.Audited.checkNoneEnded(), b.Bare.checkNoneEnded())
 }
 
 // HighestBare returns the trial at the highest rate that the bare server sustains.

@@ -72,7 +72,7 @@ func TestAnInterruptedTrialMeasuresStreamsThatAreStillOpen(t *testing.T) {
 
 func TestTheAuditIsAwaitedToTheEndOfTheTrial(t *testing.T) {
 	closed, drawn := Epoch{State: "closed", Exchanges: 500, Challenges: 5, Match: 5}, Epoch{State: "drawn"}
-	j := judgement{answered: 100} // which earlier trials' warm-ups alone exceed
+	j := auditProgress{answered: 100} // which earlier trials' warm-ups alone exceed
 	for _, epochs := range [][]Epoch{{closed}, {closed, closed}, {closed, closed, drawn}, {closed, drawn, closed}} {
 		if done, err := j.see(epochs); done || err != nil {
 			t.Fatalf("%v: %v, %v", epochs, done, err)

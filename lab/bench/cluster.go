@@ -23,8 +23,8 @@ import (
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
-// patience is how long a cluster may take to start, or its audit to catch up.
-const patience = 2 * time.Minute
+// waitTimeout is how long a cluster may take to start, or its audit to catch up.
+const waitTimeout = 2 * time.Minute
 
 // A Setup says which cluster to measure.
 type Setup struct {
@@ -75,7 +75,7 @@ func (c *Cluster) Close() {
 }
 
 func (c *Cluster) await(ctx context.Context, what string, done func() (bool, error)) error {
-	for limit := time.After(patience); ; {
+	for limit := time.After(waitTimeout); ; {
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
@@ -132,7 +132,7 @@ type Audit struct {
 // Audit is called as a trial ends. It waits for the verdicts of every epoch that
 // can hold the trial's answers. One that is not a match is an error.
 func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
-	j := judgement{answered: c.answered}
+	j := auditProgress{answered: c.answered}
 	err := c.await(ctx, "the audit to cover every answer", func() (bool, error) {
 		epochs, err := c.Epochs(ctx)
 		if err != nil {
@@ -143,8 +143,8 @@ func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
 	return j.Audit, err
 }
 
-// A judgement follows the epochs from the end of a trial.
-type judgement struct {
+// A auditProgress follows the epochs from the end of a trial.
+type auditProgress struct {
 	Audit
 	answered int64
 	last     int // the last epoch to wait for, or 0 before the first look
@@ -152,7 +152,7 @@ type judgement struct {
 
 // see reports whether the audit has covered the trial. Counting exchanges is not enough
 // for that, since epochs also hold warm-ups, probes and requests that were given up.
-func (j *judgement) see(epochs []Epoch) (done bool, err error) {
+func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 	if j.last == 0 {
 		j.last, j.KeptUp = len(epochs)+2, true // the next seal may have made its cut already
 	}
@@ -173,8 +173,8 @@ func (j *judgement) see(epochs []Epoch) (done bool, err error) {
 	return done && covered >= j.answered && j.Verdicts > 0, nil
 }
 
-// whole returns an error if a node has ended. The cluster may serve on, but it is then a cheaper one.
-func (c *Cluster) whole() error {
+// checkNoneEnded returns an error if a node has ended. The cluster may serve on, but it is then a cheaper one.
+func (c *Cluster) checkNoneEnded() error {
 	for _, n := range c.Nodes {
 		if _, err := procfs.NewProc(n.PID); err != nil {
 			return fmt.Errorf("%w: %s has ended: %s", ErrUnsound, n.Name, cluster.LogTail(n.Log, 1))

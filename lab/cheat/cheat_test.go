@@ -121,11 +121,11 @@ func TestACheatTakesExactlyItsShare(t *testing.T) {
 func TestAPacedCheatCanBeCancelled(t *testing.T) {
 	endings := make(chan audit.FinishReason, 1000)
 	newEngine(t, Set{OtherModel: 1}, 1).Start(exchange(0, 1000), func(p *link.Piece) { endings <- p.Finish })()
-	for ending := range endings {
-		if ending == audit.Cancelled {
+	for reason := range endings {
+		if reason == audit.Cancelled {
 			return
-		} else if ending != audit.Open {
-			t.Fatalf("it ended with %s", ending)
+		} else if reason != audit.Open {
+			t.Fatalf("it ended with %s", reason)
 		}
 	}
 }

@@ -42,9 +42,9 @@ func (s *supervisor) run(ctx context.Context) error {
 	var taps, others sync.WaitGroup
 	for i, node := range nodes {
 		if node.Role == "tap" {
-			taps.Go(func() { s.keep(running, i, node) })
+			taps.Go(func() { s.keepRunning(running, i, node) })
 		} else {
-			others.Go(func() { s.keep(behindTaps, i, node) })
+			others.Go(func() { s.keepRunning(behindTaps, i, node) })
 		}
 	}
 	if s.awaitReady(running, nodes) {
@@ -67,8 +67,8 @@ func (s *supervisor) run(ctx context.Context) error {
 	return context.Cause(running)
 }
 
-// keep runs the i-th node again and again until ctx ends.
-func (s *supervisor) keep(ctx context.Context, i int, node Node) {
+// keepRunning runs the i-th node again and again until ctx ends.
+func (s *supervisor) keepRunning(ctx context.Context, i int, node Node) {
 	entry := &s.manifest.Nodes[i]
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
 		began := time.Now()

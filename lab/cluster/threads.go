@@ -6,8 +6,8 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// appetite is how much processor each role wants under the reference load, in proportion.
-var appetite = map[string]float64{"gateway": 12, "tap": 4, site.Replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
+// cpuWeight is how much processor each role wants under the reference load, in proportion.
+var cpuWeight = map[string]float64{"gateway": 12, "tap": 4, site.Replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
 
 // overcommit lets a node that is busier than its peers use more than its share.
 const overcommit = 3
@@ -19,11 +19,11 @@ const overcommit = 3
 func shareThreads(nodes []Node, cores int) []int {
 	var total float64
 	for _, n := range nodes {
-		total += appetite[n.Role]
+		total += cpuWeight[n.Role]
 	}
 	threads := make([]int, len(nodes))
 	for i, n := range nodes {
-		share := overcommit * float64(cores) * appetite[n.Role] / total
+		share := overcommit * float64(cores) * cpuWeight[n.Role] / total
 		threads[i] = min(cores, max(2, int(math.Round(share))))
 	}
 	return threads

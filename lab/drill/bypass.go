@@ -33,7 +33,7 @@ func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*
 	}
 
 	caught := map[string]bool{}
-	for began := time.Now(); len(caught) < n && time.Since(began) < patience; time.Sleep(200 * time.Millisecond) {
+	for began := time.Now(); len(caught) < n && time.Since(began) < auditTimeout; time.Sleep(200 * time.Millisecond) {
 		findings, _, err := client.Findings(ctx, 0)
 		if err != nil {
 			return nil, err

@@ -41,8 +41,8 @@ const (
 	answerTokens = 64
 	clients      = 128
 
-	// patience is how long the audit may take over an epoch, once that has ended.
-	patience = 3 * time.Minute
+	// auditTimeout is how long the audit may take over an epoch, once that has ended.
+	auditTimeout = 3 * time.Minute
 )
 
 // Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
@@ -96,7 +96,7 @@ func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, p
 		if len(b.Challenges) > 0 {
 			r.add(b)
 			progress(r)
-		} else if time.Duration(epoch-uint64(r.Epochs))*d.Epoch > patience {
+		} else if time.Duration(epoch-uint64(r.Epochs))*d.Epoch > auditTimeout {
 			return nil, fmt.Errorf("the cluster is not answering requests for the model %q", d.Model)
 		}
 	}
@@ -111,7 +111,7 @@ type evidence interface {
 
 // finished waits until all three checkers have voted on an epoch, and returns its evidence.
 func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*audit.Bundle, error) {
-	ctx, cancel := context.WithTimeout(ctx, d.Epoch+patience)
+	ctx, cancel := context.WithTimeout(ctx, d.Epoch+auditTimeout)
 	defer cancel()
 	if _, err := client.Await(ctx, func(s ledger.Status) bool { return s.Frozen >= epoch }); err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func (lateLedger) Bundle(context.Context, uint64) (*audit.Bundle, error) {
 	return new(audit.Bundle), nil
 }
 
-func TestPatienceBeginsWhenTheEpochEnds(t *testing.T) {
+func TestTheTimeoutBeginsWhenTheEpochEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := Drill{Epoch: time.Hour}
 		if _, err := d.finished(t.Context(), lateLedger(time.Hour+time.Minute), 1); err != nil {

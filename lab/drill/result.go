@@ -27,7 +27,7 @@ type Result struct {
 	// An epoch's count of bad exchanges is known only to within one. For each epoch, doubt adds the
 	// square of the difference that one exchange makes to its expected failures. Agrees allows
 	// for that much, by Hoeffding's inequality.
-	doubt float64
+	countUncertainty float64
 }
 
 // Interval returns a confidence interval for the chance that an epoch catches the cheat.
@@ -43,7 +43,7 @@ func (r *Result) Agrees() bool {
 		low, high := audit.Interval(uint64(k), uint64(n), 1-alpha)
 		return low*float64(n)-slack <= predicted && predicted <= high*float64(n)+slack
 	}
-	hoeffding := math.Sqrt(r.doubt * math.Log(2/alpha) / 2)
+	hoeffding := math.Sqrt(r.countUncertainty * math.Log(2/alpha) / 2)
 	return within(r.Caught, r.Epochs, r.Predicted, 1e-9*r.Predicted) && within(r.Failed, r.Challenges, r.PredictedFailed, hoeffding)
 }
 
@@ -92,7 +92,7 @@ func (r *Result) predict(exchanges float64, samples [2]uint64) {
 	}
 	whole, part := math.Modf(exchanges * r.Share)
 	difference := holding(part, min(whole+1, exchanges)) - holding(1-part, whole)
-	r.doubt += difference * difference
+	r.countUncertainty += difference * difference
 }
 
 // byGateway reports whether a kind's share is of requests, and not of challenges.

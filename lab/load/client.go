@@ -45,7 +45,7 @@ type fault string
 func (f fault) Error() string { return string(f) }
 
 func (c *client) run() {
-	defer c.hangUp()
+	defer c.disconnect()
 	for a := range c.work {
 		c.due = c.Start.Add(a.at)
 		c.sample = sample{tokens: a.answer, stream: a.stream}
@@ -56,11 +56,11 @@ func (c *client) run() {
 			err = c.receive()
 		}
 		if err != nil {
-			c.hangUp()
+			c.disconnect()
 			c.sample.outcome, c.sample.reason = classify(err)
 		}
 		if c.entry.Receipt != "" {
-			c.remember(c.entry)
+			c.writeHistory(c.entry)
 		}
 		c.finish(&a, &c.sample)
 		c.entry, c.events = (openai.HistoryEntry{}), nil
@@ -71,7 +71,7 @@ func (c *client) run() {
 	}
 }
 
-func (c *client) hangUp() {
+func (c *client) disconnect() {
 	if c.conn != nil {
 		c.conn.close()
 		c.conn = nil
@@ -108,7 +108,7 @@ func (c *client) ready() (err error) {
 		return errLate
 	}
 	if c.conn != nil && c.conn.stale(now) {
-		c.hangUp()
+		c.disconnect()
 	}
 	if c.conn == nil {
 		c.conn, err = c.connect()
@@ -182,7 +182,7 @@ func (c *client) receive() error {
 	s := &c.sample
 	s.total = c.conn.heard.Sub(c.due)
 	if h.closing {
-		c.hangUp()
+		c.disconnect()
 	}
 	switch {
 	case h.status != 200 && h.status < 400:
@@ -204,7 +204,7 @@ func (c *client) receive() error {
 	case c.unreceipted():
 		return fault("text without a receipt")
 	case c.answer.ErrorCode != "":
-		s.outcome, s.reason = failed, "stream cut with an error event"
+		s.outcome, s.reason = failed, "stream aborted with an error event"
 		return nil
 	}
 	switch {

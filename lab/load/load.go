@@ -227,7 +227,7 @@ func (g *generator) finish(a *arrival, s *sample) {
 	}
 }
 
-func (g *generator) remember(e openai.HistoryEntry) {
+func (g *generator) writeHistory(e openai.HistoryEntry) {
 	line, _ := json.Marshal(e) // bytes and a string always encode
 	g.historyMu.Lock()
 	defer g.historyMu.Unlock()

@@ -29,7 +29,7 @@ import (
 type release struct {
 	text, receipt []byte
 	tokens        int
-	ending        audit.FinishReason
+	finish        audit.FinishReason
 	delay         time.Duration
 }
 
@@ -39,14 +39,14 @@ func serve(t *testing.T, spoil func(*release)) Config {
 	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
 		go func() {
 			var text []byte
-			for i, ending := range []audit.FinishReason{audit.Open, audit.Length} {
-				r := release{tokens: (int(call.Request.MaxTokens) + i) / 2, ending: ending}
+			for i, finish := range []audit.FinishReason{audit.Open, audit.Length} {
+				r := release{tokens: (int(call.Request.MaxTokens) + i) / 2, finish: finish}
 				r.text = bytes.Repeat([]byte("é\n"), r.tokens)
 				text = append(text, r.text...)
 				r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, text)
 				spoil(&r)
 				time.Sleep(r.delay)
-				call.Release(r.text, r.tokens, r.ending, r.receipt)
+				call.Release(r.text, r.tokens, r.finish, r.receipt)
 			}
 		}()
 		return func(audit.FinishReason) {}, nil
@@ -92,7 +92,7 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 func TestNoSpoiledAnswerCounts(t *testing.T) {
 	last := func(spoil func(*release)) func(*release) {
 		return func(r *release) {
-			if r.ending != audit.Open {
+			if r.finish != audit.Open {
 				spoil(r)
 			}
 		}
@@ -102,8 +102,8 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 		"text without a receipt":         last(func(r *release) { r.receipt = nil }),
 		"an answer of the wrong length":  last(func(r *release) { r.tokens-- }),
 		"a malformed event":              last(func(r *release) { r.text[0] = 0xff }),
-		"stream cut with an error event": last(func(r *release) { r.ending = audit.Aborted }),
-		"status 429":                     func(r *release) { *r = release{ending: audit.Overloaded} },
+		"stream aborted with an error event": last(func(r *release) { r.finish = audit.Aborted }),
+		"status 429":                     func(r *release) { *r = release{finish: audit.Overloaded} },
 	} {
 		if got := run(t, serve(t, spoil)).Group(Ordinary); got.Answered > 0 || got.Reasons[reason] == 0 {
 			t.Errorf("want %q, got %+v: %v", reason, got.Counts, got.Reasons)
@@ -111,7 +111,7 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 	}
 
 	c := serve(t, func(r *release) {
-		if r.ending == audit.Open {
+		if r.finish == audit.Open {
 			r.receipt = nil
 		}
 	})
@@ -120,7 +120,7 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 		t.Errorf("with a release that lacks its receipt: %+v", n)
 	}
 
-	c = serve(t, func(r *release) { r.receipt, r.ending = nil, audit.Aborted })
+	c = serve(t, func(r *release) { r.receipt, r.finish = nil, audit.Aborted })
 	c.EveryRelease, c.Unstreamed = true, 0
 	if n := run(t, c).Counts(); n.Wrong != n.Sent {
 		t.Errorf("with such a release, and then a cut: %+v", n)

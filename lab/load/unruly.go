@@ -7,8 +7,8 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// dawdle is how long a slow client keeps the server waiting.
-const dawdle = time.Second
+// slowClientDelay is how long a slow client keeps the server waiting.
+const slowClientDelay = time.Second
 
 // misbehave sends an arrival as a slow, a cancelling or a hostile client would: a third of each.
 // One that hangs up counts as failed, under a reason that says what it did.
@@ -27,7 +27,7 @@ func (c *client) misbehave(a *arrival) error {
 		}
 	}
 	leave := func(reason string) error {
-		c.hangUp()
+		c.disconnect()
 		c.sample.outcome, c.sample.reason = failed, reason
 		return err
 	}
@@ -36,11 +36,11 @@ func (c *client) misbehave(a *arrival) error {
 	switch a.seed % 12 {
 	case 0, 1: // uploads slowly
 		send(wire[:len(wire)/2])
-		sleep.For(c.ctx, dawdle)
+		sleep.For(c.ctx, slowClientDelay)
 		send(wire[len(wire)/2:])
 	case 2, 3: // reads slowly
 		send(wire)
-		sleep.For(c.ctx, dawdle)
+		sleep.For(c.ctx, slowClientDelay)
 	case 4, 5:
 		send(wire)
 		return leave("left on purpose, at once")
@@ -52,7 +52,7 @@ func (c *client) misbehave(a *arrival) error {
 		return leave("left on purpose, at the first token")
 	case 8:
 		send(append(c.appendHead(nil, a.tenant, 8<<20), s.body[:len(s.body)-1]...))
-		sleep.For(c.ctx, dawdle)
+		sleep.For(c.ctx, slowClientDelay)
 		return leave("left on purpose, after stalling a huge upload")
 	case 9: // is found out only at the last byte
 		wire[len(wire)-1], hostile = ']', true
@@ -63,7 +63,7 @@ func (c *client) misbehave(a *arrival) error {
 		hostile = true
 	case 11: // declares a gigabyte
 		send(c.appendHead(nil, a.tenant, 1<<30))
-		defer c.hangUp()
+		defer c.disconnect()
 		hostile = true
 	}
 	if err == nil {

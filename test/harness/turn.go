@@ -21,8 +21,8 @@ const (
 	coresUnderRace  = 12
 )
 
-// turns is how many tests may run clusters at once.
-func turns() int {
+// slots is how many tests may run clusters at once.
+func slots() int {
 	cores := runtime.NumCPU()
 	switch {
 	case race():
@@ -36,16 +36,16 @@ func turns() int {
 // holders records the top-level tests that have a turn.
 var holders sync.Map
 
-// takeTurn limits the tests that run clusters at once, across all packages.
+// acquireSlot limits the tests that run clusters at once, across all packages.
 // A test's further clusters share its turn, so that no test waits for itself.
-func takeTurn(t testing.TB) {
+func acquireSlot(t testing.TB) {
 	for name := t.Name(); name != "."; name = filepath.Dir(name) {
 		if _, held := holders.Load(name); held {
 			return
 		}
 	}
 	for {
-		for turn := range turns() {
+		for turn := range slots() {
 			if lock, err := lockFile(fmt.Sprint("turn-", turn), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
 				holders.Store(t.Name(), true)
 				t.Cleanup(func() {

@@ -14,7 +14,8 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// Counts says how many nodes of each role there are. A role that is left out has as few as it may.
+// Counts says how many nodes of each role there are. A role that is left out gets the fewest that an accord
+// allows.
 type Counts map[audit.Role]int
 
 // A Cluster is an accord with everybody's secrets.
@@ -62,7 +63,8 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	return c
 }
 
-// Self returns a fresh start of the named node: new connections and metrics, and the same folder.
+// Self returns the named node as if it had just started: with new connections and metrics, and with the
+// same data folder as before.
 func (c *Cluster) Self(name string) *node.Self {
 	c.t.Helper()
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)

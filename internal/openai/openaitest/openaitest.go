@@ -12,7 +12,7 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A Backend is the Start of a backend that has the model nano.
+// A Backend turns a Start function into an [openai.Backend] that serves the model nano.
 type Backend func(*openai.Call) (func(audit.FinishReason), error)
 
 func (Backend) Models() []string                                         { return []string{"nano"} }

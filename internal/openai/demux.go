@@ -1,0 +1,90 @@
+package openai
+
+import (
+	"context"
+	"net"
+	"sync"
+)
+
+// A demuxListener divides cleartext connections between the two paths. It is the listener that net/http
+// accepts from. It starts every new connection on the short path, and its Accept returns only those that go
+// on to send a request which the short path does not handle.
+type demuxListener struct {
+	net.Listener
+	ctx     context.Context
+	server  *server
+	general chan net.Conn // connections for net/http to serve
+	failed  chan error    // errors from the underlying listener
+}
+
+// newDemuxListener accepts connections from l until ctx ends. It adds its goroutines to running.
+func (s *server) newDemuxListener(ctx context.Context, l net.Listener, running *sync.WaitGroup) *demuxListener {
+	d := &demuxListener{Listener: l, ctx: ctx, server: s, general: make(chan net.Conn), failed: make(chan error)}
+	running.Go(func() {
+		for ctx.Err() == nil {
+			conn, err := l.Accept()
+			if err == nil {
+				running.Go(func() { d.route(conn) })
+				continue
+			}
+			select {
+			case d.failed <- err: // net/http decides whether to retry or give up
+			case <-ctx.Done():
+			}
+		}
+	})
+	return d
+}
+
+// route serves a connection on the short path for as long as it can, and then hands it to net/http.
+func (d *demuxListener) route(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		conn = d.server.serveConn(d.ctx, tcp)
+		if conn == nil {
+			return
+		}
+	}
+	d.server.handedOver.Inc()
+	select {
+	case d.general <- conn:
+	case <-d.ctx.Done():
+		conn.Close()
+	}
+}
+
+// Accept returns the next connection that has left the short path.
+func (d *demuxListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.general:
+		return conn, nil
+	case err := <-d.failed:
+		return nil, err
+	case <-d.ctx.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// A replayConn is a connection whose Read first returns the bytes that the short path had already read.
+type replayConn struct {
+	halfCloser
+	unread []byte
+}
+
+// halfCloser is the part of a TCP connection that net/http needs. It hides methods such as WriteTo, which
+// would read from the socket directly and skip a replayConn's unread bytes.
+type halfCloser interface {
+	net.Conn
+	CloseWrite() error
+}
+
+func (c *replayConn) Read(b []byte) (int, error) {
+	if c.unread == nil {
+		return c.halfCloser.Read(b)
+	}
+	n := copy(b, c.unread)
+	c.unread = c.unread[n:]
+	if len(c.unread) == 0 {
+		c.unread = nil
+	}
+	return n, nil
+}
