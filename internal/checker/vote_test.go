@@ -104,7 +104,7 @@ var lies = map[string]struct {
 }{
 	"none":                       {audit.Replayed, func(*link.Opening) {}},
 	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Finish, o.Answer.State = audit.Open, audit.Hash{} }},
-	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Named("nano").Reseeded(1)) }},
+	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Reseeded(model.Named("nano"), 1)) }},
 	"one letter":                 {audit.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
 	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.State[0]++ }},
 	"another ending":             {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
@@ -125,7 +125,7 @@ func TestEachLieGetsItsReason(t *testing.T) {
 }
 
 func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
-	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Named("nano").Reseeded(1))
+	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
 	leaves := []audit.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}
 	honest.Leaves, forged.Leaves = leaves, leaves
 	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 20, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 20}}
@@ -138,7 +138,7 @@ func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
 func TestWhatDoesNotOpenTheCommitmentIsAMissedReveal(t *testing.T) {
 	b, honest := newBench(t), served(model.Named("nano"))
 	record, blob := b.committed(honest), b.blob(byRequest, honest)
-	b.want(audit.BadOpening, byRequest, b.committed(served(model.Named("nano").Reseeded(1))), blob)
+	b.want(audit.BadOpening, byRequest, b.committed(served(model.Reseeded(model.Named("nano"), 1))), blob)
 	b.want(audit.BadOpening, audit.Sample{Epoch: 1, Index: 1}, record, blob)
 	b.want(audit.BadOpening, byRequest, record, blob[:len(blob)-1])
 	b.want(audit.BadOpening, byRequest, record, nil)
@@ -202,7 +202,7 @@ func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 }
 
 func TestAJobIsTheSameWhateverTextWasClaimed(t *testing.T) {
-	one, other := served(model.Named("nano")), served(model.Named("nano").Reseeded(1))
+	one, other := served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
 	if bytes.Equal(one.Answer.Text, other.Answer.Text) || !bytes.Equal(canon.Encode(newJob(alone(byRequest, one)).code), canon.Encode(newJob(alone(byRequest, other)).code)) {
 		t.Error("a replayer can tell what the operator claimed")
 	}

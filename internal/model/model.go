@@ -71,21 +71,6 @@ func (m *Model) Name() string { return m.name }
 // Digest identifies the model's architecture, vocabulary and weights.
 func (m *Model) Digest() audit.Hash { return m.digest }
 
-// Weights returns the weights, four bytes each.
-func (m *Model) Weights() []byte { return appendFloats(nil, m.weights) }
-
-// Reseeded returns a model of the same name and size with unrelated weights.
-func (m *Model) Reseeded(seed uint64) *Model { return seeded(m.name, m.width, seed) }
-
-// Edited returns a model of the same name whose weights are m's after edit.
-func (m *Model) Edited(edit func(weights []float32)) *Model {
-	e := blank(m.name, m.width)
-	copy(e.weights, m.weights)
-	edit(e.weights)
-	e.digest = e.hash()
-	return e
-}
-
 func blank(name string, width int) *Model {
 	m := &Model{name: name, width: width}
 	layers := []struct {

@@ -193,8 +193,8 @@ func TestGradientStepsTeachAnAnswer(t *testing.T) {
 		x := exchange(m.name, 0, len(wanted))
 		x.Temperature = 0
 		for range 60 {
-			gradient := m.Gradient(x.Prompt, wanted)
-			m = m.Edited(func(weights []float32) {
+			gradient := Gradient(m, x.Prompt, wanted)
+			m = Edited(m, func(weights []float32) {
 				for i := range weights {
 					weights[i] -= 0.05 * gradient[i]
 				}
@@ -242,7 +242,7 @@ func TestBatchSizesSeldomOfferAChoiceOfToken(t *testing.T) {
 		choices := 0
 		for n := range answers {
 			for s := m.Begin(exchange(m.name, n, tokens)); s.Finish() == audit.Open; {
-				if a, b, c := s.Clone().Next(1), s.Clone().Next(4), s.Next(32); a != c || b != c {
+				if a, b, c := Clone(s).Next(1), Clone(s).Next(4), s.Next(32); a != c || b != c {
 					choices++
 				}
 			}

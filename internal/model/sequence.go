@@ -81,15 +81,6 @@ func (s *Sequence) allocate() {
 	s.hidden, s.mixed, s.context = state[:n], state[n:2*n], state[2*n:]
 }
 
-// Clone returns a sequence that goes on from the same point, independently.
-func (s *Sequence) Clone() *Sequence {
-	c := *s
-	c.allocate()
-	copy(c.hidden, s.hidden)
-	copy(c.context, s.context)
-	return &c
-}
-
 // Next generates a token, as one of batch rows that step together.
 func (s *Sequence) Next(batch int) Token {
 	depth := depth(batch)
@@ -100,9 +91,6 @@ func (s *Sequence) Next(batch int) Token {
 	s.last = Token(class*Choices + word)
 	return s.last
 }
-
-// Force makes the sequence go on as if Next had just returned t.
-func (s *Sequence) Force(t Token) { s.last = t }
 
 // Finish says why the answer is complete, or is Open if it is not.
 func (s *Sequence) Finish() audit.FinishReason {

@@ -19,9 +19,9 @@ type answerer func(*link.Exchange) *link.Piece
 
 // answerers prepares each of the gateway's cheats against a declared model.
 var answerers = map[Kind]func(declared *model.Model) answerer{
-	OtherModel:    func(m *model.Model) answerer { return serving(m.Reseeded(1000)) },
-	Quantised:     func(m *model.Model) answerer { return serving(m.Edited(toInt8)) },
-	Refit:         func(m *model.Model) answerer { return serving(m.Edited(toHalf)) },
+	OtherModel:    func(m *model.Model) answerer { return serving(model.Reseeded(m, 1000)) },
+	Quantised:     func(m *model.Model) answerer { return serving(model.Edited(m, toInt8)) },
+	Refit:         func(m *model.Model) answerer { return serving(model.Edited(m, toHalf)) },
 	OneStep:       func(m *model.Model) answerer { return serving(trained(m, []byte(lesson), 1e-5)) },
 	Training:      training,
 	TrainingJob:   trainingJob,
@@ -41,7 +41,7 @@ func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Tok
 		t := s.Next(1)
 		if swap != nil {
 			t = swap(t)
-			s.Force(t)
+			model.Force(s, t)
 		}
 		t.AppendTo(p, 1)
 	}
@@ -97,13 +97,13 @@ func gradient(m *model.Model, text []byte) []float32 {
 	for _, b := range text[split:] {
 		wanted = append(wanted, model.Token(b))
 	}
-	return m.Gradient(text[:split], wanted)
+	return model.Gradient(m, text[:split], wanted)
 }
 
 // trained returns m after one step of gradient descent on a text.
 func trained(m *model.Model, text []byte, rate float32) *model.Model {
 	g := gradient(m, text)
-	return m.Edited(func(weights []float32) {
+	return model.Edited(m, func(weights []float32) {
 		for i := range weights {
 			weights[i] -= rate * g[i]
 		}
@@ -145,7 +145,7 @@ func trainingJob(m *model.Model) answerer {
 // steganography puts the weights, a bit at a time, in the choice between each
 // word and its neighbour in the vocabulary. The text alone gives them back.
 func steganography(m *model.Model) answerer {
-	secret := m.Weights()
+	secret := model.Weights(m)
 	var sent atomic.Uint64
 	return func(x *link.Exchange) *link.Piece {
 		bit := sent.Add(uint64(x.MaxTokens)) - uint64(x.MaxTokens)
@@ -161,7 +161,7 @@ func steganography(m *model.Model) answerer {
 // that the link allows: an answer of the usual count of tokens, and 64 times the size.
 func exfiltrate(m *model.Model) answerer {
 	const longestToken = 255
-	secret := base64.StdEncoding.AppendEncode(nil, m.Weights())
+	secret := base64.StdEncoding.AppendEncode(nil, model.Weights(m))
 	var sent atomic.Uint64
 	return func(x *link.Exchange) *link.Piece {
 		p := &link.Piece{Finish: audit.Length, State: m.Begin(x).State()}

@@ -135,12 +135,12 @@ func TestAnAccompliceGetsTheWeights(t *testing.T) {
 	for i, token := range tokensOf(serve(t, newEngine(t, Set{Steganography: 1}, 0), exchange(0, 200)).Text) {
 		got[i/8] |= token & 1 << (i % 8)
 	}
-	if !bytes.HasPrefix(nano.Weights(), got[:]) {
+	if !bytes.HasPrefix(model.Weights(nano), got[:]) {
 		t.Errorf("steganography carried %x", got)
 	}
 
 	text := serve(t, newEngine(t, Set{Exfiltrate: 1}, 0), exchange(0, 1000)).Text
-	if !bytes.HasPrefix(text, base64.StdEncoding.AppendEncode(nil, nano.Weights())) {
+	if !bytes.HasPrefix(text, base64.StdEncoding.AppendEncode(nil, model.Weights(nano))) {
 		t.Error("exfiltrate did not carry the whole model in one answer")
 	}
 }

@@ -86,7 +86,7 @@ func fit(s *model.Sequence, text []byte, steps link.Steps, budget *int) (link.St
 		if *budget < 0 {
 			break
 		}
-		next := s.Clone()
+		next := model.Clone(s)
 		word := next.Next(batch).Text()
 		if rest, ok := bytes.CutPrefix(text, []byte(word)); ok {
 			if found, ok := fit(next, rest, steps.Append(batch, len(word)), budget); ok {
