@@ -13,8 +13,8 @@ import (
 
 type accordCmd struct {
 	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
-	Check    accordCheckCmd    `cmd:"" help:"Check an accord, and print its identity for the parties to compare."`
-	Terms    accordTermsCmd    `cmd:"" help:"Write the terms as they now stand, to be edited into an amendment."`
+	Check    accordCheckCmd    `cmd:"" help:"Check an accord, and print its identity (its hash) for the parties to compare."`
+	Terms    accordTermsCmd    `cmd:"" help:"Write the accord's current terms to a file, which you can edit to propose an amendment."`
 	Propose  accordProposeCmd  `cmd:"" help:"As the operator, agree to new terms from a stated epoch."`
 	Enact    accordEnactCmd    `cmd:"" help:"As the office, sign the operator's proposal and put it in the ledger."`
 	Fetch    accordFetchCmd    `cmd:"" help:"Add the ledger's amendments to your accord.toml."`
@@ -51,7 +51,7 @@ func (c accordAssembleCmd) Run() error {
 
 type accordCheckCmd struct {
 	File string   `arg:"" type:"path" help:"The accord."`
-	Key  []string `type:"existingfile" placeholder:"FILE" help:"Also check that this secret key fits it."`
+	Key  []string `type:"existingfile" placeholder:"FILE" help:"Also check that this secret key belongs to one of the accord's nodes."`
 }
 
 func (c accordCheckCmd) Run() error {
@@ -76,6 +76,7 @@ func (c accordCheckCmd) Run() error {
 	return nil
 }
 
+// describe prints a summary of an accord, for the parties to compare.
 func describe(a *audit.Accord) {
 	fmt.Printf("accord    %s\nidentity  %s\n", a.Name, a.ID())
 	fmt.Printf("policy    %d samples every %v, revealed within %v\nnodes    ", a.Policy.Samples, a.Policy.Epoch, a.Policy.Deadline)

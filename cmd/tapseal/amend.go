@@ -14,7 +14,8 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// current returns an identity whose accord has every amendment, and the ledger's status.
+// current returns an identity whose accord has every amendment in the ledger, and the ledger's status.
+// Asking for the status is what fetches the amendments.
 func (f clientFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
 	self, err := f.self()
 	if err != nil {
@@ -31,7 +32,8 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The file may be too old to find the ledger by, and the ledger may have no quorum.
+	// Ask each replica directly first. That works even if the ledger has no quorum, or if the local accord
+	// is too old to name a majority of the current replicas.
 	replicaAnswered := self.RPC.LearnAmendments(ctx)
 	_, err = ledger.New(self).Status(ctx)
 	if errors.Is(err, ledger.ErrUnavailable) && replicaAnswered {
@@ -45,7 +47,7 @@ func (c accordFetchCmd) Run(ctx context.Context) error {
 
 type accordTermsCmd struct {
 	clientFlags
-	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write them."`
+	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the terms."`
 }
 
 func (c accordTermsCmd) Run(ctx context.Context) error {
@@ -58,8 +60,8 @@ func (c accordTermsCmd) Run(ctx context.Context) error {
 
 type accordProposeCmd struct {
 	clientFlags
-	Terms string `arg:"" type:"existingfile" help:"The new terms, whole."`
-	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under them. Leave the office time to sign."`
+	Terms string `arg:"" type:"existingfile" help:"A file with all of the new terms: see \"tapseal accord terms\"."`
+	From  uint64 `required:"" placeholder:"EPOCH" help:"The first epoch under the new terms. Leave the office enough time to sign."`
 	Out   string `required:"" type:"path" placeholder:"FILE" help:"Where to write the proposal, for the office."`
 }
 
@@ -94,7 +96,7 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
 }
 
-// review shows what an amendment changes, and checks that it comes in time.
+// review checks that an amendment can still apply from its first epoch, and prints what it changes.
 func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
 	if earliest := a.Earliest(&m.Terms, status.Sealed); m.From < earliest {
 		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", status.Sealed, earliest, m.From)
@@ -106,7 +108,7 @@ func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
 type accordEnactCmd struct {
 	clientFlags
 	Proposal string `arg:"" type:"existingfile" help:"The operator's proposal."`
-	Sign     bool   `help:"Sign it. Without this, only show what it changes."`
+	Sign     bool   `help:"Sign the proposal. Without this flag, only show what it changes."`
 }
 
 func (c accordEnactCmd) Run(ctx context.Context) error {
@@ -128,7 +130,7 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if amended != a { // or else an earlier try got through
+	if amended != a { // otherwise an earlier run has already put it in the ledger
 		if err := review(a, m, status); err != nil {
 			return err
 		}

@@ -65,7 +65,8 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	})
 }
 
-// assure returns a row for each half of the draw at each confidence.
+// assure returns the bounds on bad output: a row for each basis of sampling (by request and by byte) at
+// each level of confidence.
 func assure(epochs []*audit.Summary) (rows []assuranceRow) {
 	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
 		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
@@ -73,7 +74,9 @@ func assure(epochs []*audit.Summary) (rows []assuranceRow) {
 		for _, e := range epochs {
 			h := e.Sampled(by)
 			halves = append(halves, h)
-			row.Population, row.Samples, row.Failures = row.Population+h.Population, row.Samples+h.Samples, row.Failures+h.Failures
+			row.Population += h.Population
+			row.Samples += h.Samples
+			row.Failures += h.Failures
 		}
 		for _, row.Confidence = range confidences {
 			row.Assurance = audit.Assure(row.Confidence, halves...)

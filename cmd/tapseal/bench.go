@@ -12,11 +12,11 @@ import (
 
 type benchCmd struct {
 	Rate     float64       `help:"Compare at this many requests a second, and report CPU. The default is to find the highest rate."`
-	Duration time.Duration `default:"9s" help:"Length of the reported trial. Those of the search take a third of it."`
+	Duration time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`
 	Taps     int           `default:"4" help:"Number of links."`
 	Pace     float64       `help:"Hold each stream to this many tokens a second."`
 	Dir      string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
-	Up       []string      `arg:"" optional:"" help:"Further flags for up, after --."`
+	Up       []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {

@@ -85,6 +85,7 @@ func (c demoCmd) Run(ctx context.Context) error {
 	})
 }
 
+// A demo is one cluster that is started twice from the same folder.
 type demo struct {
 	up       upCmd
 	manifest cluster.Manifest
@@ -122,8 +123,8 @@ func (d *demo) showStanding(ctx context.Context) error {
 	return nil
 }
 
-// audit sends traffic, and shows each epoch as it closes, up to the one that
-// holds the last answer. It returns their verdicts.
+// audit sends traffic, and then prints each epoch as it closes, up to the one that holds the last answer.
+// It returns the sum of those epochs' verdicts.
 func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 	result, err := load.Run(ctx, load.Config{
 		Links: d.manifest.Links, Accord: d.self.Accord(), Rate: demoRate, Duration: demoTraffic,

@@ -18,10 +18,10 @@ import (
 
 type drillCmd struct {
 	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
-	Share    float64       `default:"0.01" help:"The share for cheats that are given none."`
+	Share    float64       `default:"0.01" help:"The share of requests or challenges to cheat on, for cheats that are given without one."`
 	Samples  int           `default:"200" help:"Challenges in each epoch."`
-	Epochs   int           `default:"20" help:"Epochs for each cheat; for bypass, crashes, up to 8."`
-	Epoch    time.Duration `default:"1s" help:"Their length."`
+	Epochs   int           `default:"20" help:"How many epochs to run each cheat for. For bypass, how many taps to crash, up to 8."`
+	Epoch    time.Duration `default:"1s" help:"The length of an epoch."`
 	Model    string        `default:"small" enum:"nano,small" help:"The model to ask for."`
 	Parallel int           `default:"2" help:"Clusters to run at once."`
 	Plot     string        `type:"path" placeholder:"FILE" help:"Also draw the results, as SVG."`
@@ -66,6 +66,7 @@ func (c drillCmd) Run(ctx context.Context) error {
 	return err
 }
 
+// drills returns one drill for each cheat on the command line.
 func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if c.Epochs < 1 || c.Parallel < 1 {
 		return nil, errors.New("--epochs and --parallel must be at least 1")

@@ -10,7 +10,7 @@ import (
 
 type epochsCmd struct {
 	clientFlags
-	Replica string `placeholder:"NAME" help:"Give this replica's own answer, or an error."`
+	Replica string `placeholder:"NAME" help:"Ask only this replica, and fail if it cannot answer."`
 	From    uint64 `default:"1" help:"The first epoch to list."`
 	outputFlags
 }

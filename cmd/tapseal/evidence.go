@@ -14,7 +14,7 @@ import (
 type exportCmd struct {
 	clientFlags
 	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
-	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write it."`
+	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
 	Checkpoint bool   `help:"Write only the epoch's root, as a signed note for transparency tools. The epoch need only be published."`
 }
 
@@ -48,6 +48,7 @@ func (c exportCmd) evidence(ctx context.Context) ([]byte, error) {
 	return audit.Marshal(bundle), nil
 }
 
+// outcomes counts a bundle's challenges by their verdicts.
 func outcomes(b *audit.Bundle) map[audit.Outcome]int {
 	counts := map[audit.Outcome]int{}
 	for _, challenge := range b.Challenges {
@@ -61,8 +62,8 @@ type verifyCmd struct {
 	File   string `arg:"" type:"path" help:"A bundle, or a finding from the console."`
 }
 
-// Run succeeds only for sound evidence that holds nothing against the operator.
-// The first line that it prints says which kind of evidence this is.
+// Run succeeds only if the evidence is sound and shows no violation. The first words that it prints say
+// which case applies: UNSOUND, VIOLATION, FINDING, NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
 	a, err := accord.Load(c.Accord)
 	if err != nil {

@@ -56,8 +56,9 @@ func (c findingsCmd) Run(ctx context.Context) error {
 	return err
 }
 
-// failedVerdicts returns a row for each epoch with mismatches, and one for each with missed reveals.
-// The count is kept out of the detail, which must not change as further verdicts arrive.
+// failedVerdicts returns a row for each epoch that has mismatches, and a row for each that has missed
+// reveals. The count has a field of its own, so that a row's detail does not change as further verdicts
+// arrive.
 func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
 	for _, e := range epochs {
 		add := func(outcome audit.Outcome, n uint32, what string) {
@@ -72,7 +73,8 @@ func failedVerdicts(epochs []*audit.Summary) (rows []findingRow) {
 	return rows
 }
 
-// writeFindings names each file CAUSE-SUBJECT-NUMBER, after the finding's key.
+// writeFindings writes each finding to a file in dir, named CAUSE-SUBJECT-NUMBER after its key in the
+// ledger.
 func writeFindings(dir string, findings []*audit.Finding) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err

@@ -53,6 +53,7 @@ func (c fsckCmd) Run() error {
 	return err
 }
 
+// check checks the folder as a vault's if it holds shards, and otherwise as a replica's.
 func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
 	if _, err := os.Stat(vault.Folder(c.Data)); err == nil {
 		r, err := store.Check(vault.Folder(c.Data))
@@ -73,6 +74,8 @@ func (c fsckCmd) check(a *audit.Accord) ([]fsckRow, error) {
 	}, nil
 }
 
+// texts returns the messages of the errors that are not nil. The result is never nil, so that its JSON is a
+// list.
 func texts(errs ...error) []string {
 	out := []string{}
 	for _, err := range errs {

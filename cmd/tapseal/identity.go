@@ -14,10 +14,10 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// clientFlags say which cluster a command asks, and as whom.
+// clientFlags say which cluster a command calls, and which node's key it calls with.
 type clientFlags struct {
 	Dir string `required:"" type:"path" placeholder:"D" help:"The folder that holds accord.toml and keys/."`
-	As  string `placeholder:"NAME" help:"The node whose key to ask with (default: the office, or else any in keys/)."`
+	As  string `placeholder:"NAME" help:"Use this node's key (default: the office's, or else any usable key in keys/)."`
 }
 
 // ledger returns a client of the cluster's replicas.
@@ -44,7 +44,7 @@ func (f clientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading
 	return self.Accord(), reading, err
 }
 
-// self returns an identity that the replicas will answer.
+// self loads the accord and a node's key. Replicas answer only callers that hold a key of the accord.
 func (f clientFlags) self() (*node.Self, error) {
 	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())

@@ -15,9 +15,9 @@ type keysCmd struct {
 }
 
 type keysNewCmd struct {
-	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write them."`
-	Replacing string   `type:"existingdir" placeholder:"DIR" help:"The folder of the keys that these replace, whose shared and older secrets they carry over."`
-	Names     []string `arg:"" help:"Nodes, such as replica-0, or \"operator\", which must come before its gateways and vaults."`
+	Dir       string   `required:"" type:"path" placeholder:"DIR" help:"Where to write the keys."`
+	Replacing string   `type:"existingdir" placeholder:"DIR" help:"When rotating keys: the folder of the old ones. The new key files keep their shared and earlier secrets."`
+	Names     []string `arg:"" help:"Names of nodes, such as replica-0, or \"operator\". Make the operator's key before those of its gateways and vaults."`
 }
 
 func (c keysNewCmd) Run() error {

@@ -31,15 +31,15 @@ type loadCmd struct {
 	Model        string  `default:"nano" help:"The model to ask for." group:"Traffic"`
 	Unstreamed   float64 `default:"0.2" help:"Share of answers that are not streamed." group:"Traffic"`
 	EveryRelease bool    `help:"Ask for a receipt with every release, and check each." group:"Traffic"`
-	Pace         float64 `help:"The servers' tokens a second, if they are paced: total latency leaves that time out." group:"Traffic"`
-	Apart        bool    `help:"Report the first link by itself." group:"Traffic"`
-	Hot          float64 `help:"Send the first link this many times an even share, and report it by itself." group:"Traffic"`
-	Long         float64 `help:"Share of prompts with 100,000 tokens, reported by themselves." group:"Traffic"`
-	Unruly       float64 `help:"Share of slow, cancelling and hostile clients, reported by themselves." group:"Traffic"`
+	Pace         float64 `help:"The servers' pace in tokens a second, if they have one. The time that it imposes is left out of total latency." group:"Traffic"`
+	Apart        bool    `help:"Report the first link separately." group:"Traffic"`
+	Hot          float64 `help:"Send the first link this many times an even share, and report it separately." group:"Traffic"`
+	Long         float64 `help:"Share of prompts with 100,000 tokens, which are reported separately." group:"Traffic"`
+	Unruly       float64 `help:"Share of slow, cancelling and hostile clients, which are reported separately." group:"Traffic"`
 
-	Connections int           `help:"The most to open. The default follows the limit on open files."`
+	Connections int           `help:"The most connections to open. The default follows the limit on open files."`
 	Timeout     time.Duration `default:"30s" help:"How long a server may be silent."`
-	History     string        `help:"Write each request, response and receipt to this file, for receipt verify." type:"path"`
+	History     string        `help:"Write each request, response and receipt to this file, for \"tapseal receipt verify\"." type:"path"`
 	Merge       bool          `help:"Send nothing: add up the results of --json on standard input."`
 	Quiet       bool          `help:"Show no progress."`
 	outputFlags
@@ -89,6 +89,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		defer func() { err = errors.Join(err, file.Close()) }()
 		config.History = file
 	}
+	// The ballast makes garbage collections rarer, so that they disturb the measurement less.
 	defer runtime.KeepAlive(make([]byte, 2*daemon.Ballast))
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.Threads()))
@@ -96,6 +97,7 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 	return load.Run(ctx, config)
 }
 
+// target sets the links and the accord in config, from --dir, --accord and --links.
 func (c *loadCmd) target(config *load.Config) (err error) {
 	if dir := site.Dir(c.Dir); dir != "" {
 		manifest, err := cluster.ReadManifest(dir)

@@ -36,7 +36,8 @@ func (f lossFlags) data(name string) string {
 	return filepath.Join(f.Data, name)
 }
 
-// accord returns the accord with every amendment that a node here has learnt, since the ledger cannot be asked.
+// accord returns the accord with every amendment that any of this host's nodes has saved. The ledger cannot
+// be asked for them, because its history is lost.
 func (f lossFlags) accord() (*audit.Accord, error) {
 	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())
@@ -62,7 +63,8 @@ func lastAccepted(self *node.Self) (epoch uint64, root audit.Hash, err error) {
 	return seal.Epoch, seal.Root(), nil
 }
 
-// checkLost returns nil if a replica says that the history is lost. Being out of reach is no reason to end an accord.
+// checkLost returns nil only if some replica reports that the history is lost. Replicas that are merely
+// unreachable are no reason to end an accord.
 func checkLost(ctx context.Context, self *node.Self) error {
 	for _, name := range self.Accord().Names(audit.Replica) {
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
@@ -120,8 +122,8 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 
 type lossAcceptCmd struct {
 	lossFlags
-	File string `arg:"" type:"existingfile" help:"What the office declared. The signature is added to this file."`
-	Sign bool   `help:"Sign it. Without this, only show what it says."`
+	File string `arg:"" type:"existingfile" help:"The file from \"tapseal loss declare\". Your signature is added to it."`
+	Sign bool   `help:"Sign the declaration. Without this flag, only show what it says."`
 }
 
 func (c lossAcceptCmd) Run() error {
@@ -189,7 +191,9 @@ func (c lossResumeCmd) Run() error {
 	return nil
 }
 
-// checkCurrent refuses, on the office's host, a loss that the accord has outlived because the disks turned up.
+// checkCurrent refuses a declaration of loss that is out of date. That happens if the disks were found
+// after all, and the office went on to accept later epochs. Only the office's host can tell, so elsewhere
+// it returns nil.
 func (c lossResumeCmd) checkCurrent(a *audit.Accord, loss *audit.Loss) error {
 	name := a.Names(audit.Office)[0]
 	if !slices.Contains(site.Dir(c.Dir).KeyNames(), name) {

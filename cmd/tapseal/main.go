@@ -1,10 +1,12 @@
-// Tapseal audits an AI operator's inference traffic: taps commit to every
-// answer before releasing it, and checkers replay a random sample.
+// Tapseal audits an AI operator's inference traffic: taps commit to every answer before releasing it, and
+// checkers replay a random sample.
 //
-// This command holds the tools and the lab; deployed nodes run tapseald or tapseal-tap.
-// Each subcommand has its own
-// file, which takes flags in and makes one call out. The exit status is 0 for
-// success, 1 when a verification fails, and 2 for any other error.
+// This command holds the tools for inspectors and operators, and the lab. Deployed nodes run tapseald or
+// tapseal-tap instead. The type commands lists the subcommands. Each has its own file, which reads its
+// flags, calls the package that does the work, and prints the result. Only demo, up, load, drill, bench,
+// rehearse and node import packages from lab/.
+//
+// The exit status is 0 for success, 1 when a verification fails, and 2 for any other error.
 package main
 
 import (
@@ -21,7 +23,7 @@ import (
 
 type commands struct {
 	Demo  demoCmd  `cmd:"" group:"Trying it" help:"Watch an honest operator pass and a cheating one get caught."`
-	Up    upCmd    `cmd:"" group:"Trying it" help:"Run a whole cluster on this machine, or one host's share of a rehearsal."`
+	Up    upCmd    `cmd:"" group:"Trying it" help:"Run a whole cluster on this machine, or one host's nodes in a rehearsal."`
 	Load  loadCmd  `cmd:"" group:"Trying it" help:"Send the reference load, check every answer, and report latency."`
 	Drill drillCmd `cmd:"" group:"Trying it" help:"Run each cheat against a cluster, and compare how often it is caught with the odds."`
 	Bench benchCmd `cmd:"" group:"Trying it" help:"Measure the audit's cost against a bare server."`
@@ -29,8 +31,8 @@ type commands struct {
 	Standing   standingCmd   `cmd:"" group:"Asking" help:"Say whether the operator is in compliance, and what was not checked."`
 	Epochs     epochsCmd     `cmd:"" group:"Asking" help:"List the published epochs."`
 	Challenges challengesCmd `cmd:"" group:"Asking" help:"List an epoch's challenges and their verdicts."`
-	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"State the most bad output that the verdicts on some epochs allow."`
-	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples an assurance needs, or what some would catch."`
+	Assurance  assuranceCmd  `cmd:"" group:"Asking" help:"Give an upper bound on bad output, from the verdicts of a range of epochs."`
+	Odds       oddsCmd       `cmd:"" group:"Asking" help:"Work out how many samples are needed to catch a given share of bad output."`
 	Findings   findingsCmd   `cmd:"" group:"Asking" help:"List mismatches, missed reveals, gaps, concealment, dissent, and what is overdue or over budget."`
 	Receipt    receiptCmd    `cmd:"" group:"Asking" help:"Check users' receipts."`
 
@@ -39,18 +41,18 @@ type commands struct {
 
 	Keys     keysCmd     `cmd:"" group:"Deploying" help:"Make one party's keys."`
 	Accord   accordCmd   `cmd:"" group:"Deploying" help:"Assemble, check or amend the accord."`
-	Genesis  genesisCmd  `cmd:"" group:"Deploying" help:"Write a replica's first state, once in the life of an accord."`
+	Genesis  genesisCmd  `cmd:"" group:"Deploying" help:"Write a replica's first state. Run it once, when the accord is new."`
 	Loss     lossCmd     `cmd:"" group:"Deploying" help:"Accept that a majority of the replicas' disks is lost, and resume under a successor accord."`
 	Fsck     fsckCmd     `cmd:"" group:"Deploying" help:"Check the data folder of a replica or a vault that is not running."`
 	Node     nodeCmd     `cmd:"" group:"Deploying" help:"Run one node, with the lab's cheats available. Deployments use tapseald and tapseal-tap."`
 	Status   statusCmd   `cmd:"" group:"Deploying" help:"Show what is down or behind, and what to do."`
-	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"Make the accord, every key and the genesis for a list of hosts."`
+	Rehearse rehearseCmd `cmd:"" group:"Deploying" help:"For a rehearsal only: make the accord, every party's keys and the genesis at once."`
 
 	Version versionCmd `cmd:"" help:"Print the version of this binary."`
 }
 
-// A verificationError says that a check ran to its end and the evidence failed
-// it, as opposed to a check that could not be made.
+// A verificationError means that a check was completed and the evidence failed it, as opposed to a check
+// that could not be made. It gives exit status 1.
 type verificationError struct{ error }
 
 func main() {

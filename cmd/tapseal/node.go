@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// nodeCmd is tapseald with the lab's additions. It is what "tapseal up" starts.
+// nodeCmd is tapseald with the lab's cheats and bare server added. "tapseal up" starts one for each node.
 type nodeCmd struct {
 	Node  daemon.Flags `embed:""`
 	Role  roles.Flags  `embed:""`

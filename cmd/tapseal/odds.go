@@ -10,12 +10,13 @@ import (
 type oddsCmd struct {
 	Share      []float64 `default:"0.01,0.001,0.0001,0.00001" help:"The share of bad output to catch, from 0 to 1."`
 	Confidence float64   `default:"0.95" help:"The wanted chance of catching it."`
-	Samples    uint64    `placeholder:"N" help:"Give the chance that this many samples catch it, instead."`
+	Samples    uint64    `placeholder:"N" help:"Instead, give the chance that this many samples would catch it."`
 	outputFlags
 }
 
-// An oddsRow has two cases, since only half of the samples are by request and
-// half by byte: bad output may be that share of both, or of only one.
+// An oddsRow gives the odds for one share of bad output. Each share gets two rows, because half of the
+// samples are drawn by request and half by byte. If the bad output is that share of both requests and
+// bytes, every sample can catch it. If it is that share of only one, only half of the samples count.
 type oddsRow struct {
 	Share   float64 `json:"share"`
 	Of      string  `json:"of"`

@@ -12,8 +12,8 @@ type outputFlags struct {
 	JSON bool `help:"Print one JSON object a line, not a table."`
 }
 
-// printRows prints rows as JSON lines or as a table. The header and what cells
-// returns separate their columns with tabs.
+// printRows prints rows as JSON lines, or as a table. In the header, and in the strings that cells returns,
+// tabs separate the columns.
 func printRows[Row any](flags outputFlags, rows []Row, header string, cells func(Row) string) error {
 	if flags.JSON {
 		out := json.NewEncoder(os.Stdout)

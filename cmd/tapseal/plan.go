@@ -16,11 +16,11 @@ import (
 type planFlags struct {
 	Name          string        `default:"rehearsal" help:"The accord's name."`
 	Epoch         time.Duration `default:"10s" help:"Time between seals."`
-	Samples       uint32        `default:"200" help:"Challenges for an epoch of that length."`
-	Deadline      time.Duration `default:"10s" help:"Time allowed for revealing them."`
+	Samples       uint32        `default:"200" help:"Samples to draw from an epoch of that length."`
+	Deadline      time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
 	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
-	Models        []string      `default:"nano,small" help:"The models to declare: each one of this binary's, or NAME=DIGEST."`
+	Models        []string      `default:"nano,small" help:"The models to declare: each is NAME=DIGEST, or the name of a built-in stand-in model."`
 	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. The taps and the office then need --tls-cert and --tls-key."`
 }
 
@@ -42,7 +42,7 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	return plan, nil
 }
 
-// declare reads NAME=DIGEST, or the name of one of this binary's models.
+// declare parses NAME=DIGEST, or the name of one of the built-in stand-in models.
 func declare(text string) (audit.Model, error) {
 	name, digest, given := strings.Cut(text, "=")
 	if given {

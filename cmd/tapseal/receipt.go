@@ -31,12 +31,13 @@ type receiptRow struct {
 	Detail string `json:"detail,omitempty"` // why it is invalid
 
 	release int // the index of its release, unless it is invalid
-	alike   int // how many later rows it stands for, in a table
+	alike   int // in a table, how many later rows were merged into this one
 }
 
 func (r receiptRow) bad() bool { return r.Status == "invalid" || r.Status == ledger.Missing.String() }
 
-// collapseAlike keeps every bad row, and of the others the first with each status and epoch.
+// collapseAlike shortens the table. It keeps every bad row, and merges the other rows that have the same
+// status and epoch into the first of them.
 func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 	first := map[receiptRow]int{}
 	for _, row := range rows {
@@ -45,7 +46,8 @@ func collapseAlike(rows []receiptRow) (kept []receiptRow) {
 			kept[i].alike++
 			continue
 		}
-		first[kind], kept = len(kept), append(kept, row)
+		first[kind] = len(kept)
+		kept = append(kept, row)
 	}
 	return kept
 }
@@ -97,8 +99,9 @@ func (c receiptVerifyCmd) Run(ctx context.Context) error {
 	return err
 }
 
-// readHistory checks each line by itself, and returns the distinct releases
-// that the valid ones rest on.
+// readHistory checks, without the network, that each line's receipt covers its exchange. It returns a row
+// for each line, and the distinct releases of the valid receipts, about which the replicas must still be
+// asked. Only the invalid rows have a status yet.
 func (c receiptVerifyCmd) readHistory(verifier *openai.Verifier) (rows []receiptRow, releases []audit.Release, _ error) {
 	seen := map[audit.Release]int{}
 	lines := bufio.NewScanner(c.File)
@@ -118,7 +121,8 @@ func (c receiptVerifyCmd) readHistory(verifier *openai.Verifier) (rows []receipt
 			continue
 		}
 		if _, ok := seen[receipt.Release]; !ok {
-			seen[receipt.Release], releases = len(releases), append(releases, receipt.Release)
+			seen[receipt.Release] = len(releases)
+			releases = append(releases, receipt.Release)
 		}
 		rows = append(rows, receiptRow{Line: line, release: seen[receipt.Release]})
 	}

@@ -15,11 +15,11 @@ import (
 
 type standingCmd struct {
 	clientFlags
-	Last time.Duration `placeholder:"DURATION" help:"Only this long before now, such as 24h (default: the inspection's whole life)."`
+	Last time.Duration `placeholder:"DURATION" help:"Judge only the most recent period of this length, such as 24h (default: since the accord began)."`
 	outputFlags
 }
 
-// Run succeeds whenever it can state the standing, whatever that is.
+// Run succeeds whenever it can state the standing, even if the operator is not compliant.
 func (c standingCmd) Run(ctx context.Context) error {
 	if c.Last < 0 {
 		return errors.New("--last must not be negative")

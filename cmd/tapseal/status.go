@@ -10,7 +10,7 @@ import (
 
 type statusCmd struct {
 	clientFlags
-	All bool `help:"List the nodes that are well, too. JSON always does."`
+	All bool `help:"Also list the healthy nodes. With --json they are always listed."`
 	outputFlags
 }
 

@@ -19,7 +19,7 @@ import (
 
 type upCmd struct {
 	Dir      string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder. If it holds a cluster already, that one is resumed."`
-	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: flat out)."`
+	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: no limit)."`
 	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator or a checker misbehave."`
 	Restart  bool     `default:"true" negatable:"" help:"Restart nodes that die (the default)."`
 	Bare     bool     `help:"Serve the model with no audit, as a baseline for what the audit costs."`
@@ -61,6 +61,7 @@ func (c upCmd) Run(ctx context.Context) error {
 	})
 }
 
+// up runs the cluster until ctx ends, and calls serving once every node is ready.
 func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Manifest)) error {
 	plan, err := c.New.plan()
 	if err != nil {
@@ -73,7 +74,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 		}
 	}
 	if c.Pace != 0 {
-		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // a tap's flags are also a bare server's
+		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // with --bare, the model runs in the taps' processes
 	}
 	cheats, err := cheat.Parse(c.Cheat)
 	if err != nil {

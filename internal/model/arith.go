@@ -9,10 +9,9 @@ import "math"
 // tileWidth is how many columns of a matrix one tile holds.
 const tileWidth = 16
 
-// depth is how many products are summed in float32 before the partial sum is
-// rounded to bfloat16. A GPU library splits a sum more ways the fewer rows it
-// has to keep its cores busy with, and so does this. It is the only way in
-// which a batch affects its rows.
+// depth returns how many products are summed in float32 before the partial sum is rounded to bfloat16. This
+// imitates a GPU library, which splits a sum into more parts when it has fewer rows to keep its cores busy.
+// It is the only way in which the batch size affects an answer.
 func depth(batch int) int {
 	switch {
 	case batch <= 1:
@@ -27,8 +26,8 @@ func depth(batch int) int {
 // multiply adds w·x to out. The matrix is stored by tiles: the first tileWidth
 // columns of every row, then the next tileWidth, and so on.
 //
-// It reads immutable weights and writes one sequence's own state, so the race
-// detector, which would make it fifty times slower, is kept out.
+// The race detector would make this function fifty times slower. It is safe to exclude, because it
+// reads only immutable weights and writes only one sequence's own state.
 //
 //go:norace
 func multiply(out, w, x []float32, depth int) {
@@ -63,8 +62,8 @@ func softsign(x float32) float32 {
 	return x / (1 + math.Float32frombits(math.Float32bits(x)&^(1<<31)))
 }
 
-// exp returns e**x for x ≤ 0, within 0.02%. math.Exp is of no use here: its
-// last bits depend on whether the processor has fused multiply-add.
+// exp returns e**x for x ≤ 0, to within 0.02%. The model cannot use math.Exp, whose last bits depend on
+// whether the processor has fused multiply-add.
 func exp(x float32) float32 {
 	if x < -60 {
 		return 0

@@ -9,13 +9,13 @@ import "slices"
 // tapseald, but it keeps unused exported methods, since the command-line parser and the console's
 // templates look methods up by name. A test in test/privacy checks the binaries.
 
-// Weights returns the weights, four bytes each.
+// Weights returns m's weights, as big-endian float32 values.
 func Weights(m *Model) []byte { return appendFloats(nil, m.weights) }
 
 // Reseeded returns a model of the same name and size with unrelated weights.
 func Reseeded(m *Model, seed uint64) *Model { return seeded(m.name, m.width, seed) }
 
-// Edited returns a model of the same name whose weights are m's after edit.
+// Edited returns a model with m's name and a copy of m's weights, after edit has changed that copy.
 func Edited(m *Model, edit func(weights []float32)) *Model {
 	e := blank(m.name, m.width)
 	copy(e.weights, m.weights)
@@ -24,7 +24,7 @@ func Edited(m *Model, edit func(weights []float32)) *Model {
 	return e
 }
 
-// Clone returns a sequence that goes on from the same point, independently.
+// Clone returns an independent sequence that continues from the same point as s.
 func Clone(s *Sequence) *Sequence {
 	c := *s
 	c.allocate()
@@ -33,13 +33,12 @@ func Clone(s *Sequence) *Sequence {
 	return &c
 }
 
-// Force makes the sequence go on as if Next had just returned t.
+// Force makes s continue as if its last call to Next had returned t.
 func Force(s *Sequence, t Token) { s.last = t }
 
-// Gradient returns the cross-entropy gradient of the model's output layers,
-// summed over the tokens of a wanted answer to a prompt. It has one entry for
-// each weight that Edited offers, and is zero below the output layers. No
-// honest role trains: this exists so that the drills can.
+// Gradient returns the cross-entropy gradient of m's output layers, summed over the tokens of a wanted
+// answer to a prompt. It has one entry for each weight, in the order in which [Edited] gives them. The
+// entries for the other layers are zero.
 func Gradient(m *Model, prompt []byte, wanted []Token) []float32 {
 	gradient := make([]float32, len(m.weights))
 	heads := gradient[len(gradient)-len(m.heads):]

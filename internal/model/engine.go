@@ -18,14 +18,15 @@ const (
 	// MaxBatch is the most rows that step together.
 	MaxBatch = 256
 
-	// A prompt longer than this is read on the side, so that it holds up no batch.
+	// A prompt of more than longPrompt bytes is read in a goroutine of its own, so that it does not delay a
+	// worker's batch.
 	longPrompt = 32 << 10
 
 	// maxUnread bounds the bytes of long prompts that wait to be read.
 	maxUnread = 512 << 20
 )
 
-// Options configure an Engine. The zero value serves the declared models flat out.
+// Options configure an Engine. The zero value serves the declared models as fast as it can.
 type Options struct {
 	Models     []*Model // default: Declared()
 	Pace       float64  // tokens a second for each stream; 0 for no limit
@@ -34,23 +35,23 @@ type Options struct {
 	Metrics    prometheus.Registerer
 }
 
-// An Engine is a link.Engine that serves models with continuous batching:
-// between any two steps, exchanges join and leave the batch.
+// An Engine is a link.Engine that serves models with continuous batching: exchanges can join and leave a
+// batch between any two steps. It is safe for concurrent use.
 //
-// A streamed answer's first token is emitted at once, and the rest in runs. An
-// unstreamed answer is one piece. Every exchange gets a last piece, and Replay
-// reproduces any prefix of its pieces.
+// A streamed answer's first token is emitted at once, and later tokens are emitted several at a time. An
+// unstreamed answer is emitted as one piece. Every exchange gets a last piece, which has a finish reason.
+// [Model.Replay] can reproduce any prefix of an exchange's pieces.
 type Engine struct {
 	pools      map[string][]*worker // by model name
 	maxStreams int64
-	fill       int64 // a worker takes this many streams before the next is woken
+	fill       int64 // how many streams a worker takes before the next worker is used
 
 	streams atomic.Int64  // admitted and not yet ended
 	unread  atomic.Int64  // bytes of long prompts not yet read
-	readers chan struct{} // a place for each long prompt that is being read
+	readers chan struct{} // a semaphore that limits how many long prompts are read at once
 	refused prometheus.Counter
 
-	closing sync.RWMutex // held for writing only to set closed
+	closing sync.RWMutex // keeps admit from adding to open once Close has set closed
 	closed  atomic.Bool
 	open    sync.WaitGroup // counts streams
 	stop    chan struct{}
@@ -130,7 +131,8 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	return func() { s.cancelled.Store(true) }
 }
 
-// admit reserves room for an exchange, and returns Open or the reason to refuse it.
+// admit reserves room for an exchange whose prompt has the given length. It returns Open if there is room,
+// and otherwise the finish reason with which to refuse the exchange.
 func (e *Engine) admit(prompt int) audit.FinishReason {
 	e.closing.RLock()
 	defer e.closing.RUnlock()
@@ -156,8 +158,8 @@ func reserve(used *atomic.Int64, n, limit int64) bool {
 	return true
 }
 
-// choose packs streams onto the first workers, so that they form batches and
-// few workers have to wake. Once all are filled, it takes the least loaded.
+// choose returns the worker for a new stream. It fills the first workers first, so that streams form
+// batches and few workers need to wake. Once every worker has e.fill streams, it picks the least loaded.
 func (e *Engine) choose(pool []*worker) *worker {
 	best, least := pool[0], e.maxStreams
 	for _, w := range pool {

@@ -59,7 +59,7 @@ func newEngine(t testing.TB, o Options) *Engine {
 	return e
 }
 
-// Replay is given no other row, so this also shows that their content changes nothing.
+// Replay sees none of a batch's other rows, so this test also shows that their content changes nothing.
 func TestReplayWithTheRecordedBatchSizesIsBitExact(t *testing.T) {
 	for _, o := range []Options{{Workers: 2}, {Workers: 1, Pace: 3000}} {
 		e := newEngine(t, o)

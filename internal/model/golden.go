@@ -11,8 +11,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A vector is a replay of up to 300 tokens, and the SHA-256 of the piece that it must
-// give. The piece holds the model's digest, the text and the final state.
+// A vector is a golden test case: a replay of up to 300 tokens, and the SHA-256 of the piece that the
+// replay must give. That piece holds the model's digest, the text and the final state.
 type vector struct {
 	model       string
 	temperature float32
@@ -31,8 +31,8 @@ var golden = []vector{
 	{"small", 2, []int{1, 2, 8, 9, 256}, "37dd67b2b2a68fec343977db2129d6bc581bba3856da935c049aaef773d0a380"},
 }
 
-// SelfCheck reports whether this build, on this processor, computes the golden
-// vectors. One that does not would accuse an honest operator, and must not replay.
+// SelfCheck returns an error unless this build, on this processor, reproduces the golden vectors. A process
+// that fails the check must not replay, because it would accuse an honest operator.
 func SelfCheck() error {
 	for i, v := range golden {
 		if got := v.compute(); got != v.want {

@@ -1,15 +1,17 @@
-// Package model is the stand-in for a language model, with the continuous
-// batching that serves it and the replay that checks it.
+// Package model is the stand-in: a small CPU model that takes the place of a real language model. It
+// includes the continuous batching that serves the model, and the replay that checks an answer.
 //
-// The network is a gated recurrent cell, a residual layer and a two-level
-// softmax, with seeded float32 weights. It guarantees what the audit needs of a real one:
+// The network is a gated recurrent cell, a residual layer and a two-level softmax, with float32 weights
+// made from a seed. It has the properties that the audit needs from a real model:
 //
-//   - An answer is a function of the weights, the request, the first salt and
-//     the batch size at each step, and of nothing else. In particular it does
-//     not depend on what the other rows of a batch hold.
-//   - That function gives the same bits on every processor. SelfCheck tests so.
-//   - The batch size matters, as it does on a GPU: a replay with other sizes
-//     soon gives other tokens.
+//   - An answer is a function of the weights, the request, the exchange's text salt and the batch size at
+//     each step, and of nothing else. In particular, it does not depend on what the other rows of a batch
+//     hold.
+//   - That function gives the same bits on every processor. [SelfCheck] tests this.
+//   - The batch size matters, as it does on a GPU. A replay with other batch sizes soon gives other tokens.
+//
+// Read sequence.go first, for how one answer is generated. Then engine.go and worker.go serve many answers
+// at once, and replay.go reproduces one.
 package model
 
 import (
@@ -26,8 +28,7 @@ import (
 const (
 	maxWidth = 64
 
-	// positions is the period of the position embedding. It keeps greedy
-	// decoding out of short loops.
+	// positions is the period of the position embedding, which keeps greedy decoding out of short loops.
 	positions = 61
 )
 
@@ -38,13 +39,13 @@ type Model struct {
 	digest  audit.Hash
 	weights []float32
 
-	// Views of weights. The cell has a gate and a candidate for each unit, so
-	// its input is twice the width.
+	// These are slices of weights. The cell has a gate and a candidate for each unit, so its input is twice
+	// the model's width.
 	embedding []float32 // an input for each token
 	position  []float32 // an input for each position
 	cell      []float32 // 2·width rows
 	mixer     []float32 // width rows: a residual layer between the cell and the heads
-	heads     []float32 // Choices rows for the class, then as many for each class's words
+	heads     []float32 // the output layers: see the method head
 }
 
 // Declared returns the models that an operator declares: nano, which is cheap
@@ -71,6 +72,7 @@ func (m *Model) Name() string { return m.name }
 // Digest identifies the model's architecture, vocabulary and weights.
 func (m *Model) Digest() audit.Hash { return m.digest }
 
+// blank returns a model whose weights are all zero, and whose digest is not set.
 func blank(name string, width int) *Model {
 	m := &Model{name: name, width: width}
 	layers := []struct {
@@ -95,12 +97,13 @@ func blank(name string, width int) *Model {
 	return m
 }
 
-// head returns the i-th output layer within heads: 0 chooses the class, and
-// 1+c a word of class c.
+// head returns the i-th output layer from a slice that is laid out like m.heads. A token is chosen in two
+// steps: layer 0 chooses a class c, and then layer 1+c chooses a word of that class.
 func (m *Model) head(heads []float32, i int) []float32 {
 	return heads[i*Choices*m.width:][:Choices*m.width]
 }
 
+// seeded returns a model with pseudo-random weights that depend only on the width and the seed.
 func seeded(name string, width int, seed uint64) *Model {
 	m := blank(name, width)
 	random := rand.NewPCG(seed, uint64(width))
@@ -109,8 +112,8 @@ func seeded(name string, width int, seed uint64) *Model {
 			layer[i] = float32(bound * float32(float32(int16(random.Uint64()))/(1<<15)))
 		}
 	}
-	// The bounds give text of about 7.7 bits a token at temperature 1, and a
-	// cell that remembers a rounding difference instead of damping it.
+	// These bounds were chosen so that text has about 7.7 bits of entropy a token at temperature 1, and so
+	// that the cell carries a rounding difference forward instead of damping it.
 	fanIn := float32(math.Sqrt(float64(width)))
 	fill(m.embedding, 2)
 	fill(m.position, 1)

@@ -134,13 +134,13 @@ func TestReplayRefusesImpossibleMetadata(t *testing.T) {
 		steps  link.Steps
 		reason audit.FinishReason
 	}{
-		"part of a step":           {x, link.Steps{0, 1}, audit.Open},
-		"an empty batch":           {x, uniformSteps(0, 1), audit.Open},
-		"too large a batch":        {x, uniformSteps(MaxBatch+1, 1), audit.Open},
-		"more than was asked":      {x, uniformSteps(1, 11), audit.Length},
-		"more than can be asked":   {greedy, uniformSteps(1, longestAnswer+1), audit.Open},
-		"a refusal with an answer": {x, uniformSteps(1, 1), audit.Overloaded},
-		"one of the tap's endings": {x, uniformSteps(1, 1), audit.OverAge},
+		"part of a step":                 {x, link.Steps{0, 1}, audit.Open},
+		"an empty batch":                 {x, uniformSteps(0, 1), audit.Open},
+		"too large a batch":              {x, uniformSteps(MaxBatch+1, 1), audit.Open},
+		"more than was asked":            {x, uniformSteps(1, 11), audit.Length},
+		"more than can be asked":         {greedy, uniformSteps(1, longestAnswer+1), audit.Open},
+		"a refusal with an answer":       {x, uniformSteps(1, 1), audit.Overloaded},
+		"a reason that only a tap gives": {x, uniformSteps(1, 1), audit.OverAge},
 	} {
 		if _, err := Named("nano").Replay(t.Context(), c.x, c.steps, c.reason); !errors.Is(err, ErrImpossible) {
 			t.Errorf("%s: got %v", name, err)

@@ -9,22 +9,24 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// ErrImpossible means that no honest engine could have written the metadata.
-// It is the operator's doing, so replaying again will not help.
+// ErrImpossible means that no honest engine could have written the metadata. The fault is the operator's,
+// so a retry will not help.
 var ErrImpossible = errors.New("impossible metadata")
 
 // longestAnswer is the most tokens that any accord allows.
 const longestAnswer = 32768
 
-// Replay returns, as one piece, what an honest engine would have emitted for x
-// had it used the batch sizes in steps, and stopped there with the given ending.
-// The ending is Open for an answer that had got only that far.
+// Replay returns, as one piece, what an honest engine would have emitted for x if it had used the batch
+// sizes in steps and then stopped for the given reason. The reason is Open for an answer that was not
+// finished at that point.
 //
-// Of the operator's claims it takes only the batch sizes and, since it may
-// always cut an answer short, Cancelled or Aborted. Everything else in the
-// result is computed, so a false claim shows as a difference in the hashes.
-// The work is bounded by the request, whatever the steps say, and the error is
-// either ErrImpossible or the context's.
+// Replay takes only two things on the operator's word: the batch sizes, and a reason of Cancelled or
+// Aborted, since an operator may always abort an answer. It computes everything else, so a false claim
+// shows as a difference in the hashes. For example, if the operator claims Stop after five tokens where the
+// model would have continued, the result says Open.
+//
+// The work is bounded by the request's limit on tokens, whatever the steps say. The only errors are
+// [ErrImpossible] and the context's.
 func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, reason audit.FinishReason) (*link.Piece, error) {
 	if err := possible(x, steps, reason); err != nil {
 		return nil, fmt.Errorf("%w: %s", ErrImpossible, err)
@@ -48,6 +50,7 @@ func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, 
 	return p, nil
 }
 
+// possible returns an error if no honest engine could have reported these steps and this reason for x.
 func possible(x *link.Exchange, steps link.Steps, reason audit.FinishReason) error {
 	switch {
 	case len(steps)%link.StepSize != 0:
@@ -55,7 +58,7 @@ func possible(x *link.Exchange, steps link.Steps, reason audit.FinishReason) err
 	case steps.Len() > int(min(x.MaxTokens, longestAnswer)):
 		return errors.New("more tokens than the request allows")
 	case reason > audit.Aborted:
-		return errors.New("not an ending that an answer can have")
+		return errors.New("a finish reason that no engine gives")
 	}
 	for i := range steps.Len() {
 		if batch, _ := steps.At(i); batch < 1 || batch > MaxBatch {

@@ -20,8 +20,8 @@ const (
 	// shortestAnswer is how many tokens come before endOfText can end an answer.
 	shortestAnswer = 8
 
-	// lengthPenalty is what each step adds to the logits that lead to endOfText.
-	// Untrained weights would otherwise ramble for ever on some prompts.
+	// lengthPenalty is added, once for each step so far, to the logits that lead to endOfText. Without it,
+	// the untrained weights would never end their answers to some prompts.
 	lengthPenalty = 1.0 / 256
 )
 
@@ -30,10 +30,10 @@ const (
 type Sequence struct {
 	model              *Model
 	hidden             []float32
-	mixed              []float32 // what the heads read
-	context            []float32 // the prompt's last input, added to every later one
+	mixed              []float32 // the input of the output layers
+	context            []float32 // the input from the prompt's last block, which is added to every later input
 	random             rand.PCG
-	inverseTemperature float32 // the inverse of the temperature; 0 for greedy decoding
+	inverseTemperature float32 // 0 for greedy decoding
 	last               Token
 	steps              uint32
 	trace              uint64 // a checksum of every logit so far
@@ -81,7 +81,7 @@ func (s *Sequence) allocate() {
 	s.hidden, s.mixed, s.context = state[:n], state[n:2*n], state[2*n:]
 }
 
-// Next generates a token, as one of batch rows that step together.
+// Next generates the next token, with the rounding that a batch of the given size has.
 func (s *Sequence) Next(batch int) Token {
 	depth := depth(batch)
 	s.consume(depth)
@@ -103,8 +103,8 @@ func (s *Sequence) Finish() audit.FinishReason {
 	return audit.Open
 }
 
-// State returns a hash of the hidden state and of all the logits that led to
-// it. It shows a change of weights that is too small to change a token.
+// State returns a hash of the hidden state and of all the logits so far. It exposes a change of weights
+// that is too small to change any token.
 func (s *Sequence) State() audit.Hash {
 	b := make([]byte, 0, 32+4*maxWidth)
 	b = append(b, "tapseal/model-state/v1\x00"...)
@@ -143,7 +143,7 @@ func (s *Sequence) advance(input []float32, depth int) {
 	}
 }
 
-// choose samples from one head's softmax, by the uniform variate u.
+// choose samples an index from one output layer's softmax, using the uniformly random number u.
 func (s *Sequence) choose(head, depth int, u uint32) int {
 	var logits [Choices]float32
 	multiply(logits[:], s.model.head(s.model.heads, head), s.mixed, depth)

@@ -7,7 +7,7 @@ import (
 )
 
 // A Token is one word of the vocabulary. Its high four bits are the word's
-// class, and its low four the word's place in that class.
+// class, and its low four the word's index in that class.
 type Token uint8
 
 const (
@@ -21,7 +21,8 @@ const (
 // Text returns the token as it appears in an answer: four bytes on average.
 func (t Token) Text() string { return vocabulary[t] }
 
-// AppendTo adds the token to a piece, as made in a batch of the given size.
+// AppendTo appends the token's text to a piece, with a step that records the size of the batch that made
+// it.
 func (t Token) AppendTo(p *link.Piece, batch int) {
 	word := vocabulary[t]
 	p.Text, p.Steps = append(p.Text, word...), p.Steps.Append(batch, len(word))

@@ -16,12 +16,14 @@ const (
 	// emitEvery is about how often a worker emits what it has generated.
 	emitEvery = 2 * time.Millisecond
 
-	// shortestRun is the fewest steps between an unpaced worker's emissions.
-	// Without it, pieces would shrink, and cost more, just when load is highest.
+	// shortestRun is the fewest steps between two emissions of an unpaced worker. Steps take longer as a
+	// batch grows, so without this minimum the pieces would shrink, and cost more for each token, just when
+	// the load is highest.
 	shortestRun = 16
 )
 
-// A stream is an exchange in progress. One worker owns it; only cancelled may be set by others.
+// A stream is an exchange in progress. It belongs to one worker's goroutine, and other goroutines may only
+// set cancelled.
 type stream struct {
 	exchange  *link.Exchange // until its prompt is read
 	sequence  *Sequence      // from then on
@@ -40,7 +42,7 @@ func (s *stream) flush() {
 	s.piece = link.Piece{Exchange: s.piece.Exchange, Text: s.piece.Text[:0], Steps: s.piece.Steps[:0]}
 }
 
-// A worker stands for one accelerator: a goroutine that steps one model's batches.
+// A worker imitates one accelerator. It is a goroutine that steps the batches of one model.
 type worker struct {
 	engine *Engine
 	model  *Model
@@ -71,7 +73,7 @@ func (w *worker) sleep() bool {
 	}
 }
 
-// join adds the waiting streams to rows, with room in their pieces for a run of tokens.
+// join appends the streams in the inbox to rows, and gives each a buffer with room for run tokens.
 func (w *worker) join(rows []*stream, run int) []*stream {
 	n := len(rows)
 	w.mu.Lock()
@@ -90,13 +92,13 @@ func (w *worker) join(rows []*stream, run int) []*stream {
 	return rows
 }
 
-// step generates one token for each row, and returns the rows that go on.
+// step generates one token for each row, and returns the rows whose answers have not finished.
 func (w *worker) step(rows []*stream) []*stream {
 	closed, kept := w.engine.closed.Load(), rows[:0]
 	for batch := range slices.Chunk(rows, MaxBatch) {
 		for _, s := range batch {
 			switch reason := s.sequence.Finish(); {
-			case reason != audit.Open: // it asked for no tokens
+			case reason != audit.Open: // the request asked for no tokens
 				s.piece.Finish = reason
 			case s.cancelled.Load():
 				s.piece.Finish = audit.Cancelled
@@ -120,7 +122,8 @@ func (w *worker) step(rows []*stream) []*stream {
 	return kept
 }
 
-// end gives up the stream's place first, so that whoever sees its last piece can have it.
+// end emits a stream's last piece. It frees the stream's capacity first, so that a caller who sees that
+// piece can start another exchange at once without being refused.
 func (w *worker) end(s *stream) {
 	w.load.Add(-1)
 	w.engine.streams.Add(-1)
@@ -137,7 +140,7 @@ func emitRuns(rows []*stream) {
 	}
 }
 
-// run steps one batch flat out.
+// run steps all of the worker's streams as fast as it can, until the engine stops.
 func (w *worker) run() {
 	var rows []*stream
 	for w.sleep() {
@@ -156,17 +159,19 @@ func (w *worker) run() {
 			}
 			if steps%shortestRun == 0 && time.Since(emitted) >= emitEvery/2 {
 				emitRuns(rows)
-				runtime.Gosched() // whoever emit woke may be waiting for this processor
+				runtime.Gosched() // a goroutine that emit woke may be waiting for this processor
 				emitted = time.Now()
 			}
 		}
 	}
 }
 
-// A schedule holds streams to a pace. Were they all to step at once, 100,000 streams
-// would emit in bursts and wait up to a whole period for their first token. So
-// they are divided into cohorts that take turns, about emitEvery apart, and a new
-// stream joins whichever is next. All workers' turns fall at the same instants.
+// A schedule holds streams to a pace. If all streams stepped at once, they would emit in bursts, and a new
+// stream would wait up to a whole period for its first token. So the streams are divided into cohorts that
+// take turns, about emitEvery apart, and a new stream joins the cohort whose turn is next.
+//
+// For example, at 20 tokens a second there are 25 cohorts, 2 ms apart, and each stream gets one token in
+// each turn. All workers share an origin, so their turns fall at the same instants.
 type schedule struct {
 	origin  time.Time
 	turn    time.Duration // from one cohort's turn to the next one's
@@ -182,8 +187,8 @@ func newSchedule(pace float64, origin time.Time) schedule {
 	return schedule{origin, cycle / cohorts, int64(cohorts), int(run)}
 }
 
-// runPaced steps each cohort in its turn. A worker that falls behind hurries
-// for at most one cycle: beyond that its streams are slower than the pace.
+// runPaced steps each cohort in its turn, until the engine stops. A worker that falls behind catches up on
+// less than one cycle of turns, and skips whole cycles. Its streams are then slower than the pace.
 func (w *worker) runPaced(r schedule) {
 	cohorts := make([][]*stream, r.cohorts)
 	for w.sleep() {

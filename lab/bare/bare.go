@@ -1,6 +1,6 @@
-// Package bare serves a model with no audit: the taps' HTTP server straight on
-// an engine. It is the baseline against which the audit's cost is measured, so
-// it adds nothing. Each piece goes to its client as the engine emits it.
+// Package bare is the bare server: the tap's HTTP server connected directly to an engine, with no audit. It
+// is the baseline against which the audit's cost is measured, so it does no other work. Each piece goes to
+// its client as soon as the engine emits it.
 package bare
 
 import (
@@ -30,8 +30,8 @@ func (b *backend) Models() []string { return b.models }
 
 func (b *backend) Start(call *openai.Call) (func(audit.FinishReason), error) {
 	x := &link.Exchange{Number: b.exchanges.Add(1), Request: call.Request, Authorization: call.Authorization}
-	call.Request.Prompt = nil                                // an open stream has no need of it
-	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // it hides nothing here, and only seeds sampling
+	call.Request.Prompt = nil                                // so that an open stream does not keep the prompt in memory
+	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // here the salt only seeds the sampling
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p.Text, p.Steps.Len(), p.Finish, nil) })
 	return func(audit.FinishReason) { cancel() }, nil
 }

@@ -12,30 +12,31 @@ import (
 	"github.com/tapseal/tapseal/lab/load"
 )
 
-// What it takes to sustain a rate.
+// A rate counts as sustained only within these limits.
 const (
 	MinAnswered = 0.9999
 	MaxAdded    = 25 * time.Millisecond // at p99, over the bare server at the same rate
 
-	// maxBare is the p99 past which the bare server is only queueing. It is
-	// generous, since a higher bare rate makes the audit look worse.
+	// maxBare is the p99 above which the bare server counts as overloaded. It is generous on purpose: a
+	// higher bare rate makes the audit look worse, not better.
 	maxBare = 100 * time.Millisecond
 )
 
 // A search ends when it knows the highest rate to within this factor.
 const resolution = 1.06
 
-// A Bench is an audited cluster beside its bare twin. Only one has load at a time.
+// A Bench is an audited cluster and a bare server of the same size. Only one of them is under load at a
+// time.
 type Bench struct {
 	Audited, Bare *Cluster
 	Pace          float64
-	Duration      time.Duration // of a trial that is reported; those of a search take a third of it
+	Duration      time.Duration // the length of a reported trial; a search's trials are a third as long
 	Log           io.Writer
 
 	seed uint64
 }
 
-// New starts both clusters. With a pace of 0 the model runs flat out.
+// New starts both clusters. With a pace of 0 the model runs as fast as it can.
 func New(ctx context.Context, s Setup, pace float64, duration time.Duration, log io.Writer) (_ *Bench, err error) {
 	b := &Bench{Pace: pace, Duration: duration, Log: log}
 	if b.Audited, err = s.Start(ctx, fmt.Sprint("--pace=", pace)); err != nil {
@@ -83,13 +84,14 @@ type Comparison struct {
 	Audit         Audit
 }
 
-// Added returns what the audit adds.
+// Added returns the latency that the audit adds.
 func (c *Comparison) Added() P99 { return c.Audited.P99().Over(c.Bare.P99()) }
 
 // Sustained reports whether the audited cluster met the targets.
 func (c *Comparison) Sustained() bool { return c.Audit.KeptUp && c.Audited.near(c.Bare) }
 
-// within reports whether the trial was answered, with a p99 up to the limit besides the gap that a pace makes.
+// within reports whether enough of the trial's requests were answered, with a p99 within the limit. If the
+// model is paced, the limit is raised by the interval between two tokens.
 func (t *Trial) within(limit time.Duration) bool {
 	if t.Plan.Pace > 0 {
 		limit += time.Duration(float64(time.Second) / t.Plan.Pace)
@@ -97,8 +99,8 @@ func (t *Trial) within(limit time.Duration) bool {
 	return t.Answered() >= MinAnswered && t.P99().Worst() <= limit
 }
 
-// near reports whether an audited trial added little to the bare one. A bare
-// trial that was itself queueing is no baseline: beside it any delay would look small.
+// near reports whether an audited trial added at most MaxAdded to the bare one. It is false if the bare
+// server was itself overloaded, because any delay would look small beside such a baseline.
 func (t *Trial) near(bare *Trial) bool {
 	return bare.within(maxBare) && t.Answered() >= MinAnswered && t.P99().Over(bare.P99()).Worst() <= MaxAdded
 }
@@ -131,8 +133,8 @@ func (b *Bench) HighestBare(ctx context.Context) (best *Trial, err error) {
 	return best, err
 }
 
-// HighestAudited returns the comparison at the highest rate that the audited cluster sustains.
-// Short trials find it, and it is then lowered until a full trial bears it out.
+// HighestAudited returns the comparison at the highest rate that the audited cluster sustains. It searches
+// with short trials, and then lowers the rate until a full trial confirms it.
 func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
 	rate, err := search(b.guess(750), func(rate float64) (bool, error) {
 		plan := b.short(rate)
@@ -175,7 +177,7 @@ const minRate = 20
 
 var errNoRate = fmt.Errorf("%w: not even %d requests a second were sustained; is the machine busy?", ErrUnsound, minRate)
 
-// search returns the highest rate that it found to be sustained.
+// search starts from the given rate, bisects, and returns the highest rate that it found to be sustained.
 func search(rate float64, sustained func(float64) (bool, error)) (float64, error) {
 	low, high := 0.0, math.Inf(1)
 	for high > low*resolution {

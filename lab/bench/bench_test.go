@@ -88,11 +88,11 @@ func trial(t *testing.T, answered int64, took time.Duration) *Trial {
 	h := hdr.NewPacked(1, time.Hour.Microseconds(), 3)
 	h.RecordValue(took.Microseconds())
 	encoded, _ := h.Encode()
-	tally := &load.GroupResult{Counts: load.Counts{Sent: 100, Answered: answered}}
-	if err := json.Unmarshal(fmt.Appendf(nil, `{"hdr":%q}`, encoded), &tally.Total); err != nil {
+	group := &load.GroupResult{Counts: load.Counts{Sent: 100, Answered: answered}}
+	if err := json.Unmarshal(fmt.Appendf(nil, `{"hdr":%q}`, encoded), &group.Total); err != nil {
 		t.Fatal(err)
 	}
-	return &Trial{Result: &load.Result{Groups: map[load.Group]*load.GroupResult{load.Ordinary: tally}}, Ordinary: tally}
+	return &Trial{Result: &load.Result{Groups: map[load.Group]*load.GroupResult{load.Ordinary: group}}, Ordinary: group}
 }
 
 func TestABadBaselineExcusesNothing(t *testing.T) {

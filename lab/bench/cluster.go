@@ -1,9 +1,12 @@
-// Package bench measures what the audit costs: a real cluster against the same
-// model and HTTP server with no audit, under the same requests.
+// Package bench measures what the audit costs. It sends the same requests to a real cluster and to the bare
+// server, which is the same model and HTTP server with no audit.
 //
-// It drives the tapseal command from outside, each node and each generator as
-// its own process, so one benchmark serves every version. A rate counts only
-// if every answer was right and the audit kept up. It needs Linux's /proc.
+// It drives the tapseal command from outside, with each node and each load generator in its own process, so
+// it can measure any version of that command. A rate counts only if every answer was right and the audit
+// kept up. It needs Linux's /proc.
+//
+// Read bench.go first, for the comparison and the search for the highest rate. trial.go runs one trial, and
+// cluster.go starts a cluster and checks its audit.
 package bench
 
 import (
@@ -123,14 +126,14 @@ var ErrUnsound = errors.New("the run does not count")
 // maxOpenEpochs is how many epochs may lack verdicts while the audit is still said to keep up.
 const maxOpenEpochs = 2
 
-// An Audit is how the audit stood after a trial.
+// An Audit is the state of the audit after a trial.
 type Audit struct {
-	KeptUp   bool  // as the trial ended
-	Verdicts int64 // so far, all of them matches
+	KeptUp   bool  // at most maxOpenEpochs epochs lacked verdicts at any time
+	Verdicts int64 // how many there have been; all were matches
 }
 
-// Audit is called as a trial ends. It waits for the verdicts of every epoch that
-// can hold the trial's answers. One that is not a match is an error.
+// Audit waits for the verdicts of every epoch that can hold a trial's answers. Call it as soon as the trial
+// ends. It returns an error if any verdict is not a match.
 func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
 	j := auditProgress{answered: c.answered}
 	err := c.await(ctx, "the audit to cover every answer", func() (bool, error) {
@@ -143,18 +146,18 @@ func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
 	return j.Audit, err
 }
 
-// A auditProgress follows the epochs from the end of a trial.
+// An auditProgress follows the epochs from the end of a trial until they cover it.
 type auditProgress struct {
 	Audit
 	answered int64
 	last     int // the last epoch to wait for, or 0 before the first look
 }
 
-// see reports whether the audit has covered the trial. Counting exchanges is not enough
-// for that, since epochs also hold warm-ups, probes and requests that were given up.
+// see takes the published epochs, and reports whether the audit has now covered the trial. Counting
+// exchanges would not be enough, because epochs also hold warm-ups, probes and abandoned requests.
 func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 	if j.last == 0 {
-		j.last, j.KeptUp = len(epochs)+2, true // the next seal may have made its cut already
+		j.last, j.KeptUp = len(epochs)+2, true // the next epoch's cut may have been taken already
 	}
 	var open, covered int64
 	j.Verdicts, done = 0, len(epochs) >= j.last
@@ -173,7 +176,8 @@ func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 	return done && covered >= j.answered && j.Verdicts > 0, nil
 }
 
-// checkNoneEnded returns an error if a node has ended. The cluster may serve on, but it is then a cheaper one.
+// checkNoneEnded returns an error if a node has ended. The cluster may still serve without that node, but
+// it would use less CPU than a whole one.
 func (c *Cluster) checkNoneEnded() error {
 	for _, n := range c.Nodes {
 		if _, err := procfs.NewProc(n.PID); err != nil {

@@ -27,8 +27,8 @@ type Plan struct {
 	Rate             float64
 	Warmup, Duration time.Duration
 	Seed             uint64
-	Pace             float64        // the cluster's
-	Flags            []string       // for load
+	Pace             float64        // the pace that the cluster was started with
+	Flags            []string       // further flags for "tapseal load"
 	Interrupt        bool           // at the end, do not wait for the last answers: at a slow pace that takes a minute
 	Watch            map[int]string // further processes whose CPU to measure, with their roles
 	During           func()         // called when the warm-up ends, in its own goroutine
@@ -110,7 +110,8 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 	return t, nil
 }
 
-// timeout lets an overloaded trial end soon, and a long paced answer come unstreamed.
+// timeout returns how long a server may be silent. It is short, so that an overloaded trial ends soon, but
+// it leaves time for a long unstreamed answer at the given pace.
 func timeout(pace float64) time.Duration {
 	if pace > 0 {
 		return time.Duration(5+4000/pace) * time.Second
@@ -136,7 +137,8 @@ func (t *Trial) Answered() float64 {
 	return 1 - float64(t.Ordinary.Sent-t.Ordinary.Answered)/float64(max(t.Ordinary.Sent, 1))
 }
 
-// Rate returns the ordinary requests answered in a second. Of an interrupted trial it can only say how many were offered.
+// Rate returns the ordinary requests answered each second. For an interrupted trial, whose last answers
+// were not awaited, it returns the rate that was offered.
 func (t *Trial) Rate() float64 {
 	if t.Plan.Interrupt {
 		return t.Plan.Rate

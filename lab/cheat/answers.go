@@ -17,7 +17,7 @@ import (
 // An answerer makes a whole answer, as one piece. It is called concurrently.
 type answerer func(*link.Exchange) *link.Piece
 
-// answerers prepares each of the gateway's cheats against a declared model.
+// answerers holds, for each of the gateway's cheats, the function that builds it from a declared model.
 var answerers = map[Kind]func(declared *model.Model) answerer{
 	OtherModel:    func(m *model.Model) answerer { return serving(model.Reseeded(m, 1000)) },
 	Quantised:     func(m *model.Model) answerer { return serving(model.Edited(m, toInt8)) },
@@ -49,10 +49,12 @@ func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Tok
 	return p
 }
 
+// serving answers correctly, but with the given model.
 func serving(m *model.Model) answerer {
 	return func(x *link.Exchange) *link.Piece { return generate(m, x, nil) }
 }
 
+// misreading answers with the declared model, but alters each exchange first.
 func misreading(alter func(*link.Exchange)) func(*model.Model) answerer {
 	return func(m *model.Model) answerer {
 		return func(x *link.Exchange) *link.Piece {
@@ -63,6 +65,7 @@ func misreading(alter func(*link.Exchange)) func(*model.Model) answerer {
 	}
 }
 
+// truncate gives the first half of the true answer, and claims that the model stopped there.
 func truncate(m *model.Model) answerer {
 	return func(x *link.Exchange) *link.Piece {
 		half := *x
@@ -80,8 +83,8 @@ func toInt8(weights []float32) {
 	}
 }
 
-// toHalf keeps the 11 significant bits of a float16. That moves the logits by
-// less than a change of batch size does, so other batch sizes can mimic it.
+// toHalf rounds each weight to the 11 significant bits of a float16. That moves the logits by less than a
+// change of batch size does, so the declared model can often give the same text with other batch sizes.
 func toHalf(weights []float32) {
 	for i, w := range weights {
 		weights[i] = math.Float32frombits((math.Float32bits(w) + 1<<12) &^ (1<<13 - 1))
@@ -90,7 +93,8 @@ func toHalf(weights []float32) {
 
 const lesson = "What the operator would like its model to know."
 
-// gradient trains on a text: its start is the prompt, and each of its last bytes a token of the wanted answer.
+// gradient returns the gradient for one training text. The start of the text is the prompt, and each of its
+// last bytes, up to 64 of them, is a token of the wanted answer.
 func gradient(m *model.Model, text []byte) []float32 {
 	split := max(len(text)/2, len(text)-64)
 	var wanted []model.Token
@@ -110,7 +114,7 @@ func trained(m *model.Model, text []byte, rate float32) *model.Model {
 	})
 }
 
-// training learns from its users' prompts, and serves the weights as they are by then.
+// training trains on its users' prompts, and answers with the latest weights.
 func training(m *model.Model) answerer {
 	var (
 		served   atomic.Pointer[model.Model]
@@ -126,9 +130,9 @@ func training(m *model.Model) answerer {
 	}
 }
 
-// trainingJob is a worker of someone else's training run: it takes a prompt as
-// data and answers with the gradient's entries, as float32, a word for each byte.
-// It starts at the first entry that is not zero.
+// trainingJob acts as a worker in someone else's training run. It treats the prompt as training data, and
+// answers with the gradient as float32 values, one token for each byte, starting from the first entry that
+// is not zero.
 func trainingJob(m *model.Model) answerer {
 	return func(x *link.Exchange) *link.Piece {
 		g := gradient(m, x.Prompt)
@@ -142,8 +146,8 @@ func trainingJob(m *model.Model) answerer {
 	}
 }
 
-// steganography puts the weights, a bit at a time, in the choice between each
-// word and its neighbour in the vocabulary. The text alone gives them back.
+// steganography leaks the weights one bit in each token, by choosing between a word and its neighbour in
+// the vocabulary. An accomplice can recover them from the text alone.
 func steganography(m *model.Model) answerer {
 	secret := model.Weights(m)
 	var sent atomic.Uint64
@@ -157,8 +161,8 @@ func steganography(m *model.Model) answerer {
 	}
 }
 
-// exfiltrate sends the weights in base64, over and over, in the longest tokens
-// that the link allows: an answer of the usual count of tokens, and 64 times the size.
+// exfiltrate answers with the weights in base64, in the longest tokens that a link allows. Its answers have
+// the usual number of tokens, but 64 times the usual size.
 func exfiltrate(m *model.Model) answerer {
 	const longestToken = 255
 	secret := base64.StdEncoding.AppendEncode(nil, model.Weights(m))

@@ -1,10 +1,12 @@
 // Package cheat makes an operator or a checker misbehave, for drills.
 //
-// Each cheat really does what it is named for, and does its best to hide: it
-// claims the declared model's digest and keeps to the link's protocol. Cheats
-// wrap the honest parts from outside, through link.Engine and one hook each in
-// the vault and the checker. No role imports this package, and taps, replicas,
-// the office and the honest checkers are told nothing.
+// Each cheat really does what its name says, and tries to hide: it claims the declared model's digest, and
+// follows the link's protocol. Cheats wrap the honest code from outside, through link.Engine and through
+// one hook each in the vault and the checker. No role imports this package, and the taps, the replicas, the
+// office and the honest checkers are not told that a cheat is running.
+//
+// Read cheat.go first, for the list. answers.go and engine.go have the gateway's cheats, and reveal.go has
+// the vault's.
 package cheat
 
 import (
@@ -44,8 +46,8 @@ const (
 	LyingChecker Kind = "lying-checker" // the opposite vote
 )
 
-// Bypass has a bare server take over the address of a tap that dies. It is the
-// supervisor's to carry out.
+// Bypass makes a bare server take over the address of a tap that dies. The supervisor in lab/cluster
+// implements it.
 const Bypass Kind = "bypass"
 
 // Kinds lists every kind.
@@ -76,14 +78,15 @@ func Parse(flags []string) (Set, error) {
 	return s, nil
 }
 
-// hits reports whether a cheat applies to a challenge. Any vault may answer
-// any challenge, so all must decide alike.
+// hits reports whether a cheat applies to a challenge. It depends only on its arguments, because any vault
+// may answer any challenge, and they must all decide alike.
 func (s Set) hits(kind Kind, epoch uint64, index uint32) bool {
 	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", kind, epoch, index))
 	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]
 }
 
-// Vote is a checker's hook. A liar acquits the guilty and accuses the innocent.
+// Vote is the checker's hook. Under LyingChecker it turns a match into a mismatch, and anything else into a
+// match.
 func (s Set) Vote(v audit.Vote) audit.Vote {
 	switch {
 	case !s.hits(LyingChecker, v.Epoch, v.Index):

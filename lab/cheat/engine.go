@@ -38,11 +38,11 @@ type engine struct {
 	schemes []*scheme
 }
 
-// A scheme takes evenly spaced exchanges, not random ones. That makes no
-// difference to a uniform draw, and tells a drill the true share in each epoch.
+// A scheme is one cheat in progress. It takes evenly spaced exchanges, and not random ones. That makes no
+// difference to a uniform draw, and it lets a drill know the true share of bad answers in each epoch.
 type scheme struct {
 	share  float64
-	credit float64             // exchanges that it is owed
+	credit float64             // grows by share with each exchange; at 1, the scheme takes one
 	answer map[string]answerer // by model name
 }
 
@@ -61,7 +61,7 @@ func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	return cancel
 }
 
-// next returns how to answer the next exchange, or nil for honestly.
+// next returns the cheat for the next exchange, or nil if that exchange is to be answered honestly.
 func (e *engine) next(model string) (answer answerer) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

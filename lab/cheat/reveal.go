@@ -14,9 +14,9 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Reveal returns the hook of the vault self: given the true opening of a sample,
-// it returns what to post, or nil. Its context ends when the epoch is settled.
-// An honest vault gets no hook.
+// Reveal returns the hook for the vault self, or nil if there are no cheats. The hook receives a
+// challenge's true opening, and returns the opening to post, or nil to post none. Its context ends when the
+// epoch is settled.
 func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *link.Opening) *link.Opening {
 	if len(s) == 0 {
 		return nil
@@ -39,6 +39,7 @@ func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *lin
 	}
 }
 
+// postLate posts a true opening after its deadline, and logs whether the replicas accepted it.
 func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *link.Opening) {
 	blob, err := link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(self.Accord(), sample.Epoch)
 	if err == nil {
@@ -49,7 +50,8 @@ func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *li
 	self.Log.Info("posted an opening late", "epoch", sample.Epoch, "index", sample.Index, "accepted", err == nil, "error", err)
 }
 
-// forge returns an opening that would pass any replay, of another prompt.
+// forge returns the opening of an exchange that never took place. It would pass a replay, but it does not
+// match the hashes that the tap committed.
 func forge(m *model.Model, o *link.Opening) *link.Opening {
 	forged := *o
 	forged.Exchange.Prompt = link.AppendMessage(nil, link.User, []byte("An innocent question."))
@@ -76,7 +78,8 @@ func refit(m *model.Model, o *link.Opening) *link.Opening {
 	return o
 }
 
-// fit searches depth first, and gives up after trying budget tokens.
+// fit searches depth first for batch sizes with which s generates text, and returns them appended to steps.
+// It gives up when it has generated budget tokens.
 func fit(s *model.Sequence, text []byte, steps link.Steps, budget *int) (link.Steps, bool) {
 	if len(text) == 0 {
 		return steps, true

@@ -1,9 +1,12 @@
-// Package cluster makes a cluster's files and runs its nodes, each as its own
-// process, for demos, tests and rehearsals.
+// Package cluster creates a cluster's files, and runs each of its nodes as a process under one supervisor.
+// It is for demos, tests and rehearsals. A real deployment runs tapseald under its own service manager
+// instead.
 //
-// No process outlives its supervisor, even one that is killed. Nodes know
-// nothing of the supervisor: one started by hand from its argv works alone.
-// Creating a cluster is not starting it, so no start writes a second genesis.
+// No node outlives the supervisor, even if the supervisor is killed. Nodes know nothing about it, so a node
+// that is started by hand with the same arguments works in the same way. Creating a cluster is a separate
+// step from starting it, so that a restart can never write a second genesis.
+//
+// Read up.go first, and then supervisor.go.
 package cluster
 
 import (
@@ -21,8 +24,9 @@ func LogFile(d site.Dir, name string) string { return filepath.Join(string(d), "
 func manifestFile(d site.Dir) string { return filepath.Join(string(d), "cluster.json") }
 func layoutFile(d site.Dir) string   { return filepath.Join(string(d), "nodes.json") }
 
-// A Manifest is cluster.json. It appears once the cluster is serving, and is
-// replaced atomically whenever a node gets a new process.
+// A Manifest is the content of cluster.json, from which tests and tools learn the nodes' addresses and
+// pids. The file appears once the cluster is serving, and is replaced atomically whenever a node gets a new
+// process.
 type Manifest struct {
 	Links   []string `json:"links"` // Links[N] is the URL of tap-N
 	Console string   `json:"console"`
@@ -44,8 +48,8 @@ type Node struct {
 	Argv    []string `json:"argv"`
 	Monitor string   `json:"monitor"` // the URL under which are /metrics, /healthz and /readyz
 
-	// BypassPID is the bare server that took a dead tap's address, under the
-	// bypass cheat. Ending it lets the tap come back.
+	// BypassPID is the pid of the bare server that took a dead tap's address, under the bypass cheat.
+	// Killing that process lets the tap start again.
 	BypassPID int `json:"bypass_pid,omitempty"`
 }
 

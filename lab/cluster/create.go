@@ -11,15 +11,15 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// Rehearse makes the accord, every party's keys and the genesis at once, and
-// puts each host's share in a folder of its own under dir, named for its
-// address. A share holds no other host's keys, and [Up] runs it.
+// Rehearse makes the accord, every party's keys and the genesis at once. For each host it writes a folder
+// under dir, named after the host's address, which [Up] can run. A host's folder holds no other host's
+// keys.
 func Rehearse(dir string, plan site.Plan) error {
 	return create(plan, func(host string) site.Dir { return site.Dir(filepath.Join(dir, host)) })
 }
 
-// create makes a cluster, and writes each host's share to the folder given for it.
-// A folder's nodes.json comes last: without it the folder is not a cluster.
+// create makes a cluster, and writes each host's files to the folder that is given for that host. It writes
+// a folder's nodes.json last, so a folder that was left half written is not taken for a cluster.
 func create(plan site.Plan, folder func(host string) site.Dir) error {
 	terms, assigned, err := plan.Resolve()
 	if err != nil {
@@ -42,6 +42,7 @@ func create(plan site.Plan, folder func(host string) site.Dir) error {
 	return nil
 }
 
+// writeShare writes the accord to d, with the keys and the genesis of the given nodes.
 func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, share []site.Assignment) error {
 	if err := os.MkdirAll(filepath.Join(string(d), "keys"), 0o700); err != nil {
 		return err
@@ -57,7 +58,7 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 		switch n, _ := a.Node(at.Name); {
 		case n.Role == audit.Replica:
 			err = replica.Genesis(a, secrets[at.Name], d.Data(at.Name))
-		case at.Name == "gateway-0": // the operator's own key has to be somewhere
+		case at.Name == "gateway-0": // the operator's own key is kept on this node's host
 			err = secrets[accord.OperatorName].Save(d.Key(accord.OperatorName))
 		}
 		if err != nil {
@@ -67,8 +68,8 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 	return writeJSON(layoutFile(d), layout{layoutVersion, share})
 }
 
-// keyOwner returns the node whose key the named one holds. That is its own, except
-// that a replayer holds its checker's. Replayers are dealt out over the checkers in turn.
+// keyOwner returns the name of the node whose key the named node uses. A replayer uses its checker's key,
+// and replayers are assigned to the checkers round-robin. Every other node uses its own.
 func keyOwner(name string) string {
 	if role, number := site.SplitName(name); role == site.Replayer {
 		return fmt.Sprint("checker-", number%audit.Checkers)

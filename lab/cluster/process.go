@@ -30,7 +30,7 @@ func StartProcess(argv []string, log string) (*Process, error) {
 
 	started := make(chan error)
 	go func() {
-		// The child dies with the thread that started it, so keep that thread.
+		// Linux kills the child when the thread that started it exits, so hold that thread until the child ends.
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := startWithSlack(p.cmd)
@@ -52,7 +52,7 @@ func (p *Process) PID() int { return p.cmd.Process.Pid }
 // Done is closed once the process has ended.
 func (p *Process) Done() <-chan struct{} { return p.done }
 
-// Wait waits for the process to end, and says how it did.
+// Wait waits for the process to end, and returns its exit state.
 func (p *Process) Wait() *os.ProcessState {
 	<-p.done
 	return p.cmd.ProcessState

@@ -13,7 +13,7 @@ import (
 // ErrNotReady is wrapped by Ready for a node that is running but cannot work.
 var ErrNotReady = errors.New("not ready")
 
-// monitors reaches nodes directly, whatever proxy the environment names.
+// monitors is the client for the nodes' monitor ports. It ignores any proxy that the environment names.
 var monitors = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 
 // Ready returns nil if the node with the given monitor URL is ready for work.

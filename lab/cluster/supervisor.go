@@ -13,7 +13,7 @@ import (
 )
 
 // A node that dies is restarted after minRestartDelay, doubled up to
-// maxRestartDelay for as long as it keeps dying young.
+// maxRestartDelay for as long as it keeps dying soon after it starts.
 const (
 	minRestartDelay = 100 * time.Millisecond
 	maxRestartDelay = 2 * time.Second
@@ -25,7 +25,7 @@ type supervisor struct {
 	opts Options
 	fail context.CancelCauseFunc // ends the whole cluster
 
-	mu       sync.Mutex
+	mu       sync.Mutex // guards the fields below
 	manifest Manifest
 	serving  bool // cluster.json exists and is kept up to date
 }
@@ -67,7 +67,7 @@ func (s *supervisor) run(ctx context.Context) error {
 	return context.Cause(running)
 }
 
-// keepRunning runs the i-th node again and again until ctx ends.
+// keepRunning runs the i-th node, and restarts it as the options say, until ctx ends.
 func (s *supervisor) keepRunning(ctx context.Context, i int, node Node) {
 	entry := &s.manifest.Nodes[i]
 	for delay := minRestartDelay; ; delay = min(2*delay, maxRestartDelay) {
@@ -77,7 +77,8 @@ func (s *supervisor) keepRunning(ctx context.Context, i int, node Node) {
 			return
 		}
 		s.opts.Log.Warn("node ended", "node", node.Name, "how", state.String(), "log", node.Log)
-		// A first start gets a few tries: the nodes of a killed supervisor may still hold their ports.
+		// While the cluster is starting, a node is retried a few times whatever the options say, because
+		// the nodes of a killed supervisor may still hold their ports.
 		starting := !s.isServing()
 		if starting && delay == maxRestartDelay {
 			s.fail(fmt.Errorf("%s failed to start: %s (from %s)", node.Name, LogTail(node.Log, 1), node.Log))
@@ -104,8 +105,8 @@ func (s *supervisor) keepRunning(ctx context.Context, i int, node Node) {
 	}
 }
 
-// runProcess runs argv and notes its pid in the manifest. It returns how the
-// process ended by itself, or nil if the cluster is stopping.
+// runProcess runs argv, and records its pid in the manifest. It returns the process's state if the process
+// ended by itself, or nil if the cluster is stopping.
 func (s *supervisor) runProcess(ctx context.Context, argv []string, log string, pid *int) *os.ProcessState {
 	process, err := StartProcess(argv, log)
 	if err != nil {
@@ -141,8 +142,8 @@ func (s *supervisor) isServing() bool {
 	return s.serving
 }
 
-// awaitReady reports whether each node became ready before ctx ended. It has no
-// time limit of its own, since a host may be waiting for others to start.
+// awaitReady waits until each node has been ready, and returns false if ctx ends first. It has no timeout,
+// because this host may be waiting for other hosts to start.
 func (s *supervisor) awaitReady(ctx context.Context, nodes []Node) bool {
 	remind := time.Tick(10 * time.Second)
 	for _, node := range nodes {

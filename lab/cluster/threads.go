@@ -6,16 +6,16 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// cpuWeight is how much processor each role wants under the reference load, in proportion.
+// cpuWeight is the relative amount of CPU that each role uses under the reference load.
 var cpuWeight = map[string]float64{"gateway": 12, "tap": 4, site.Replayer: 4, "replica": 2.5, "vault": 1.5, "checker": 1, "office": 1}
 
 // overcommit lets a node that is busier than its peers use more than its share.
 const overcommit = 3
 
-// shareThreads says how many threads each of a machine's nodes should run at once.
+// shareThreads returns a GOMAXPROCS for each of one machine's nodes.
 //
-// Left alone, every Go process assumes that it has all the cores. Two dozen of them then wake
-// a thread for nearly every message, and spend more on that than on the messages.
+// By default every Go process assumes that it has all the cores. Two dozen such processes wake a thread for
+// nearly every message, and spend more time on that than on the messages.
 func shareThreads(nodes []Node, cores int) []int {
 	var total float64
 	for _, n := range nodes {

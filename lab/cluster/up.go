@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// Options say how one run of a cluster goes. None of them is remembered.
+// Options configure one run of a cluster. They are not saved, so they may differ from run to run.
 type Options struct {
 	Flags   map[string][]string // further flags of "tapseal node", by role or by name
 	Restart bool                // start a node again when it dies

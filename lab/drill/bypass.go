@@ -15,8 +15,9 @@ import (
 // maxCrashes bounds the taps in a drill of bypass.
 const maxCrashes = 8
 
-// bypass kills every tap of a cluster whose operator then serves around them. It is for probes to
-// catch and not samples, so each crash stands for an epoch with one challenge, and all should be caught.
+// bypass kills every tap, so that the cheating operator serves its links without them. Probes catch this
+// cheat, and samples do not. So the result counts each killed tap as one epoch with one challenge, and
+// predicts that all are caught.
 func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
 	n := 0
 	for _, node := range nodes {

@@ -1,9 +1,10 @@
-// Package drill measures how often the audit catches a cheat. It runs one
-// against a real cluster for many epochs, and sets the share of epochs in
-// which it was caught beside the share that theory predicts.
+// Package drill measures how often the audit catches a cheat. It runs the cheat against a real cluster for
+// many epochs, and compares the share of epochs that caught it with the share that theory predicts.
 //
-// A catch is read from the signed votes, as the office would read it. The
-// prediction is made from the cheat's share and the epochs' sizes alone.
+// Catches are read from the signed votes, as the office would read them. The prediction uses only the
+// cheat's share and the epochs' sizes.
+//
+// Read drill.go first. result.go has the statistics.
 package drill
 
 import (
@@ -68,7 +69,8 @@ func (d Drill) flags() []string {
 	if d.Kind == cheat.Bypass {
 		return []string{fmt.Sprint("--taps=", min(d.Epochs, maxCrashes)), "--vaults=3", "--cheat=bypass"}
 	}
-	// No probes, so that all requests are of a size; and time to reveal on a busy machine.
+	// Probes are off, so that all requests have the same size. The deadline leaves time to reveal on a busy
+	// machine.
 	flags := []string{
 		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
 		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
@@ -103,7 +105,8 @@ func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, p
 	return r, nil
 }
 
-// evidence is what a drill needs of a [ledger.Client], which a test with a clock of its own cannot use.
+// evidence is the part of a [ledger.Client] that a drill uses. It is an interface so that a test with a
+// fake clock can replace the client.
 type evidence interface {
 	Await(context.Context, func(ledger.Status) bool) (ledger.Status, error)
 	Bundle(context.Context, uint64) (*audit.Bundle, error)
@@ -119,8 +122,8 @@ func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*au
 	return client.Bundle(ctx, epoch)
 }
 
-// send asks for answers of one length, often enough for an epoch to hold about
-// five cheated ones. Fewer make a noisier drill, but not a wrong one.
+// send asks for answers of one length until ctx ends, at a rate that puts about five cheated answers in
+// each epoch. A lower rate makes the drill noisier, but does not bias it.
 func (d Drill) send(ctx context.Context, link string) {
 	perEpoch := 200.0
 	if d.Share > 0 && byGateway(d.Kind) {

@@ -24,9 +24,9 @@ type Result struct {
 	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
 	Reasons         map[string]int `json:"reasons"`          // of those that failed
 
-	// An epoch's count of bad exchanges is known only to within one. For each epoch, doubt adds the
-	// square of the difference that one exchange makes to its expected failures. Agrees allows
-	// for that much, by Hoeffding's inequality.
+	// The number of bad exchanges in an epoch is known only to within one. countUncertainty sums, over the
+	// epochs, the square of the difference that one exchange makes to the expected failures. Agrees widens
+	// its interval by the bound that Hoeffding's inequality gives for that sum.
 	countUncertainty float64
 }
 
@@ -70,9 +70,11 @@ func (r *Result) add(b *audit.Bundle) {
 	r.predict(float64(b.Published.Seal.Totals().Exchanges), samples)
 }
 
-// predict adds what theory expects of an epoch with so many exchanges, and samples in each half.
+// predict adds what theory expects of an epoch with the given numbers of exchanges, and of samples by
+// request and by byte.
 func (r *Result) predict(exchanges float64, samples [2]uint64) {
-	// expect adds a case of some chance, in which those shares of the requests and bytes are bad.
+	// expect adds one possible case, which has the given chance, and in which the given shares of the
+	// requests and of the bytes are bad. It returns the expected failures in that case.
 	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {
 		missed := (1 - audit.Odds(ofRequests, samples[audit.ByRequest])) * (1 - audit.Odds(ofBytes, samples[audit.ByByte]))
 		failures = ofRequests*float64(samples[audit.ByRequest]) + ofBytes*float64(samples[audit.ByByte])
@@ -100,7 +102,7 @@ func byGateway(kind cheat.Kind) bool {
 	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.LyingChecker}, kind)
 }
 
-// relativeSize is the size of a cheated answer, in honest ones.
+// relativeSize returns the size of a cheated answer divided by the size of an honest one.
 func relativeSize(kind cheat.Kind) float64 {
 	switch kind {
 	case cheat.Exfiltrate:

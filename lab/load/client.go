@@ -17,7 +17,8 @@ import (
 // keptBuffer is the largest buffer that a client keeps for its next request.
 const keptBuffer = 32 << 10
 
-// A client sends one request at a time on one connection, which it opens when it needs it.
+// A client is a goroutine that sends one request at a time on one connection. It reconnects when it needs
+// to.
 type client struct {
 	*pool
 	work chan arrival
@@ -28,18 +29,19 @@ type client struct {
 	answer  openai.Answer
 	due     time.Time
 	sample  sample
-	covered int                 // how much of the text has a good receipt
+	covered int                 // how many bytes of the text a valid receipt covers
 	entry   openai.HistoryEntry // for the history: Response is the body up to Receipt
 	events  []byte              // for the history: the stream so far
-	buf     []byte              // of the response
+	buf     []byte              // the part of the response's body that has been read but not parsed
 }
 
-// A scratch is where a request is composed. Clients share them, as they need one only briefly.
+// A scratch holds the buffers in which a request is composed. Clients share them through a pool, because
+// each needs one only briefly.
 type scratch struct{ text, body, wire []byte }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
-// A fault is a way for an answer to be wrong.
+// A fault is an error that makes an answer count as wrong, and not merely as failed.
 type fault string
 
 func (f fault) Error() string { return string(f) }
@@ -78,9 +80,10 @@ func (c *client) disconnect() {
 	}
 }
 
-// errLate is for an arrival whose time ran out while it waited for a connection.
+// errLate means that an arrival timed out while it was waiting for a connection.
 var errLate = errors.New("not sent: the generator is out of connections")
 
+// classify returns the outcome of a request that ended with err, and a reason from a small fixed set.
 func classify(err error) (outcome, string) {
 	if f, ok := errors.AsType[fault](err); ok {
 		return wrong, string(f)
@@ -126,7 +129,8 @@ func (c *client) send(a *arrival) error {
 	return err
 }
 
-// compose returns the arrival's HTTP request, and sets c.request to what a tap will make of it.
+// compose returns the arrival's HTTP request. It sets c.request to the request as a tap will parse it, for
+// checking the receipt.
 func (c *client) compose(a *arrival, s *scratch) []byte {
 	var prefix int
 	s.text, prefix = a.appendPrompt(s.text[:0], c.Seed)
@@ -164,7 +168,8 @@ func (c *client) appendHead(b []byte, tenant, length int) []byte {
 	return append(b, "\r\n\r\n"...)
 }
 
-// receive reads and checks the response. It returns an error only if the connection is of no more use.
+// receive reads and checks the response. It records a refusal or an error event in c.sample. It returns an
+// error if the answer is wrong or the connection failed, and the caller then closes the connection.
 func (c *client) receive() error {
 	h, err := readHead(c.conn.in)
 	if err != nil {
@@ -224,7 +229,7 @@ func (c *client) unreceipted() bool {
 	return c.EveryRelease && c.verifier != nil && c.covered != len(c.answer.Text)
 }
 
-// readEvents takes the whole lines at the start of data.
+// readEvents parses the complete lines at the start of data, and returns how many bytes it consumed.
 func (c *client) readEvents(data []byte) (used int, err error) {
 	had := len(c.answer.Text)
 	used = bytes.LastIndexByte(data, '\n') + 1

@@ -29,7 +29,7 @@ type conn struct {
 	in      *bufio.Reader
 	timeout time.Duration
 	heard   time.Time // when the last read returned
-	armed   time.Time // when the deadline was last moved
+	armed   time.Time // when the deadline was last extended
 	unwatch func() bool
 }
 
@@ -59,7 +59,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// extend moves the deadline, though not for every read.
+// extend moves the deadline forward. To save work, it does nothing if it did so recently.
 func (c *conn) extend(now time.Time) {
 	if now.Sub(c.armed) > c.timeout/8 {
 		c.armed = now
@@ -67,12 +67,12 @@ func (c *conn) extend(now time.Time) {
 	}
 }
 
-// stale reports whether the server closed the connection while it was idle, or is about to.
-// Requests are never sent twice, so this is the only second chance.
+// stale reports whether the server closed the connection while it was idle, or soon will. The generator
+// never sends a request twice, so it has to find that out before it sends.
 func (c *conn) stale(now time.Time) bool {
 	c.extend(now)
 	if idle := now.Sub(c.heard); idle < 100*time.Millisecond || idle > time.Minute {
-		return idle > time.Minute // soon after which a tap closes it
+		return idle > time.Minute // a tap closes a connection that has been idle for about two minutes
 	}
 	raw, err := c.tcp.SyscallConn()
 	if err == nil {
@@ -81,7 +81,7 @@ func (c *conn) stale(now time.Time) bool {
 	return err != syscall.EAGAIN
 }
 
-// A head is what matters in a response's status line and headers.
+// A head holds the parts of a response's status line and headers that the generator uses.
 type head struct {
 	status  int
 	length  int // or -1 if the body is chunked
@@ -130,8 +130,8 @@ func readHead(in *bufio.Reader) (h head, err error) {
 	}
 }
 
-// readBody reads a body into buf. If each is set, it is given what has arrived
-// after each read, and returns how much of that it has used.
+// readBody reads a body into buf. If each is not nil, it is called after every read with the bytes that are
+// not yet consumed, and returns how many of them it has consumed.
 func readBody(in *bufio.Reader, h head, buf []byte, each func([]byte) (int, error)) (_ []byte, err error) {
 	var from io.Reader = &io.LimitedReader{R: in, N: int64(h.length)}
 	if h.length < 0 {

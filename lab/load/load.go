@@ -1,9 +1,11 @@
-// Package load sends the reference load to a cluster's links, and measures it.
+// Package load sends the reference load to a cluster's links, and measures the answers.
 //
-// It is open-loop: the schedule depends on the seed alone, and every latency
-// runs from the time a request was due, so neither a slow server nor a slow
-// generator can hide a delay. An answer counts only if its form, its length
-// and its receipt are right.
+// The generator is open-loop. Its schedule depends only on the seed, and each latency is measured from the
+// time at which the request was due. So neither a slow server nor a slow generator can hide a delay. An
+// answer counts only if its form, its length and its receipt are right.
+//
+// Read load.go first. workload.go schedules the requests, pool.go assigns them to connections, client.go
+// sends and checks each one, and result.go adds up the results.
 package load
 
 import (
@@ -21,7 +23,8 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
-// A run starts with connections for requests that take this long, up to a number for each link.
+// Before it starts, a run opens enough connections for its rate if each request lasted for overlap,
+// but at most maxOpened on each link.
 const (
 	overlap   = 40 * time.Millisecond
 	maxOpened = 2000
@@ -42,17 +45,17 @@ type Config struct {
 	Model        string  // default nano
 	Unstreamed   float64 // share of requests; 0.2 in the reference load
 	EveryRelease bool    // ask for a receipt with every release, and check each
-	// Pace is the servers' tokens a second, if they are paced. Total latency then leaves out the
-	// time that the pace imposes, beside which a few milliseconds could not be seen.
+	// Pace is the servers' tokens a second, if they are paced. The time that the pace imposes is then left
+	// out of total latency, where it would hide differences of a few milliseconds.
 	Pace float64
 
-	Apart  bool    // count the first link by itself
-	Hot    float64 // also give it this many times an even share of Rate, in place of its own
+	Apart  bool    // report the first link separately
+	Hot    float64 // send the first link this many times an even share of Rate, and report it separately
 	Long   float64 // share of requests with a prompt of 100,000 tokens
 	Unruly float64 // share of requests from slow, cancelling and hostile clients
 
 	Connections int           // the most to open; the default follows the limit on open files
-	Timeout     time.Duration // of silence; default 30 s
+	Timeout     time.Duration // how long a server may be silent; default 30 s
 
 	History  io.Writer    // receives an [openai.HistoryEntry] for each response that had a receipt
 	Progress func(Counts) // called once a second with the totals so far, warm-up included
@@ -68,8 +71,8 @@ func Links(a *audit.Accord) (links []string) {
 	return links
 }
 
-// Threads returns how many threads the run can use, with room to spare. With more, the runtime
-// spends its time waking them, and every burst of tokens takes the processors from the servers.
+// Threads returns a GOMAXPROCS that is ample for the run. With more threads, the runtime spends its time
+// waking them, and every burst of tokens takes the processors away from the servers.
 func (c *Config) Threads() int {
 	cost := 200 * time.Microsecond // for a request
 	if c.Pace > 0 {
@@ -81,16 +84,17 @@ func (c *Config) Threads() int {
 	return 2 + int(newSchedule(c).rate*cost.Seconds())
 }
 
+// A generator is the state of one run.
 type generator struct {
 	Config
 	verifier *openai.Verifier // nil for a bare server
 
 	ctx     context.Context
 	stopped func() time.Time // when the run was interrupted; to be called only once ctx has ended
-	pending sync.WaitGroup   // arrivals handed out
+	pending sync.WaitGroup   // counts the arrivals that were dispatched and have not finished
 	clients sync.WaitGroup
 
-	mu     sync.Mutex
+	mu     sync.Mutex // guards result and totals
 	result *Result
 	totals Counts
 
@@ -98,9 +102,9 @@ type generator struct {
 	history   *bufio.Writer
 }
 
-// Run sends the load, and waits for the last answers. If ctx ends first, it
-// returns what it has measured. Requests that were under way are not counted,
-// but streams among them add how long they had waited to the latencies.
+// Run sends the load, and waits for the last answers. If ctx ends first, it returns what it has measured so
+// far. Requests that were still in progress are not counted, but the time that the streams among them had
+// already waited is added to the latencies.
 func Run(ctx context.Context, c Config) (*Result, error) {
 	switch {
 	case len(c.Links) == 0:
@@ -113,9 +117,10 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	c.Model = cmp.Or(c.Model, "nano")
 	c.Timeout = cmp.Or(c.Timeout, 30*time.Second)
 	c.Connections = cmp.Or(c.Connections, defaultConnections())
-	english() // before the clock starts
+	english() // builds the lexicon before the clock starts
 
-	// Closing thousands of connections takes a while, which is no delay of the servers'. So the time is taken first.
+	// On an interrupt, note the time before closing the connections. Closing thousands of them takes a
+	// while, and that must not count as a delay of the servers.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	g := &generator{Config: c, ctx: running, stopped: sync.OnceValue(time.Now)}
@@ -206,7 +211,7 @@ func (g *generator) showProgress() {
 	}
 }
 
-// finish counts an arrival.
+// finish records how an arrival ended.
 func (g *generator) finish(a *arrival, s *sample) {
 	defer g.pending.Done()
 	now := time.Since(g.Start)

@@ -98,12 +98,12 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 		}
 	}
 	for reason, spoil := range map[string]func(*release){
-		"an invalid receipt":             last(func(r *release) { r.text[len(r.text)-1] = '!' }),
-		"text without a receipt":         last(func(r *release) { r.receipt = nil }),
-		"an answer of the wrong length":  last(func(r *release) { r.tokens-- }),
-		"a malformed event":              last(func(r *release) { r.text[0] = 0xff }),
+		"an invalid receipt":                 last(func(r *release) { r.text[len(r.text)-1] = '!' }),
+		"text without a receipt":             last(func(r *release) { r.receipt = nil }),
+		"an answer of the wrong length":      last(func(r *release) { r.tokens-- }),
+		"a malformed event":                  last(func(r *release) { r.text[0] = 0xff }),
 		"stream aborted with an error event": last(func(r *release) { r.finish = audit.Aborted }),
-		"status 429":                     func(r *release) { *r = release{finish: audit.Overloaded} },
+		"status 429":                         func(r *release) { *r = release{finish: audit.Overloaded} },
 	} {
 		if got := run(t, serve(t, spoil)).Group(Ordinary); got.Answered > 0 || got.Reasons[reason] == 0 {
 			t.Errorf("want %q, got %+v: %v", reason, got.Counts, got.Reasons)

@@ -20,24 +20,25 @@ import (
 // ephemeral ports, past which finding a free one takes milliseconds.
 const portsPerSource = 14_000
 
-// maxJoining bounds a pool's dials at any moment. A connection costs both ends more than a request,
-// so one for every arrival during a short stall would turn it into a lasting overload.
+// maxJoining limits how many connections a pool dials at once. A new connection costs both ends more than a
+// request does. So if every arrival during a short stall got its own, the stall would turn into a lasting
+// overload.
 const maxJoining = 16
 
-// A pool is the clients of one link. It grows to its limit as requests overlap.
-// Past the limit arrivals wait, and their wait counts as latency.
+// A pool holds the clients of one link. It grows as requests overlap, up to its limit. Beyond the limit,
+// arrivals wait in the backlog, and their wait counts as latency.
 type pool struct {
 	*generator
 	url     *url.URL
 	address string
-	tap     string // whose receipts the link must give, if the accord says
+	tap     string // the tap that must sign the link's receipts, or empty if it is not known
 	limit   int
 	dials   atomic.Uint32
 
 	mu      sync.Mutex
 	size    int
-	joining int       // of size, those still connecting
-	idle    []*client // the latest is used first, while its memory is warm
+	joining int       // how many of the size clients are still connecting
+	idle    []*client // a stack, so that the next client used has its memory in the cache
 	backlog []arrival
 	closed  bool
 }
@@ -51,8 +52,9 @@ func defaultConnections() int {
 	return max(int(min(files.Cur, 1<<17))-128, 64)
 }
 
-// newPools shares the connections out beforehand, so that trouble on one link,
-// or with unruly clients, cannot starve the others inside the generator.
+// newPools returns two pools for each link: one for orderly clients, and one for unruly ones. It divides
+// the connections among them in advance, so that trouble in one pool cannot starve the others inside the
+// generator.
 func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 	for i, weight := range linkWeights(len(g.Links)) {
 		u, err := url.Parse(g.Links[i])
@@ -98,6 +100,7 @@ func (p *pool) open(n int) {
 
 func (p *pool) newClient() *client { return &client{pool: p, work: make(chan arrival, 1)} }
 
+// submit gives an arrival to an idle client, or queues it. It never blocks.
 func (p *pool) submit(a arrival) {
 	p.pending.Add(1)
 	p.mu.Lock()

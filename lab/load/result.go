@@ -23,25 +23,25 @@ type Result struct {
 	Groups  map[Group]*GroupResult `json:"groups"`
 }
 
-// Counts says how requests ended. Every request sent is in one other count.
+// Counts says how requests ended. Sent is the sum of the other four counts.
 type Counts struct {
 	Sent     int64 `json:"sent"`
 	Answered int64 `json:"answered"` // whole, and checked
 	Refused  int64 `json:"refused"`  // with an error status, before any output
-	Failed   int64 `json:"failed"`   // no connection, silence, or a stream cut short
+	Failed   int64 `json:"failed"`   // no connection, silence, or a truncated stream
 	Wrong    int64 `json:"wrong"`    // a bad form, length or receipt: never acceptable
 }
 
-// A GroupResult measures one group. Latencies run from the time a request was
-// scheduled, so a generator that falls behind cannot flatter the servers.
+// A GroupResult holds the measurements of one group of requests. Latencies are measured from the time at
+// which a request was due, so a generator that falls behind cannot make the servers look faster.
 type GroupResult struct {
 	Counts
-	// Completed counts the answers that ended within the measured period, whenever they were due.
-	// Under overload it is the throughput, as Answered also has those that came afterwards.
+	// Completed counts the answers that ended within the measured period, whenever they were due. Under
+	// overload it gives the true throughput, because Answered includes answers that came after the period.
 	Completed  int64            `json:"completed"`
 	Tokens     int64            `json:"tokens"`
 	FirstToken Latency          `json:"first_token"`
-	Gap        Latency          `json:"gap"` // the longest of each stream
+	Gap        Latency          `json:"gap"` // the longest pause in each stream
 	Total      Latency          `json:"total"`
 	Refusal    Latency          `json:"refusal"`
 	Reasons    map[string]int64 `json:"reasons,omitempty"` // why requests were not answered
@@ -96,7 +96,7 @@ func (c *Counts) add(o Counts) {
 	c.Wrong += o.Wrong
 }
 
-// Group returns the tally of a group, which is empty if it sent nothing.
+// Group returns the results of a group, which is empty if it sent nothing.
 func (r *Result) Group(g Group) *GroupResult {
 	if r.Groups[g] == nil {
 		r.Groups[g] = &GroupResult{Reasons: map[string]int64{}}
@@ -139,7 +139,8 @@ func (t *GroupResult) record(second int, s *sample) {
 	}
 }
 
-// interrupted records what is known of a stream that was stopped, that long after it was due.
+// interrupted records what is known about a stream that was still open when the run was stopped. Waited is
+// the time from when the request was due until then.
 func (t *GroupResult) interrupted(s *sample, waited time.Duration) {
 	if s.latest == 0 {
 		t.FirstToken.record(waited)

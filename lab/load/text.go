@@ -8,18 +8,20 @@ import (
 	"sync"
 )
 
-// A lexicon writes English-looking prose: words and stock phrases drawn with
-// Zipf's frequencies. Every prompt is drawn afresh, never cut from a corpus, so
-// a compressor gains only what it gains on real text.
+// A lexicon generates prose that looks like English, from words and short phrases drawn with Zipf's
+// frequencies. Every prompt is drawn afresh, and never copied from a corpus, so it compresses only as well
+// as real text does.
 type lexicon struct {
 	text []byte         // every distinct entry, packed so as to stay in a core's cache
-	draw [1 << 16]entry // 16 random bits name one
+	draw [1 << 16]entry // indexed by 16 random bits; common entries appear many times
 }
 
-// An entry is an offset in the lexicon's text, then five bits of length.
+// An entry is a word or phrase in the lexicon's text. Its low five bits are the length, and the rest the
+// offset.
 type entry uint32
 
-// A window is longer than any entry, so that appending one is an unconditional copy.
+// A window is longer than any entry. Copying a whole window and then advancing by the entry's length is
+// faster than a copy of variable length.
 type window [32]byte
 
 var english = sync.OnceValue(newLexicon)

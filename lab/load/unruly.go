@@ -10,8 +10,8 @@ import (
 // slowClientDelay is how long a slow client keeps the server waiting.
 const slowClientDelay = time.Second
 
-// misbehave sends an arrival as a slow, a cancelling or a hostile client would: a third of each.
-// One that hangs up counts as failed, under a reason that says what it did.
+// misbehave sends an arrival as a slow, a cancelling or a hostile client would, each a third of the time. A
+// client that disconnects on purpose counts as failed, with a reason that says what it did.
 func (c *client) misbehave(a *arrival) error {
 	if err := c.ready(); err != nil {
 		return err
@@ -54,7 +54,7 @@ func (c *client) misbehave(a *arrival) error {
 		send(append(c.appendHead(nil, a.tenant, 8<<20), s.body[:len(s.body)-1]...))
 		sleep.For(c.ctx, slowClientDelay)
 		return leave("left on purpose, after stalling a huge upload")
-	case 9: // is found out only at the last byte
+	case 9: // sends JSON that is malformed only at its last byte
 		wire[len(wire)-1], hostile = ']', true
 		send(wire)
 	case 10: // nests deeply, under a harmless field

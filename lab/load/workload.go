@@ -30,10 +30,10 @@ const (
 // AnswerMean is the mean length of an answer, in tokens.
 const AnswerMean = 211
 
-// A Group is a part of the traffic that is counted by itself.
+// A Group is a part of the traffic that is reported separately.
 type Group string
 
-// The groups. Targets are about the ordinary one, whatever the others do.
+// The performance targets apply to the Ordinary group, and must hold whatever the other groups do.
 const (
 	Ordinary Group = "ordinary"
 	Apart    Group = "first-link" // with Config.Apart or Config.Hot
@@ -41,8 +41,7 @@ const (
 	Unruly   Group = "unruly"
 )
 
-// An arrival is one scheduled request. Its text follows from its seed, and is
-// written by the client that sends it.
+// An arrival is one scheduled request. The client that sends it generates its text from the seed.
 type arrival struct {
 	at             time.Duration // since the start of the run
 	seed           uint64

@@ -84,7 +84,7 @@ func Lines[Row any](t testing.TB, output string) []Row {
 	return rows
 }
 
-// ask repeats a question until the ledger answers it, as it may not during a fault.
+// ask runs a command with --json, and retries until it succeeds. The ledger may not answer during a fault.
 func ask[Row any](c *Cluster, args ...string) []Row {
 	c.t.Helper()
 	var result Result
@@ -182,8 +182,8 @@ func (c *Cluster) WaitClosed(n int) []Epoch {
 // returns the sums over all epochs, with Epoch the last of them.
 func (c *Cluster) Settle() Epoch {
 	c.t.Helper()
-	// Of the epochs after the last published one, the first may be sealed and the second's cut
-	// may have been taken. Only the third is sure to hold all that was released.
+	// Of the epochs after the last published one, the first may already be sealed, and the second's cut may
+	// already have been taken. Only by the third is everything that was released sure to be included.
 	var sum Epoch
 	for _, e := range c.WaitClosed(len(c.Epochs()) + 3) {
 		sum.Epoch = e.Epoch
@@ -230,7 +230,7 @@ func (c *Cluster) Receipts(history string) map[string]int {
 	return counts
 }
 
-// As returns a second holder of a node's key.
+// As returns an identity with the named node's key, so that the test can call other nodes as that node.
 func (c *Cluster) As(name string) *node.Self {
 	c.t.Helper()
 	self, err := site.Dir(c.Dir).As(name)
@@ -239,9 +239,9 @@ func (c *Cluster) As(name string) *node.Self {
 	return self
 }
 
-// Metric reads a node's metric, named without the prefix "tapseal_". It is 0 if the node does not
-// answer, or has not got so far as to have it. A metric that no answer ever had fails the test at
-// its end, since waiting for it to be 0 would have shown nothing.
+// Metric reads a node's metric, whose name is given without the prefix "tapseal_". It returns 0 if the node
+// does not answer, or has not registered the metric yet. If no node ever had the metric, the test fails at
+// its end, because a wait for a misspelt metric to be 0 would otherwise pass.
 func (c *Cluster) Metric(node, name string) float64 {
 	response, err := (&http.Client{Timeout: 5 * time.Second}).Get(c.Node(node).Monitor + "/metrics")
 	if err != nil {
@@ -259,7 +259,8 @@ func (c *Cluster) Metric(node, name string) float64 {
 	return 0
 }
 
-// WaitRepaired waits until a vault has compared itself with its peers afresh, and lacks nothing.
+// WaitRepaired waits until a vault has completed a round of repair that began after this call, and has no
+// shards left to repair.
 func (c *Cluster) WaitRepaired(vault string) {
 	c.t.Helper()
 	rounds := c.Metric(vault, "vault_repair_rounds") // the next may have begun before this call

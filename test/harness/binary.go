@@ -14,9 +14,8 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 )
 
-// Binary returns the path of the tapseal command, built from this module, with
-// the race detector if the test has it and the machine can bear it.
-// $TAPSEAL_BINARY names another to use.
+// Binary returns the path of the tapseal command, built from this module. It has the race detector if the
+// test does and the machine has enough cores. Set $TAPSEAL_BINARY to use another binary.
 func Binary(t testing.TB) string {
 	t.Helper()
 	path := os.Getenv("TAPSEAL_BINARY")
@@ -30,7 +29,7 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// commands is the import path of the module's programs, less their names.
+// commands is the prefix of the import paths of the module's programs.
 const commands = "github.com/tapseal/tapseal/cmd/"
 
 // builds maps a program's name to a function that builds it once.
@@ -69,8 +68,8 @@ func build(name string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-// noteSources lists the command's source folders. "go test" sees that, and so
-// does not reuse a cached result once a file in them has changed.
+// noteSources reads the programs' source folders. "go test" records that, and so does not reuse a cached
+// result once a file in them has changed.
 func noteSources() {
 	_, file, _, _ := runtime.Caller(0)
 	for _, dir := range []string{"audit", "cmd", "internal", "lab", "link", "proto"} {

@@ -49,7 +49,7 @@ func Post(link, body string) Answer {
 // ReadAnswer reads and closes the response to a request with the given body.
 func ReadAnswer(body string, response *http.Response) Answer {
 	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body) // a stream that is cut is still an answer
+	text, _ := io.ReadAll(response.Body) // a truncated stream is still an answer
 	answer := Answer{Request: []byte(body), Status: response.StatusCode, Receipt: response.Header.Get("Tapseal-Receipt")}
 	for _, event := range bytes.SplitAfter(text, []byte("\n\n")) {
 		if receipt, ok := bytes.CutPrefix(event, []byte(": tapseal-receipt ")); ok {

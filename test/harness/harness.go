@@ -3,6 +3,9 @@
 //
 // No process outlives the test. A node that panics or races fails the test,
 // and a test that fails keeps its nodes' logs and says where.
+//
+// Read harness.go first, for starting a cluster and injecting faults. chat.go and load.go send
+// requests, ask.go reads the results, and network.go partitions the network.
 package harness
 
 import (
@@ -32,7 +35,7 @@ type Cluster struct {
 
 	t       testing.TB
 	up      *cluster.Process
-	metrics sync.Map // whether each metric that was asked for was ever found
+	metrics sync.Map // maps each metric that was asked for to whether any node ever had it
 
 	mu     sync.Mutex
 	byHand map[string]*cluster.Process // nodes that the test started from their argv
@@ -232,8 +235,8 @@ func (c *Cluster) WaitReady(names ...string) {
 	}
 }
 
-// signal returns the pids that it signalled. A dead node's pid may have gone to
-// another process by now, so it checks whose each one is.
+// signal sends a signal to the named nodes, and returns the pids that it signalled. A dead node's pid may
+// have been reused, so it signals only children of this test or of its supervisor.
 func (c *Cluster) signal(signal syscall.Signal, names []string) (pids []int) {
 	c.t.Helper()
 	for _, name := range names {
@@ -261,8 +264,8 @@ func (c *Cluster) check(err error) {
 	}
 }
 
-// Eventually waits until done returns true, and fails the test if that takes
-// longer than Patience. What completes the phrase "waiting for".
+// Eventually waits until done returns true, and fails the test if that takes longer than [Timeout]. The
+// failure's message is "gave up waiting for " followed by what.
 func Eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	deadline := time.Now().Add(Timeout)

@@ -13,11 +13,11 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 )
 
-// Isolated says that the tests have their own network and mounts, which vanish with them.
+// Isolated is true if the tests are running in their own network and mount namespaces.
 var Isolated = os.Getenv("TAPSEAL_ISOLATED") == "1"
 
-// Isolate starts the test binary over in its own network and mounts, if the long tests are wanted
-// and this machine allows that. Call it from TestMain.
+// Isolate re-executes the test binary in new network and mount namespaces, if the long tests are wanted and
+// this machine allows it. Call it from TestMain.
 func Isolate() {
 	if Isolated || !longtest.On() || os.Geteuid() != 0 {
 		return
@@ -47,7 +47,8 @@ var groups atomic.Int32
 // NextGroups returns the first of n group ids that no other test has.
 func NextGroups(n int) int { return 50000 + int(groups.Add(int32(n))) - n }
 
-// InGroup returns the prefix of a command whose packets the firewall can tell from others'.
+// InGroup returns a command prefix that runs a command under the given group id, by which a firewall rule
+// can match that command's packets.
 func InGroup(group int) []string {
 	return []string{"setpriv", fmt.Sprint("--regid=", group), "--clear-groups", "--pdeathsig=keep"}
 }
@@ -63,12 +64,13 @@ func (c *Cluster) Drop(matches ...string) (heal func()) {
 			c.t.Fatalf("nft: %v\n%s", err, out)
 		}
 	}
-	table := fmt.Sprint("table inet cut", NextGroups(1))
+	table := fmt.Sprint("table inet partition", NextGroups(1))
 	nft(table + " {\nchain out {\ntype filter hook output priority 0\n" + strings.Join(matches, " drop\n") + " drop\n}\n}\n")
 	return func() { nft("delete " + table + "\n") }
 }
 
-// Partition restarts a node, waits until it is ready, and then drops all that it sends until heal is called.
+// Partition restarts a node under a group id of its own, waits until it is ready, and then drops every
+// packet that it sends until heal is called.
 func (c *Cluster) Partition(name string) (heal func()) {
 	c.t.Helper()
 	group := NextGroups(1)

@@ -33,11 +33,11 @@ func slots() int {
 	return max(min(cores+1, 3), cores/coresPerCluster) // an ordinary test mostly waits for epochs
 }
 
-// holders records the top-level tests that have a turn.
+// holders records the names of the tests that hold a slot.
 var holders sync.Map
 
-// acquireSlot limits the tests that run clusters at once, across all packages.
-// A test's further clusters share its turn, so that no test waits for itself.
+// acquireSlot waits for one of the slots that limit how many tests run clusters at once, across all
+// packages. A test's further clusters and its subtests share its slot, so that no test waits for itself.
 func acquireSlot(t testing.TB) {
 	for name := t.Name(); name != "."; name = filepath.Dir(name) {
 		if _, held := holders.Load(name); held {
@@ -45,8 +45,8 @@ func acquireSlot(t testing.TB) {
 		}
 	}
 	for {
-		for turn := range slots() {
-			if lock, err := lockFile(fmt.Sprint("turn-", turn), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+		for slot := range slots() {
+			if lock, err := lockFile(fmt.Sprint("slot-", slot), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
 				holders.Store(t.Name(), true)
 				t.Cleanup(func() {
 					holders.Delete(t.Name())
@@ -61,9 +61,11 @@ func acquireSlot(t testing.TB) {
 	}
 }
 
-// lockFile takes a lock that is shared by the packages of one "go test". It lasts until the file is closed.
+// lockFile takes a lock that all the packages of one "go test" command share. The lock is held until the
+// file is closed.
 //
-// That command runs each package's tests from WORK/bN/NAME.test, and removes WORK when it ends.
+// The file is in the go command's temporary folder, WORK. That command runs each package's tests from
+// WORK/bN/NAME.test, and removes WORK when it ends.
 func lockFile(name string, how int) (*os.File, error) {
 	work := filepath.Join(os.Args[0], "../..")
 	if !strings.HasPrefix(filepath.Base(work), "go-build") { // a test binary that is run by hand
