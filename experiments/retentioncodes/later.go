@@ -87,7 +87,7 @@ func firstCopies(folder string) (map[shard.Segment]map[uint64]shard.Shard, error
 		if err != nil {
 			return nil, err
 		}
-		for file := new(shard.Abridger); len(b) > 0; {
+		for file := new(shard.HeaderCompressor); len(b) > 0; {
 			s, size, err := file.Parse(b)
 			if err != nil {
 				return nil, err
@@ -125,7 +125,7 @@ func (r *Recoder) whole(coder *shard.Coder, blocks map[uint64]shard.Shard) (comp
 func (r *Recoder) Verify(ctx context.Context, reader *node.Self) error {
 	for name, want := range r.Stored {
 		enough := func(s retention.Stripes) bool { return shard.Enough(s[name.Start]) }
-		stripes := retention.Search{Track: name.Track, Blocks: []uint64{name.Start}, Enough: enough}.Gather(ctx, reader)
+		stripes := retention.Search{Stream: name.Stream, Blocks: []uint64{name.Start}, Enough: enough}.Gather(ctx, reader)
 		got, err := shard.NewCoder(r.Key, name).Join(nil, stripes[name.Start])
 		if err != nil || !bytes.Equal(got, want) {
 			return errors.Join(errors.New("a stripe does not give its segment back"), err)

@@ -67,11 +67,12 @@ func (x *Shards) GetShards() [][]byte {
 
 type Ack struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// How many shards of this stream are on disk, counted from its start.
+	// How many of the shards sent on this call are on disk, counted from the call's start.
 	Synced uint64 `protobuf:"varint,1,opt,name=synced,proto3" json:"synced,omitempty"`
-	// The vault still stores, but no new request should be admitted on its account.
+	// The vault still stores shards, but keeps its remaining space for exchanges that are under way.
 	NearlyFull bool `protobuf:"varint,2,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
-	// In the first Ack: the fingerprint of the key with which the vault would open what it is sent.
+	// Set only in the first Ack: the fingerprint of the vault's retention key. A gateway
+	// does not use a vault that has another key, because that vault could open nothing.
 	Key           uint64 `protobuf:"fixed64,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -129,9 +130,10 @@ func (x *Ack) GetKey() uint64 {
 }
 
 type ReadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Track         []byte                 `protobuf:"bytes,1,opt,name=track,proto3" json:"track,omitempty"`
-	Blocks        []uint64               `protobuf:"varint,2,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded shard.Stream.
+	Stream        []byte   `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Blocks        []uint64 `protobuf:"varint,2,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,9 +168,9 @@ func (*ReadRequest) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ReadRequest) GetTrack() []byte {
+func (x *ReadRequest) GetStream() []byte {
 	if x != nil {
-		return x.Track
+		return x.Stream
 	}
 	return nil
 }
@@ -180,12 +182,14 @@ func (x *ReadRequest) GetBlocks() []uint64 {
 	return nil
 }
 
-// Cursor is a place in one vault's files. It is void once that vault restarts.
+// Cursor is a position in one vault's files.
 type Cursor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint64                 `protobuf:"fixed64,1,opt,name=life,proto3" json:"life,omitempty"`
-	File          uint64                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
-	Offset        uint32                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The vault ignores a cursor with another run id, such as one from before
+	// a restart, and lists its files from the beginning.
+	RunId         uint64 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	File          uint64 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	Offset        uint32 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,9 +224,9 @@ func (*Cursor) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Cursor) GetLife() uint64 {
+func (x *Cursor) GetRunId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.RunId
 	}
 	return 0
 }
@@ -244,8 +248,8 @@ func (x *Cursor) GetOffset() uint32 {
 type InventoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	From  *Cursor                `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	// The lanes whose horizons the caller wants, without their oldest.
-	Lanes         []*Horizon `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	// The lanes whose GC watermarks the caller wants. Their field "oldest" is not set.
+	Lanes         []*Watermark `protobuf:"bytes,2,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,15 +291,15 @@ func (x *InventoryRequest) GetFrom() *Cursor {
 	return nil
 }
 
-func (x *InventoryRequest) GetLanes() []*Horizon {
+func (x *InventoryRequest) GetLanes() []*Watermark {
 	if x != nil {
 		return x.Lanes
 	}
 	return nil
 }
 
-// Horizon is the lowest exchange number of a lane that a draw may still need, as far as a vault knows.
-type Horizon struct {
+// Watermark is a lane's GC watermark: the lowest exchange number that a draw may still need, as far as a vault knows.
+type Watermark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tap           string                 `protobuf:"bytes,1,opt,name=tap,proto3" json:"tap,omitempty"`
 	Lane          uint64                 `protobuf:"varint,2,opt,name=lane,proto3" json:"lane,omitempty"`
@@ -304,20 +308,20 @@ type Horizon struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Horizon) Reset() {
-	*x = Horizon{}
+func (x *Watermark) Reset() {
+	*x = Watermark{}
 	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Horizon) String() string {
+func (x *Watermark) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Horizon) ProtoMessage() {}
+func (*Watermark) ProtoMessage() {}
 
-func (x *Horizon) ProtoReflect() protoreflect.Message {
+func (x *Watermark) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_vaultpb_vault_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -329,26 +333,26 @@ func (x *Horizon) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Horizon.ProtoReflect.Descriptor instead.
-func (*Horizon) Descriptor() ([]byte, []int) {
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Horizon) GetTap() string {
+func (x *Watermark) GetTap() string {
 	if x != nil {
 		return x.Tap
 	}
 	return ""
 }
 
-func (x *Horizon) GetLane() uint64 {
+func (x *Watermark) GetLane() uint64 {
 	if x != nil {
 		return x.Lane
 	}
 	return 0
 }
 
-func (x *Horizon) GetOldest() uint64 {
+func (x *Watermark) GetOldest() uint64 {
 	if x != nil {
 		return x.Oldest
 	}
@@ -358,8 +362,8 @@ func (x *Horizon) GetOldest() uint64 {
 type InventoryPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What one file holds from the cursor on, without offsets and sizes.
-	Holdings []*Holding `protobuf:"bytes,1,rep,name=holdings,proto3" json:"holdings,omitempty"`
-	// Where to go on: at once if there is more, or else later.
+	Entries []*IndexEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The cursor for the next request. The caller sends it at once if "more" is set, and otherwise in its next round.
 	Next *Cursor `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	More bool    `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	// The number of the latest ring that the vault knows.
@@ -367,8 +371,8 @@ type InventoryPage struct {
 	// The vault holds every shard that it should, by that ring.
 	CaughtUp bool `protobuf:"varint,5,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// One for each lane of the request.
-	Horizons []*Horizon `protobuf:"bytes,6,rep,name=horizons,proto3" json:"horizons,omitempty"`
-	// The vault has read the settled seals since its start, so its horizons account for all that it has pruned.
+	Watermarks []*Watermark `protobuf:"bytes,6,rep,name=watermarks,proto3" json:"watermarks,omitempty"`
+	// The vault has read the settled seals since its start, so its watermarks account for all that it has pruned.
 	Informed bool `protobuf:"varint,7,opt,name=informed,proto3" json:"informed,omitempty"`
 	// The vault began with an empty disk or has lost shards, and has not caught up since.
 	Refilling     bool `protobuf:"varint,8,opt,name=refilling,proto3" json:"refilling,omitempty"`
@@ -406,9 +410,9 @@ func (*InventoryPage) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *InventoryPage) GetHoldings() []*Holding {
+func (x *InventoryPage) GetEntries() []*IndexEntry {
 	if x != nil {
-		return x.Holdings
+		return x.Entries
 	}
 	return nil
 }
@@ -441,9 +445,9 @@ func (x *InventoryPage) GetCaughtUp() bool {
 	return false
 }
 
-func (x *InventoryPage) GetHorizons() []*Horizon {
+func (x *InventoryPage) GetWatermarks() []*Watermark {
 	if x != nil {
-		return x.Horizons
+		return x.Watermarks
 	}
 	return nil
 }
@@ -524,12 +528,12 @@ func (x *IndexHead) GetSections() uint32 {
 	return 0
 }
 
-// Section is the part of an index that is read at a time: some neighbouring segments of one track.
+// Section is the unit in which an index is read: some neighbouring segments of one stream.
 type Section struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Track []byte                 `protobuf:"bytes,1,opt,name=track,proto3" json:"track,omitempty"`
-	// Holdings without their tracks.
-	Holdings      []*Holding `protobuf:"bytes,2,rep,name=holdings,proto3" json:"holdings,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stream []byte                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	// The entries' own field "stream" is not set.
+	Entries       []*IndexEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,60 +568,63 @@ func (*Section) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Section) GetTrack() []byte {
+func (x *Section) GetStream() []byte {
 	if x != nil {
-		return x.Track
+		return x.Stream
 	}
 	return nil
 }
 
-func (x *Section) GetHoldings() []*Holding {
+func (x *Section) GetEntries() []*IndexEntry {
 	if x != nil {
-		return x.Holdings
+		return x.Entries
 	}
 	return nil
 }
 
-// Holding is what one file holds of one segment.
-type Holding struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Track  []byte                 `protobuf:"bytes,1,opt,name=track,proto3" json:"track,omitempty"`
-	Start  uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Data   uint32                 `protobuf:"varint,3,opt,name=data,proto3" json:"data,omitempty"`
-	Parity uint32                 `protobuf:"varint,4,opt,name=parity,proto3" json:"parity,omitempty"`
-	Index  uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Limit  uint64                 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// One past the segment's last block, if the file holds its end mark.
+// IndexEntry describes the shards that one file holds of one segment.
+type IndexEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The segment: an encoded shard.Stream, and the number of the segment's first block.
+	Stream []byte `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Start  uint64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	// The erasure code, and which shard of each stripe the file holds.
+	Data   uint32 `protobuf:"varint,3,opt,name=data,proto3" json:"data,omitempty"`
+	Parity uint32 `protobuf:"varint,4,opt,name=parity,proto3" json:"parity,omitempty"`
+	Index  uint32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The lowest limit in any of the shards or in the end mark. See shard.Shard.Limit.
+	Limit uint64 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// One past the segment's last block if the file holds the segment's end mark, and otherwise 0.
 	End uint64 `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
-	// For each shard: its block less start, and where it lies in the file.
+	// For each shard: its block number minus start, and where it lies in the file.
 	Blocks  []uint32 `protobuf:"varint,8,rep,packed,name=blocks,proto3" json:"blocks,omitempty"`
 	Offsets []uint32 `protobuf:"varint,9,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	Sizes   []uint32 `protobuf:"varint,10,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	// The limit that its shards carry, which an end mark does not lower.
+	// The limit in the shards' own headers. Unlike "limit", an end mark does not lower it.
 	Promised uint64 `protobuf:"varint,11,opt,name=promised,proto3" json:"promised,omitempty"`
-	// Where its last shard or end mark lies in the file.
+	// The offset in the file of the last shard or end mark.
 	Newest uint32 `protobuf:"varint,12,opt,name=newest,proto3" json:"newest,omitempty"`
-	// The placement that its shards carry.
+	// The segment's placement.
 	Ring          uint32 `protobuf:"varint,13,opt,name=ring,proto3" json:"ring,omitempty"`
 	First         uint32 `protobuf:"varint,14,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Holding) Reset() {
-	*x = Holding{}
+func (x *IndexEntry) Reset() {
+	*x = IndexEntry{}
 	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Holding) String() string {
+func (x *IndexEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Holding) ProtoMessage() {}
+func (*IndexEntry) ProtoMessage() {}
 
-func (x *Holding) ProtoReflect() protoreflect.Message {
+func (x *IndexEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_vaultpb_vault_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -629,103 +636,103 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
-func (*Holding) Descriptor() ([]byte, []int) {
+// Deprecated: Use IndexEntry.ProtoReflect.Descriptor instead.
+func (*IndexEntry) Descriptor() ([]byte, []int) {
 	return file_proto_vaultpb_vault_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Holding) GetTrack() []byte {
+func (x *IndexEntry) GetStream() []byte {
 	if x != nil {
-		return x.Track
+		return x.Stream
 	}
 	return nil
 }
 
-func (x *Holding) GetStart() uint64 {
+func (x *IndexEntry) GetStart() uint64 {
 	if x != nil {
 		return x.Start
 	}
 	return 0
 }
 
-func (x *Holding) GetData() uint32 {
+func (x *IndexEntry) GetData() uint32 {
 	if x != nil {
 		return x.Data
 	}
 	return 0
 }
 
-func (x *Holding) GetParity() uint32 {
+func (x *IndexEntry) GetParity() uint32 {
 	if x != nil {
 		return x.Parity
 	}
 	return 0
 }
 
-func (x *Holding) GetIndex() uint32 {
+func (x *IndexEntry) GetIndex() uint32 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *Holding) GetLimit() uint64 {
+func (x *IndexEntry) GetLimit() uint64 {
 	if x != nil {
 		return x.Limit
 	}
 	return 0
 }
 
-func (x *Holding) GetEnd() uint64 {
+func (x *IndexEntry) GetEnd() uint64 {
 	if x != nil {
 		return x.End
 	}
 	return 0
 }
 
-func (x *Holding) GetBlocks() []uint32 {
+func (x *IndexEntry) GetBlocks() []uint32 {
 	if x != nil {
 		return x.Blocks
 	}
 	return nil
 }
 
-func (x *Holding) GetOffsets() []uint32 {
+func (x *IndexEntry) GetOffsets() []uint32 {
 	if x != nil {
 		return x.Offsets
 	}
 	return nil
 }
 
-func (x *Holding) GetSizes() []uint32 {
+func (x *IndexEntry) GetSizes() []uint32 {
 	if x != nil {
 		return x.Sizes
 	}
 	return nil
 }
 
-func (x *Holding) GetPromised() uint64 {
+func (x *IndexEntry) GetPromised() uint64 {
 	if x != nil {
 		return x.Promised
 	}
 	return 0
 }
 
-func (x *Holding) GetNewest() uint32 {
+func (x *IndexEntry) GetNewest() uint32 {
 	if x != nil {
 		return x.Newest
 	}
 	return 0
 }
 
-func (x *Holding) GetRing() uint32 {
+func (x *IndexEntry) GetRing() uint32 {
 	if x != nil {
 		return x.Ring
 	}
 	return 0
 }
 
-func (x *Holding) GetFirst() uint32 {
+func (x *IndexEntry) GetFirst() uint32 {
 	if x != nil {
 		return x.First
 	}
@@ -743,39 +750,42 @@ const file_proto_vaultpb_vault_proto_rawDesc = "" +
 	"\x06synced\x18\x01 \x01(\x04R\x06synced\x12\x1f\n" +
 	"\vnearly_full\x18\x02 \x01(\bR\n" +
 	"nearlyFull\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\x06R\x03key\";\n" +
-	"\vReadRequest\x12\x14\n" +
-	"\x05track\x18\x01 \x01(\fR\x05track\x12\x16\n" +
-	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"H\n" +
-	"\x06Cursor\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x06R\x04life\x12\x12\n" +
+	"\x03key\x18\x03 \x01(\x06R\x03key\"=\n" +
+	"\vReadRequest\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x16\n" +
+	"\x06blocks\x18\x02 \x03(\x04R\x06blocks\"K\n" +
+	"\x06Cursor\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\rR\x06offset\"[\n" +
+	"\x06offset\x18\x03 \x01(\rR\x06offset\"]\n" +
 	"\x10InventoryRequest\x12!\n" +
-	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\x12$\n" +
-	"\x05lanes\x18\x02 \x03(\v2\x0e.vault.HorizonR\x05lanes\"G\n" +
-	"\aHorizon\x12\x10\n" +
+	"\x04from\x18\x01 \x01(\v2\r.vault.CursorR\x04from\x12&\n" +
+	"\x05lanes\x18\x02 \x03(\v2\x10.vault.WatermarkR\x05lanes\"I\n" +
+	"\tWatermark\x12\x10\n" +
 	"\x03tap\x18\x01 \x01(\tR\x03tap\x12\x12\n" +
 	"\x04lane\x18\x02 \x01(\x04R\x04lane\x12\x16\n" +
-	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x89\x02\n" +
-	"\rInventoryPage\x12*\n" +
-	"\bholdings\x18\x01 \x03(\v2\x0e.vault.HoldingR\bholdings\x12!\n" +
+	"\x06oldest\x18\x03 \x01(\x04R\x06oldest\"\x90\x02\n" +
+	"\rInventoryPage\x12+\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.vault.IndexEntryR\aentries\x12!\n" +
 	"\x04next\x18\x02 \x01(\v2\r.vault.CursorR\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x12\n" +
 	"\x04ring\x18\x04 \x01(\rR\x04ring\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x12*\n" +
-	"\bhorizons\x18\x06 \x03(\v2\x0e.vault.HorizonR\bhorizons\x12\x1a\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\x120\n" +
+	"\n" +
+	"watermarks\x18\x06 \x03(\v2\x10.vault.WatermarkR\n" +
+	"watermarks\x12\x1a\n" +
 	"\binformed\x18\a \x01(\bR\binformed\x12\x1c\n" +
 	"\trefilling\x18\b \x01(\bR\trefilling\"S\n" +
 	"\tIndexHead\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12\x1a\n" +
-	"\bsections\x18\x03 \x01(\rR\bsections\"K\n" +
-	"\aSection\x12\x14\n" +
-	"\x05track\x18\x01 \x01(\fR\x05track\x12*\n" +
-	"\bholdings\x18\x02 \x03(\v2\x0e.vault.HoldingR\bholdings\"\xc5\x02\n" +
-	"\aHolding\x12\x14\n" +
-	"\x05track\x18\x01 \x01(\fR\x05track\x12\x14\n" +
+	"\bsections\x18\x03 \x01(\rR\bsections\"N\n" +
+	"\aSection\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\fR\x06stream\x12+\n" +
+	"\aentries\x18\x02 \x03(\v2\x11.vault.IndexEntryR\aentries\"\xca\x02\n" +
+	"\n" +
+	"IndexEntry\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\fR\x06stream\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\rR\x04data\x12\x16\n" +
 	"\x06parity\x18\x04 \x01(\rR\x06parity\x12\x14\n" +
@@ -815,19 +825,19 @@ var file_proto_vaultpb_vault_proto_goTypes = []any{
 	(*ReadRequest)(nil),      // 2: vault.ReadRequest
 	(*Cursor)(nil),           // 3: vault.Cursor
 	(*InventoryRequest)(nil), // 4: vault.InventoryRequest
-	(*Horizon)(nil),          // 5: vault.Horizon
+	(*Watermark)(nil),        // 5: vault.Watermark
 	(*InventoryPage)(nil),    // 6: vault.InventoryPage
 	(*IndexHead)(nil),        // 7: vault.IndexHead
 	(*Section)(nil),          // 8: vault.Section
-	(*Holding)(nil),          // 9: vault.Holding
+	(*IndexEntry)(nil),       // 9: vault.IndexEntry
 }
 var file_proto_vaultpb_vault_proto_depIdxs = []int32{
 	3, // 0: vault.InventoryRequest.from:type_name -> vault.Cursor
-	5, // 1: vault.InventoryRequest.lanes:type_name -> vault.Horizon
-	9, // 2: vault.InventoryPage.holdings:type_name -> vault.Holding
+	5, // 1: vault.InventoryRequest.lanes:type_name -> vault.Watermark
+	9, // 2: vault.InventoryPage.entries:type_name -> vault.IndexEntry
 	3, // 3: vault.InventoryPage.next:type_name -> vault.Cursor
-	5, // 4: vault.InventoryPage.horizons:type_name -> vault.Horizon
-	9, // 5: vault.Section.holdings:type_name -> vault.Holding
+	5, // 4: vault.InventoryPage.watermarks:type_name -> vault.Watermark
+	9, // 5: vault.Section.entries:type_name -> vault.IndexEntry
 	0, // 6: vault.Vault.Write:input_type -> vault.Shards
 	2, // 7: vault.Vault.Read:input_type -> vault.ReadRequest
 	4, // 8: vault.Vault.Inventory:input_type -> vault.InventoryRequest

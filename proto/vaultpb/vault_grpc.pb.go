@@ -31,13 +31,13 @@ const (
 // Vault is spoken only among the operator's own nodes. Shards travel in the
 // encoding of package shard, and hold ciphertext.
 type VaultClient interface {
-	// Write stores a gateway's shards. The vault sends an Ack at once, after each
-	// sync, and whenever its room changes. It ends the stream if it cannot store.
+	// Write stores a gateway's shards. The vault sends an Ack at once, after each fsync, and
+	// whenever it becomes or stops being nearly full. It ends the call if it cannot store.
 	Write(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Shards, Ack], error)
-	// Read returns, for each of some blocks, the vault's shards of the segment that
-	// holds it, from the segment's start through that block.
+	// Read returns, for each requested block, the vault's shards of the segment that
+	// holds the block, from the segment's start through that block.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Shards], error)
-	// Inventory lists what the vault's files hold, so that a peer can see what it lacks.
+	// Inventory lists what the vault's files hold, so that a peer can see which shards it is missing.
 	Inventory(ctx context.Context, in *InventoryRequest, opts ...grpc.CallOption) (*InventoryPage, error)
 }
 
@@ -98,13 +98,13 @@ func (c *vaultClient) Inventory(ctx context.Context, in *InventoryRequest, opts 
 // Vault is spoken only among the operator's own nodes. Shards travel in the
 // encoding of package shard, and hold ciphertext.
 type VaultServer interface {
-	// Write stores a gateway's shards. The vault sends an Ack at once, after each
-	// sync, and whenever its room changes. It ends the stream if it cannot store.
+	// Write stores a gateway's shards. The vault sends an Ack at once, after each fsync, and
+	// whenever it becomes or stops being nearly full. It ends the call if it cannot store.
 	Write(grpc.BidiStreamingServer[Shards, Ack]) error
-	// Read returns, for each of some blocks, the vault's shards of the segment that
-	// holds it, from the segment's start through that block.
+	// Read returns, for each requested block, the vault's shards of the segment that
+	// holds the block, from the segment's start through that block.
 	Read(*ReadRequest, grpc.ServerStreamingServer[Shards]) error
-	// Inventory lists what the vault's files hold, so that a peer can see what it lacks.
+	// Inventory lists what the vault's files hold, so that a peer can see which shards it is missing.
 	Inventory(context.Context, *InventoryRequest) (*InventoryPage, error)
 	mustEmbedUnimplementedVaultServer()
 }

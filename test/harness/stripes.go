@@ -14,7 +14,7 @@ import (
 func WantWholeStripes(t testing.TB, when string, folders ...string) {
 	t.Helper()
 	type name struct {
-		track shard.Track
+		track shard.Stream
 		block uint64
 	}
 	type stripe struct {
@@ -26,7 +26,7 @@ func WantWholeStripes(t testing.TB, when string, folders ...string) {
 	stripes := map[name]*stripe{}
 	for vault, folder := range folders {
 		for _, s := range shardsIn(t, folder) {
-			n := name{s.Segment.Track, s.Block}
+			n := name{s.Segment.Stream, s.Block}
 			if stripes[n] == nil {
 				stripes[n] = &stripe{width: s.Shape.Width(), copies: map[[2]int]bool{}, vaults: map[int]bool{}}
 			}
@@ -54,7 +54,7 @@ func shardsIn(t testing.TB, folder string) (shards []shard.Shard) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for file := new(shard.Abridger); len(b) > 0; {
+		for file := new(shard.HeaderCompressor); len(b) > 0; {
 			s, size, err := file.Parse(b)
 			b = b[max(size, 1):]
 			if err == nil && len(s.Data) > 0 {

@@ -104,7 +104,7 @@ func (c *conn) receive(ctx context.Context) error {
 			c.cancel(number)
 		}
 		for _, e := range orders.Closed {
-			c.writer.Ended(e)
+			c.writer.ConnClosed(e)
 		}
 	}
 }

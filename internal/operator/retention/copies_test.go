@@ -73,7 +73,7 @@ func (l *busyLink) send(others int, pieces ...link.Piece) []vaulttest.Draw {
 func (l *busyLink) drain() {
 	for {
 		for _, b := range l.valve.Take() {
-			if b.Header.Segment.Track.Kind == shard.Copies {
+			if b.Header.Segment.Stream.Kind == shard.Copies {
 				l.waiting = append(l.waiting, b)
 			} else {
 				l.confirm(b)

@@ -5,14 +5,14 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Ended passes on the tap's word that another connection of the lane is over. If that one's
+// ConnClosed passes on the tap's word that another connection of the lane is over. If that one's
 // gateway died, its last segments have no end marks, and promise limits that an idle lane never
 // reaches. So each of its tracks gets a last mark, at every vault, since nobody knows which have it.
-func (w *Writer) Ended(e link.ClosedConn) {
+func (w *Writer) ConnClosed(e link.ClosedConn) {
 	r := w.client.ring.Load()
 	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} { // a large request's limit is exact
-		track := shard.Track{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
-		mark := shard.Shard{Segment: shard.Segment{Track: track, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
+		track := shard.Stream{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
+		mark := shard.Shard{Segment: shard.Segment{Stream: track, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
 		marks := make([][]byte, len(r.vaults))
 		for i := range marks {
 			mark.Index = i % r.shape.Width()

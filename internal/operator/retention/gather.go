@@ -18,7 +18,7 @@ type Stripes map[uint64][]shard.Shard
 
 // A Search is for the segments that hold some blocks of a track, each up to its block.
 type Search struct {
-	Track  shard.Track
+	Stream shard.Stream
 	Blocks []uint64
 	// Enough tells whether what has been found will do.
 	Enough func(Stripes) bool
@@ -34,7 +34,7 @@ const askAgain = 500 * time.Millisecond
 func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	request := &vaultpb.ReadRequest{Track: s.Track.Append(nil), Blocks: s.Blocks}
+	request := &vaultpb.ReadRequest{Stream: s.Stream.Append(nil), Blocks: s.Blocks}
 	names := self.Accord().Names(audit.Vault)
 	type answer struct {
 		shards []shard.Shard
@@ -67,7 +67,7 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 			answered++
 		}
 		for _, found := range a.shards {
-			if found.Segment.Track == s.Track {
+			if found.Segment.Stream == s.Stream {
 				stripes[found.Block] = append(stripes[found.Block], found)
 			}
 		}

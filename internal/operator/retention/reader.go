@@ -24,7 +24,7 @@ import (
 type Opener struct {
 	// Patience, if set, is how long the vaults have to give one segment. There is no limit on a whole
 	// opening: starting over would lose the work done, and on a starved machine none would ever finish.
-	Patience time.Duration
+	Timeout time.Duration
 	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
 
@@ -68,7 +68,7 @@ type exchangeID struct {
 
 // decoded is a segment, from its first block through some other.
 type decoded struct {
-	track       shard.Track
+	track       shard.Stream
 	first, last uint64
 	size        int // of its plaintext
 	frames      []columns
@@ -139,14 +139,14 @@ var decoders = sync.Pool{New: func() any {
 }}
 
 // read returns the plaintext of the segment that holds a block, through that block, and where it starts.
-func (r *reader) read(track shard.Track, block uint64) (plain []byte, start uint64, err error) {
+func (r *reader) read(track shard.Stream, block uint64) (plain []byte, start uint64, err error) {
 	ctx := r.ctx
-	if r.Patience > 0 {
+	if r.Timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, r.Patience)
+		ctx, cancel = context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 	}
-	stripes := Search{Track: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
+	stripes := Search{Stream: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
 	if !stripes.readable(block) {
 		r.Cost.Failed++
 		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
@@ -184,7 +184,7 @@ func decompress(compressed []byte) ([]byte, error) {
 
 // segment returns the segment that holds a block, through that block at least.
 func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
-	track := shard.Track{Conn: r.conn, Kind: kind}
+	track := shard.Stream{Conn: r.conn, Kind: kind}
 	for i, s := range r.recent {
 		if s.track == track && s.first <= block && block <= s.last {
 			r.recent = append(slices.Delete(r.recent, i, i+1), s)

@@ -103,7 +103,7 @@ func (c *Client) beginAt(p place, name shard.Segment, limit uint64) *segment {
 		extent: extent{place: p, began: time.Now(), limit: limit},
 		client: c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
-	if c.busy.Load() || name.Track.Kind == shard.Bulk {
+	if c.busy.Load() || name.Stream.Kind == shard.Bulk {
 		s.pool = fastEncoders
 	}
 	s.encoder = s.pool.Get().(*zstd.Encoder)

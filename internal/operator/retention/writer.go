@@ -128,7 +128,7 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 }
 
 func (w *Writer) segment(kind shard.Kind, start uint64) shard.Segment {
-	return shard.Segment{Track: shard.Track{Conn: w.conn, Kind: kind}, Start: start}
+	return shard.Segment{Stream: shard.Stream{Conn: w.conn, Kind: kind}, Start: start}
 }
 
 func (w *Writer) cutRequests() {

@@ -11,7 +11,7 @@ const (
 	reach = 64
 )
 
-// An Abridger writes or reads one file's shards, in order. A quiet link's shards
+// An HeaderCompressor writes or reads one file's shards, in order. A quiet link's shards
 // are hardly longer than their headers, which repeat: so a tiny shard that follows
 // another of its segment leans on that one's header, and has eight bytes of its own.
 // These are a mark with the padding, the whole shard's checksum, a tag for the earlier
@@ -19,14 +19,14 @@ const (
 //
 // The checksum is still the gateway's, so a shard that is matched with the wrong header
 // is merely damaged. The zero Abridger is at the start of a file.
-type Abridger struct {
+type HeaderCompressor struct {
 	whole   [256]Shard // by tag: the last tiny shard that was not abridged, less its data
 	scratch []byte
 }
 
 // tag tells tracks apart, mostly. Two that share one just abridge less.
 func (s *Shard) tag() byte {
-	t := s.Segment.Track
+	t := s.Segment.Stream
 	h := uint64(t.Kind)
 	for i := range len(t.Conn.Lane.Tap) {
 		h = h*131 + uint64(t.Conn.Lane.Tap[i])
@@ -36,7 +36,7 @@ func (s *Shard) tag() byte {
 
 func (s *Shard) isTiny() bool { return 0 < len(s.Data) && len(s.Data) < tiny }
 
-func (a *Abridger) remember(s *Shard) {
+func (a *HeaderCompressor) remember(s *Shard) {
 	if s.isTiny() {
 		w := &a.whole[s.tag()]
 		*w = *s
@@ -45,7 +45,7 @@ func (a *Abridger) remember(s *Shard) {
 }
 
 // Append appends the next shard of the file, given also its encoding.
-func (a *Abridger) Append(b []byte, s *Shard, encoded []byte) []byte {
+func (a *HeaderCompressor) Append(b []byte, s *Shard, encoded []byte) []byte {
 	if !s.isTiny() {
 		return append(b, encoded...)
 	}
@@ -60,7 +60,7 @@ func (a *Abridger) Append(b []byte, s *Shard, encoded []byte) []byte {
 }
 
 // Parse is like the function Parse, for the next shard of the file in either form.
-func (a *Abridger) Parse(b []byte) (Shard, int, error) {
+func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
 	p, ok := parseAbridged(b)
 	if !ok {
 		s, size, err := Parse(b)
@@ -79,9 +79,9 @@ func (a *Abridger) Parse(b []byte) (Shard, int, error) {
 	return s, p.size, nil
 }
 
-// Unabridged returns the encoding of a shard that a file holds in either form, given all of its
+// RestoreHeader returns the encoding of a shard that a file holds in either form, given all of its
 // header but the padding. It checks nothing: what was damaged fails its checksum in Parse.
-func Unabridged(b []byte, header Shard) []byte {
+func RestoreHeader(b []byte, header Shard) []byte {
 	p, ok := parseAbridged(b)
 	if !ok {
 		return b

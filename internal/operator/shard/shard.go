@@ -32,21 +32,21 @@ const (
 	Copies               // second copies of long answers; each segment belongs to one exchange
 )
 
-// Track names one of a connection's four series of blocks.
-type Track struct {
+// Stream names one of a connection's four series of blocks.
+type Stream struct {
 	Conn link.ConnID
 	Kind Kind
 }
 
 // Segment names the run of a track's blocks that begins at block Start.
 type Segment struct {
-	Track Track
-	Start uint64
+	Stream Stream
+	Start  uint64
 }
 
 // Compare orders segments by track, and within a track by start.
 func (s Segment) Compare(other Segment) int {
-	a, b := s.Track, other.Track
+	a, b := s.Stream, other.Stream
 	return cmp.Or(a.Conn.Lane.Compare(b.Conn.Lane), cmp.Compare(a.Conn.Conn, b.Conn.Conn), cmp.Compare(a.Kind, b.Kind), cmp.Compare(s.Start, other.Start))
 }
 
@@ -92,7 +92,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func (s *Shard) Append(b []byte) []byte {
 	at := len(b)
 	b = append(b, Version, 0, 0, 0, 0)
-	b = s.Segment.Track.Append(b)
+	b = s.Segment.Stream.Append(b)
 	b = binary.AppendUvarint(b, s.Segment.Start)
 	b = binary.AppendUvarint(b, s.Block-s.Segment.Start)
 	b = binary.AppendUvarint(b, s.Limit)
@@ -113,7 +113,7 @@ func Parse(b []byte) (Shard, int, error) {
 	}
 	c := Cursor{Rest: b[5:]}
 	var s Shard
-	s.Segment = Segment{Track: c.track(), Start: c.Number()}
+	s.Segment = Segment{Stream: c.track(), Start: c.Number()}
 	offset := c.Number()
 	s.Block, s.Limit = s.Segment.Start+offset, c.Number()
 	ring, first := c.Number(), c.Number()
@@ -130,31 +130,31 @@ func Parse(b []byte) (Shard, int, error) {
 }
 
 // Append appends the track's encoding.
-func (t Track) Append(b []byte) []byte {
+func (t Stream) Append(b []byte) []byte {
 	b = AppendField(b, []byte(t.Conn.Lane.Tap))
 	b = binary.AppendUvarint(b, t.Conn.Lane.Number)
 	b = binary.AppendUvarint(b, uint64(t.Conn.Conn))
 	return append(b, byte(t.Kind))
 }
 
-// ParseTrack is the inverse of Track.Append.
-func ParseTrack(b []byte) (Track, error) {
+// ParseStream is the inverse of Track.Append.
+func ParseStream(b []byte) (Stream, error) {
 	c := Cursor{Rest: b}
 	t := c.track()
 	if c.Failed || len(c.Rest) > 0 {
-		return Track{}, errors.New("malformed track")
+		return Stream{}, errors.New("malformed track")
 	}
 	return t, nil
 }
 
-func (c *Cursor) track() (t Track) {
+func (c *Cursor) track() (t Stream) {
 	tap := c.Field()
 	t.Conn.Lane.Number = c.Number()
 	t.Conn.Conn = uint32(c.Number())
 	t.Kind = Kind(c.Byte())
 	if t.Kind > Copies || len(tap) > 255 {
 		c.Failed = true
-		return Track{}
+		return Stream{}
 	}
 	t.Conn.Lane.Tap = string(tap)
 	return t

@@ -18,7 +18,7 @@ import (
 var (
 	key    = []byte("a retention key")
 	header = Shard{
-		Segment: Segment{Track{link.ConnID{Lane: audit.LaneID{Tap: "tap-3", Number: 2}, Conn: 5}, Requests}, 1000},
+		Segment: Segment{Stream{link.ConnID{Lane: audit.LaneID{Tap: "tap-3", Number: 2}, Conn: 5}, Requests}, 1000},
 		Block:   1007, Limit: 90_000, Shape: ShapeFor(9),
 	}
 )
@@ -65,7 +65,7 @@ func TestAnySixOfNineGiveTheBlockAndTheOtherShards(t *testing.T) {
 func TestABlockOpensOnlyWithItsKeyAndInItsPlace(t *testing.T) {
 	shards := parseAll(t, NewCoder(key, header.Segment).Split(header, []byte("text")))
 	elsewhere := header.Segment
-	elsewhere.Track.Conn.Conn++
+	elsewhere.Stream.Conn.Conn++
 	for name, coder := range map[string]*Coder{"key": NewCoder([]byte("other"), header.Segment), "segment": NewCoder(key, elsewhere)} {
 		if _, err := coder.Join(nil, shards); err == nil {
 			t.Errorf("it opened with another %s", name)
@@ -92,12 +92,12 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		var writer Abridger
+		var writer HeaderCompressor
 		var file []byte
 		var written [][]byte
 		for range 1 + random.IntN(100) {
 			s := header
-			s.Segment.Track.Conn.Conn = []uint32{1, 1, 2, 145, 234}[random.IntN(5)]
+			s.Segment.Stream.Conn.Conn = []uint32{1, 1, 2, 145, 234}[random.IntN(5)]
 			s.Block += []uint64{0, 1, reach - 1, reach, random.Uint64N(2 * reach)}[random.IntN(5)]
 			s.Limit += random.Uint64N(10) / 9
 			s.Index, s.Padding = random.IntN(10)/9, random.IntN(6)
@@ -106,11 +106,11 @@ func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 			file = writer.Append(file, &s, s.Append(nil))
 		}
 		read := func() (found [][]byte) {
-			var reader Abridger
+			var reader HeaderCompressor
 			for at := 0; at < len(file); {
 				s, size, err := reader.Parse(file[at:])
 				if err == nil {
-					found = append(found, Unabridged(file[at:at+size], s))
+					found = append(found, RestoreHeader(file[at:at+size], s))
 				}
 				at += max(size, 1)
 			}
@@ -132,9 +132,9 @@ func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	f.Add(NewCoder(key, header.Segment).Split(header, []byte("text"))[0])
 	f.Add(EndMarks(header)[8])
-	f.Add(header.Segment.Track.Append(nil))
+	f.Add(header.Segment.Stream.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		_, _ = ParseTrack(b)
+		_, _ = ParseStream(b)
 		if len(b) >= 5 { // past the checksum, to the rest
 			b = bytes.Clone(b)
 			binary.BigEndian.PutUint32(b[1:], crc32.Checksum(b[5:], castagnoli))

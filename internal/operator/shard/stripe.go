@@ -71,7 +71,7 @@ type Coder struct {
 
 // NewCoder derives the segment's key from the operator's retention key.
 func NewCoder(key []byte, segment Segment) *Coder {
-	info := binary.AppendUvarint(segment.Track.Append([]byte("tapseal retention v1\x00")), segment.Start)
+	info := binary.AppendUvarint(segment.Stream.Append([]byte("tapseal retention v1\x00")), segment.Start)
 	derived := must(hkdf.Key(sha256.New, key, nil, string(info), 32))
 	return &Coder{aead: must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(derived))))}
 }

@@ -55,16 +55,16 @@ func (h *holdings) Held(segment shard.Segment, index int) (blocks []uint32, ende
 	return h.store.Held(segment, index)
 }
 
-// Dead implements [repair.Store].
-func (h *holdings) Dead(segment shard.Segment, limit uint64) bool {
-	return limit <= h.horizon.oldest(segment.Track.Conn.Lane) || h.store.Dropped(segment)
+// Prunable implements [repair.Store].
+func (h *holdings) Prunable(segment shard.Segment, limit uint64) bool {
+	return limit <= h.horizon.oldest(segment.Stream.Conn.Lane) || h.store.Dropped(segment)
 }
 
 // inventory answers a peer's request, given the vault's present conditions and report.
 func (h *holdings) inventory(request *vaultpb.InventoryRequest, c repair.Conditions, report repair.Report) (*vaultpb.InventoryPage, error) {
 	var from store.Position
 	life := h.life + h.store.Stats().Returns // peers start again when there may be shards behind their cursors
-	if cursor := request.From; cursor.GetLife() == life {
+	if cursor := request.From; cursor.GetRunId() == life {
 		from = store.Position{File: cursor.GetFile(), Offset: cursor.GetOffset()}
 	}
 	found, next, more, err := h.store.Inventory(from)
@@ -72,12 +72,12 @@ func (h *holdings) inventory(request *vaultpb.InventoryRequest, c repair.Conditi
 		return nil, err
 	}
 	page := &vaultpb.InventoryPage{
-		Holdings: found, Next: &vaultpb.Cursor{Life: life, File: next.File, Offset: next.Offset}, More: more,
+		Entries: found, Next: &vaultpb.Cursor{RunId: life, File: next.File, Offset: next.Offset}, More: more,
 		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !h.uninformed.Load(), Refilling: h.Refilling(),
 	}
 	for _, l := range request.Lanes {
 		oldest := h.horizon.oldest(audit.LaneID{Tap: l.Tap, Number: l.Lane})
-		page.Horizons = append(page.Horizons, &vaultpb.Horizon{Tap: l.Tap, Lane: l.Lane, Oldest: oldest})
+		page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: l.Tap, Lane: l.Lane, Oldest: oldest})
 	}
 	return page, nil
 }

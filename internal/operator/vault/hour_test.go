@@ -45,8 +45,8 @@ const (
 
 var blocksPerSegment = [...]uint64{shard.Frames: 190, shard.Requests: 12}
 
-func hourTrack(tap int, kind shard.Kind) shard.Track {
-	return shard.Track{Conn: link.ConnID{Lane: audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
+func hourTrack(tap int, kind shard.Kind) shard.Stream {
+	return shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
 }
 
 // hourIndex returns how far round the ring the vault is from the start of a block's stripe.
@@ -64,7 +64,7 @@ func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 		for kind, blocks := range blocksPerSegment {
 			start := block / blocks * blocks
 			s := shard.Shard{
-				Segment: shard.Segment{Track: hourTrack(tap, shard.Kind(kind)), Start: start},
+				Segment: shard.Segment{Stream: hourTrack(tap, shard.Kind(kind)), Start: start},
 				Block:   block, Limit: start + blocks, Shape: shard.ShapeFor(hourVaults), Index: index, Data: data,
 				Placement: shard.Placement{First: uint32((hourVaults - index) % hourVaults)},
 			}
@@ -87,7 +87,7 @@ type mirror struct {
 
 func (m mirror) Inventory(ctx context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	if request.From == nil {
-		request.From = &vaultpb.Cursor{Life: m.life, File: m.from}
+		request.From = &vaultpb.Cursor{RunId: m.life, File: m.from}
 	}
 	return m.server.Inventory(ctx, request)
 }
@@ -217,8 +217,8 @@ func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 	_ = all.Wait()
 }
 
-func read(b *testing.B, vault vaultpb.VaultClient, track shard.Track, blocks ...uint64) {
-	stream, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Track: track.Append(nil), Blocks: blocks})
+func read(b *testing.B, vault vaultpb.VaultClient, track shard.Stream, blocks ...uint64) {
+	stream, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Stream: track.Append(nil), Blocks: blocks})
 	for err == nil {
 		_, err = stream.Recv()
 	}

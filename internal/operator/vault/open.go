@@ -85,7 +85,7 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 		w.pending.Add(1)
 		defer w.pending.Add(-1)
 		defer w.took(opener, time.Now())
-		opener.Patience = w.patience(attempt)
+		opener.Timeout = w.patience(attempt)
 		exchange, first, err := opener.Locate(t.unsettled, w.self, t.Sample, &t.Record)
 		if err != nil {
 			if !t.settled() {
@@ -119,7 +119,7 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest t
 	defer w.pending.Add(-int64(len(tasks)))
 	for attempt := 0; len(tasks) > 0; attempt++ {
 		opener, leave := w.opener(ctx, attempt, first, rest)
-		opener.Patience = w.patience(attempt)
+		opener.Timeout = w.patience(attempt)
 		// A first attempt that fails in part is dropped, as it may only have been impatient. After that,
 		// what can be opened is, so that a lost frame costs the operator only the samples that need it.
 		opened, err := w.read(opener, tasks, attempt > 0)

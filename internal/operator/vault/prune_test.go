@@ -81,7 +81,7 @@ func TestAnEndedConnectionIsKeptUntilItsRecordsAreSettled(t *testing.T) {
 
 	survivor := ring.Client().Writer(link.ConnID{Lane: l.Lane, Conn: 2})
 	defer survivor.Close()
-	survivor.Ended(link.ClosedConn{Conn: 1, Limit: last.Head.Counters.Oldest})
+	survivor.ConnClosed(link.ClosedConn{Conn: 1, Limit: last.Head.Counters.Oldest})
 	ring.Settled(first)
 	ring.AwaitRepair(ring.All()...)
 	mustOpen(t, ring, draws)

@@ -110,9 +110,9 @@ func (r *repairer) survey(ctx context.Context, peers []string) {
 				if err != nil {
 					return
 				}
-				taken, more = taken+len(page.Holdings), page.More
+				taken, more = taken+len(page.Entries), page.More
 				r.mu.Lock()
-				r.planner.Heard(name, page)
+				r.planner.AddPage(name, page)
 				r.mu.Unlock()
 			}
 		})

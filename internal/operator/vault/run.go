@@ -53,10 +53,10 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 // are settled, so that it may drop what the cut covers.
 func (v *Vault) Settled(seal *audit.Seal) { v.horizon.pass(seal) }
 
-// Puzzled reports whether the vault holds shards, or lacks some that it cannot rebuild, of a lane
+// HasUnknownLanes reports whether the vault holds shards, or lacks some that it cannot rebuild, of a lane
 // that was in no seal that it has been told of. Only such a seal can say that they are not needed.
-func (v *Vault) Puzzled() bool {
-	return !v.horizon.knows(v.store.Lanes()) || !v.horizon.knows(v.repaired.Load().OwedLanes)
+func (v *Vault) HasUnknownLanes() bool {
+	return !v.horizon.knows(v.store.Lanes()) || !v.horizon.knows(v.repaired.Load().IncompleteLanes)
 }
 
 // followSeals passes every seal from the last settled one on. A closed lane is in
@@ -89,7 +89,7 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 		for ; last < status.Settled && ctx.Err() == nil; last++ {
 			pass(last + 1)
 		}
-		for n := 0; n < lookBack && first > 1 && v.Puzzled(); n++ {
+		for n := 0; n < lookBack && first > 1 && v.HasUnknownLanes(); n++ {
 			first--
 			pass(first)
 		}

@@ -84,7 +84,7 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 }
 
 func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) error {
-	track, err := shard.ParseTrack(request.Track)
+	track, err := shard.ParseStream(request.Stream)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}

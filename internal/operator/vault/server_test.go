@@ -34,11 +34,11 @@ func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
 	}
 	nodetest.Eventually(t, "the loss to be noticed", func() bool { return v.store.Stats().Losses > 0 })
 	past, err := server{Vault: v}.Inventory(ctx, new(vaultpb.InventoryRequest))
-	if err := errors.Join(err, os.Rename(file+".aside", file)); err != nil || len(past.Holdings) > 0 {
-		t.Fatalf("it offers %v: %v", past.GetHoldings(), err)
+	if err := errors.Join(err, os.Rename(file+".aside", file)); err != nil || len(past.Entries) > 0 {
+		t.Fatalf("it offers %v: %v", past.GetEntries(), err)
 	}
 	nodetest.Eventually(t, "the peer to hear of it", func() bool {
 		page, _ := server{Vault: v}.Inventory(ctx, &vaultpb.InventoryRequest{From: past.Next})
-		return len(page.GetHoldings()) == 1
+		return len(page.GetEntries()) == 1
 	})
 }

@@ -305,7 +305,7 @@ func (s *schedule) checkClaims(v *simVault, live []*simStripe) {
 	}
 	for _, stripe := range live {
 		if len(v.disk[stripe.name()]) == 0 && s.promised(v, stripe, s.now) && s.shardsOn(stripe, s.vaults) > 1 {
-			s.fatalf("%s says that it has caught up, and lacks block %d of connection %d", v.name, stripe.header.Block, stripe.header.Segment.Track.Conn.Conn)
+			s.fatalf("%s says that it has caught up, and lacks block %d of connection %d", v.name, stripe.header.Block, stripe.header.Segment.Stream.Conn.Conn)
 		}
 	}
 }

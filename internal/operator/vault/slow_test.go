@@ -82,7 +82,7 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	confirm(t, l.Send(pieces...))
 	draw, stop := l.Draws[len(l.Draws)-1], slowDown(t, ring)
 
-	opener, reader := &retention.Opener{Patience: patience}, ring.Self("vault-0")
+	opener, reader := &retention.Opener{Timeout: patience}, ring.Self("vault-0")
 	var took time.Duration
 	nodetest.Eventually(t, "the opening", func() bool { // the first tries may find no connection
 		began := time.Now()

@@ -44,7 +44,7 @@ type world struct {
 var simLane = audit.LaneID{Tap: "tap-0", Number: 1}
 
 type stripeName struct {
-	track shard.Track
+	track shard.Stream
 	block uint64
 }
 
@@ -57,7 +57,7 @@ type simStripe struct {
 	broken    bool   // at some time, the disks had too few of its shards
 }
 
-func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Track, s.header.Block} }
+func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Stream, s.header.Block} }
 
 type simVault struct {
 	name, dir string
@@ -122,7 +122,7 @@ func (w *world) scan(v *simVault) {
 	for _, path := range w.files(v) {
 		b, err := os.ReadFile(path)
 		w.check(err)
-		for file := new(shard.Abridger); len(b) > 0; {
+		for file := new(shard.HeaderCompressor); len(b) > 0; {
 			s, size, err := file.Parse(b)
 			w.check(err)
 			v.note(s)
@@ -138,7 +138,7 @@ func (w *world) files(v *simVault) []string {
 }
 
 func (v *simVault) note(s shard.Shard) {
-	name := stripeName{s.Segment.Track, s.Block}
+	name := stripeName{s.Segment.Stream, s.Block}
 	if len(s.Data) == 0 {
 		v.marks[s.Segment] = true
 		return
@@ -210,7 +210,7 @@ func (w *world) askInventory(v *simVault, name string) {
 	for more := peer != nil; more && !w.chance(w.flaky); {
 		page, err := peer.inventory(v.planner.Request(name), w.conditions(peer), w.report(peer))
 		w.check(err)
-		v.planner.Heard(name, page)
+		v.planner.AddPage(name, page)
 		more = page.More
 	}
 }
@@ -221,7 +221,7 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 		return
 	}
 	request := b.Request()
-	track, err := shard.ParseTrack(request.Track)
+	track, err := shard.ParseStream(request.Stream)
 	w.check(err)
 	for _, name := range b.Sources {
 		peer := w.reach(v.name, name)
@@ -289,12 +289,12 @@ func (w *world) send(header shard.Shard, encoded [][]byte) (synced int) {
 
 // write has the gateway retain one more block, as package retention does.
 func (w *world) write() {
-	track := shard.Track{Conn: link.ConnID{Lane: simLane, Conn: w.conn}}
+	track := shard.Stream{Conn: link.ConnID{Lane: simLane, Conn: w.conn}}
 	if w.open == nil {
 		rings := w.history[w.gatewayKnows]
 		n := len(rings.Vaults())
 		w.open = &shard.Shard{
-			Segment: shard.Segment{Track: track, Start: w.block}, Limit: w.exchange + 6, Shape: shard.ShapeFor(n),
+			Segment: shard.Segment{Stream: track, Start: w.block}, Limit: w.exchange + 6, Shape: shard.ShapeFor(n),
 			Placement: shard.Placement{Ring: rings.Current(), First: w.rand.Uint32N(uint32(n))},
 		}
 		w.openFrom = len(w.stripes)
@@ -334,7 +334,7 @@ func (w *world) closeSegment() {
 
 // dropConnection leaves a segment torn, and sends the mark that the tap's word would cause.
 func (w *world) dropConnection() {
-	mark := shard.Shard{Segment: shard.Segment{Track: w.open.Segment.Track, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: w.exchange, Shape: w.open.Shape}
+	mark := shard.Shard{Segment: shard.Segment{Stream: w.open.Segment.Stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: w.exchange, Shape: w.open.Shape}
 	for _, v := range w.vaults {
 		if w.reach("gateway", v.name) != nil {
 			w.put(v, mark.Append(nil))

@@ -119,11 +119,11 @@ func (p *Planner) batches(dues []*due) (batches []*Batch) {
 // firstBatch returns the leading dues that can be fetched together.
 func firstBatch(dues []*due) []*due {
 	first, blocks := dues[0].header, 0
-	if first.Segment.Track.Kind == shard.Bulk {
+	if first.Segment.Stream.Kind == shard.Bulk {
 		return dues[:1] // which is large enough
 	}
 	for n, d := range dues {
-		alike := d.header.Segment.Track == first.Segment.Track && d.header.Placement == first.Placement && d.header.Shape == first.Shape
+		alike := d.header.Segment.Stream == first.Segment.Stream && d.header.Placement == first.Placement && d.header.Shape == first.Shape
 		if n == BatchSegments || blocks >= BatchBlocks || !alike {
 			return dues[:n]
 		}
@@ -153,7 +153,7 @@ func (p *Planner) sources(header shard.Shard, turn int) []string {
 
 // Request returns what to ask the sources.
 func (b *Batch) Request() *vaultpb.ReadRequest {
-	request := &vaultpb.ReadRequest{Track: b.dues[0].header.Segment.Track.Append(nil)}
+	request := &vaultpb.ReadRequest{Stream: b.dues[0].header.Segment.Stream.Append(nil)}
 	for _, d := range b.dues {
 		if len(d.blocks) > 0 {
 			request.Blocks = append(request.Blocks, d.header.Segment.Start+uint64(slices.Max(d.blocks)))
@@ -166,7 +166,7 @@ func (b *Batch) Request() *vaultpb.ReadRequest {
 func (b *Batch) Add(source string, encoded [][]byte, complete bool) {
 	for _, e := range encoded {
 		s, _, err := shard.Parse(e)
-		if err == nil && len(s.Data) > 0 && s.Segment.Track == b.dues[0].header.Segment.Track {
+		if err == nil && len(s.Data) > 0 && s.Segment.Stream == b.dues[0].header.Segment.Stream {
 			b.stripes[s.Block] = append(b.stripes[s.Block], s)
 		}
 	}

@@ -39,7 +39,7 @@ type Store interface {
 	// has the shard with that index, and whether it has the segment's end mark.
 	Held(segment shard.Segment, index int) (blocks []uint32, ended bool)
 	// Dead reports whether no draw can need a segment with that limit any more.
-	Dead(segment shard.Segment, limit uint64) bool
+	Prunable(segment shard.Segment, limit uint64) bool
 	// Refilling reports whether the vault began with an empty disk or has lost shards, and has not caught up since.
 	Refilling() bool
 }
@@ -83,7 +83,7 @@ type Planner struct {
 // oldTrack names the segments of a track that were placed alike, on an earlier ring.
 type oldTrack struct {
 	layout
-	track shard.Track
+	track shard.Stream
 }
 
 // New returns the planner of the named vault.
@@ -111,29 +111,29 @@ func (p *Planner) startOver() {
 // Request returns what to ask a peer next.
 func (p *Planner) Request(peer string) *vaultpb.InventoryRequest {
 	request := &vaultpb.InventoryRequest{From: p.cursors[peer]}
-	for lane := range p.state.OwedLanes {
-		request.Lanes = append(request.Lanes, &vaultpb.Horizon{Tap: lane.Tap, Lane: lane.Number})
+	for lane := range p.state.IncompleteLanes {
+		request.Lanes = append(request.Lanes, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Number})
 	}
 	return request
 }
 
-// Heard takes in a peer's answer to Request.
-func (p *Planner) Heard(peer string, page *vaultpb.InventoryPage) {
+// AddPage takes in a peer's answer to Request.
+func (p *Planner) AddPage(peer string, page *vaultpb.InventoryPage) {
 	p.pages[peer], p.cursors[peer] = page, page.Next
-	for _, h := range page.Horizons {
+	for _, h := range page.Watermarks {
 		lane := audit.LaneID{Tap: h.Tap, Number: h.Lane}
 		p.pruned[lane] = max(p.pruned[lane], h.Oldest)
 	}
-	for _, h := range page.Holdings {
+	for _, h := range page.Entries {
 		p.note(h)
 	}
 }
 
 // note adds a peer's holding to the round's dues, if this vault is home to one of its shards.
-func (p *Planner) note(h *vaultpb.Holding) {
-	track, err := shard.ParseTrack(h.Track)
+func (p *Planner) note(h *vaultpb.IndexEntry) {
+	track, err := shard.ParseStream(h.Stream)
 	header := shard.Shard{
-		Segment: shard.Segment{Track: track, Start: h.Start}, Limit: h.Limit,
+		Segment: shard.Segment{Stream: track, Start: h.Start}, Limit: h.Limit,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Placement: shard.Placement{Ring: h.Ring, First: h.First},
 	}
 	if err != nil || !header.Shape.Valid() || h.End != 0 && h.End-h.Start > shard.MaxBlocks {
@@ -204,7 +204,7 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 
 func (p *Planner) dead(d *due) bool {
 	segment, limit := d.header.Segment, d.header.Limit
-	return limit <= p.pruned[segment.Track.Conn.Lane] || p.store.Dead(segment, limit)
+	return limit <= p.pruned[segment.Stream.Conn.Lane] || p.store.Prunable(segment, limit)
 }
 
 // judge declares lost the blocks that an earlier round found beyond repair. A vault that has pruned a segment looks just like
@@ -246,17 +246,17 @@ func (p *Planner) End() (thorough bool) {
 	for _, page := range p.pages {
 		thorough = thorough && !page.More
 	}
-	maps.DeleteFunc(p.old, func(_ oldTrack, latest shard.Shard) bool { return p.store.Dead(latest.Segment, latest.Limit) })
+	maps.DeleteFunc(p.old, func(_ oldTrack, latest shard.Shard) bool { return p.store.Prunable(latest.Segment, latest.Limit) })
 
 	s := &p.state
 	s.conditions, s.layouts, s.sound = p.conditions, p.layouts(), map[string]bool{}
 	for peer, page := range p.pages {
 		s.sound[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
-	s.Backlog, s.lost, s.OwedLanes = len(p.owed), 0, map[audit.LaneID]bool{}
+	s.Backlog, s.lost, s.IncompleteLanes = len(p.owed), 0, map[audit.LaneID]bool{}
 	for segment, d := range p.owed {
 		s.lost += min(d.lost, len(d.blocks))
-		s.OwedLanes[segment.Track.Conn.Lane] = true
+		s.IncompleteLanes[segment.Stream.Conn.Lane] = true
 	}
 	s.lacking = p.lacking()
 	if s.lacking == nil {

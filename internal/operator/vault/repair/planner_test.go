@@ -14,7 +14,7 @@ import (
 type disk struct{ refilling bool }
 
 func (disk) Held(shard.Segment, int) ([]uint32, bool) { return nil, false }
-func (disk) Dead(shard.Segment, uint64) bool          { return false }
+func (disk) Prunable(shard.Segment, uint64) bool      { return false }
 func (d disk) Refilling() bool                        { return d.refilling }
 
 var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i"})}
@@ -34,13 +34,13 @@ func (s *scene) round() Report {
 	for _, peer := range s.Begin(s.now, nine) {
 		page := &vaultpb.InventoryPage{Next: &vaultpb.Cursor{File: 1}, Informed: true, CaughtUp: true, Refilling: s.refilling[peer]}
 		for start := uint64(0); start < s.segments && peer >= "e" && s.Request(peer).From == nil; start++ {
-			h := &vaultpb.Holding{Track: shard.Track{}.Append(nil), Start: start, Limit: 1, Data: 6, Parity: 3, Blocks: []uint32{0}}
+			h := &vaultpb.IndexEntry{Stream: shard.Stream{}.Append(nil), Start: start, Limit: 1, Data: 6, Parity: 3, Blocks: []uint32{0}}
 			if s.marked {
 				h.End = start + 1
 			}
-			page.Holdings = append(page.Holdings, h)
+			page.Entries = append(page.Entries, h)
 		}
-		s.Heard(peer, page)
+		s.AddPage(peer, page)
 	}
 	for _, b := range s.Plan(s.now) {
 		for _, block := range b.Request().Blocks {

@@ -40,8 +40,8 @@ func (l layout) homes(rings *shard.Rings) []string { return rings.Homes(l.placem
 
 // State is what a vault's repair has found. The zero State knows nothing.
 type State struct {
-	Backlog   int                   // segments known to lack shards here
-	OwedLanes map[audit.LaneID]bool // the lanes of those that could not be completed
+	Backlog         int                   // segments known to lack shards here
+	IncompleteLanes map[audit.LaneID]bool // the lanes of those that could not be completed
 
 	self       string
 	conditions Conditions // of the last round that ended

@@ -121,7 +121,7 @@ type output struct {
 	full   bool
 	rooted bool // the folder's own name is durable
 
-	abridger shard.Abridger
+	abridger shard.HeaderCompressor
 	sizes    []int // of the group's shards, as written
 }
 
@@ -213,7 +213,7 @@ func (o *output) create() error {
 }
 
 func (o *output) finish() {
-	o.abridger = shard.Abridger{} // no shard leans on another file, or on a write that failed
+	o.abridger = shard.HeaderCompressor{} // no shard leans on another file, or on a write that failed
 	if o.handle == nil {
 		return
 	}

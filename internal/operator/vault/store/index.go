@@ -36,22 +36,22 @@ const sectionBlocks = 1 << 10
 
 // sectionName follows from a segment's name, so that a section is found with no search.
 type sectionName struct {
-	track  shard.Track
+	track  shard.Stream
 	number uint64
 }
 
-func sectionOf(s shard.Segment) sectionName { return sectionName{s.Track, s.Start / sectionBlocks} }
+func sectionOf(s shard.Segment) sectionName { return sectionName{s.Stream, s.Start / sectionBlocks} }
 
 type section struct {
-	holdings     []*vaultpb.Holding // until the index is saved
-	offset, size int                // in the saved index
-	newest       uint32             // of its holdings' Newest
+	holdings     []*vaultpb.IndexEntry // until the index is saved
+	offset, size int                   // in the saved index
+	newest       uint32                // of its holdings' Newest
 }
 
 func newIndex() *index { return &index{sections: map[sectionName]*section{}} }
 
 // add notes a shard. It returns the holding that it joined, and whether it began a section.
-func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.Holding, began bool) {
+func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.IndexEntry, began bool) {
 	name := sectionOf(s.Segment)
 	in := x.sections[name]
 	began = in == nil
@@ -76,13 +76,13 @@ func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.Holding,
 }
 
 // holding returns the holding that a shard belongs to, which is most likely the last, or else is new.
-func (in *section) holding(s *shard.Shard) *vaultpb.Holding {
+func (in *section) holding(s *shard.Shard) *vaultpb.IndexEntry {
 	for _, h := range slices.Backward(in.holdings) {
 		if h.Start == s.Segment.Start && int(h.Index) == s.Index {
 			return h
 		}
 	}
-	h := &vaultpb.Holding{
+	h := &vaultpb.IndexEntry{
 		Start: s.Segment.Start, Limit: s.Limit,
 		Data: uint32(s.Shape.Data), Parity: uint32(s.Shape.Parity), Index: uint32(s.Index),
 		Ring: s.Placement.Ring, First: s.Placement.First,
@@ -102,7 +102,7 @@ func (x *index) unload() {
 // scan indexes every intact shard in a file's bytes, stepping over whatever lies between them.
 func scan(b []byte) *index {
 	x := newIndex()
-	var file shard.Abridger
+	var file shard.HeaderCompressor
 	for at := 0; at < len(b); {
 		s, size, err := file.Parse(b[at:])
 		if err == nil {
@@ -127,11 +127,11 @@ var errBadIndex = errors.New("damaged index")
 func (x *index) encode() []byte {
 	b := appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Size: x.size, Shards: uint32(x.shards), Sections: uint32(len(x.sections))})
 	for name, in := range x.sections {
-		m := &vaultpb.Section{Track: name.track.Append(nil)}
+		m := &vaultpb.Section{Stream: name.track.Append(nil)}
 		for _, h := range in.holdings {
 			h = snapshot(h)
 			h.Blocks, h.Offsets = differences(h.Blocks), differences(h.Offsets)
-			m.Holdings = append(m.Holdings, h)
+			m.Entries = append(m.Entries, h)
 		}
 		in.offset = len(b)
 		b = appendMessage(b, m)
@@ -141,8 +141,8 @@ func (x *index) encode() []byte {
 }
 
 // snapshot returns a copy that later shards do not change. It shares the lists, which only grow.
-func snapshot(h *vaultpb.Holding) *vaultpb.Holding {
-	return &vaultpb.Holding{
+func snapshot(h *vaultpb.IndexEntry) *vaultpb.IndexEntry {
+	return &vaultpb.IndexEntry{
 		Start: h.Start, Data: h.Data, Parity: h.Parity, Index: h.Index, Limit: h.Limit, Promised: h.Promised,
 		End: h.End, Newest: h.Newest, Blocks: h.Blocks, Offsets: h.Offsets, Sizes: h.Sizes, Ring: h.Ring, First: h.First,
 	}
@@ -163,21 +163,21 @@ func takeMessage(c *shard.Cursor, m proto.Message) bool {
 }
 
 // takeSection decodes a section, which is never empty.
-func takeSection(c *shard.Cursor) (name sectionName, holdings []*vaultpb.Holding, err error) {
+func takeSection(c *shard.Cursor) (name sectionName, holdings []*vaultpb.IndexEntry, err error) {
 	var m vaultpb.Section
-	if !takeMessage(c, &m) || len(m.Holdings) == 0 {
+	if !takeMessage(c, &m) || len(m.Entries) == 0 {
 		return name, nil, errBadIndex
 	}
-	track, err := shard.ParseTrack(m.Track)
-	name = sectionOf(shard.Segment{Track: track, Start: m.Holdings[0].Start})
-	for _, h := range m.Holdings {
+	track, err := shard.ParseStream(m.Stream)
+	name = sectionOf(shard.Segment{Stream: track, Start: m.Entries[0].Start})
+	for _, h := range m.Entries {
 		if err != nil || len(h.Offsets) != len(h.Blocks) || len(h.Sizes) != len(h.Blocks) {
 			return name, nil, errBadIndex
 		}
 		sums(h.Blocks)
 		sums(h.Offsets)
 	}
-	return name, m.Holdings, nil
+	return name, m.Entries, nil
 }
 
 func decodeIndex(b []byte) (*index, error) {
@@ -227,7 +227,7 @@ func readIndex(path string) (*index, error) {
 }
 
 // readSection reads one section of a saved index.
-func readSection(path string, name sectionName, in section) ([]*vaultpb.Holding, error) {
+func readSection(path string, name sectionName, in section) ([]*vaultpb.IndexEntry, error) {
 	handle, err := openToRead(path)
 	if err != nil {
 		return nil, err

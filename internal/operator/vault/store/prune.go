@@ -100,7 +100,7 @@ func (s *Store) judge(oldest func(audit.LaneID) uint64) (stale bool) {
 	}
 	dropped := maps.Clone(s.dropped)
 	if moved { // start again, and so forget the tracks that have no files left
-		*j, dropped = judged{oldest: map[audit.LaneID]uint64{}}, map[shard.Track]uint64{}
+		*j, dropped = judged{oldest: map[audit.LaneID]uint64{}}, map[shard.Stream]uint64{}
 		for track, below := range s.dropped {
 			// Only this says that a dead writer's last segment need not be repaired, until its lane closes.
 			if below > shard.AfterAll && ask(track.Conn.Lane) < math.MaxUint64 {
@@ -131,7 +131,7 @@ func (s *Store) judge(oldest func(audit.LaneID) uint64) (stale bool) {
 func (s *Store) Dropped(segment shard.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return segment.Start < s.dropped[segment.Track]
+	return segment.Start < s.dropped[segment.Stream]
 }
 
 // stale reports whether the active file should be finished so that it can go, now or in an epoch

@@ -12,7 +12,7 @@ import (
 
 // holdings returns those of a file's section that have grown at or after an offset in the file.
 // They are the caller's own, but not their lists.
-func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Holding, error) {
+func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.IndexEntry, error) {
 	for {
 		s.mu.Lock()
 		x := f.index
@@ -22,7 +22,7 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Hol
 			return nil, nil
 		}
 		if !x.saved {
-			var found []*vaultpb.Holding
+			var found []*vaultpb.IndexEntry
 			for _, h := range in.holdings {
 				if h.Newest >= from {
 					found = append(found, snapshot(h))
@@ -34,7 +34,7 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Hol
 		s.mu.Unlock()
 
 		if found, err := readSection(s.path(f, indexSuffix), name, *in); err == nil {
-			return slices.DeleteFunc(found, func(h *vaultpb.Holding) bool { return h.Newest < from }), nil
+			return slices.DeleteFunc(found, func(h *vaultpb.IndexEntry) bool { return h.Newest < from }), nil
 		}
 		if err := s.replaceIndex(f, x); err != nil {
 			return nil, err
@@ -44,7 +44,7 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Hol
 
 // A held is what one file holds of one segment.
 type held struct {
-	*vaultpb.Holding
+	*vaultpb.IndexEntry
 	file *file
 }
 
@@ -71,7 +71,7 @@ func (s *Store) latest(name sectionName, block uint64) (found []held) {
 
 // section returns a file's holdings in a section, for use under mu. The caller
 // holds mu, which is let go if they must be read. What cannot be read is not offered.
-func (s *Store) section(f *file, name sectionName) []*vaultpb.Holding {
+func (s *Store) section(f *file, name sectionName) []*vaultpb.IndexEntry {
 	in := f.index.sections[name]
 	if in == nil {
 		return nil
@@ -93,15 +93,15 @@ func (s *Store) section(f *file, name sectionName) []*vaultpb.Holding {
 // recent holds saved sections that were read lately. Repair asks for each many times in a row, and the samples of a
 // small epoch for the same few thousands of times. Those of a large one share none, so it is simply emptied when it is full.
 type recent struct {
-	sections map[*section][]*vaultpb.Holding
+	sections map[*section][]*vaultpb.IndexEntry
 	holdings int
 }
 
 const recentHoldings = 8192
 
-func (r *recent) add(in *section, holdings []*vaultpb.Holding) {
+func (r *recent) add(in *section, holdings []*vaultpb.IndexEntry) {
 	if r.sections == nil || r.holdings > recentHoldings {
-		*r = recent{sections: map[*section][]*vaultpb.Holding{}}
+		*r = recent{sections: map[*section][]*vaultpb.IndexEntry{}}
 	}
 	r.sections[in], r.holdings = holdings, r.holdings+len(holdings)
 }
@@ -109,7 +109,7 @@ func (r *recent) add(in *section, holdings []*vaultpb.Holding) {
 // Read yields, for each block, the encoded shards that the store has of the segment that holds
 // it, from its start through that block. They are as the disk gave them: the reader
 // checks them. A store that has none of that segment may yield an earlier one.
-func (s *Store) Read(track shard.Track, blocks ...uint64) iter.Seq[[]byte] {
+func (s *Store) Read(track shard.Stream, blocks ...uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, block := range blocks {
 			for _, h := range s.locate(track, block) {
@@ -123,8 +123,8 @@ func (s *Store) Read(track shard.Track, blocks ...uint64) iter.Seq[[]byte] {
 
 // locate returns what is held of the last segment that starts at or before a block, unless
 // that is known to end before the block.
-func (s *Store) locate(track shard.Track, block uint64) (found []held) {
-	name := sectionOf(shard.Segment{Track: track, Start: block})
+func (s *Store) locate(track shard.Stream, block uint64) (found []held) {
+	name := sectionOf(shard.Segment{Stream: track, Start: block})
 	if track.Kind == shard.Copies { // an earlier segment would be another exchange's, and has no end mark to say so
 		return slices.DeleteFunc(s.latest(name, block), func(h held) bool { return block-h.Start >= shard.CopyBlocks })
 	}
@@ -138,7 +138,7 @@ func (s *Store) locate(track shard.Track, block uint64) (found []held) {
 }
 
 // readShards yields a holding's shards through a block, and reports whether to go on.
-func (s *Store) readShards(track shard.Track, h held, through uint64, yield func([]byte) bool) bool {
+func (s *Store) readShards(track shard.Stream, h held, through uint64, yield func([]byte) bool) bool {
 	handle, err := openToRead(s.path(h.file, shardsSuffix))
 	if err != nil {
 		return true // pruned just now, or lost, which Scrub will notice
@@ -147,9 +147,9 @@ func (s *Store) readShards(track shard.Track, h held, through uint64, yield func
 	return h.read(handle, track, through, yield)
 }
 
-func (h held) read(file io.ReaderAt, track shard.Track, through uint64, yield func([]byte) bool) bool {
+func (h held) read(file io.ReaderAt, track shard.Stream, through uint64, yield func([]byte) bool) bool {
 	header := shard.Shard{
-		Segment: shard.Segment{Track: track, Start: h.Start}, Limit: h.Promised,
+		Segment: shard.Segment{Stream: track, Start: h.Start}, Limit: h.Promised,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
 		Placement: shard.Placement{Ring: h.Ring, First: h.First},
 	}
@@ -172,7 +172,7 @@ func (h held) read(file io.ReaderAt, track shard.Track, through uint64, yield fu
 			n, _ := file.ReadAt(run, at) // a bad sector cuts it short, and the next shard starts another
 			run = run[:n]
 		}
-		if end <= runAt+int64(len(run)) && !yield(shard.Unabridged(run[at-runAt:end-runAt:end-runAt], header)) {
+		if end <= runAt+int64(len(run)) && !yield(shard.RestoreHeader(run[at-runAt:end-runAt:end-runAt], header)) {
 			return false
 		}
 	}
@@ -223,7 +223,7 @@ type Position struct {
 // Inventory lists the live shards from a position to the end of one file. To see
 // everything ever stored, call it again with next: at once if more, else later.
 // Its cost follows what it lists, so that peers can ask often.
-func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Position, more bool, err error) {
+func (s *Store) Inventory(from Position) (holdings []*vaultpb.IndexEntry, next Position, more bool, err error) {
 	s.mu.Lock()
 	i, same := s.find(from.File)
 	if i == len(s.files) {
@@ -254,7 +254,7 @@ func (s *Store) Inventory(from Position) (holdings []*vaultpb.Holding, next Posi
 		for _, h := range found {
 			if h.Start >= below {
 				first, _ := slices.BinarySearch(h.Offsets, from.Offset)
-				h.Track, h.Blocks, h.Offsets, h.Sizes = track, h.Blocks[first:], nil, nil
+				h.Stream, h.Blocks, h.Offsets, h.Sizes = track, h.Blocks[first:], nil, nil
 				holdings = append(holdings, h)
 			}
 		}

@@ -36,7 +36,7 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 		"a bad sector": {between: 100, bad: 2, calls: 3, want: []uint64{0, 1, 3, 4, 5}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h, disk := held{Holding: new(vaultpb.Holding)}, new(countingReader)
+			h, disk := held{IndexEntry: new(vaultpb.IndexEntry)}, new(countingReader)
 			for block := range 9 {
 				b := sample(uint64(block), 200)
 				if block == c.bad {

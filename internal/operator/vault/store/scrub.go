@@ -74,7 +74,7 @@ func (r pacedReader) Read(b []byte) (int, error) {
 
 // leadingShards counts a file's shards up to the first damage.
 func leadingShards(r io.Reader) (n int) {
-	var file shard.Abridger
+	var file shard.HeaderCompressor
 	shards := bufio.NewScanner(r)
 	shards.Buffer(make([]byte, ScrubStep), shard.MaxSize)
 	shards.Split(func(b []byte, _ bool) (int, []byte, error) {

@@ -31,9 +31,9 @@ func (s span) deadBelow(oldest uint64) uint64 {
 	return 0
 }
 
-type spans map[shard.Track]span
+type spans map[shard.Stream]span
 
-func (m spans) add(track shard.Track, h *vaultpb.Holding) {
+func (m spans) add(track shard.Stream, h *vaultpb.IndexEntry) {
 	s, ok := m[track]
 	switch {
 	case !ok:

@@ -7,7 +7,7 @@
 //
 // Files hold nothing but shards, so what is intact in a torn or damaged file is
 // found again by scanning it, except tiny shards that lean on a damaged header
-// (see [shard.Abridger]); the index beside each file only saves that scan.
+// (see [shard.HeaderCompressor]); the index beside each file only saves that scan.
 // Of a finished file, memory holds a few numbers for each track and each thousand
 // blocks, and nothing for a segment or exchange. The store never claims that a shard does not
 // exist, only that it has one, so an old or empty disk cannot mislead anyone.
@@ -59,7 +59,7 @@ type Store struct {
 	syncs   uint64
 	losses  uint64
 	returns uint64
-	dropped map[shard.Track]uint64 // segments that start below this are dead; replaced, never changed
+	dropped map[shard.Stream]uint64 // segments that start below this are dead; replaced, never changed
 }
 
 // file is guarded by Store.mu. Once it is finished, only holders of Store.upkeep change it.
@@ -134,7 +134,7 @@ func (s *Store) adopt(f *file) error {
 func (s *Store) note(written *shard.Shard, offset int64, size int) {
 	f := s.active
 	h, began := f.index.add(written, offset, size)
-	f.spans.add(written.Segment.Track, h)
+	f.spans.add(written.Segment.Stream, h)
 	if began {
 		name := sectionOf(written.Segment)
 		s.holders[name] = append(s.holders[name], f)

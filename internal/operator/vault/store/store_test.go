@@ -19,13 +19,13 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-var track = shard.Track{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
+var track = shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
 
 // sample returns a shard of a track with ten blocks, and ten exchanges, in each segment.
 func sample(block uint64, size int) []byte {
 	start := block / 10 * 10
 	s := shard.Shard{
-		Segment: shard.Segment{Track: track, Start: start}, Block: block, Limit: start + 10,
+		Segment: shard.Segment{Stream: track, Start: start}, Block: block, Limit: start + 10,
 		Shape: shard.ShapeFor(9), Data: bytes.Repeat([]byte{shard.Version}, size),
 	}
 	return s.Append(nil)
@@ -58,7 +58,7 @@ func prune(s *Store, oldest uint64) (err error) {
 
 // fileOf returns the file that a store makes of some shards, and where each ends in it.
 func fileOf(t testing.TB, shards ...[]byte) (file []byte, ends []int) {
-	var a shard.Abridger
+	var a shard.HeaderCompressor
 	for _, b := range shards {
 		s, _, err := shard.Parse(b)
 		if err != nil {
@@ -139,7 +139,7 @@ func TestLaterWritesDoNotKeepWhatIsDead(t *testing.T) {
 	s := open(t, t.TempDir())
 	defer s.Close()
 	write := func(start, limit uint64, size int) {
-		piece := shard.Shard{Segment: shard.Segment{Track: track, Start: start}, Block: start, Limit: limit, Shape: shard.ShapeFor(9), Data: make([]byte, size)}
+		piece := shard.Shard{Segment: shard.Segment{Stream: track, Start: start}, Block: start, Limit: limit, Shape: shard.ShapeFor(9), Data: make([]byte, size)}
 		if err := s.Put(piece.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
@@ -179,7 +179,7 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err != nil {
 		t.Fatal(err)
 	}
-	if held, _ := s.Held(shard.Segment{Track: track}, 0); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
+	if held, _ := s.Held(shard.Segment{Stream: track}, 0); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
 		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
 	}
 }
@@ -213,7 +213,7 @@ func TestAStartCountsDamageAndTrustsNoIndexOfAnotherLength(t *testing.T) {
 			t.Fatal(err)
 		}
 		s := open(t, dir)
-		if held, _ := s.Held(shard.Segment{Track: track}, 0); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
+		if held, _ := s.Held(shard.Segment{Stream: track}, 0); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
 			t.Errorf("%s: it holds %v after %d losses", name, held, s.Stats().Losses)
 		}
 		s.Close()
@@ -280,7 +280,7 @@ func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
 	put(t, s, 0, 5, 5)
 	s.finishActive()
 	put(t, s, 5, 10, 5)
-	mark := shard.Shard{Segment: shard.Segment{Track: track}, Block: 9, Limit: 3, Shape: shard.ShapeFor(9)}
+	mark := shard.Shard{Segment: shard.Segment{Stream: track}, Block: 9, Limit: 3, Shape: shard.ShapeFor(9)}
 	if err := errors.Join(s.Put(mark.Append(nil)), os.Remove(filepath.Join(dir, "000000000000.v2.shards"))); err != nil {
 		t.Fatal(err)
 	}
@@ -337,7 +337,7 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 	var stored []shard.Shard
 	for start := uint64(0); start < 20*sectionBlocks; {
 		blocks := 1 + r.Uint64N([]uint64{10, 300, 3 * sectionBlocks}[r.IntN(3)])
-		s := shard.Shard{Segment: shard.Segment{Track: track, Start: start}, Limit: 1, Shape: shard.ShapeFor(9), Data: make([]byte, 60)}
+		s := shard.Shard{Segment: shard.Segment{Stream: track, Start: start}, Limit: 1, Shape: shard.ShapeFor(9), Data: make([]byte, 60)}
 		start += blocks
 		if r.IntN(3) == 0 {
 			continue // it went to other vaults
@@ -370,7 +370,7 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 			_ = s.SaveIndexes()
 		}
 		for more := true; more; {
-			var holdings []*vaultpb.Holding
+			var holdings []*vaultpb.IndexEntry
 			holdings, at, more, _ = s.Inventory(at)
 			for _, h := range holdings {
 				for _, b := range h.Blocks {

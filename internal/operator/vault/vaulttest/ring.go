@@ -211,4 +211,4 @@ func (r *Ring) check(err error) {
 }
 
 // Puzzled reports whether a running vault would go looking for older seals.
-func (r *Ring) Puzzled(number int) bool { return r.nodes[number].vault.Puzzled() }
+func (r *Ring) Puzzled(number int) bool { return r.nodes[number].vault.HasUnknownLanes() }
