@@ -25,6 +25,8 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [paced-streams](paced-streams.md) | What limits a link with 9,000 slow streams? | The processor, not a stage; so first tokens go first |
 | [scale](scale.md) | What appears only on a hundred machines? | No broken promise, but a cost for each frame, and a reveal that stalled serving |
 | [full-vault](full-vault.md) | How does a vault that holds an hour reveal, prune and repair without stalling? | Indexes read in small sections, and every burst spread out |
+| [runs-on-one-machine](runs-on-one-machine.md) | What did each version measure on 32 cores? | From 752 requests a second within 25 ms to 23,000, in cleartext |
+| [runs-on-many-machines](runs-on-many-machines.md) | And on up to 97 machines? | An hour at full load, three times that load, 400,000 streams, power loss and three sites |
 | **Surviving** | | |
 | [repair](repair.md) | Which shard should a vault rebuild, and when may it say that it is ready? | The one that the stripe's recorded placement gives it; only once it lacks nothing |
 | [old-disks](old-disks.md) | What if a replica's lanes come back old or empty? | Boot ids, so that no acknowledgement outlives its disk |

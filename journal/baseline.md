@@ -13,7 +13,7 @@ With `--rate N` it compares audited and bare at that rate, and prints CPU for ea
 | µs of CPU a request | 4,030 | 2,348 | 1,711 | 1,288 | 1,089 | 858 |
 
 Its highest rate within 25 ms was **752, 504 and 753** a second, in three searches of four and a half minutes each. In turn with them, `9ef9749` reached 23,000, 16,133 and 20,251.
-[docs/performance.md](../docs/performance.md#against-v010) has the runs. It is so low probably because each draw stalled it: short trials, which often miss the draw, passed at 6,000.
+[runs-on-one-machine.md](runs-on-one-machine.md#against-v010) has the runs. It is so low probably because each draw stalled it: short trials, which often miss the draw, passed at 6,000.
 Three earlier searches were given 135 s each, and none finished.
 
 [speed.md](speed.md) says what was wrong with it.

@@ -81,7 +81,7 @@ of the vaults that should hold them, and turns to all the rest only if those fal
 
 The peers' figures include their other work. With cores to spare, the mean wait for the vaults was 1.7 ms at rest and 1.7 to 1.9 ms during repair, at 600 requests a second.
 **With none to spare, repair does hurt**, and more than it did when it was slower: 4 ms became 8 or 9, against 6 before. In `BenchmarkServingDuringRepair`, at load averages over 200, the median request took
-nearly three times as long during repair. Vaults need the idle half that [the sizing guide](../docs/scale.md#sizing) asks for.
+nearly three times as long during repair. Vaults need the idle half that [the sizing guide](runs-on-many-machines.md#sizing) asks for.
 
 ## A probe that kept a burst
 

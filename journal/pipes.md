@@ -5,7 +5,7 @@ followed frames. At 1,000 requests a second and 700 frames, the nodes made 130 c
 
 Unless it says otherwise, a figure is from a VM with 32 AMD EPYC cores and one virtual disk, in trials of 5 s with four links. The variants took turns, and each
 is given as p50 / p99 of the whole answer in ms. The host's other tenants often moved a p99 more than any variant did, so only trials on a quiet host are compared,
-and medians are more to be trusted than tails. [docs/performance.md](../docs/performance.md) has the final figures: in three searches each, taken in turn, the highest rate within 25 ms went from 9,800-18,600 a second to 22,000-24,700.
+and medians are more to be trusted than tails. [runs-on-one-machine.md](runs-on-one-machine.md) has the final figures: in three searches each, taken in turn, the highest rate within 25 ms went from 9,800-18,600 a second to 22,000-24,700.
 That includes [the vaults' lighter upkeep](full-vault.md).
 
 ## Where a slow answer's time goes

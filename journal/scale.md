@@ -1,6 +1,6 @@
 # What broke at scale
 
-[docs/scale.md](../docs/scale.md) has the results. No promise broke. What did was latency, in ways that one machine had hidden.
+[runs-on-many-machines.md](runs-on-many-machines.md) has the results. No promise broke. What did was latency, in ways that one machine had hidden.
 
 We rehearsed in three steps: 9 machines at a fifth of the load, the full 64 links for one 100 s epoch with three of the faults, and only then the hour.
 

@@ -82,7 +82,7 @@ The limit would have to fall only once a queue has stood for seconds while answe
 
 ## What is left
 
-**The highest rate hardly moved.** [Three searches](../docs/performance.md#the-latest-searches) at `9647810` gave 23,000, 23,893 and 22,283 a second. In turn with them, `c4df02b` gave 18,556 and 16,133 on a busy host, and 22,246 on a quiet one.
+**The highest rate hardly moved.** [Three searches](runs-on-one-machine.md#the-latest-searches) at `9647810` gave 23,000, 23,893 and 22,283 a second. In turn with them, `c4df02b` gave 18,556 and 16,133 on a busy host, and 22,246 on a quiet one.
 Above 26,000 a second the p99 climbs steeply, as it did. We did not trace that, and expect that it is bursts on a full processor.
 
 Between reveals a second's p99 is about 20 ms, and during one about 30. An opening and its three replays still take some 25 ms of CPU, over all roles, and the benchmark draws 48 times as often as the Accord does.

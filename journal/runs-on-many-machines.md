@@ -1,12 +1,16 @@
-# At the Accord's scale
+# The runs on many machines
 
-Tapseal is sized for [a fleet](../journal/main-job.md) of 12,000 accelerators that serves 40,000 requests a second over 64 links, under a treaty called the Accord.
+This is the record of our own measurements on separate machines, each with its commit. **All of them are over cleartext HTTP**, and the model is unpaced unless a pace is given.
+[docs/performance.md](../docs/performance.md) has the current figures. Those are later and include HTTPS, and they supersede these where the two overlap.
+The deployment guide has the [current advice on sizing](../docs/deployment.md#sizing).
+
+Tapseal is sized for [a fleet](main-job.md) of 12,000 accelerators that serves 40,000 requests a second over 64 links, under a treaty called the Accord.
 These are six tests of that size and beyond, on separate machines, deployed with `tapseal rehearse` and `tapseal up`. [experiments/scale](../experiments/scale/README.md) has the
-commands, and [the journal](../journal/scale.md) what broke. The figures for one machine are in [performance.md](performance.md).
+commands, and [scale.md](scale.md) says what broke. The figures for one machine are in [an entry of their own](runs-on-one-machine.md).
 
 The machines were small virtual ones, on shared hosts with AMD EPYC processors, each with one virtual disk. Their traffic went through tunnels that use
 their own cores. Processors differed by up to a factor of two, and **how much time the hosts stole decided the latency more than anything else did**, so it
-is given for each run. Load was [the reference load](../journal/load.md), open-loop, sent from beside each tap, with every answer and receipt checked. Every run is reported, with its commit.
+is given for each run. Load was [the reference load](load.md), open-loop, sent from beside each tap, with every answer and receipt checked. Every run is reported, with its commit.
 
 | Run | Result | Missed |
 |---|---|---|
@@ -49,7 +53,7 @@ one machine, and we do not know why.
 
 The evidence bundle is 3.6 MB, and verifies offline. Each replica held 16 GB, in 243 MB of memory at most.
 
-The earlier run had 75 machines with 304 cores, whose hosts stole 19. Its median was 20 ms, and for the 30 s of its reveal the p99 was 1 to 2 s. [The journal](../journal/scale.md#the-reveal-of-a-large-epoch-stalled-serving)
+The earlier run had 75 machines with 304 cores, whose hosts stole 19. Its median was 20 ms, and for the 30 s of its reveal the p99 was 1 to 2 s. [The journal](scale.md#the-reveal-of-a-large-epoch-stalled-serving)
 has that stall's cause and cure. The hosts differ as well as the code, so the rest of the gain cannot be credited to either.
 
 ## Three times the load
@@ -86,10 +90,10 @@ batch of each lane. Seen from outside, theirs were already the busiest machines,
 
 The first run, on the machines of the one above, kept 404,000 to 409,000 streams open with 38,600 requests a second, up to 9,300 on one tap. All 11,201,075 that ended in that time were answered, and
 all 900 challenges matched. Taps took 91 cores, gateways 40, vaults 18 and replicas 7. The largest tap took 214 MB. We first reported its gaps as met, at 24 ms added. But the generator
-[counted its own shutdown as a gap](../journal/paced-streams.md#the-generator-flattered-us), which weighed most on the bare run of 15 s. More than one stream in a thousand had a gap of a second,
-when [three links waited for their vaults](../journal/paced-streams.md#the-gaps-of-a-second).
+[counted its own shutdown as a gap](paced-streams.md#the-generator-flattered-us), which weighed most on the bare run of 15 s. More than one stream in a thousand had a gap of a second,
+when [three links waited for their vaults](paced-streams.md#the-gaps-of-a-second).
 
-The second had 414,000 streams, 4,900 to 7,900 on a tap, and 15 vaults of 4 cores. Its code is [faster on one link](../journal/paced-streams.md), but its hosts were far busier: taps took 124 cores for much the same work. It was
+The second had 414,000 streams, 4,900 to 7,900 on a tap, and 15 vaults of 4 cores. Its code is [faster on one link](paced-streams.md), but its hosts were far busier: taps took 124 cores for much the same work. It was
 plainly a miss, so we stopped it 20 s after its warm-up, with no request failed and before any seal. The machines' own p99s to first token went from 26 to 143 ms, with 36 in the middle. Its bare run was on 16 of them.
 
 What runs out is the processor. Each token is a write to a socket and a small packet, and the generator beside the tap costs as much again. On a quiet 8-core machine at `8869897`, the p99 to first token was 21 ms with 6,200 streams,
@@ -98,7 +102,7 @@ What runs out is the processor. Each token is a write to a socket and a small pa
 ## Ten times: the commit and seal path alone
 
 No model, vault or HTTP took part: 1,024 lane writers, each with its own key and connections, opened lanes in the ledger and appended records to three whole replicas
-of 8 cores each, for a minute. It is `commitpath write --rehearsal`, on four machines of 8 cores. Its commit was not recorded, but is older than `1e15ad0`, and so than [pipes](../journal/pipes.md).
+of 8 cores each, for a minute. It is `commitpath write --rehearsal`, on four machines of 8 cores. Its commit was not recorded, but is older than `1e15ad0`, and so than [pipes](pipes.md).
 
 | Records a second | Commit, p50 | p99 | Worst | Root published after due | A replica |
 |---|---|---|---|---|---|

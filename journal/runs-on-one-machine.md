@@ -1,0 +1,132 @@
+# The runs on one machine
+
+This is the record of our own measurements on one machine, each with its commit. **All of them are over cleartext HTTP**, and the model is unpaced unless a pace is given.
+[docs/performance.md](../docs/performance.md) has the current figures. Those are later and include HTTPS, and they supersede these where the two overlap.
+
+The target is 40,000 audited requests a second on one 32-core machine, with at most 25 ms added at p99. That is [the reference load](load.md) of [a whole fleet](main-job.md).
+**It is missed.** Three searches at `9647810` found that 25 ms holds up to **23,000 a second** at the median, and from 22,300 to 23,900. Overloaded, the machine completes about 35,000.
+Losing a node, a flooded link and unruly clients cost little or nothing. [speed.md](speed.md), [pipes.md](pipes.md) and [tail.md](tail.md) have each bottleneck in turn.
+
+    go run ./cmd/tapseal bench                          # the highest rate, in two minutes
+    cd experiments && go run ./table -duration 9s       # the table and plots, in twenty; needs nginx
+
+Figures are from commit `9ef9749` unless they name another.
+
+## The machine
+
+A VM with 32 virtual AMD EPYC cores at 2.45 GHz, 128 GB, Linux 6.18, and one virtual disk with ext4. 16 GB were touched
+beforehand, since a VM's first use of a page is slow. Its host had other tenants. It ran everything: the load generator, 4 taps, 4 gateways, 9 vaults,
+3 replicas, the office, and 3 checkers with their replayers. Syncs are real, nodes use mutual TLS, and an epoch is 5 s with 200 samples.
+The load is open-loop and bursty, and every answer is checked. The peers are nginx 1.22.1 and Tessera v1.0.4.
+
+## The targets
+
+The first three rows are [the three searches](#the-latest-searches) at `9647810`. The others were not measured again. Each is one run of `table -rate 20762`, and that rate is their "peak".
+
+| | Target | Measured | Met |
+|---|---|---|---|
+| Audited requests/s, unpaced, 99.99% answered | 40,000 | 23,000 (22,283 to 23,893); all answered, and every verdict a match | **no** |
+| The same, over the highest bare rate | 0.7 | 0.43 (0.38 to 0.44), of 54,065 to 58,454 | **no** |
+| Added at p99 to first token, gap and total, at those rates | 25 ms | at most 23.8, 5.9, 24.7 ms | at those rates |
+| The same at half the peak | 10 ms | 14.3, 4.7, 13.7 ms in a trial of 4.5 s; on a busier host, in 9 s, 22.3, 5.0, 22.2 | **no** |
+| The same at 20 tokens/s and 0.7 of the highest bare rate | 25 ms | overloaded at 3,194/s (`943db7a`); 58, 34, 51 ms at 1,517/s | **no** |
+| A replica killed; paused | none fails; the worst second's p99 rises at most 100 ms | none of 184,380 failed; 28 and 38 ms, from 35 | yes |
+| A vault killed; paused | the same | none failed; 46 and 34 ms, from 35 | yes |
+| The busiest gateway killed | 99.9% on the other links; 250 ms | 100%; 33 ms. Its own link lost 372 of 74,702 | yes |
+| The busiest tap killed | the same | 100%; 33 ms | yes |
+| One link at 25 times its share, at a quarter of the peak | the others do not notice; prompt refusals; bounded memory | their p99 +3.0 ms; 217,516 refused at a p99 of 6 ms; the tap took 116 MB | with `--max-rate` |
+| A third of clients slow, cancelling or hostile | the same | the others' p99 +1.8 ms; refusals 8 ms; 363 MB | yes |
+| One prompt in 100 of 100,000 tokens, at half | the others keep their latency | their p99 +0.2 ms; the long ones took 32 ms | yes |
+| Twice the peak offered | within 10% of the peak | 35,621/s completed, at a p99 of 903 ms; the rest refused, and none failed | yes |
+| A tap's CPU for an unstreamed request | twice nginx's | 2.17 times: 137 µs against 63 | **no** |
+| A tap's memory for an open stream | 32 KB | 13.9 KB, with 14,674 streams (`943db7a`) | yes |
+| The commit path alone | 25 times Tessera, at a lower p99 | 25.5 times, as offered: 2,573,445 records/s at 54 ms, against 100,985 at 1,188 ms (`943db7a`) | yes |
+| Seal due to root published | 1 s | 19 ms | yes |
+| Then to 3,000 verdicts | 10 s | 5.5 s; requests' p99 was 91 ms meanwhile | yes |
+
+`943db7a` has the same product code as `9ef9749`.
+
+- **Paced**, the bare server sustained 4,563 a second. At 0.7 of that, about 34,000 streams were open, 14,000 of them on one link. Every request was answered, but 3.9 s was added at p99,
+  on a host that withheld a core. The other figure is from a quiet host, at the rate that `8ea43b4` was tried at, when a disturbed run added about 170, 60 and 155 ms.
+  At `2e079d1`, with the whole cluster on 8 cores of a busy Xeon VM, 722/s gave 492, 403 and 922 ms against a bare 31, 97 and 27. [paced-streams.md](paced-streams.md) says what a paced stream costs.
+- **A flooded link** needs a limit on its tap, here 8,512 a second. Without one, in a run before `8ea43b4` at 4,500/s, it took the processors that all links share:
+  the others' p99 rose 51 ms, and refusals took 433 ms.
+- **Under overload** requests queue for most of a second before any is refused. A shorter queue [would cost requests in a pause](tail.md#overload-measured-not-mended).
+
+The plots' trials were on a quiet host. Those against load last 4.5 s, and a search's last trial 9 s, so they look a little better than the searches do.
+
+![Latency against load](latency-load.svg)
+
+![Latency through a failure](latency-failure.svg)
+
+## The latest searches
+
+`tapseal bench` on `c4df02b`, which has the product code of `9ef9749`, and on `9647810`, in turn, three times. The latter was searched no other time, and every search ran to its end.
+Beside each rate is how many cores the host withheld on average.
+
+| Highest rate within 25 ms | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|
+| `c4df02b` | 18,556 (0.44) | 16,133 (0.61) | 22,246 (0.03) | 18,556 |
+| `9647810` | 23,000 (0.03) | 23,893 (0.12) | 22,283 (0.03) | **23,000** |
+
+**That is not a gain of a quarter.** The host disturbed two of the older commit's runs far more than any of the newer's. Against its one quiet run, or the median of 22,100 from its six searches below, the gain is 3 or 4%,
+which is less than a search can resolve. At a fixed 24,000 a second, a trial build of [the changes between them](tail.md) took the p99 from 39, 45 and 35 ms to 25, 31 and 31.
+Above 26,000 it climbs steeply: short trials at 29,400 had a p99 of 93 to 354 ms.
+
+Full trials that failed added 29 ms at 25,248 and 25.5 at 24,000 on `9647810`, and 33 at 20,182 on `c4df02b`. The newer `bench` is the stricter, since it also waits for the verdicts that cover its last trial.
+
+## Against v0.1.0
+
+`tapseal bench` on [the baseline](baseline.md) and on `9ef9749`, in turn, three times. Then the same with `8869897`, from before [pipes](pipes.md).
+Every search ran to its end. Beside each rate is how many cores the host withheld on average.
+
+| Highest rate within 25 ms | Run 1 | Run 2 | Run 3 | Median |
+|---|---|---|---|---|
+| `v0.1.0` | 752 (0.09) | 504 (0.41) | 753 (0.24) | 752 |
+| `9ef9749` | 23,000 (0.02) | 16,133 (0.75) | 20,251 (0.14) | **20,251** |
+| `8869897` | 9,770 (0.17) | 17,484 (0.02) | 18,556 (0.01) | 17,484 |
+| `9ef9749` | 22,033 (0.10) | 24,737 (0.02) | 22,246 (0.06) | **22,246** |
+
+That is 27 times the baseline, but it is not 27 times the work. `v0.1.0` passed short trials at 6,000 a second, and failed the full ones, which always hold a draw. It could answer 24,000 a second, two seconds late.
+Each commit was driven by its own generator, and the old one [was dearer](load.md). At a fixed 20,000 a second, three runs in turn gave `v0.1.0` 1,022 to 1,542 ms added and 1,280 µs of CPU a request,
+and `eb2b742` 28 to 32 ms and 900 µs.
+
+We repeated that with `9647810`, as `tapseal bench --rate 20000`, and met a very busy host. **Neither version sustained the rate.** The host withheld 7 to 10 cores from the baseline's runs, and 2.5 to 4.2 from the others.
+
+| In turn | Added at p99, ms | Answered | CPU a request, µs |
+|---|---|---|---|
+| `v0.1.0` | 5,314, 4,403, 5,652 | 100%, 91.0%, 96.3% | 1,040, 1,081, 1,029 |
+| `9647810` | 242, 1,586, 207 | 99.7%, 94.8%, 100% | 943, 957, 927 |
+
+## Worse runs
+
+The host's other tenants matter more than most of our changes did. The table's own trial at its peak of 20,762 a second, with a third of a core withheld, **added 40 ms** and so failed. Two minutes later
+the same rate added 17. In the searches at `9ef9749`, full trials that failed added 27 ms at 22,982, 30 at 22,008 and 41 at 25,248. While tuning, with two to six cores withheld, 25,000 a second had a p99 of 140 to 900 ms.
+Since the curve runs close to the limit for so long, a few ms of noise move the highest rate by a third. The 10,347 a second that we once reported, from one search at `8ea43b4`, was such a run: see `8869897` above.
+
+## Where the CPU goes
+
+| µs a request | at 16,100/s, on a busy host | at 24,700/s | at 23,900/s, `9647810` | |
+|---|---|---|---|---|
+| gateways | 535 | 467 | 470 | about three fifths is the model, which the bare server runs too, and over a quarter is zstd |
+| taps | 167 | 137 | 138 | system calls, JSON, SHA-256, TLS; no one peak |
+| vaults | 151 | 102 | 103 | follows frames and samples, not requests |
+| replicas | 97 | 63 | 57 | the same; mostly signatures and syncs |
+| load generator | 109 | 102 | 100 | |
+| checkers, replayers, office | 14 | 8 | 6 | |
+| **All** | **1,073** | **879** | **875** | the bare server with its generator: 571, 505 and 507 |
+
+40,000 a second leave 800 µs each if they come evenly. They come in bursts of 1.7 times the mean, and those make the p99, with the reveals that share the disk.
+Below saturation a median answer takes 9 to 12 ms, against 1 on the bare server. Most of that is in four nearly equal parts: the wait for a round, compressing the frame, seven vaults' syncs, and two replicas'.
+
+## On separate machines
+
+[The runs on many machines](runs-on-many-machines.md) include an hour at the Accord's full load, three times that load, 400,000 open streams, power loss and three sites, with a sizing guide and the audit's share of the fleet.
+
+| Run | Commit | Machines, cores | Added at p99, of 25 ms | For each 1,000 requests a second |
+|---|---|---|---|---|
+| 40,000 a second for an hour, through four faults | `9ef9749` | 50, 214 | **26.4 ms** | 1.3 cores; 12 GB an hour in the vaults, 0.39 on each replica |
+| The same, on busier hosts | `c40b0ff` | 75, 304 | **58 ms** | 2.0 cores |
+| 120,000 a second for five minutes, on quiet hosts | `7e3495b` | 97, 704 | 13 ms | 0.75 cores |
+| 406,000 paced streams for five minutes, on the same | `7e3495b` | 97, 704 | **34 ms** to first token | 4.0 cores |
+| 414,000 for 20 s, on busy hosts | `0ec58d5` | 83, 600 | **86 ms** to first token, **49** to gaps | 4.8 cores |
