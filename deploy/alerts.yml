@@ -1,6 +1,6 @@
-# Prometheus alert rules. Scrape each node's --monitor address under the job
-# "tapseal". Each party sees only its own nodes, and rules for others stay silent.
-# Times suit epochs of an hour.
+# Prometheus alert rules. Scrape each node's --monitor address under the job name "tapseal".
+# Every party can load the whole file: it scrapes only its own nodes, so the rules about other
+# roles never fire. The durations suit epochs of an hour.
 groups:
   - name: tapseal
     rules:
@@ -29,20 +29,20 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The epoch is not sealed; service stops when it is overdue"
+          summary: "The epoch should have been sealed by now; service will stop if the seal becomes overdue"
           runbook: docs/runbook.md#a-seal-is-late
       - alert: TapsealDrawLate
         expr: tapseal_replica_published_epoch > tapseal_replica_drawn_epoch
         for: 10m
         labels: {severity: page}
         annotations:
-          summary: "A published epoch has no draw"
+          summary: "The office has not drawn the samples of a published epoch"
           runbook: docs/runbook.md#a-draw-is-late
       - alert: TapsealReplicaDiskFull
         expr: tapseal_lanes_disk_full == 1
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} refuses records for lack of space"
+          summary: "{{ $labels.instance }} refuses new records because its disk is full"
           runbook: docs/runbook.md#a-replicas-disk-is-full
       - alert: TapsealReplicaWriteFailed
         expr: increase(tapseal_lanes_rewrites_total[1h]) > 0
@@ -64,8 +64,8 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "The replicas do not hear {{ $value }} taps"
-          runbook: docs/runbook.md#a-tap-is-down-or-cut-off
+          summary: "{{ $value }} links are not recording: the replicas receive nothing from their taps"
+          runbook: docs/runbook.md#a-tap-is-down-or-unreachable
       - alert: TapsealProbesFailing
         expr: tapseal_checker_links_failing_probes > 0
         for: 1m
@@ -80,7 +80,7 @@ groups:
           summary: "There is a new finding; run tapseal findings"
           runbook: docs/runbook.md#there-is-a-finding
       - alert: TapsealChallengeFailed
-        expr: tapseal_console_failed_challenges > min_over_time(tapseal_console_failed_challenges[1d]) # a day spans an outage of the office
+        expr: tapseal_console_failed_challenges > min_over_time(tapseal_console_failed_challenges[1d]) # looking back a day catches a rise during an outage of the office
         labels: {severity: page}
         annotations:
           summary: "A challenge ended as mismatch or reveal-missed; run tapseal epochs"
@@ -90,7 +90,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} refuses requests"
+          summary: "{{ $labels.instance }} is refusing requests with status 429 or 503"
           runbook: docs/runbook.md#a-tap-refuses-requests
       - alert: TapsealVaultFilling
         expr: tapseal_vault_room > 0 # 0 is ample, 1 nearly full, 2 full
@@ -103,20 +103,20 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} still lacks shards"
+          summary: "{{ $labels.instance }} has been missing shards for 30 minutes"
           runbook: docs/runbook.md#a-vault-or-a-gateway-is-down
       - alert: TapsealDataLost
         expr: tapseal_vault_lost_blocks > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot rebuild {{ $value }} confirmed blocks; samples that fall in them will be missed"
+          summary: "{{ $labels.instance }} cannot rebuild {{ $value }} confirmed blocks; samples that fall in them will be reveal-missed"
           runbook: docs/runbook.md#stored-data-is-lost
       - alert: TapsealDataAtRisk
-        expr: min(tapseal_vault_loss_margin) < 2 # of 3, with four vaults or more; -1 means that some data may be unreadable
+        expr: min(tapseal_vault_loss_margin) < 2 # normally 3, given four vaults or more; -1 means that some data may be unreadable
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The stored data can bear the loss of only {{ $value }} more of the vaults; stop none"
+          summary: "The stored data can bear the loss of only {{ $value }} more of the vaults; do not stop any vault"
           runbook: docs/runbook.md#stored-data-can-bear-few-more-losses
       - alert: TapsealDataDegraded
         expr: min(tapseal_vault_loss_margin) == 2
@@ -130,26 +130,26 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} cannot open what was drawn, and the deadline is running"
+          summary: "{{ $labels.instance }} cannot reveal samples that were drawn, and their deadline is running"
           runbook: docs/runbook.md#reveals-are-failing
       - alert: TapsealCheckerBehind
         expr: tapseal_checker_challenges > 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has had a backlog for 15 minutes"
+          summary: "{{ $labels.instance }} has had a backlog of challenges for 15 minutes"
           runbook: docs/runbook.md#a-checker-is-down-or-behind
       - alert: TapsealAmendmentNotHeard
         expr: tapseal_amendments < scalar(max(tapseal_amendments))
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} lacks an amendment that other nodes have"
+          summary: "{{ $labels.instance }} has missed an amendment that other nodes have"
           runbook: docs/runbook.md#a-node-missed-an-amendment
-      - alert: TapsealCallerRationed
+      - alert: TapsealCallerOverQuota
         expr: delta(tapseal_throttled[5m]) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is being flooded; its log says by which key"
-          runbook: docs/runbook.md#a-caller-is-over-its-ration
+          summary: "{{ $labels.instance }} is slowing down a caller that is over its quota; its log names the key"
+          runbook: docs/runbook.md#a-caller-is-over-its-quota
