@@ -86,7 +86,7 @@ groups:
           summary: "A challenge ended as mismatch or reveal-missed; run tapseal epochs"
           runbook: docs/runbook.md#a-challenge-is-a-mismatch-or-reveal-missed
       - alert: TapsealTapRefusing
-        expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"429|503"}[5m])) > 1
+        expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"overloaded|unavailable"}[5m])) > 1
         for: 5m
         labels: {severity: page}
         annotations:

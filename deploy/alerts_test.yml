@@ -95,3 +95,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="TapsealDataAtRisk"}', value: 1}
           - {labels: '{alertname="TapsealDataLost"}', value: 1}
+
+  - name: a tap that keeps refusing requests is named, and one whose clients send bad requests is not
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_http_errors_total{instance="no-replicas",code="unavailable"}', values: 0+600x15}
+      - {series: 'tapseal_http_errors_total{instance="busy",code="overloaded"}', values: 0+600x15}
+      - {series: 'tapseal_http_errors_total{instance="bad-clients",code="model_not_found"}', values: 0+600x15}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TapsealTapRefusing",instance="no-replicas"}', value: 1}
+          - {labels: '{alertname="TapsealTapRefusing",instance="busy"}', value: 1}
