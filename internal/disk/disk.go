@@ -1,77 +1,92 @@
-// Package disk is the little that lanes and blobs ask of a file system: one flat folder,
-// in which nothing is durable until it is synced. Tests put a forgetful one in its place.
+// Package disk is the one file layer under all of Tapseal's stores. A store sees a [Disk]: a flat
+// folder in which nothing is durable until it has been synced. In production that is a [Folder].
+// Tests use package disktest, which fails reads and writes on demand.
+//
+// The package also holds the one policy for read errors, in read.go. Read that file first. In short,
+// a read that fails is not evidence that the data is gone, so a store may give data up only when it
+// holds a [Loss], and only a read that the disk answered can produce a Loss.
 package disk
 
 import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"os"
-	"path/filepath"
-
-	"golang.org/x/sys/unix"
 )
 
-// A Disk is a folder of files. It is safe for concurrent use.
+// A Disk is a flat folder of files. It is safe for concurrent use.
+//
+// Most methods take a file's name and keep nothing open, which suits a store with thousands of files.
+// A store that uses one file many times in a row can keep it open with Open.
 type Disk interface {
-	// Read fills buf from the given offset, or fails.
+	// Read fills buf from the given offset. It fails with io.ErrUnexpectedEOF if the file is too short.
+	// Stores call [Load] or [LoadRange] instead, which can prove a loss.
 	Read(name string, offset int64, buf []byte) error
-	// Write creates the file if need be.
+	// Write stores data at the given offset, and creates the file if it is missing.
 	Write(name string, offset int64, data []byte) error
-	// Sync makes a file's content durable. Its name is durable only after SyncNames.
-	Sync(name string) error
-	SyncNames() error
+	// Open returns a handle, which the caller must close.
+	Open(name string, mode Mode) (File, error)
+	// Size returns the length of a file.
 	Size(name string) (int64, error)
-	Rename(from, to string) error
-	// Remove succeeds if the file is already gone.
-	Remove(name string) error
 	// List returns the names of all files, sorted.
 	List() ([]string, error)
 	// Space returns the free and total bytes of the file system.
 	Space() (free, total uint64, err error)
+
+	// Rename moves a file, and replaces any that has the new name.
+	Rename(from, to string) error
+	// Link gives a file a second name, which must be free.
+	Link(from, to string) error
+	// Remove deletes a file, and succeeds if the file is already gone. It is for data that has expired
+	// or is stored elsewhere. To delete a file because it is damaged, use [Discard].
+	Remove(name string) error
+	// Mkdir creates the folder itself, if it is missing.
+	Mkdir() error
+
+	// Sync makes a file's content durable. The file's name is durable only after SyncNames.
+	Sync(name string) error
+	// SyncNames makes durable which files the folder has.
+	SyncNames() error
+	// SyncParent makes the folder's own name durable.
+	SyncParent() error
 }
 
-// Inconclusive reports whether a failed read says nothing about the file: the process was out of
-// descriptors or memory, or had no permission. Such a file must not be discarded as damaged,
-// since whatever caused that may be doing the same to every replica.
-func Inconclusive(err error) bool {
-	errno, _ := errors.AsType[unix.Errno](err)
-	return errno == unix.EMFILE || errno == unix.ENFILE || errno == unix.ENOMEM || errors.Is(err, os.ErrPermission)
-}
+// A Mode says what a file is opened for.
+type Mode int
 
-// MayPass reports whether a failed read may succeed later. That includes an I/O error, which may be a bad
-// sector or a moment's trouble with storage that all replicas share. Such a file must not be written over.
-func MayPass(err error) bool { return Inconclusive(err) || errors.Is(err, unix.EIO) }
+const (
+	// ReadSequential opens a file that will be read from start to end.
+	ReadSequential Mode = iota
+	// ReadRandom opens a file for reading, and asks the kernel to fetch no more than is read.
+	// The kernel's read-ahead can be megabytes, and a sync on the same device would wait behind it.
+	ReadRandom
+	// WriteExisting opens a file for writing, and fails if it is missing.
+	WriteExisting
+	// CreateNew creates a file for writing, and fails if it exists.
+	CreateNew
+	// Overwrite creates a file for writing, or empties the one that exists.
+	Overwrite
+)
 
-// ReadFile returns the whole of a file.
-func ReadFile(d Disk, name string) ([]byte, error) {
-	size, err := d.Size(name)
-	if err != nil {
-		return nil, err
-	}
-	data := make([]byte, size)
-	return data, d.Read(name, 0, data)
-}
-
-// SyncAll makes every file durable as it now reads. One that was copied here, as from a backup,
-// may so far be only in the kernel's memory.
-func SyncAll(d Disk) error {
-	files, err := d.List()
-	for _, file := range files {
-		if err == nil {
-			err = d.Sync(file)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return d.SyncNames()
+// A File is an open file. It stays usable after it has been renamed or removed.
+//
+// After a failed Sync or SyncData, the kernel may have dropped the unsynced writes, and may still report
+// success for the next sync. The caller must therefore rewrite the data, and not just sync again.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	// Sync is fsync.
+	Sync() error
+	// SyncData is fdatasync. It skips the file's times, which makes overwriting in place much cheaper.
+	SyncData() error
 }
 
 // Draft ends the name of a file that Replace has not finished.
 const Draft = ".draft"
 
-// Replace durably gives a file new content. A crash leaves the old content or the new.
+// Replace durably gives a file new content. The commit point is a rename, so a crash leaves
+// either the old content or the new, and perhaps a draft that the next Replace removes.
 func Replace(d Disk, name string, data []byte) error {
 	draft := name + Draft
 	if err := d.Remove(draft); err != nil {
@@ -90,96 +105,33 @@ func Replace(d Disk, name string, data []byte) error {
 	return d.SyncNames()
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum continues a CRC-32C over data.
-func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }
-
-// A Folder is the Disk at a path. It keeps no file open, so it needs no closing, and
-// thousands of lanes need no descriptors.
-type Folder string
-
-func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
-
-// Make creates the folder if it is missing.
-func (f Folder) Make() error {
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+// WriteUnsynced gives a file new content without syncing it, so a crash may leave the file torn or
+// missing. It is for hints and caches that can be made again.
+func WriteUnsynced(d Disk, name string, data []byte) error {
+	f, err := d.Open(name, Overwrite)
+	if err != nil {
 		return err
 	}
-	return Folder(filepath.Dir(string(f))).SyncNames()
+	_, err = f.WriteAt(data, 0)
+	return errors.Join(err, f.Close())
 }
 
-// with runs op on an open file. It goes round os.File, whose attempt to poll a regular
-// file would triple the system calls in a commit.
-func (f Folder) with(name, verb string, flags int, op func(fd int) error) error {
-	path := f.path(name)
-	for {
-		fd, err := unix.Open(path, flags|unix.O_CLOEXEC, 0o600)
-		if err == nil {
-			err = op(fd)
-			if closing := unix.Close(fd); err == nil {
-				err = closing
-			}
-		}
-		if err == nil {
-			return nil
-		}
-		if err != unix.EINTR {
-			return &os.PathError{Op: verb, Path: path, Err: err}
-		}
-	}
-}
-
-func whole(transfer func(int, []byte, int64) (int, error), offset int64, data []byte) func(int) error {
-	return func(fd int) error {
-		for done := 0; done < len(data); {
-			n, err := transfer(fd, data[done:], offset+int64(done))
-			if err != nil {
-				return err
-			}
-			if n == 0 {
-				return io.ErrUnexpectedEOF
-			}
-			done += n
-		}
-		return nil
-	}
-}
-
-func (f Folder) Read(name string, offset int64, buf []byte) error {
-	return f.with(name, "read", unix.O_RDONLY, whole(unix.Pread, offset, buf))
-}
-
-func (f Folder) Write(name string, offset int64, data []byte) error {
-	return f.with(name, "write", unix.O_WRONLY|unix.O_CREAT, whole(unix.Pwrite, offset, data))
-}
-
-func (f Folder) Sync(name string) error       { return f.with(name, "sync", unix.O_WRONLY, syncData) }
-func (f Folder) SyncNames() error             { return f.with(".", "sync", unix.O_RDONLY, unix.Fsync) }
-func (f Folder) Rename(from, to string) error { return os.Rename(f.path(from), f.path(to)) }
-func (f Folder) Remove(name string) error     { return os.RemoveAll(f.path(name)) }
-
-func (f Folder) Size(name string) (int64, error) {
-	info, err := os.Stat(f.path(name))
+// SyncAll makes every file durable as it now reads. A file that was copied into the folder,
+// for example from a backup, may so far be only in the page cache.
+func SyncAll(d Disk) error {
+	files, err := d.List()
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return info.Size(), nil
+	for _, file := range files {
+		if err := d.Sync(file); err != nil {
+			return err
+		}
+	}
+	return d.SyncNames()
 }
 
-func (f Folder) List() ([]string, error) {
-	entries, err := os.ReadDir(string(f))
-	names := make([]string, len(entries))
-	for i, e := range entries {
-		names[i] = e.Name()
-	}
-	return names, err
-}
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-func (f Folder) Space() (free, total uint64, err error) {
-	var fs unix.Statfs_t
-	if err := unix.Statfs(string(f), &fs); err != nil {
-		return 0, 0, &os.PathError{Op: "statfs", Path: string(f), Err: err}
-	}
-	return fs.Bavail * uint64(fs.Bsize), fs.Blocks * uint64(fs.Bsize), nil
-}
+// Checksum continues a CRC-32C over data. Pass 0 as sum to start one.
+func Checksum(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoli, data) }

@@ -2,5 +2,10 @@ package disk
 
 import "golang.org/x/sys/unix"
 
-// syncData skips the file's times, so that overwriting in place commits no file system journal.
+// syncData skips the file's times, so that overwriting in place does not commit the file system's journal.
 func syncData(fd int) error { return unix.Fdatasync(fd) }
+
+func syncFolder(fd int) error { return unix.Fsync(fd) }
+
+// disableReadAhead only gives advice, so a failure does not matter.
+func disableReadAhead(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }

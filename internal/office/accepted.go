@@ -3,9 +3,6 @@ package office
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
-	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/tapseal/tapseal/audit"
@@ -22,28 +19,29 @@ func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accep
 // LastAccepted returns the last accepted seal, or nil if there is none. A damaged file
 // is set aside, and costs what an empty disk does: the chain of roots is checked from its start.
 func LastAccepted(self *node.Self) (*audit.Seal, error) {
-	path := filepath.Join(self.Dir, acceptedFile)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	folder := disk.Folder(self.Dir)
+	content, err := disk.Load(folder, acceptedFile)
+	if disk.Classify(err) == disk.Absent {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
+	data := content.Bytes
 	if end := len(data) - sha256.Size; end > 0 && sha256.Sum256(data[:end]) == audit.Hash(data[end:]) {
 		seal := new(audit.Seal)
 		if body, ok := bytes.CutPrefix(data[:end], acceptedHeader(self)); ok && audit.Unmarshal(body, seal) == nil {
 			return seal, nil
 		}
 	}
-	self.Log.Warn("the last accepted seal is damaged or of another accord; checking every epoch again", "file", path)
-	return nil, os.Rename(path, path+".damaged")
+	self.Log.Warn("the last accepted seal is damaged or of another accord; checking every epoch again", "file", filepath.Join(self.Dir, acceptedFile))
+	return nil, disk.SetAside(folder, content.Corrupt("it is damaged or of another accord"))
 }
 
 // saveAccepted commits at its rename. A crash before that leaves the previous seal.
 func saveAccepted(self *node.Self, seal *audit.Seal) error {
 	data := append(acceptedHeader(self), audit.Marshal(seal)...)
 	sum := sha256.Sum256(data)
-	if err := os.MkdirAll(self.Dir, 0o700); err != nil {
+	if err := disk.Folder(self.Dir).Mkdir(); err != nil {
 		return err
 	}
 	return disk.Replace(disk.Folder(self.Dir), acceptedFile, append(data, sum[:]...))

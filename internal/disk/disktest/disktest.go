@@ -1,5 +1,6 @@
-// Package disktest is a disk in memory that does everything a real one is allowed to do,
-// and some things that it is not: it forgets unsynced writes, tears them, fails, fills up and rots.
+// Package disktest is a [disk.Disk] in memory that injects faults. It can fail any read or write, lose or tear
+// unsynced writes in a power loss, fill up, and flip bits. [EveryReadFailure] and [EveryWriteFailure]
+// run a store's test once for each call that could fail.
 package disktest
 
 import (
@@ -19,19 +20,25 @@ var ErrFailed = errors.New("disktest: injected failure")
 
 const sector = 512
 
+// A write is one unsynced change to a file: data at an offset, or a truncation to that offset.
 type write struct {
-	offset int64
-	data   []byte
+	offset   int64
+	data     []byte
+	truncate bool
 }
 
 func (w write) onto(content []byte) []byte {
 	if short := int(w.offset) + len(w.data) - len(content); short > 0 {
 		content = append(content, make([]byte, short)...)
 	}
+	if w.truncate {
+		return content[:w.offset]
+	}
 	copy(content[w.offset:], w.data)
 	return content
 }
 
+// A file has the content that reads see, and the content that would survive a power loss.
 type file struct {
 	cached, durable []byte
 	unsynced        []write
@@ -40,32 +47,43 @@ type file struct {
 // A Disk implements disk.Disk.
 type Disk struct {
 	mu              sync.Mutex
-	cached, durable map[string]*file
+	cached, durable map[string]*file // the folder as it reads, and as it would be after a power loss
 	capacity        uint64
-	fuse            int // changes left before every one fails; negative for no limit
-	lands           bool
-	unread          string // reads of the files whose names contain this
-	readErr         error  // fail with this, if it is set
+
+	changesLeft int  // before every change fails; negative for no limit
+	stored      bool // the next change that fails takes effect anyway
+
+	failingFiles string // if failingErr is set, reads of the files whose names contain this fail with it
+	failingErr   error
+	readFault    readFault
+
+	injected int // how many calls were made to fail
+}
+
+// A readFault lets some reads succeed, and then fails some with err.
+type readFault struct {
+	succeed, fail int
+	err           error
 }
 
 // New returns an empty disk of one gibibyte.
 func New() *Disk {
-	return &Disk{cached: map[string]*file{}, durable: map[string]*file{}, capacity: 1 << 30, fuse: -1}
+	return &Disk{cached: map[string]*file{}, durable: map[string]*file{}, capacity: 1 << 30, changesLeft: -1}
 }
 
-// FailAfter lets n more changes succeed and fails the rest; a negative n mends the disk.
-// If lands is set, the first change that fails takes effect all the same.
-func (d *Disk) FailAfter(n int, lands bool) {
+// FailAfter lets n more changes succeed and fails the rest. A negative n ends the failures.
+// If stored is set, the first change that fails takes effect despite its error.
+func (d *Disk) FailAfter(n int, stored bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.fuse, d.lands = n, lands && n >= 0
+	d.changesLeft, d.stored = n, stored && n >= 0
 }
 
-// FailReads fails each read of a file whose name contains part, and harms none. A nil err ends that.
+// FailReads makes each read of a file whose name contains part fail with err. A nil err ends the failures.
 func (d *Disk) FailReads(part string, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unread, d.readErr = part, err
+	d.failingFiles, d.failingErr = part, err
 }
 
 // SetFree resizes the disk so that it has that many bytes free.
@@ -101,12 +119,15 @@ func (d *Disk) LosePower(r *rand.Rand) {
 		content := slices.Clone(f.durable)
 		for _, w := range f.unsynced {
 			keep := r.IntN(4) // in thirds: none of it to all of it
+			if w.truncate && keep > 1 {
+				content = w.onto(content)
+			}
 			for len(w.data) > 0 {
 				n := min(len(w.data), sector-int(w.offset%sector))
 				if r.IntN(3) < keep {
-					content = write{w.offset, w.data[:n]}.onto(content)
+					content = write{offset: w.offset, data: w.data[:n]}.onto(content)
 				}
-				w = write{w.offset + int64(n), w.data[n:]}
+				w = write{offset: w.offset + int64(n), data: w.data[n:]}
 			}
 		}
 		d.durable[name] = &file{cached: slices.Clone(content), durable: content}
@@ -147,7 +168,7 @@ func (d *Disk) Restore(backup *Disk) {
 	d.capacity = max(d.capacity, d.used())
 }
 
-// Flip inverts one bit of a file, counting round if the file is shorter.
+// Flip inverts one bit of a file. The bit's number wraps around at the end of the file.
 func (d *Disk) Flip(name string, bit int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -160,18 +181,49 @@ func (d *Disk) Flip(name string, bit int) {
 	}
 }
 
+// change runs an operation that modifies the disk, unless FailAfter says that it must fail.
 func (d *Disk) change(do func() error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.fuse != 0 {
-		d.fuse--
+	if d.changesLeft != 0 {
+		d.changesLeft--
 		return do()
 	}
-	if d.lands {
-		d.lands = false
+	d.injected++
+	if d.stored {
+		d.stored = false
 		return errors.Join(ErrFailed, do())
 	}
 	return ErrFailed
+}
+
+// countRead returns the error, if any, with which the next read must fail. Listing the folder, asking for
+// a size and opening a file to read it all count as reads. The caller holds mu.
+func (d *Disk) countRead() error {
+	switch fault := &d.readFault; {
+	case fault.succeed > 0:
+		fault.succeed--
+	case fault.fail > 0:
+		fault.fail--
+		d.injected++
+		return fault.err
+	}
+	return nil
+}
+
+// readAt reads as io.ReaderAt does. The caller holds mu.
+func (d *Disk) readAt(name string, f *file, buf []byte, offset int64) (int, error) {
+	if d.failingErr != nil && strings.Contains(name, d.failingFiles) {
+		return 0, d.failingErr
+	}
+	if err := d.countRead(); err != nil {
+		return 0, err
+	}
+	n := copy(buf, f.cached[min(offset, int64(len(f.cached))):])
+	if n < len(buf) {
+		return n, io.EOF
+	}
+	return n, nil
 }
 
 func (d *Disk) Read(name string, offset int64, buf []byte) error {
@@ -181,47 +233,41 @@ func (d *Disk) Read(name string, offset int64, buf []byte) error {
 	if f == nil {
 		return fs.ErrNotExist
 	}
-	if d.readErr != nil && strings.Contains(name, d.unread) {
-		return d.readErr
-	}
-	if int(offset)+len(buf) > len(f.cached) {
+	_, err := d.readAt(name, f, buf, offset)
+	if err == io.EOF {
 		return io.ErrUnexpectedEOF
-	}
-	copy(buf, f.cached[offset:])
-	return nil
-}
-
-func (d *Disk) Write(name string, offset int64, data []byte) error {
-	return d.change(func() error {
-		f := d.cached[name]
-		if f == nil {
-			f = new(file)
-			d.cached[name] = f
-		}
-		if growth := int(offset) + len(data) - len(f.cached); growth > 0 && d.used()+uint64(growth) > d.capacity {
-			return syscall.ENOSPC
-		}
-		w := write{offset, slices.Clone(data)}
-		f.cached, f.unsynced = w.onto(f.cached), append(f.unsynced, w)
-		return nil
-	})
-}
-
-// Sync, if it fails, gives up on the file's unsynced writes as Linux does. They can still be read
-// until the power is lost, but no later sync stores them.
-func (d *Disk) Sync(name string) error {
-	err := d.sync(name)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if f := d.cached[name]; err != nil && f != nil {
-		f.unsynced = nil
 	}
 	return err
 }
 
-func (d *Disk) sync(name string) error {
+func (d *Disk) Write(name string, offset int64, data []byte) error {
 	return d.change(func() error {
-		f := d.cached[name]
+		if d.cached[name] == nil {
+			d.cached[name] = new(file)
+		}
+		return d.apply(d.cached[name], write{offset: offset, data: slices.Clone(data)})
+	})
+}
+
+// apply makes an unsynced change to a file, if there is room for it. The caller holds mu.
+func (d *Disk) apply(f *file, w write) error {
+	if growth := int(w.offset) + len(w.data) - len(f.cached); growth > 0 && d.used()+uint64(growth) > d.capacity {
+		return syscall.ENOSPC
+	}
+	f.cached, f.unsynced = w.onto(f.cached), append(f.unsynced, w)
+	return nil
+}
+
+// Sync, if it fails, drops the file's unsynced writes as Linux does. They can still be read
+// until the power is lost, but no later sync stores them.
+func (d *Disk) Sync(name string) error {
+	return d.sync(func() *file { return d.cached[name] })
+}
+
+// sync syncs the file that find returns. It calls find with mu held.
+func (d *Disk) sync(find func() *file) error {
+	err := d.change(func() error {
+		f := find()
 		if f == nil {
 			return fs.ErrNotExist
 		}
@@ -229,6 +275,29 @@ func (d *Disk) sync(name string) error {
 			f.durable = w.onto(f.durable)
 		}
 		f.unsynced = nil
+		return nil
+	})
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f := find(); err != nil && f != nil {
+		f.unsynced = nil
+	}
+	return err
+}
+
+// The folder itself always exists, but creating and syncing it can fail.
+func (d *Disk) Mkdir() error      { return d.change(func() error { return nil }) }
+func (d *Disk) SyncParent() error { return d.Mkdir() }
+
+func (d *Disk) Link(from, to string) error {
+	return d.change(func() error {
+		switch {
+		case d.cached[from] == nil:
+			return fs.ErrNotExist
+		case d.cached[to] != nil:
+			return fs.ErrExist
+		}
+		d.cached[to] = d.cached[from]
 		return nil
 	})
 }
@@ -255,6 +324,9 @@ func (d *Disk) Remove(name string) error {
 func (d *Disk) Size(name string) (int64, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.countRead(); err != nil {
+		return 0, err
+	}
 	if f := d.cached[name]; f != nil {
 		return int64(len(f.cached)), nil
 	}
@@ -264,6 +336,9 @@ func (d *Disk) Size(name string) (int64, error) {
 func (d *Disk) List() ([]string, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if err := d.countRead(); err != nil {
+		return nil, err
+	}
 	return slices.Sorted(maps.Keys(d.cached)), nil
 }
 

@@ -21,7 +21,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -80,7 +79,7 @@ func Write(d disk.Disk, digest audit.Hash, tokens map[int]uint64) error {
 // Read returns the note on the disk of one of n replicas, provided that it is for the state that the disk has now.
 func Read(d disk.Disk, n int, digest func() audit.Hash) (Note, error) {
 	data, err := disk.ReadFile(d, File)
-	if errors.Is(err, fs.ErrNotExist) {
+	if disk.Classify(err) == disk.Absent {
 		return Note{}, ErrNoNote
 	} else if err != nil {
 		return Note{}, err

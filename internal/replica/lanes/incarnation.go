@@ -180,7 +180,7 @@ func (b *incarnation) repairFromMemory() error {
 	}
 	err := b.logs.Repair(func() error {
 		err := b.blobs.CheckPresent()
-		if err != nil && !disk.Inconclusive(err) {
+		if disk.Classify(err).NeedsRepair() {
 			return fmt.Errorf("%w: %w", logstore.ErrBeyondRepair, err)
 		}
 		return err

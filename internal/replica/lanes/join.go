@@ -145,11 +145,12 @@ func (b *incarnation) copyAll(ctx context.Context, sources []reply) error {
 		}
 		if repaired, _ := b.repairTile(ctx, damage); !repaired && !slices.ContainsFunc(slices.Concat(lists...), held) {
 			_, tree := b.logs.Lane(damage.Lane)
-			if err := tree.Verify(damage.Tile); err == nil || disk.MayPass(err) {
+			loss, proven := disk.ProvenLoss(tree.Verify(damage.Tile))
+			if !proven {
 				return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
 			}
 			// The sources have all that was ever confirmed, and the tile is not part of that.
-			b.logs.Forget(damage.Lane)
+			b.logs.Forget(damage.Lane, loss)
 		}
 	}
 	scarce, err := b.pickUnderReplicated(ctx, sources)

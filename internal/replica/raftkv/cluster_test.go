@@ -17,6 +17,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/rpc"
@@ -91,11 +92,7 @@ func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 		self.Log = slog.New(slog.DiscardHandler)
 	}
 	m := New(self)
-	create := m.disk.create
-	m.disk.create = func(path string) (file, error) {
-		f, err := create(path)
-		return &faultyFile{file: f, host: h}, err
-	}
+	m.disk.folder = faultyDisk{m.disk.folder, h}
 	h.store.Store(m)
 	stop := c.serve(self, faultyService{service{m: m}, h}, func(ctx context.Context) error { return run(m, ctx) })
 	h.stop = stop
@@ -244,23 +241,34 @@ func facts(prefix string, n int, absent ...string) []Txn {
 
 // A faultyFile fills up in the middle of a write, and knows what a power cut would leave of it.
 type faultyFile struct {
-	file
+	disk.File
 	host    *host
 	written int64
 }
 
-func (f *faultyFile) Write(p []byte) (int, error) {
+func (f *faultyFile) WriteAt(p []byte, offset int64) (int, error) {
 	if f.host.full.Load() {
-		n, _ := f.file.Write(p[:len(p)/2])
+		n, _ := f.File.WriteAt(p[:len(p)/2], offset)
 		return n, syscall.ENOSPC
 	}
 	f.written += int64(len(p))
-	return f.file.Write(p)
+	return f.File.WriteAt(p, offset)
 }
 
 func (f *faultyFile) Sync() error {
 	f.host.synced.Store(f.written)
-	return f.file.Sync()
+	return f.File.Sync()
+}
+
+// A faultyDisk opens files as faultyFiles.
+type faultyDisk struct {
+	disk.Disk
+	host *host
+}
+
+func (d faultyDisk) Open(name string, mode disk.Mode) (disk.File, error) {
+	f, err := d.Disk.Open(name, mode)
+	return &faultyFile{File: f, host: d.host}, err
 }
 
 type faultyService struct {

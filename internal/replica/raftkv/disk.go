@@ -7,202 +7,195 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// A member's files, in its folder.
+// The files of a store, in the replica's data folder.
 const (
 	fileName    = "ledger"
-	draftName   = "ledger.new"     // a rewrite in progress
-	damagedName = "ledger.damaged" // the last damaged file, kept for whoever is curious
+	draftName   = "ledger.new"            // a rewrite in progress
+	damagedName = fileName + disk.Damaged // the last corrupt file, kept for diagnosis
 )
 
 // Create writes the genesis of a cluster, holding the given entries, into a replica's data folder.
 // It needs no network. Run it once for each replica, when the cluster is founded. Never run it to revive a
-// cluster that has lost its disks: to the guard, a second genesis looks like an old copy.
+// cluster that has lost its disks: to the start-up guard, a second genesis looks like an old copy.
 func Create(dir string, accord audit.Hash, entries ...Entry) error {
-	d := newDisk(dir)
-	defer d.close()
-	if _, err := os.Stat(d.path(fileName)); err == nil {
+	f := newStateFile(dir)
+	defer f.close()
+	switch _, err := f.folder.Size(fileName); disk.Classify(err) {
+	case disk.Absent:
+	case disk.OK:
 		return fmt.Errorf("%s already holds a ledger: %w", dir, fs.ErrExist)
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	default:
 		return err
 	}
 	v := kv.Empty()
 	v.Apply(Txn{Create: entries})
-	return d.rewrite(persistentState{cluster: accord[:], term: 1, commit: 1, applied: position{1, 1}, view: v})
+	return f.rewrite(persistentState{cluster: accord[:], term: 1, commit: 1, applied: position{1, 1}, view: v})
 }
 
-// Check verifies the file of a member that is not running, and returns the ledger as far as that
-// member knew it to be committed. The error wraps [fs.ErrNotExist] if there is no file. A last
-// record that a crash cut short is no fault; and no check can tell that a file is an old copy.
+// Check verifies the file of a replica that is not running, and returns the ledger as far as that replica
+// knew it to be committed. The error wraps [fs.ErrNotExist] if there is no file. A last record that a crash
+// left incomplete is not an error. No check can tell that a file is an old copy.
 func Check(dir string) (*View, error) {
-	state, err := readFile(filepath.Join(dir, fileName))
+	state, err := newStateFile(dir).read()
 	if err != nil && !errors.Is(err, errTorn) {
 		return nil, err
 	}
 	return state.applyTo(state.commit, nil).view, nil
 }
 
-func readFile(path string) (persistentState, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return persistentState{}, err
-	}
-	defer f.Close()
-	state, err := readImage(f)
-	if err != nil {
-		err = fmt.Errorf("%s: %w", path, err)
-	}
-	return state, err
-}
-
-// load reads whatever is sound in the file. To the guard, the rest is no different from an old copy.
-// A read that fails says nothing about the data, and may be failing on every member, so it is tried until ctx ends.
+// load reads the sound part of the file. The start-up guard treats that like any other old copy.
+// A read that fails without proving a loss may be failing on every replica, so load retries it until ctx ends.
 func (m *Store) load(ctx context.Context) error {
-	state, err := readFile(m.disk.path(fileName))
-	for errors.As(err, new(*fs.PathError)) && !errors.Is(err, fs.ErrNotExist) {
+	state, err := m.disk.read()
+	loss, proven := disk.ProvenLoss(err)
+	for err != nil && !proven {
+		if errors.Is(err, disk.ErrVersion) {
+			return err
+		}
 		m.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
 		if !sleep.For(ctx, diskRetry) {
 			return nil
 		}
-		state, err = readFile(m.disk.path(fileName))
+		state, err = m.disk.read()
+		loss, proven = disk.ProvenLoss(err)
 	}
-	switch {
-	case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, errTorn):
-	case errors.Is(err, errDamaged):
-		m.foundDamage(err)
-	default:
-		return err
+	damaged := errors.Is(err, errDamaged) // as opposed to absent, or torn by a crash
+	if damaged {
+		m.foundDamage(loss)
 	}
 	if state.view != nil && !bytes.Equal(state.cluster, m.cluster) {
-		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", m.disk.path(fileName))
+		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", filepath.Join(m.disk.dir, fileName))
 	}
-	m.lost.Store(state.view == nil || errors.Is(err, errDamaged) && !errors.Is(err, errUnwritten))
+	m.lost.Store(state.view == nil || damaged && !errors.Is(err, errUnwritten))
 	m.state.Store(&state)
 	return nil
 }
 
-// foundDamage keeps the file under a second name, if it can. The caller rewrites it.
-func (m *Store) foundDamage(err error) {
-	m.self.Log.Warn("ledger file is damaged; repairing it", "err", err)
+// foundDamage reports a loss, and keeps the file under a second name if it can. The caller then rewrites the file.
+func (m *Store) foundDamage(loss disk.Loss) {
+	m.self.Log.Warn("ledger file is damaged; repairing it", "err", loss)
 	m.metrics.repairs.Inc()
-	os.Remove(m.disk.path(damagedName))
-	os.Link(m.disk.path(fileName), m.disk.path(damagedName))
+	_ = disk.KeepDamaged(m.disk.folder, loss)
 }
 
-// A disk is the member's file. After any failed append it refuses more until it has been
-// rewritten, since neither the file's tail nor a second fsync can be trusted.
-type disk struct {
-	dir        string
-	create     func(path string) (file, error) // tests make it fail
-	file       file                            // nil when a rewrite is needed
+// needsRewrite reports the result of a scrub, and returns whether the file should be rewritten from memory.
+// That is harmless even after an I/O error, since memory holds everything that the file does.
+func (m *Store) needsRewrite(scrubErr error) bool {
+	if loss, proven := disk.ProvenLoss(scrubErr); proven {
+		m.foundDamage(loss)
+	} else if scrubErr != nil {
+		m.self.Log.Warn("ledger file could not be read", "err", scrubErr)
+	}
+	return disk.Classify(scrubErr).NeedsRepair()
+}
+
+// A stateFile holds a persistentState, followed by the changes that have been appended to it.
+// After any failed append it refuses more until it has been rewritten, since neither
+// the file's tail nor a second fsync can be trusted. Only scrub may be called concurrently.
+type stateFile struct {
+	dir    string // for messages
+	folder disk.Disk
+
+	handle     disk.File // nil when a rewrite is needed
 	w          recordWriter
-	generation int // counts rewrites
+	generation int // counts rewrites, so that the scrub of a file that has been replaced can be ignored
 }
 
-type file interface {
-	io.WriteCloser
-	Sync() error
-}
+func newStateFile(dir string) *stateFile { return &stateFile{dir: dir, folder: disk.Folder(dir)} }
 
-func newDisk(dir string) *disk {
-	return &disk{dir: dir, create: func(path string) (file, error) {
-		return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	}}
-}
-
-func (d *disk) path(name string) string { return filepath.Join(d.dir, name) }
-
-func (d *disk) close() {
-	if d.file != nil {
-		d.file.Close()
-		d.file = nil
+func (f *stateFile) close() {
+	if f.handle != nil {
+		f.handle.Close()
+		f.handle = nil
 	}
 }
 
-// append commits at its fsync. A crash before that leaves a torn tail, which nobody was told of.
-func (d *disk) append(a *raftkvpb.Append, committed uint64, sync bool) error {
-	if d.file == nil {
+// read returns the file's state. If the error is a disk.Loss, the state is what the sound records before
+// the damage amount to. After any other error it is the zero state, since part of a file must not pass for all of it.
+func (f *stateFile) read() (state persistentState, err error) {
+	err = disk.Decode(f.folder, fileName, func(r io.Reader) (err error) {
+		state, err = readImage(r)
+		return err
+	})
+	if _, proven := disk.ProvenLoss(err); err != nil && !proven {
+		return persistentState{}, err
+	}
+	return state, err
+}
+
+// append adds a change to the file. committed is the commit index before the change.
+// The commit point is the fsync. A crash before it leaves a torn tail, which no peer has been told of.
+func (f *stateFile) append(a *raftkvpb.Append, committed uint64, sync bool) error {
+	if f.handle == nil {
 		return errors.New("the file needs rewriting")
 	}
-	err := d.w.writeAppend(a, committed)
+	err := f.w.writeAppend(a, committed)
 	if err == nil && sync {
-		err = d.file.Sync()
+		err = f.handle.Sync()
 	}
 	if err != nil {
-		d.close()
+		f.close()
 	}
 	return err
 }
 
-// rewrite replaces the file with im. It commits at the rename: a crash leaves the old file or the
+// rewrite replaces the file with state. The commit point is the rename: a crash leaves the old file or the
 // new one, whole. After a failure before the rename, the old file can still be appended to.
-func (d *disk) rewrite(state persistentState) error {
-	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+func (f *stateFile) rewrite(state persistentState) error {
+	if err := f.folder.Mkdir(); err != nil {
 		return err
 	}
-	f, err := d.create(d.path(draftName))
+	draft, err := f.folder.Open(draftName, disk.Overwrite)
 	if err != nil {
 		return err
 	}
-	w := recordWriter{w: f}
+	w := recordWriter{w: io.NewOffsetWriter(draft, 0)}
 	if err = w.writeImage(state); err == nil {
-		err = f.Sync()
+		err = draft.Sync()
 	}
 	if err == nil {
-		err = os.Rename(d.path(draftName), d.path(fileName))
+		err = f.folder.Rename(draftName, fileName)
 	}
 	if err != nil {
-		f.Close()
-		os.Remove(d.path(draftName))
-		if errors.Is(err, syscall.ENOSPC) {
-			os.Remove(d.path(damagedName))
+		draft.Close()
+		_ = f.folder.Remove(draftName)
+		if disk.IsFull(err) {
+			_ = f.folder.Remove(damagedName) // the ledger needs the space more
 		}
 		return err
 	}
-	d.close()
-	d.file, d.w = f, w
-	d.generation++
-	if err := errors.Join(syncDir(d.dir), syncDir(filepath.Dir(d.dir))); err != nil {
-		d.close()
+	f.close()
+	f.handle, f.w = draft, w
+	f.generation++
+	if err := errors.Join(f.folder.SyncNames(), f.folder.SyncParent()); err != nil {
+		f.close()
 		return err
 	}
 	return nil
 }
 
-func syncDir(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}
-
-// scrub checks that the file at path still begins with what was written up to want.
-func scrub(path string, want mark) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	r := newRecordReader(io.LimitReader(f, want.size))
-	for err == nil {
-		_, err = r.next()
-	}
-	if err != io.EOF {
-		return err
-	}
-	if r.mark != want {
-		return r.damaged("not what was written")
-	}
-	return nil
+// scrub checks that the file still begins with the records that were written up to want.
+func (f *stateFile) scrub(want mark) error {
+	return disk.Decode(f.folder, fileName, func(file io.Reader) (err error) {
+		r := newRecordReader(io.LimitReader(file, want.size))
+		for err == nil {
+			_, err = r.next()
+		}
+		if err != io.EOF {
+			return err
+		}
+		if r.mark != want {
+			return r.damaged("not what was written")
+		}
+		return nil
+	})
 }

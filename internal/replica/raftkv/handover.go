@@ -7,7 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	lanedisk "github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/handover"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -42,7 +42,7 @@ func (m *Store) HandOver(ctx context.Context) error {
 	return handover.Write(m.folder(), state.digest(), tokens)
 }
 
-func (m *Store) folder() lanedisk.Folder { return lanedisk.Folder(m.disk.dir) }
+func (m *Store) folder() disk.Disk { return m.disk.folder }
 
 // collectTokens asks all the other members for a token, and returns as many of the first as a note takes.
 func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {

@@ -7,13 +7,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
@@ -87,8 +87,6 @@ const (
 	recordLimit   = 4 << 20   // which one more entry cannot take it past
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 var (
 	errDamaged = errors.New("damaged")
 	errTorn    = errors.New("ends in the middle of a record") // as a crash may leave it
@@ -114,7 +112,7 @@ func (w *recordWriter) write(m proto.Message) error {
 		return err
 	}
 	binary.BigEndian.PutUint32(b, uint32(len(b)-4))
-	w.sum = crc32.Update(w.sum, castagnoli, b)
+	w.sum = disk.Checksum(w.sum, b)
 	n, err := w.w.Write(binary.BigEndian.AppendUint32(b, w.sum))
 	w.size += int64(n)
 	return err
@@ -190,7 +188,7 @@ func (r *recordReader) next() ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	sum := crc32.Update(r.sum, castagnoli, r.buf[:end])
+	sum := disk.Checksum(r.sum, r.buf[:end])
 	if sum != binary.BigEndian.Uint32(r.buf[end:]) {
 		err := r.damaged("wrong checksum")
 		if hasBlankSector(r.size, r.buf) {
@@ -263,7 +261,7 @@ func (r *recordReader) readHeader() (persistentState, error) {
 		return persistentState{}, err
 	}
 	if c.Version != formatVersion {
-		return persistentState{}, fmt.Errorf("format version %d needs another version of tapseal", c.Version)
+		return persistentState{}, fmt.Errorf("format %d was %w", c.Version, disk.ErrVersion)
 	}
 	var entries []Entry
 	for uint64(len(entries)) < c.Count {

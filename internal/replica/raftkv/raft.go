@@ -144,11 +144,10 @@ func (m *Store) runRaft(ctx context.Context) error {
 			l.caughtUp, caughtUp = true, nil
 		case <-scrubDue:
 			generation, want := m.disk.generation, m.disk.w.mark
-			helpers.Go(func() { scrubs <- scrubbed{generation, scrub(m.disk.path(fileName), want)} })
+			helpers.Go(func() { scrubs <- scrubbed{generation, m.disk.scrub(want)} })
 		case s := <-scrubs:
 			scrubDue = time.After(scrubEvery + time.Duration(m.disk.w.size)*scrubPerByte)
-			if s.err != nil && s.generation == m.disk.generation {
-				m.foundDamage(s.err)
+			if s.generation == m.disk.generation && m.needsRewrite(s.err) {
 				l.repair(ctx)
 			}
 		}

@@ -65,7 +65,7 @@ type Store struct {
 	names   []string // of all members, sorted
 	id      uint64   // in Raft: the place of its name, from 1
 	runID   uint64
-	disk    *disk // owned by Run
+	disk    *stateFile // owned by Run
 	metrics metrics
 
 	// held is everything this member has promised. It is stored before any message that
@@ -99,7 +99,7 @@ func New(self *node.Self) *Store {
 		cluster:   cluster[:],
 		names:     slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))),
 		runID:     rand.Uint64(),
-		disk:      newDisk(self.Dir),
+		disk:      newStateFile(self.Dir),
 		proposals: make(chan *proposal, 256),
 		reads:     make(chan *read, 256),
 		inbox:     make(chan *raftpb.Message, 256),

@@ -2,10 +2,10 @@ package store
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"time"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
@@ -54,7 +54,7 @@ func (s *Store) submit(r appendRequest) error {
 	s.gate.RLock()
 	defer s.gate.RUnlock()
 	if s.closed {
-		return os.ErrClosed
+		return fs.ErrClosed
 	}
 	s.appends <- r
 	return nil
@@ -114,7 +114,7 @@ func (s *Store) commit() {
 // output is the commit goroutine's handle on the active file.
 type output struct {
 	*Store
-	handle *os.File
+	handle disk.File
 	size   int64
 	length int64 // of the file, with its zeros
 	limit  int64 // the size at which it is full
@@ -148,7 +148,7 @@ func (o *output) write(group []appendRequest, buf []byte) error {
 	_, err := o.handle.WriteAt(buf, o.size)
 	if err == nil {
 		o.extend(o.size + int64(len(buf)))
-		err = syncData(o.handle)
+		err = o.handle.SyncData()
 	}
 	if err != nil {
 		// After a failed sync the kernel may call a later one good: leave this file.
@@ -189,20 +189,20 @@ func (o *output) create() error {
 	o.next++
 	o.mu.Unlock()
 
-	if err := os.MkdirAll(o.dir, 0o700); err != nil {
+	if err := o.disk.Mkdir(); err != nil {
 		return err
 	}
-	_ = os.Remove(o.path(f, indexSuffix)) // an old copy of the disk may have left one
-	handle, err := os.OpenFile(o.path(f, shardsSuffix), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	_ = o.removeIndex(f) // an old copy of the disk may have left one
+	handle, err := o.disk.Open(f.name(shardsSuffix), disk.CreateNew)
 	if err != nil {
 		return err
 	}
-	err = syncPath(o.dir)
+	err = o.disk.SyncNames()
 	if err == nil && !o.rooted {
-		err = syncPath(filepath.Dir(o.dir))
+		err = o.disk.SyncParent()
 	}
 	if err != nil {
-		return errors.Join(err, handle.Close(), os.Remove(handle.Name()))
+		return errors.Join(err, handle.Close(), o.disk.Remove(f.name(shardsSuffix)))
 	}
 	o.handle, o.size, o.length, o.rooted = handle, 0, 0, true
 

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"os"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -218,8 +218,9 @@ func sums(v []uint32) {
 	}
 }
 
-func readIndex(path string) (*index, error) {
-	b, err := os.ReadFile(path)
+// readIndex reads the whole of a file's saved index.
+func readIndex(d disk.Disk, f *file) (*index, error) {
+	b, err := disk.ReadFile(d, f.name(indexSuffix))
 	if err != nil {
 		return nil, err
 	}
@@ -227,8 +228,8 @@ func readIndex(path string) (*index, error) {
 }
 
 // readSection reads one section of a saved index.
-func readSection(path string, name sectionName, in section) ([]*vaultpb.IndexEntry, error) {
-	handle, err := openToRead(path)
+func readSection(d disk.Disk, f *file, name sectionName, in section) ([]*vaultpb.IndexEntry, error) {
+	handle, err := d.Open(f.name(indexSuffix), disk.ReadRandom)
 	if err != nil {
 		return nil, err
 	}

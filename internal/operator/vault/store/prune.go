@@ -1,16 +1,13 @@
 package store
 
 import (
-	"errors"
-	"io/fs"
 	"maps"
 	"math"
-	"os"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
@@ -54,14 +51,19 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 // remove deletes a finished file. The caller holds upkeep. The index goes first,
 // so that a crash cannot leave one behind for a later file of the same number.
 func (s *Store) remove(f *file) error {
-	handle, _ := os.OpenFile(s.path(f, shardsSuffix), os.O_WRONLY, 0) // it keeps the space; without it, all goes at once
-	defer handle.Close()
-	for _, suffix := range []string{indexSuffix, shardsSuffix} {
-		if err := os.Remove(s.path(f, suffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+	// An open handle keeps the file's blocks allocated after its name has gone, so that they can be freed
+	// in steps. If there is no handle, they are all freed at once.
+	handle, openErr := s.disk.Open(f.name(shardsSuffix), disk.WriteExisting)
+	if openErr == nil {
+		defer handle.Close()
 	}
-	for size, rate := f.size, s.freeRate(); size > 0; {
+	if err := s.removeIndex(f); err != nil {
+		return err
+	}
+	if err := s.disk.Remove(f.name(shardsSuffix)); err != nil {
+		return err
+	}
+	for size, rate := f.size, s.freeRate(); size > 0 && openErr == nil; {
 		step := min(size, rate/40, freeStep)
 		size -= step
 		if handle.Truncate(size) != nil {
@@ -170,9 +172,9 @@ func (s *Store) Lanes() map[audit.LaneID]bool {
 
 // Free returns the bytes left on the store's file system, and its size.
 func (s *Store) Free() (free, total int64, err error) {
-	var stat syscall.Statfs_t
-	if err = os.MkdirAll(s.dir, 0o700); err == nil {
-		err = syscall.Statfs(s.dir, &stat)
+	if err := s.disk.Mkdir(); err != nil {
+		return 0, 0, err
 	}
-	return int64(stat.Bavail) * int64(stat.Bsize), int64(stat.Blocks) * int64(stat.Bsize), err
+	available, size, err := s.disk.Space()
+	return int64(available), int64(size), err
 }

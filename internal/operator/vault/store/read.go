@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
@@ -33,7 +34,7 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Ind
 		}
 		s.mu.Unlock()
 
-		if found, err := readSection(s.path(f, indexSuffix), name, *in); err == nil {
+		if found, err := readSection(s.disk, f, name, *in); err == nil {
 			return slices.DeleteFunc(found, func(h *vaultpb.IndexEntry) bool { return h.Newest < from }), nil
 		}
 		if err := s.replaceIndex(f, x); err != nil {
@@ -139,7 +140,7 @@ func (s *Store) locate(track shard.Stream, block uint64) (found []held) {
 
 // readShards yields a holding's shards through a block, and reports whether to go on.
 func (s *Store) readShards(track shard.Stream, h held, through uint64, yield func([]byte) bool) bool {
-	handle, err := openToRead(s.path(h.file, shardsSuffix))
+	handle, err := s.disk.Open(h.file.name(shardsSuffix), disk.ReadRandom)
 	if err != nil {
 		return true // pruned just now, or lost, which Scrub will notice
 	}

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
+	"path/filepath"
 
 	"golang.org/x/time/rate"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -30,8 +30,8 @@ func (s *Store) Scrub(ctx context.Context, from uint64, pace *rate.Limiter) (nex
 	size, shards := f.size, f.index.shards
 	s.mu.Unlock()
 
-	if handle, err := openToRead(s.path(f, shardsSuffix)); err == nil {
-		shards -= leadingShards(pacedReader{ctx, pace, io.LimitReader(handle, size)})
+	if handle, err := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom); err == nil {
+		shards -= leadingShards(pacedReader{ctx, pace, io.NewSectionReader(handle, 0, size)})
 		handle.Close()
 	}
 	if shards != 0 && ctx.Err() == nil {
@@ -47,7 +47,7 @@ func (s *Store) Reread() (err error) {
 		s.mu.Lock()
 		failed := f.index.size
 		s.mu.Unlock()
-		if handle, missing := openToRead(s.path(f, shardsSuffix)); missing == nil {
+		if handle, missing := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom); missing == nil {
 			_, still := handle.ReadAt(make([]byte, 1), failed)
 			handle.Close()
 			if still == nil || still == io.EOF {
@@ -103,11 +103,11 @@ func (s *Store) recheck(f *file) error {
 	if active {
 		s.finishActive()
 	}
-	x, err := salvage(s.path(f, shardsSuffix))
-	if (err == nil || unread(err)) && (x.shards != f.index.shards || f.unread) {
+	x, err := s.salvage(f)
+	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unread) {
 		s.reindex(f, x, err)
 	}
-	if errors.Is(err, fs.ErrNotExist) {
+	if disk.Classify(err) == disk.Absent {
 		return nil
 	}
 	return err
@@ -124,20 +124,21 @@ type Report struct {
 // file that has no index yet is not held against it: a crash may have torn it.
 func Check(dir string) (Report, error) {
 	var r Report
-	numbers, err := listFiles(dir)
+	d := disk.Folder(dir)
+	numbers, err := listFiles(d)
 	if err != nil {
 		return r, err
 	}
-	s := Store{dir: dir}
 	for _, number := range numbers {
 		f := &file{number: number}
-		path := s.path(f, shardsSuffix)
-		saved, noIndex := readIndex(s.path(f, indexSuffix)) // first, as a running vault writes it last
-		b, err := os.ReadFile(path)
+		name := f.name(shardsSuffix)
+		path := filepath.Join(dir, name)
+		saved, noIndex := readIndex(d, f) // first, as a running vault writes it last
+		b, err := disk.ReadFile(d, name)
 		if err == nil {
-			_, err = os.Stat(path) // a file shrinks only after its name has gone
+			_, err = d.Size(name) // a file shrinks only after its name has gone
 		}
-		if errors.Is(err, fs.ErrNotExist) {
+		if disk.Classify(err) == disk.Absent {
 			continue // a running vault pruned it
 		} else if err != nil {
 			return r, err

@@ -17,16 +17,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
@@ -38,7 +35,7 @@ const (
 
 // Store is safe for concurrent use.
 type Store struct {
-	dir     string
+	disk    disk.Disk
 	appends chan appendRequest
 	stopped chan struct{}
 	gate    sync.RWMutex // held to send on appends, or exclusively to close it
@@ -75,27 +72,34 @@ type file struct {
 	unread bool
 }
 
-func (s *Store) path(f *file, suffix string) string {
-	return filepath.Join(s.dir, fmt.Sprintf("%012d%s", f.number, suffix))
-}
+// name returns the name of the file of shards, or of its index.
+func (f *file) name(suffix string) string { return fmt.Sprintf("%012d%s", f.number, suffix) }
 
 // Open opens the store in dir, which may be missing, old or damaged. Appends go
 // to a new file, never after a tail that a crash may have torn.
 func Open(dir string) (*Store, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	s, err := openOn(disk.Folder(dir))
+	if err != nil {
+		return nil, fmt.Errorf("the shards in %s: %w", dir, err)
+	}
+	return s, nil
+}
+
+func openOn(d disk.Disk) (*Store, error) {
+	if err := d.Mkdir(); err != nil {
 		return nil, err
 	}
-	numbers, err := listFiles(dir)
+	numbers, err := listFiles(d)
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), holders: map[sectionName][]*file{}}
+	s := &Store{disk: d, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), holders: map[sectionName][]*file{}}
 	for _, number := range numbers {
 		if err := s.adopt(&file{number: number, index: newIndex()}); err != nil {
 			return nil, err
 		}
 	}
-	if err := errors.Join(syncPath(dir), syncPath(filepath.Dir(dir))); err != nil {
+	if err := errors.Join(d.SyncNames(), d.SyncParent()); err != nil {
 		return nil, err
 	}
 	go s.commit()
@@ -106,18 +110,17 @@ func Open(dir string) (*Store, error) {
 // as held, though a killed process or a restore may have left it only in the kernel's memory.
 func (s *Store) adopt(f *file) error {
 	s.files, s.next = append(s.files, f), f.number+1
-	path := s.path(f, shardsSuffix)
-	saved, err := readIndex(s.path(f, indexSuffix))
+	saved, err := readIndex(s.disk, f)
 	if err != nil {
 		saved = newIndex()
-	} else if info, err := os.Stat(path); err == nil && info.Size() == saved.size && syncPath(path) == nil {
+	} else if size, err := s.disk.Size(f.name(shardsSuffix)); err == nil && size == saved.size && s.syncFile(f) == nil {
 		f.size, f.spans, s.bytes = saved.size, saved.addTo(spans{}), s.bytes+saved.size
 		saved.unload()
 		s.setIndex(f, saved)
 		return nil
 	}
-	x, err := salvage(path)
-	if err != nil && !unread(err) {
+	x, err := s.salvage(f)
+	if disk.Classify(err) == disk.Unknown {
 		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
 	if err != nil || x.shards < saved.shards || saved.shards == 0 && x.holes > 0 {
@@ -155,16 +158,16 @@ func (s *Store) setIndex(f *file, x *index) {
 	f.index = x
 }
 
-func listFiles(dir string) ([]uint64, error) {
-	entries, err := os.ReadDir(dir)
+func listFiles(d disk.Disk) ([]uint64, error) {
+	names, err := d.List()
 	var numbers []uint64
-	for _, e := range entries {
-		if name, ok := strings.CutSuffix(e.Name(), shardsSuffix); ok {
-			if number, err := strconv.ParseUint(name, 10, 63); err == nil {
+	for _, name := range names {
+		if digits, ok := strings.CutSuffix(name, shardsSuffix); ok {
+			if number, err := strconv.ParseUint(digits, 10, 63); err == nil {
 				numbers = append(numbers, number)
 			}
-		} else if strings.HasSuffix(e.Name(), v1Suffix) {
-			return nil, fmt.Errorf("%s holds shards in format 1, which this release cannot read: let the earlier release reveal and prune them first", filepath.Join(dir, e.Name()))
+		} else if strings.HasSuffix(name, v1Suffix) {
+			return nil, fmt.Errorf("%s holds shards in format 1, which this release cannot read: let the earlier release reveal and prune them first", name)
 		}
 	}
 	slices.Sort(numbers)
@@ -184,28 +187,25 @@ func (s *Store) Close() {
 // salvage indexes what is left of a file, and syncs it. An error means that nothing is known of the rest:
 // a wrong owner, a lack of descriptors or a disk that is out of reach must not pass for lost shards,
 // or the file would be removed as empty, perhaps on every vault at once.
-func salvage(path string) (*index, error) {
-	b, err := os.ReadFile(path)
+func (s *Store) salvage(f *file) (*index, error) {
+	b, err := disk.ReadPrefix(s.disk, f.name(shardsSuffix))
 	if err == nil {
-		err = syncPath(path)
+		err = s.syncFile(f)
 	}
 	return scan(b), err
 }
-
-// unread reports whether an error is the file's or the disk's own, so that repair should replace the shards.
-func unread(err error) bool { return errors.Is(err, syscall.EIO) || errors.Is(err, fs.ErrNotExist) }
 
 // reindex gives a finished file the index that salvage made, with an error that is nil or unread.
 // The caller holds upkeep.
 func (s *Store) reindex(f *file, x *index, err error) {
 	size, known := x.size, f.spans
 	if err == nil {
-		_ = os.Remove(s.path(f, indexSuffix)) // if it stays, the next start finds the damage again
+		_ = s.removeIndex(f) // if it stays, the next start finds the damage again
 		known = spans{}
 		maps.Copy(known, f.spans)
 		x.addTo(known)
 		s.judged = judged{}
-	} else if errors.Is(err, syscall.EIO) {
+	} else if disk.Classify(err) == disk.Unreadable {
 		size = max(size, f.size)
 	}
 	s.mu.Lock()
@@ -227,20 +227,25 @@ func (s *Store) replaceIndex(f *file, unreadable *index) error {
 	if f.index != unreadable {
 		return nil
 	}
-	x, err := salvage(s.path(f, shardsSuffix))
+	x, err := s.salvage(f)
 	if err == nil { // otherwise the saved one may yet come back, and Scrub tells repair
 		s.reindex(f, x, nil)
 	}
 	return err
 }
 
-func syncPath(path string) error {
-	f, err := os.Open(path)
+// syncFile makes a finished file durable. It opens the file only for reading, so that a
+// vault whose file system has become read-only can still start and serve its shards.
+func (s *Store) syncFile(f *file) error {
+	handle, err := s.disk.Open(f.name(shardsSuffix), disk.ReadSequential)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(handle.Sync(), handle.Close())
 }
+
+// removeIndex deletes a file's saved index. That loses nothing, since a scan of the file rebuilds it.
+func (s *Store) removeIndex(f *file) error { return s.disk.Remove(f.name(indexSuffix)) }
 
 // SaveIndexes writes the indexes of newly finished files, so that they can leave
 // memory. They are not synced: one that a crash tears fails its checksum.
@@ -248,7 +253,7 @@ func (s *Store) SaveIndexes() error {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
 	for _, f := range s.filter(func(f *file) bool { return !f.index.saved && !f.unread && f != s.active }) {
-		if err := os.WriteFile(s.path(f, indexSuffix), f.index.encode(), 0o600); err != nil {
+		if err := disk.WriteUnsynced(s.disk, f.name(indexSuffix), f.index.encode()); err != nil {
 			return err
 		}
 		s.mu.Lock()

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/vaultpb"
@@ -38,6 +39,11 @@ func open(t *testing.T, dir string) *Store {
 		t.Fatal(err)
 	}
 	return s
+}
+
+// path returns where a store on a real folder keeps a file of shards, or its index.
+func (s *Store) path(f *file, suffix string) string {
+	return filepath.Join(string(s.disk.(disk.Folder)), f.name(suffix))
 }
 
 func put(t *testing.T, s *Store, from, to uint64, size int) {

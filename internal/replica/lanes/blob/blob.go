@@ -59,32 +59,47 @@ func Open(d disk.Disk) (s *Store, problems []error, err error) {
 	}
 	s = &Store{disk: d, epochs: map[uint64]*epochBlobs{}}
 	for _, file := range files {
-		if !strings.HasSuffix(strings.TrimSuffix(file, disk.Draft), suffix) {
-			continue
+		var problem error
+		switch {
+		case strings.HasSuffix(file, suffix+disk.Draft):
+			err = s.removeUnneeded(file) // a Put that was never acknowledged
+		case strings.HasSuffix(file, suffix):
+			problem, err = s.openPack(file)
 		}
-		if !strings.HasSuffix(file, disk.Draft) {
-			epoch, items, err := readIndex(d, file)
-			if err == nil {
-				s.index(epoch, file, items)
-				continue
-			}
-			if errors.Is(err, errVersion) || disk.Inconclusive(err) {
-				return nil, nil, err
-			}
-			problems = append(problems, err)
-			if disk.MayPass(err) {
-				fmt.Sscanf(file, "%d.", &epoch)
-				s.index(epoch, file, nil) // for a scrub to try again
-				continue
-			}
-		}
-		if err := d.Remove(file); err != nil {
+		if err != nil {
 			return nil, nil, err
+		}
+		if problem != nil {
+			problems = append(problems, problem)
 		}
 	}
 	return s, problems, d.SyncNames() // the last process may have died before its own sync
 }
 
+// openPack adds a pack that Open has found to the index. A problem means that the pack's blobs must
+// be copied from other replicas. An error means that the store cannot be opened now.
+func (s *Store) openPack(file string) (problem, err error) {
+	epoch, items, err := readIndex(s.disk, file)
+	if loss, proven := disk.ProvenLoss(err); proven {
+		return loss, disk.Discard(s.disk, loss)
+	}
+	switch disk.Classify(err) {
+	case disk.OK:
+		s.index(epoch, file, items)
+		return nil, nil
+	case disk.Unreadable:
+		fmt.Sscanf(file, "%d.", &epoch) // so that the file is deleted with its epoch
+		s.index(epoch, file, nil)
+		return err, nil
+	}
+	return nil, err
+}
+
+// removeUnneeded deletes a file that holds nothing which the store still lists: its blobs have expired,
+// were never acknowledged, or are in other packs. A damaged file goes through disk.Discard instead.
+func (s *Store) removeUnneeded(file string) error { return s.disk.Remove(file) }
+
+// index lists the items of a pack. Nil items mean that the pack is unreadable, and is kept for a scrub to retry.
 func (s *Store) index(epoch uint64, pack string, items []item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -235,7 +250,7 @@ func (s *Store) Drop(through uint64) error {
 	s.mu.Unlock()
 	slices.Sort(files)
 	for _, file := range files {
-		if err := s.disk.Remove(file); err != nil {
+		if err := s.removeUnneeded(file); err != nil {
 			return err
 		}
 	}
@@ -275,65 +290,4 @@ func (s *Store) CheckPresent() error {
 		}
 	}
 	return nil
-}
-
-// Scrub checks a pack and returns the bytes that it read. If the pack is damaged, its whole blobs
-// move to a new one and the others are forgotten. They are taken back if it reads again.
-func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
-	items, read, err := check(s.disk, p.File)
-	if disk.Inconclusive(err) || err == nil && !slices.Contains(s.unread(p.Epoch), p.File) {
-		return read, false, err
-	}
-	s.changing.Lock()
-	defer s.changing.Unlock()
-	e := s.epochs[p.Epoch]
-	if e == nil {
-		return 0, false, nil // dropped meanwhile
-	}
-	switch known, listed := e.packs[p.File]; {
-	case !listed:
-		return 0, false, nil
-	case err == nil:
-		s.index(p.Epoch, p.File, items)
-		return read, false, nil
-	case items == nil:
-		items = known
-	}
-	unread := items == nil && disk.MayPass(err)
-	var whole pack
-	var lost []audit.Hash
-	for _, it := range items {
-		if held, ok := e.byHash[it.hash]; ok && held.pack != p.File {
-			continue
-		}
-		switch data, err := it.read(s.disk); {
-		case err == nil:
-			whole.add(it.hash, data)
-		case disk.Inconclusive(err):
-			return read, true, err
-		default:
-			lost, unread = append(lost, it.hash), unread || disk.MayPass(err)
-		}
-	}
-	if err := s.store(p.Epoch, &whole); err != nil {
-		return read, true, fmt.Errorf("saving what is left of %s: %w", p.File, err)
-	}
-	if len(whole.items) > 0 && whole.items[0].pack == p.File {
-		return read, true, nil // only its index was damaged, and it has been written again
-	}
-	s.mu.Lock()
-	for _, hash := range lost {
-		e.sum = audit.Hash{}
-		delete(e.byHash, hash)
-	}
-	e.unread[p.File] = true
-	if !unread {
-		delete(e.unread, p.File)
-		delete(e.packs, p.File)
-	}
-	s.mu.Unlock()
-	if unread {
-		return read, true, nil
-	}
-	return read, true, s.disk.Remove(p.File)
 }

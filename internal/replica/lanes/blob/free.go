@@ -14,7 +14,7 @@ func (s *Store) Free(epoch uint64, hashes []audit.Hash) error {
 	defer s.changing.Unlock()
 	var errs []error
 	for _, file := range s.forget(epoch, hashes) {
-		errs = append(errs, s.disk.Remove(file))
+		errs = append(errs, s.removeUnneeded(file))
 	}
 	return errors.Join(errs...)
 }

@@ -3,7 +3,6 @@ package blob
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,8 +18,6 @@ const (
 	version = 1
 	header  = 8
 )
-
-var errVersion = errors.New("written by another version")
 
 type pack struct {
 	version uint8
@@ -72,40 +69,47 @@ func (p *pack) write(d disk.Disk, epoch uint64) (file string, err error) {
 	return file, disk.Replace(d, file, slices.Concat(append([][]byte{front, index}, p.blobs...)...))
 }
 
+// readIndex returns the epoch and the items of a pack. It checks that the file is as long as they require.
 func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error) {
-	damaged := fmt.Errorf("the index of %s is damaged", file)
-	var front [header]byte
+	front, err := disk.LoadRange(d, file, 0, header)
+	if err != nil {
+		return 0, nil, err
+	}
 	size, err := d.Size(file)
-	if err == nil {
-		err = d.Read(file, 0, front[:])
+	if err != nil {
+		return 0, nil, err
 	}
-	length := int64(binary.BigEndian.Uint32(front[:]))
-	if err != nil || length == 0 || length > size {
-		return 0, nil, errors.Join(damaged, err)
+	length, sum := binary.BigEndian.Uint32(front.Bytes), binary.BigEndian.Uint32(front.Bytes[4:])
+	if length == 0 || int64(length) > size {
+		return 0, nil, front.Corrupt("the length of its index is impossible")
 	}
-	index := make([]byte, length)
-	if err := d.Read(file, header, index); err != nil || disk.Checksum(0, index) != binary.BigEndian.Uint32(front[4:]) {
-		return 0, nil, errors.Join(damaged, err)
+	index, err := disk.LoadRange(d, file, header, int(length))
+	if err != nil {
+		return 0, nil, err
 	}
-	if index[0] != version {
-		return 0, nil, fmt.Errorf("%s was %w", file, errVersion)
+	if disk.Checksum(0, index.Bytes) != sum {
+		return 0, nil, index.Corrupt("its index is damaged")
+	}
+	if index.Bytes[0] != version {
+		return 0, nil, fmt.Errorf("%s was %w", file, disk.ErrVersion)
 	}
 	var p pack
-	if canon.Decode(index, p.codeIndex) != nil || len(p.items) == 0 || p.place(file, index) != size {
-		return 0, nil, damaged
+	if canon.Decode(index.Bytes, p.codeIndex) != nil || len(p.items) == 0 || p.place(file, index.Bytes) != size {
+		return 0, nil, index.Corrupt("its index does not describe it")
 	}
 	return p.epoch, p.items, nil
 }
 
+// read returns the blob, once it has checked it against its hash.
 func (it item) read(d disk.Disk) ([]byte, error) {
-	data := make([]byte, it.size)
-	if err := d.Read(it.pack, it.offset, data); err != nil {
+	content, err := disk.LoadRange(d, it.pack, it.offset, int(it.size))
+	if err != nil {
 		return nil, fmt.Errorf("blob %s: %w", it.hash, err)
 	}
-	if sha256.Sum256(data) != it.hash {
-		return nil, fmt.Errorf("blob %s in %s is damaged", it.hash, it.pack)
+	if sha256.Sum256(content.Bytes) != it.hash {
+		return nil, content.Corrupt(fmt.Sprintf("blob %s is damaged", it.hash))
 	}
-	return data, nil
+	return content.Bytes, nil
 }
 
 // check rehashes a pack. It returns its items, if the index is sound, and the bytes that it read.
@@ -127,8 +131,10 @@ func Check(d disk.Disk) (bytes int64, problems []error, err error) {
 		if strings.HasSuffix(file, suffix) {
 			_, read, err := check(d, file)
 			bytes += read
-			if err != nil {
+			if disk.Classify(err).NeedsRepair() {
 				problems = append(problems, err)
+			} else if err != nil {
+				return bytes, problems, err
 			}
 		}
 	}

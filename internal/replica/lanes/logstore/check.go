@@ -43,13 +43,14 @@ func Check(d disk.Disk, a *audit.Accord) (Report, error) {
 	for _, id := range s.Lanes() {
 		state, tree := s.Lane(id)
 		r.Lanes, r.Records = r.Lanes+1, r.Records+tree.Size()-tree.Base
-		errs := []error{state.Head.Verify(a)}
-		for n, end := tree.Full(); n < end; n++ {
-			errs = append(errs, tree.Verify(n))
+		if err := state.Head.Verify(a); err != nil {
+			r.Problems = append(r.Problems, err)
 		}
-		for _, err := range errs {
-			if err != nil {
+		for n, end := tree.Full(); n < end; n++ {
+			if err := tree.Verify(n); errors.As(err, new(tile.Damage)) {
 				r.Problems = append(r.Problems, err)
+			} else if err != nil {
+				return Report{}, err
 			}
 		}
 	}

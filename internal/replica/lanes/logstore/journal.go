@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 
 	"github.com/tapseal/tapseal/internal/canon"
@@ -54,7 +53,7 @@ func (j *journal) reserve() error {
 	for generation := range uint64(2) {
 		file := journalFile(generation)
 		have, err := j.disk.Size(file)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && disk.Classify(err) != disk.Absent {
 			return err
 		}
 		if have < j.size {

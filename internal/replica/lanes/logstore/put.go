@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
@@ -197,8 +198,10 @@ func (l *lane) fork(head *audit.Head, p RecordRange) *audit.Fork {
 	return f
 }
 
-// Forget drops a lane's records and keeps its marks.
-func (s *Store) Forget(id audit.LaneID) {
+// Forget drops all of a lane's records, and keeps its flags. The caller must have
+// proof that one of the lane's tiles is lost, and must know that no other replica has that tile.
+func (s *Store) Forget(id audit.LaneID, proof disk.Loss) {
+	proof.Require()
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	s.forget(l)

@@ -3,9 +3,9 @@ package logstore
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
@@ -38,7 +38,7 @@ func (s *Store) Repair(checkRest func() error) error {
 		return err
 	}
 	err = s.rewrite(generation, checkRest)
-	if errors.Is(err, fs.ErrNotExist) {
+	if disk.Classify(err) == disk.Absent {
 		return fmt.Errorf("%w: %w", ErrBeyondRepair, err)
 	}
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -74,38 +73,24 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 	return s, problems, err
 }
 
-// load reads the snapshot and replays the journal, which writes again the tiles that were not synced.
+// load reads the snapshot and replays the journal, which also rewrites the tiles that were not synced.
+// The problems are proven losses. A read that fails in any other way is an error, and the start must be retried.
 func load(d disk.Disk) (s *Store, problems []error, err error) {
 	s = &Store{disk: d, lanes: map[audit.LaneID]*lane{}, retired: map[string]uint64{}}
-	data, err := disk.ReadFile(d, snapshotFile)
-	if disk.MayPass(err) {
-		return nil, nil, unread(err)
-	}
-	if end := len(data) - 4; err == nil && (end < 0 || binary.BigEndian.Uint32(data[end:]) != disk.Checksum(0, data[:end])) {
-		err = errors.New("its checksum is wrong")
+	snap, err := readSnapshot(d)
+	if loss, proven := disk.ProvenLoss(err); proven {
+		return s, []error{fmt.Errorf("the lanes' snapshot cannot be read: %w", loss)}, nil
 	}
 	if err != nil {
-		return s, []error{fmt.Errorf("the lanes' snapshot cannot be read: %w", err)}, nil
-	}
-	var snap snapshot
-	if err := canon.Decode(data[:len(data)-4], snap.code); err != nil {
-		return nil, nil, fmt.Errorf("the lanes' snapshot: %w", err)
+		return nil, nil, err
 	}
 	s.accord = snap.accord
-	frames := [][]byte{snap.entries}
-	for _, generation := range []uint64{snap.generation, snap.generation + 1} {
-		data, err := disk.ReadFile(d, journalFile(generation))
-		if disk.MayPass(err) {
-			return nil, nil, unread(err)
-		}
-		more, damaged := parseJournal(data, generation)
-		frames = append(frames, more...)
-		if damaged || err != nil {
-			problems = append(problems, fmt.Errorf("%s is damaged after %d frames", journalFile(generation), len(more)))
-		}
+	journalled, problems, err := readJournal(d, snap.generation)
+	if err != nil {
+		return nil, nil, err
 	}
-	for _, frame := range frames {
-		entries, err := parseEntries(frame)
+	for _, batch := range append([][]byte{snap.entries}, journalled...) {
+		entries, err := parseEntries(batch)
 		if err != nil {
 			problems = append(problems, fmt.Errorf("the lanes' journal: %w", err))
 			break
@@ -118,24 +103,80 @@ func load(d disk.Disk) (s *Store, problems []error, err error) {
 	}
 	for _, id := range s.Lanes() {
 		l := s.lanes[id]
-		if l.Gone() || l.Head.Size < l.tree.Base {
-			continue
-		}
-		if root, err := l.tree.RootAt(l.Head.Size); disk.Inconclusive(err) {
+		contradicted, err := l.contradictsHead()
+		if err != nil {
 			return nil, nil, err
-		} else if root != l.Head.Root && !errors.As(err, new(tile.Damage)) {
+		}
+		if contradicted {
 			problems = append(problems, fmt.Errorf("the records of lane %s do not lead to its head", id))
 			l.Head, l.tree = audit.Head{Lane: id}, tile.New(d, id)
 		}
 	}
-	if len(frames) == 1 && len(problems) == 0 {
+	if len(journalled) == 0 && len(problems) == 0 {
 		s.openedAs = snap.digest()
 	}
 	return s, problems, nil
 }
 
-func unread(err error) error {
+func readSnapshot(d disk.Disk) (*snapshot, error) {
+	content, err := disk.Load(d, snapshotFile)
+	if err != nil {
+		return nil, withRemedy(err)
+	}
+	data, end := content.Bytes, len(content.Bytes)-4
+	if end < 0 || binary.BigEndian.Uint32(data[end:]) != disk.Checksum(0, data[:end]) {
+		return nil, content.Corrupt("its checksum is wrong")
+	}
+	snap := new(snapshot)
+	if err := canon.Decode(data[:end], snap.code); err != nil {
+		return nil, fmt.Errorf("the lanes' snapshot: %w", err)
+	}
+	return snap, nil
+}
+
+// readJournal returns the batches that follow a snapshot. They are those of the snapshot's generation,
+// and then those of the next, which exists if a crash interrupted the writing of a later snapshot.
+func readJournal(d disk.Disk, first uint64) (batches [][]byte, losses []error, err error) {
+	for _, generation := range []uint64{first, first + 1} {
+		content, err := disk.Load(d, journalFile(generation))
+		if loss, proven := disk.ProvenLoss(err); proven {
+			losses = append(losses, loss)
+			continue
+		}
+		if err != nil {
+			return nil, nil, withRemedy(err)
+		}
+		sound, damaged := parseJournal(content.Bytes, generation)
+		batches = append(batches, sound...)
+		if damaged {
+			losses = append(losses, content.Corrupt(fmt.Sprintf("it is damaged after %d batches", len(sound))))
+		}
+	}
+	return batches, losses, nil
+}
+
+// withRemedy tells the person on call what to do about a read that failed and proves nothing.
+func withRemedy(err error) error {
+	if _, proven := disk.ProvenLoss(err); proven {
+		return err
+	}
 	return fmt.Errorf("%w (if that lasts, and the other replicas are sound, empty the data folder)", err)
+}
+
+// contradictsHead reports whether the lane's records, as recovered, provably do not hash to its head.
+// A damaged tile proves no such thing: Scan will find it, and another replica's copy will replace it.
+func (l *lane) contradictsHead() (bool, error) {
+	switch {
+	case l.Gone() || l.Head.Size < l.tree.Base:
+		return false, nil
+	case l.Head.Size > l.tree.Size():
+		return true, nil
+	}
+	root, err := l.tree.RootAt(l.Head.Size)
+	if errors.As(err, new(tile.Damage)) {
+		return false, nil
+	}
+	return err == nil && root != l.Head.Root, err
 }
 
 func (s *Store) replay(e *entry) error {
@@ -193,7 +234,7 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 	add(entry{kind: notesEntry, notes: s.Metadata()})
 
 	for _, file := range slices.Sorted(maps.Keys(dirty)) {
-		if err := s.disk.Sync(file); err != nil && !errors.Is(err, fs.ErrNotExist) { // swept since
+		if err := s.disk.Sync(file); err != nil && disk.Classify(err) != disk.Absent { // Sweep may have deleted it
 			return err
 		}
 	}

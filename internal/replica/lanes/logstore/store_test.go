@@ -230,6 +230,13 @@ func (m meddler) Read(file string, offset int64, buf []byte) error {
 	return cmp.Or(m.before(file), m.Disk.Read(file, offset, buf))
 }
 
+func (m meddler) Open(file string, mode disk.Mode) (disk.File, error) {
+	if err := m.before(file); err != nil {
+		return nil, err
+	}
+	return m.Disk.Open(file, mode)
+}
+
 func (m meddler) Remove(file string) error { return cmp.Or(m.before(file), m.Disk.Remove(file)) }
 
 func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {

@@ -28,13 +28,25 @@ const (
 // ErrPruned reports a record that is no longer kept.
 var ErrPruned = errors.New("the record is past the receipt window")
 
-// A Damage is the error of a tile that is unreadable or wrong.
+// A Damage names a tile of which another replica's copy is needed, because the tile is absent, corrupt or
+// on an unreadable part of the disk. Find it in an error with errors.As. It does not prove that the tile
+// is lost: for that, pass the same error to disk.ProvenLoss.
 type Damage struct {
 	Lane audit.LaneID
 	Tile uint64
 }
 
 func (d Damage) Error() string { return fmt.Sprintf("tile %d of lane %s is damaged", d.Tile, d.Lane) }
+
+// A damageError is a Damage together with the outcome of the read that found it.
+type damageError struct {
+	damage Damage
+	cause  error
+}
+
+func (e damageError) Error() string      { return fmt.Sprintf("%v: %v", e.damage, e.cause) }
+func (e damageError) Unwrap() error      { return e.cause }
+func (e damageError) As(target any) bool { return errors.As(e.damage, target) }
 
 // A Tree is a lane's records from Base up to Size. It is a value: a copy stays readable, with no
 // lock, while the original grows. Only one copy may be extended.
@@ -161,21 +173,29 @@ func (t *Tree) read(n uint64) ([]byte, error) {
 	case end-n <= uint64(len(t.unsaved)):
 		return t.unsaved[len(t.unsaved)-int(end-n)], nil
 	}
-	file, offset := t.place(n)
-	buf := make([]byte, Bytes)
-	if err := t.disk.Read(file, offset, buf); disk.Inconclusive(err) {
+	content, err := t.load(n)
+	if err != nil {
 		return nil, err
-	} else if disk.MayPass(err) {
-		return nil, fmt.Errorf("%w: %w", Damage{t.lane, n}, err)
-	} else if err != nil || binary.BigEndian.Uint32(buf[fullBytes:]) != checksum(file, n, buf[:fullBytes]) {
-		return nil, Damage{t.lane, n}
 	}
-	return buf[:fullBytes], nil
+	return content.Bytes[:fullBytes], nil
+}
+
+// load reads tile n from the disk and verifies its checksum.
+func (t *Tree) load(n uint64) (*disk.Content, error) {
+	file, offset := t.place(n)
+	content, err := disk.LoadRange(t.disk, file, offset, Bytes)
+	if err == nil && binary.BigEndian.Uint32(content.Bytes[fullBytes:]) != checksum(file, n, content.Bytes[:fullBytes]) {
+		err = content.Corrupt("wrong checksum")
+	}
+	if disk.Classify(err).NeedsRepair() {
+		return nil, damageError{Damage{t.lane, n}, err}
+	}
+	return content, err
 }
 
 // Tile returns a full tile whose checksum is right, or nil if the tree has none by that number.
 func (t *Tree) Tile(n uint64) ([]byte, error) {
-	if first, end := t.Full(); n < first || n >= end {
+	if !t.hasFull(n) {
 		return nil, nil
 	}
 	return t.read(n)
@@ -205,26 +225,46 @@ func (t *Tree) Range(from, to uint64) ([]byte, error) {
 	return records, nil
 }
 
-// Verify rehashes tile n and checks that it leads to the next. That finds what no checksum can:
-// a bit that flipped in memory before the checksum was taken.
+// Verify rehashes the saved tile n, and checks that the result is the next tile's header. That finds what no
+// checksum can: a bit that flipped in memory before the checksum was computed. If the next tile cannot be
+// read, only the checksum is verified. Verify returns nil if the tree has no full tile by that number.
 func (t *Tree) Verify(n uint64) error {
-	tile, err := t.Tile(n)
-	if tile != nil && !t.leadsOn(n, tile) {
-		return Damage{t.lane, n}
+	if !t.hasFull(n) {
+		return nil
 	}
-	return err
+	content, err := t.load(n)
+	if err != nil {
+		return err
+	}
+	if next, err := t.read(n + 1); err == nil && !leadsTo(n, content.Bytes[:fullBytes], next) {
+		return damageError{Damage{t.lane, n}, content.Corrupt("its records do not lead to the next tile")}
+	}
+	return nil
 }
 
-// leadsOn reports whether tile n agrees with the next one, or that one is unreadable.
-func (t *Tree) leadsOn(n uint64, tile []byte) bool {
-	next, err := t.read(n + 1)
+// hasFull reports whether tile n is full and has not been pruned.
+func (t *Tree) hasFull(n uint64) bool {
+	first, end := t.Full()
+	return first <= n && n < end
+}
+
+// leadsTo reports whether the compact range at the end of tile n is the header of next.
+func leadsTo(n uint64, tile, next []byte) bool {
 	after := rangeAfter(n, tile)
-	return err != nil || bytes.HasPrefix(next, newTile(&after))
+	return bytes.HasPrefix(next, newTile(&after))
 }
 
-// RepairTile durably replaces tile n by another replica's copy, and reports whether the copy fitted.
+// RepairTile durably replaces tile n by another replica's copy, and reports whether it took the copy.
+// The copy must lead to the next tile, unless that one is proven to be lost too. If the next
+// tile merely cannot be read, the copy is refused: it might be of another history, and overwrite a sound tile.
 func (t *Tree) RepairTile(n uint64, tile []byte) (bool, error) {
-	if first, end := t.Full(); n < first || n >= end || len(tile) != fullBytes || !t.leadsOn(n, tile) {
+	if !t.hasFull(n) || len(tile) != fullBytes {
+		return false, nil
+	}
+	next, err := t.read(n + 1)
+	_, nextIsLost := disk.ProvenLoss(err)
+	fits := err == nil && leadsTo(n, tile, next)
+	if !fits && !nextIsLost {
 		return false, nil
 	}
 	saved, err := t.write(n, slices.Clip(tile))

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"testing"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+)
+
+// wantBlocks opens the store on a disk, and fails unless it has the first n blocks.
+func wantBlocks(d *disktest.Disk, n int) error {
+	s, err := openOn(d)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	got := blocks(s, uint64(max(n-1, 0)))
+	if len(got) < n {
+		return fmt.Errorf("data was lost: %d blocks were acknowledged, and it gives %v", n, got)
+	}
+	return nil
+}
+
+// putTwoFiles stores three blocks in each of two files, and returns how many were acknowledged before the first error.
+func putTwoFiles(d *disktest.Disk) (acknowledged int) {
+	s, err := openOn(d)
+	if err != nil {
+		return 0
+	}
+	defer s.Close()
+	for acknowledged < 6 && s.Put(sample(uint64(acknowledged), 700)) == nil {
+		acknowledged++
+		if acknowledged == 3 {
+			s.finishActive()
+		}
+	}
+	return acknowledged
+}
+
+func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
+	intact := disktest.New()
+	stored := putTwoFiles(intact)
+	if err := intact.Remove((&file{number: 1}).name(indexSuffix)); err != nil || stored != 6 { // so a start scans one file
+		t.Fatal(stored, err)
+	}
+	disktest.EveryReadFailure(t, intact, func(d *disktest.Disk, fault error, endFault func()) error {
+		s, err := openOn(d)
+		if err != nil {
+			endFault()
+			return wantBlocks(d, stored)
+		}
+		blocks(s, 5)
+		for number := range uint64(2) {
+			s.Scrub(t.Context(), number, rate.NewLimiter(rate.Inf, 0))
+			s.Inventory(Position{File: number})
+		}
+		s.SaveIndexes()
+		prune(s, 0)
+		endFault()
+
+		err = s.Reread()
+		if got := blocks(s, 5); len(got) != stored {
+			err = errors.Join(err, fmt.Errorf("data was lost: after the fault it gives blocks %v", got))
+		}
+		if s.Stats().Losses > 0 && fault != syscall.EIO {
+			err = errors.Join(err, errors.New("intact data was reported as damaged"))
+		}
+		s.Close()
+		return errors.Join(err, wantBlocks(d, stored))
+	})
+}
+
+func TestAFailureAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
+	disktest.EveryWriteFailure(t, func(d *disktest.Disk, losePower func()) error {
+		acknowledged := putTwoFiles(d)
+		losePower()
+		return wantBlocks(d, acknowledged)
+	})
+}
