@@ -190,7 +190,11 @@ func (q *query) answer(v view) (any, *refusal) {
 	return nil, &refusal{http.StatusServiceUnavailable, "The office cannot get valid evidence from the replicas just now. Try again shortly."}
 }
 
-func (q *query) stale() bool { return q.now.Sub(q.snapshot.Read) > evidence.StaleAfter }
+// stale reports whether the page should warn that it is out of date. A reading that was slow, but has
+// only just completed, is not.
+func (q *query) stale() bool {
+	return min(q.now.Sub(q.snapshot.Read), q.now.Sub(q.snapshot.Complete)) > evidence.StaleAfter
+}
 
 func (q *query) number(name string, otherwise uint64) uint64 {
 	if q.FormValue(name) == "" {

@@ -449,3 +449,11 @@ func TestSharesAreRoundedUp(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowReadingsDoNotLetTheSnapshotGoStale(t *testing.T) {
+	for took := time.Duration(0); took <= 8*time.Second; took += 250 * time.Millisecond {
+		if pause := pauseAfter(took); pause < refresh || pause+took >= evidence.StaleAfter {
+			t.Errorf("after a reading of %v, the pause is %v", took, pause)
+		}
+	}
+}

@@ -46,13 +46,20 @@ func (c *console) watch(ctx context.Context) {
 			c.self.Log.Warn("the console cannot read the ledger", "error", err)
 		}
 		failing = err != nil
-		// While votes arrive, each reading verifies their epoch's bundle again. A large one is read less often.
 		pause := refresh
 		if !failing {
-			pause = min(max(refresh, 3*time.Since(started)), slowRefresh)
+			pause = pauseAfter(time.Since(started))
 		}
 		sleep.For(ctx, pause)
 	}
+}
+
+// pauseAfter returns how long to wait after a reading that took the given time. While votes arrive, each
+// reading verifies their epoch's bundle again, so slow readings are made less often. But the pause leaves
+// time for another reading as slow as this one to complete before this one goes stale.
+func pauseAfter(took time.Duration) time.Duration {
+	spare := evidence.StaleAfter - took - refresh
+	return max(refresh, min(3*took, slowRefresh, spare))
 }
 
 // failed counts the verdicts that are not matches. Before the first reading it is not a number, or each restart would look like a rise.

@@ -19,8 +19,10 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// StaleAfter is how long a complete reading supports a claim.
-const StaleAfter = 15 * time.Second
+// StaleAfter is how long a complete reading supports a claim. A reader that cannot read the ledger
+// cannot tell whether the inspection is down, so this is no longer than the outage that the default
+// policy tolerates.
+const StaleAfter = 10 * time.Second
 
 // A Reading is the ledger as a reader has verified it. It never changes. The zero value is a ledger not yet read.
 type Reading struct {
