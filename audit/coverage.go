@@ -9,16 +9,18 @@ import (
 	"time"
 )
 
-// CoverageLag is how old the last watched moment may be while all is well. Replicas rewrite their
-// watches every second, and readers poll. Anything older counts as an outage that is still going on.
+// CoverageLag is how old the replicas' newest watches may be while all is well. Replicas update their
+// watches every second, and readers poll for them. If they are any older, the time since counts as an
+// outage that is still going on.
 const CoverageLag = 5 * time.Second
 
-// restartGrace is how long a link's silence may have lasted before it withholds the claim. Watches show a
-// quick restart only once it is over, when the tap is recording again. The time still counts as not recorded.
+// restartGrace is how long a link may appear to be silent now before that makes the claim unconfirmed.
+// A quick restart shows up in the watches only after it is over, when the tap is already recording
+// again. The time still counts as not recorded.
 const restartGrace = 2 * time.Second
 
-// CoverageEvidence is what [AssessCoverage] works from. The caller has verified every signature.
-// The lists are for the inspection's whole life, whatever the period.
+// CoverageEvidence is the input to [AssessCoverage]. The caller must have verified every signature in
+// it. The lists cover the inspection's whole life, whatever the period.
 type CoverageEvidence struct {
 	// The period runs from From, which is zero for the whole life, until Now. Both are by the reader's clock.
 	From, Now time.Time
@@ -32,17 +34,20 @@ type CoverageEvidence struct {
 	Epochs   []*Summary
 }
 
-// CoverageClaim says for how much real time the links were recording.
+// CoverageClaim is the claim that all of the operator's traffic was recorded: that each link's tap was
+// running, and that probes found no way around it. It measures the exceptions in real time, and not in
+// ledger time.
 type CoverageClaim struct {
 	Claim
 	UnrecordedSeconds float64 `json:"unrecorded_seconds"` // of the worst link
 
-	// The figures are for the time between these, by the reader's clock. Through is at most [CoverageLag] ago.
+	// The figures cover the time from From to Through, by the reader's clock. Through is at most
+	// [CoverageLag] ago.
 	From    time.Time      `json:"from,omitzero"`
 	Through time.Time      `json:"through,omitzero"`
 	Links   []LinkCoverage `json:"links"`
 
-	firstEpoch uint64 // that of the period's start, by the replicas' watches, or 0
+	firstEpoch uint64 // the epoch that was open when the period began, by the replicas' watches, or 0
 }
 
 // LinkCoverage is one link's part in the coverage claim.
@@ -50,10 +55,10 @@ type LinkCoverage struct {
 	Tap               string  `json:"tap"`
 	Share             float64 `json:"recorded_share"` // of the time for which the accord declared the link
 	UnrecordedSeconds float64 `json:"unrecorded_seconds"`
-	Probes            uint64  `json:"probes"` // as in [LinkProbes], by all checkers
-	Receipts          uint64  `json:"receipts"`
+	Probes            uint64  `json:"probes"`   // probes by all checkers, counted as in [LinkProbes]
+	Receipts          uint64  `json:"receipts"` // how many of those got a valid receipt
 
-	Gaps []CoverageGap `json:"-"` // oldest first, each whole even if it began before the period
+	Gaps []CoverageGap `json:"-"` // oldest first; a gap that began before the period has its full length
 
 	declared, unrecorded time.Duration
 	receipts             map[string]uint64 // by checker
@@ -80,12 +85,12 @@ const (
 func (g CoverageGap) length() time.Duration { return g.To.Sub(g.From) }
 
 // AssessCoverage computes the coverage claim. A link counts as recording only while a majority of
-// replicas says that it was, so time about which nothing is known counts against the claim.
+// replicas says that it was, so any time about which nothing is known counts against the claim.
 //
-// Only a concealment finding violates the claim. Nothing that depends on a clock, or that an
-// outage of the inspection can cause, makes it worse than unconfirmed.
+// Only a finding of concealment violates the claim. A wrong clock or an outage of the inspection is not
+// the operator's fault, so the worst that either can do is to leave the claim unconfirmed.
 func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
-	all := newWitnesses(e.Watches)
+	all := groupWatches(e.Watches)
 	c := CoverageClaim{Links: []LinkCoverage{}, firstEpoch: all.openEpoch(a, e.From.Add(-e.Skew))}
 	doubts := c.measure(a, all, e)
 	period := c.EpochsSince(e.Epochs, e.From)
@@ -113,10 +118,12 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 	return c
 }
 
-// EpochsSince returns the epochs of the claim's period, which starts at t, given all the published epochs.
+// EpochsSince returns the epochs in the claim's period, given all the published epochs and the period's
+// start t.
 //
-// It starts with the first epoch that ended after t. A seal's date is the word of one replica, which could
-// backdate it to hide an epoch. So it starts earlier if a majority's watches say that an earlier epoch was still open.
+// The first is normally the first epoch that was sealed after t. But a seal's date comes from one
+// replica, which could backdate it to hide an epoch. So if a majority's watches show that an earlier
+// epoch was still open at t, the period starts with that one.
 func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	i := slices.IndexFunc(epochs, func(e *Summary) bool { return e.Time.After(t) || e.Epoch == c.firstEpoch })
 	if i < 0 {
@@ -125,9 +132,9 @@ func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	return epochs[i:]
 }
 
-// measure lays the timeline out on the reader's clock, and fills in each link's gaps and share.
-// It returns a sentence if that cannot be done reliably.
-func (c *CoverageClaim) measure(a *Accord, all witnesses, e CoverageEvidence) (doubts []string) {
+// measure converts the replicas' timeline to the reader's clock, and fills in the claim's times and
+// each link's gaps and share. It returns a sentence for each reason why the result may be unreliable.
+func (c *CoverageClaim) measure(a *Accord, all replicaWatches, e CoverageEvidence) (doubts []string) {
 	spans := all.spans(a)
 	if len(spans) == 0 {
 		for _, tap := range a.Names(Tap) {
@@ -138,7 +145,7 @@ func (c *CoverageClaim) measure(a *Accord, all witnesses, e CoverageEvidence) (d
 	_, wall := all.last(a)
 	c.Through = wall.Add(e.Skew).UTC()
 	if ahead := c.Through.Sub(e.Now); ahead > CoverageLag {
-		doubts = append(doubts, fmt.Sprintf("The replicas' clocks are %s ahead of this one, so it is not known how recent their reports are.", roundSpan(ahead)))
+		doubts = append(doubts, fmt.Sprintf("The replicas' clocks are %s ahead of this one, so it is not known how recent their reports are.", roundDuration(ahead)))
 	}
 	if behind := e.Now.Sub(c.Through); behind > CoverageLag {
 		spans = append(spans, span{length: min(behind, longestSpan), terms: spans[len(spans)-1].terms})
@@ -147,6 +154,7 @@ func (c *CoverageClaim) measure(a *Accord, all witnesses, e CoverageEvidence) (d
 		c.Through = e.Now.UTC()
 	}
 
+	// Walk back to the start of the period, and collect every tap that was declared at some time in it.
 	taps := map[string]bool{}
 	end, first := c.Through, len(spans)
 	for ; first > 0 && (first == len(spans) || end.After(e.From)); first-- {
@@ -181,7 +189,9 @@ func later(x, y time.Time) time.Time {
 	return y
 }
 
-// measureLink walks back from the end of the timeline, until it has left the period and any gap that reaches into it.
+// measureLink computes one link's coverage between two times, given spans that end at through. It walks
+// backwards, and continues past from for as long as a gap does, so that the gap is listed with its full
+// length.
 func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage {
 	l, end := LinkCoverage{Tap: tap}, through
 	for i, s := range slices.Backward(spans) {
@@ -219,15 +229,16 @@ func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage
 	return l
 }
 
-// toleratedOutage is the longest that the inspection may be down at once. It allows
-// for the election after a replica's crash, but not for the loss of a majority.
+// toleratedOutage returns the longest single outage of the inspection that leaves the claim intact. It
+// is long enough for the election after one replica crashes, but not for the loss of a majority.
 func toleratedOutage(p *Policy) time.Duration { return min(2*p.Silence.Duration, p.GapBudget.Duration) }
 
-// overBudget reports whether the link's gaps of the given causes come to more than the gap budget within
-// the length of one epoch. As in the replicas' findings, each gap counts whole.
+// overBudget reports whether the link's gaps with the given causes add up to more than the gap budget
+// within any window as long as one epoch. A gap that is partly in the window counts in full, as it does
+// in the replicas' findings.
 //
-// With epochs shorter than the budget, that alone would let a link be dark for most of the time.
-// So gaps are also over budget if they add up to more than it, and to over a quarter of the period.
+// If epochs are shorter than the budget, that rule alone would let a link be down for most of the time.
+// So the gaps are also over budget if their total exceeds both the budget and a quarter of the period.
 func (l *LinkCoverage) overBudget(causes ...GapCause) bool {
 	var counted []CoverageGap
 	var recent, total, budget time.Duration
@@ -270,10 +281,10 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 		}
 	}
 	if downNow > 0 {
-		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", roundSpan(downNow)))
+		doubts = append(doubts, fmt.Sprintf("No majority of replicas has been seen watching the links for %s, so no link counts as recording.", roundDuration(downNow)))
 	}
 	if longest > 0 {
-		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", roundSpan(longest)))
+		doubts = append(doubts, fmt.Sprintf("The inspection itself was down for %s. That is not held against the operator, but nothing is known about traffic meanwhile.", roundDuration(longest)))
 	} else if oftenDown && downNow == 0 {
 		doubts = append(doubts, "Counting short outages of the inspection itself, more time went unrecorded than the gap budget allows.")
 	}
@@ -299,10 +310,10 @@ func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (conceal
 	for _, f := range e.Findings {
 		n, _ := a.At(f.Epoch).Node(f.Subject)
 		switch {
-		case max(f.Epoch, 1) < firstEpoch && !f.Time.After(e.From): // a replica may put any epoch on a finding, even 0
+		case max(f.Epoch, 1) < firstEpoch && !f.Time.After(e.From): // before the period; the max is because a replica may put any epoch on a finding, even 0
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
-		case n.Role != Tap: // a link that an amendment retired is silent from then on
+		case n.Role != Tap: // not about a link, or about one that an amendment retired, which is expected to be silent
 		case f.Cause != TapSilent || !explained[LaneID{f.Subject, f.Lane}]:
 			subjects[f.Cause] = append(subjects[f.Cause], f.Subject)
 		}
@@ -323,7 +334,8 @@ func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (conceal
 	return concealed, doubts
 }
 
-// listNames names the first few distinct nodes, for a sentence.
+// listNames formats node names for a sentence, without duplicates, as in "a, b and c" or "a, b, c and 5
+// others".
 func listNames(names []string) string {
 	const shown = 3
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
@@ -337,7 +349,7 @@ func listNames(names []string) string {
 	}
 }
 
-func roundSpan(d time.Duration) time.Duration {
+func roundDuration(d time.Duration) time.Duration {
 	if d < 10*time.Second {
 		return d.Round(100 * time.Millisecond)
 	}

@@ -210,7 +210,7 @@ func TestTheBoundOnProbesAllowsForThoseThatWereNeverReported(t *testing.T) {
 		edit        func(*inspection)
 	}{
 		"every report is in": {3000, 3000, func(*inspection) {}},
-		"a checker was cut off and never came back": {3000, 3100, func(in *inspection) {
+		"a checker was partitioned and never came back": {3000, 3100, func(in *inspection) {
 			in.Reports = slices.DeleteFunc(in.Reports, func(r *audit.ProbeReport) bool { return r.Signer == "checker-0" && r.Epoch > 50 })
 		}},
 		"a checker crashed": {3000, 3040, func(in *inspection) {

@@ -9,13 +9,16 @@ import (
 	"time"
 )
 
-// This file reads the checkers' probe reports. It takes two checkers to prove a bypass,
-// so a link counts as probed only while two of them get receipts from it.
+// This file works out from the checkers' probe reports whether a bypass would have been noticed. It
+// takes two checkers to prove a bypass, so a link counts as probed only while at least two of them get
+// receipts from it.
 
-// ProbeHaste is how many times more often a checker probes a link during a gap.
-const ProbeHaste = 8
+// ProbeSpeedup is how many times more often a checker probes a link during a gap.
+const ProbeSpeedup = 8
 
-// countProbes adds the reports from an epoch on to each link's counts.
+// countProbes fills in each link's counts of probes and receipts, from the reports of firstEpoch and
+// later. A report lists links in the order of its epoch's terms, so the reports are first summed for
+// each set of terms.
 func (c *CoverageClaim) countProbes(a *Accord, reports []*ProbeReport, firstEpoch uint64) {
 	type source struct {
 		terms   *Accord
@@ -62,7 +65,8 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 	}
 	var seldom []string
 	for _, l := range c.Links {
-		// A quarter of the expected number, less two, is too few to come about by chance.
+		// Require a quarter of the expected number of receipts, less two. A checker that is working
+		// does not fall that far short by chance.
 		enough, probers := max(1, float64(l.declared-l.unrecorded)/float64(slowest)/4-2), 0
 		for _, n := range l.receipts {
 			if float64(n) >= enough {
@@ -79,11 +83,12 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 	return doubts
 }
 
-// unprobedStretches returns a sentence if some link went for many whole epochs without giving receipts
-// to two checkers. Counts over the whole period would let a day without checkers vanish in a good month.
+// unprobedStretches returns a sentence if some link went for too many consecutive epochs without giving
+// receipts to two different checkers. The totals for the period are not enough: a day without checkers
+// would vanish in a good month.
 func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []string {
-	// A link may be dark for its gap budget. After that, a running checker lets 20 mean
-	// intervals pass without a probe only twice in a billion times.
+	// A link may be down for as long as its gap budget. Beyond that, the chance that a running checker
+	// sends no probe in 20 mean intervals is only two in a billion.
 	const intervals = 20
 
 	type stretch struct {
@@ -109,7 +114,7 @@ func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []s
 		p := &terms.Policy
 		for i, tap := range taps {
 			s := &stretches[i]
-			s.length = saturatingAdd(s.length, max(e.Length, p.Epoch.Duration)) // a seal's length is one replica's word
+			s.length = saturatingAdd(s.length, max(e.Length, p.Epoch.Duration)) // one replica could understate a seal's length
 			for _, r := range byEpoch[e.Epoch] {
 				if r.Links[i].Receipted == 0 {
 					continue
@@ -129,11 +134,12 @@ func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []s
 		return nil
 	}
 	return []string{fmt.Sprintf("For %s, fewer than two checkers got a receipt from %s, so a bypass could not have been proved.",
-		roundSpan(longest), listNames(slices.Collect(maps.Keys(unprobed))))}
+		roundDuration(longest), listNames(slices.Collect(maps.Keys(unprobed))))}
 }
 
-// unprobedLinks returns the links for which a checker's probes are failing now, or failed for longer
-// than the gap budget, unless both other checkers were reporting at the time and had no such trouble.
+// unprobedLinks returns the links on which a bypass could have gone unproved because probes were
+// failing. A checker's failure on a link matters if it is still going on, or lasted longer than the gap
+// budget. Even then it is excused if two checkers were reporting at the time and had no such failure.
 func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps []string) {
 	latest, byEpoch := latestReports(reports), map[uint64][]*ProbeReport{}
 	var lastEpoch uint64
@@ -144,7 +150,7 @@ func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps [
 		if r.Epoch < firstEpoch {
 			continue
 		}
-		// Checkers report at their own pace, so "at the time" includes the epochs on either side.
+		// Checkers do not report in step, so "at the time" includes a few epochs on either side.
 		p := a.At(r.Epoch).Policy
 		near := 1 + uint64(CoverageLag/p.Epoch.Duration)
 		current := r == latest[r.Signer] && lastEpoch-r.Epoch <= near
@@ -161,8 +167,8 @@ func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps [
 				}
 			}
 			working := 0
-			for _, failed := range failed {
-				if !failed {
+			for _, hadFailure := range failed {
+				if !hadFailure {
 					working++
 				}
 			}
@@ -185,11 +191,14 @@ func latestReports(reports []*ProbeReport) map[string]*ProbeReport {
 	return latest
 }
 
-// ProbesIn returns an upper bound on how many exchanges of some consecutive epochs were probes.
+// ProbesIn returns an upper bound on how many exchanges in some consecutive epochs were the checkers'
+// probes. If the bound covers all the traffic, the operator may be serving its customers somewhere
+// else.
 //
-// A checker process that has died, or cannot reach the replicas, may have sent probes after its last report.
-// The bound allows for those until another process of the same checker reports. A count far beyond what
-// the policy allows is capped, so that one checker cannot explain away all traffic.
+// A checker process that has died, or cannot reach the replicas, may have sent probes after its last
+// report. The bound allows for the expected number of those, until another process of the same checker
+// reports. Each checker's count is capped at far above what the policy calls for, so that a dishonest
+// checker cannot explain away all traffic.
 func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 	if len(epochs) == 0 {
 		return 0
@@ -212,7 +221,8 @@ func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 		runs := probeRuns(reports, checker)
 		for i, run := range runs {
 			for j, r := range run {
-				// A checker hears of a seal late, so a report can count probes of every epoch up to that of its next.
+				// A checker hears of a seal late, so a report may count probes from any epoch up to
+				// that of its process's next report.
 				if r.Epoch <= last && run[min(j+1, len(run)-1)].Epoch >= first {
 					delivered += float64(r.Delivered)
 				}
@@ -231,12 +241,13 @@ func ProbesIn(a *Accord, reports []*ProbeReport, epochs []*Summary) uint64 {
 		}
 		terms := a.At(first)
 		perEpoch := links[terms] * (1 + float64(terms.Policy.Epoch.Duration)/float64(terms.Policy.Probe.Duration))
-		bound += min(delivered+unreported, 2*ProbeHaste*(sums[len(epochs)]+perEpoch))
+		bound += min(delivered+unreported, 2*ProbeSpeedup*(sums[len(epochs)]+perEpoch))
 	}
 	return uint64(math.Ceil(bound))
 }
 
-// probeRuns groups a checker's reports by the process that made them. Both levels are in order of epochs.
+// probeRuns groups a checker's reports by the process that made them. The groups, and the reports in
+// each, are in order of epoch.
 func probeRuns(reports []*ProbeReport, checker string) (runs [][]*ProbeReport) {
 	own := slices.DeleteFunc(slices.Clone(reports), func(r *ProbeReport) bool { return r.Signer != checker })
 	slices.SortStableFunc(own, func(x, y *ProbeReport) int { return cmp.Compare(x.Epoch, y.Epoch) })
@@ -244,7 +255,9 @@ func probeRuns(reports []*ProbeReport, checker string) (runs [][]*ProbeReport) {
 	for _, r := range own {
 		i, ok := index[r.Run]
 		if !ok {
-			i, index[r.Run], runs = len(runs), len(runs), append(runs, nil)
+			i = len(runs)
+			index[r.Run] = i
+			runs = append(runs, nil)
 		}
 		runs[i] = append(runs[i], r)
 	}

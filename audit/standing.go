@@ -30,13 +30,16 @@ const (
 // StandingConfidence is the confidence of every bound in a [Standing].
 const StandingConfidence = 0.95
 
-// A Claim is the part that all four claims share.
+// A Claim is the state of one of the four things that an inspection can say about an operator, with the
+// reason for it. Each of the four claim types embeds it.
 type Claim struct {
 	State   ClaimState `json:"state"`
 	Because string     `json:"because"` // one or more sentences for an inspector
 }
 
-// AnswersClaim bounds the recorded output that did not come from a declared model.
+// AnswersClaim is the claim that the recorded answers came from the declared models. Sampling cannot
+// prove that of every answer, so the claim comes with upper bounds on how much could be bad, at
+// [StandingConfidence].
 type AnswersClaim struct {
 	Claim
 	BadRequests uint64  `json:"bad_requests"` // an upper bound, out of Requests
@@ -45,8 +48,9 @@ type AnswersClaim struct {
 	Requests    uint64  `json:"requests"`
 	Bytes       uint64  `json:"bytes"`
 
-	// Through is the last epoch that the bounds cover, or 0. Later epochs are being checked and
-	// are not due yet. Nothing is claimed about the requests and bytes that they hold.
+	// Through is the last epoch that the bounds cover, or 0. Later epochs are still being checked, and
+	// are not overdue. AwaitingRequests and AwaitingBytes give their size, and nothing is claimed about
+	// them.
 	Through          uint64 `json:"through_epoch"`
 	AwaitingRequests uint64 `json:"awaiting_requests"`
 	AwaitingBytes    uint64 `json:"awaiting_bytes"`
@@ -86,40 +90,44 @@ func (c *Claims) All() []NamedClaim {
 	}
 }
 
-// A Standing is everything that the office may say about the operator over one period.
+// A Standing is the office's overall judgement of the operator for one period, with the four claims
+// that it is made from.
 type Standing struct {
 	Overall    Compliance `json:"standing"`
-	Because    string     `json:"because"`     // it always names the claims in NotChecked
+	Because    string     `json:"because"`     // the reason for Overall; it always names the claims in NotChecked
 	NotChecked []string   `json:"not_checked"` // the claims that Overall leaves out
 	Claims     Claims     `json:"claims"`
 }
 
-// Evidence is what a reader has verified for itself. [Assess] checks no signatures.
+// Evidence is the input to [Assess]. The caller must have verified every signature in it.
 type Evidence struct {
 	// The period runs from From, which is zero for the inspection's whole life, until
 	// Read, when the evidence was read. Both are by the reader's clock.
 	From, Read time.Time
 
-	// Epochs are all the published epochs, in order, whatever the period. Their verdicts
-	// must come from [Bundle.Count], and never from a summary that a replica signed.
+	// Epochs are all the published epochs, in order, whatever the period. Their verdicts must come from
+	// [Bundle.Count], and never from a summary that a replica signed, because the replica could have
+	// miscounted.
 	Epochs []*Summary
 
-	// Probes returns the most exchanges of a range of epochs that can have been the checkers' probes.
-	// If it is nil, no traffic is taken for probes.
+	// Probes returns an upper bound on how many exchanges in the epochs from first to last were the
+	// checkers' own probes: see [ProbesIn]. If it is nil, all traffic counts as customers'.
 	Probes func(first, last uint64) uint64
 
 	// Coverage is the coverage claim for the period.
 	Coverage CoverageClaim
 
-	// Doubt is a sentence that says why the evidence may be incomplete or out of date, or is empty.
-	// While there is one, no claim holds. A violation that was proved stays a violation.
+	// Doubt is empty, or a sentence that says why the evidence may be incomplete or out of date. With a
+	// doubt, a claim that would hold is unconfirmed instead. A violated claim stays violated.
 	Doubt string
 }
 
-// Assess computes the four claims and the overall standing. The console, the command line and
-// the webhook all show what it returns, and decide nothing themselves.
+// Assess computes the four claims and the overall standing. The console, the command line and the
+// webhook all display its result, and decide nothing themselves.
 //
-// The overall standing is that of the worst claim that the accord asks for.
+// The operator is not compliant if any claim is violated. Otherwise compliance is unconfirmed if any
+// claim is. A claim that is not checked does not affect the standing, but the reason always mentions
+// it.
 func Assess(a *Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Claims: Claims{
 		Answers:  assessAnswers(a, e),
@@ -139,7 +147,7 @@ func Assess(a *Accord, e Evidence) Standing {
 			violations = append(violations, c.Because)
 		case NotChecked:
 			s.NotChecked = append(s.NotChecked, c.Name)
-		default: // so that a claim that nobody filled in cannot pass
+		default: // including the zero value, so that a claim that nobody filled in cannot pass
 			c.State = Unconfirmed
 			doubts = append(doubts, c.Because)
 		}
@@ -160,6 +168,8 @@ func Assess(a *Accord, e Evidence) Standing {
 	return s
 }
 
+// assessAnswers computes the answers claim. One mismatch or missed reveal in the period violates it. It
+// holds only if the audit is up to date, and has checked some traffic that cannot all have been probes.
 func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 	period := e.Coverage.EpochsSince(e.Epochs, e.From)
 	due := Due(a, period, e.Read)
@@ -176,16 +186,17 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.Bytes += epoch.Totals.Bytes
 		c.Through = epoch.Epoch
 	}
-	if bound := Bound(StandingConfidence, due...); c.Requests > 0 || c.Bytes > 0 {
+	if c.Requests > 0 || c.Bytes > 0 {
+		bound := Bound(StandingConfidence, due...)
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
 	var failures []string
 	if mismatch > 0 {
-		failures = append(failures, challenges(mismatch)+" did not match the declared model")
+		failures = append(failures, countChallenges(mismatch)+" did not match the declared model")
 	}
 	if missed > 0 {
-		failures = append(failures, challenges(missed)+" went unanswered")
+		failures = append(failures, countChallenges(missed)+" went unanswered")
 	}
 	switch stalled := Stalled(a, e.Epochs, e.Read); {
 	case len(failures) > 0:
@@ -197,26 +208,31 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 	case e.Probes != nil && c.Requests <= e.Probes(due[0].Epoch, c.Through):
 		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
 	default:
-		c.Claim = Claim{Holds, "Independent checkers replayed " + challenges(match) + ", picked at random from the recorded traffic, and found no mismatch."}
+		c.Claim = Claim{Holds, "Independent checkers replayed " + countChallenges(match) + ", picked at random from the recorded traffic, and found no mismatch."}
 	}
 	return c
 }
 
-func challenges(n uint64) string {
+func countChallenges(n uint64) string {
 	if n == 1 {
 		return "1 challenge"
 	}
 	return fmt.Sprintf("%d challenges", n)
 }
 
-// Due returns the epochs that a bound must cover. It stops before the first epoch that is still
-// being checked, unless that epoch or a later one is overdue or has a failed challenge. Counting
-// challenges as bad while they are normally pending would make an honest operator's bound jump at every seal.
+// Due returns the prefix of epochs that a bound on bad output must cover.
+//
+// A bound counts pending challenges as bad, so including the epochs that are still being checked would
+// make an honest operator's bound jump at every seal. Due therefore stops before the first such epoch.
+// But it never leaves out an epoch that is overdue or has a failed challenge, so that delay cannot
+// improve the bound.
 func Due(a *Accord, epochs []*Summary, now time.Time) []*Summary {
 	end, later := len(epochs), time.Duration(0)
 	for i, e := range slices.Backward(epochs) {
 		v := e.Verdicts()
-		if v.Mismatch+v.Missed > 0 || !e.Closed() && e.overdue(a, now, later) {
+		failed := v.Mismatch+v.Missed > 0
+		overdue := !e.Closed() && e.overdue(a, now, later)
+		if failed || overdue {
 			break
 		}
 		if !e.Closed() {
@@ -227,10 +243,10 @@ func Due(a *Accord, epochs []*Summary, now time.Time) []*Summary {
 	return epochs[:end]
 }
 
-// Stalled returns a sentence that says which step of the audit is overdue, or "" if none is.
+// Stalled returns a sentence that says which stage of the audit is overdue, or "" if none is.
 func Stalled(a *Accord, epochs []*Summary, now time.Time) (why string) {
 	var later time.Duration
-	for _, e := range slices.Backward(epochs) { // so that the oldest is named
+	for _, e := range slices.Backward(epochs) { // backwards, so that the oldest is the one named
 		if !e.Closed() && e.overdue(a, now, later) {
 			why = fmt.Sprintf("Epoch %d still lacks verdicts, which are overdue.", e.Epoch)
 		}
@@ -245,11 +261,14 @@ func Stalled(a *Accord, epochs []*Summary, now time.Time) (why string) {
 	return why
 }
 
-// overdue reports whether the epoch's verdicts should all be in by now. The seal's date comes from
-// one replica's clock, and could be in the future, so the total length of the later epochs counts too.
+// overdue reports whether all the epoch's verdicts should be in by now. later is the total length of
+// the epochs after it. The seal's date comes from one replica's clock and could be in the future, so
+// the epoch's age is taken to be at least that long.
 func (s *Summary) overdue(a *Accord, now time.Time, later time.Duration) bool {
 	p := a.At(s.Epoch).Policy
 	return max(now.Sub(s.Time), later) > p.Deadline.Duration+p.Overdue.Duration
 }
 
+// saturatingAdd adds two durations that are not negative, and returns the largest duration if the sum
+// overflows.
 func saturatingAdd(a, b time.Duration) time.Duration { return a + min(b, math.MaxInt64-a) }

@@ -117,7 +117,7 @@ func TestABundleIsCountedFromItsVotes(t *testing.T) {
 		t.Errorf("got %+v", s)
 	}
 	if want := "[{checker-0 4 0} {checker-1 3 0} {checker-2 1 1}]"; fmt.Sprint(s.Participation) != want {
-		t.Errorf("the turnout is %v", s.Participation)
+		t.Errorf("the participation is %v", s.Participation)
 	}
 }
 

@@ -9,32 +9,42 @@ import (
 
 // This file turns the replicas' watches into a timeline in real time.
 //
-// Watches are lined up by ledger time, so the replicas' clocks need not agree. Only differences between
-// two readings of one clock are used, and of those the median, so that one wrong clock changes nothing.
-// Where there is no middle value, the less favourable one is taken: the longer for an outage, and the
-// shorter for recorded time. A wrong clock may then exaggerate an outage, but it cannot hide one.
+// Ledger time stops while the replicas cannot write, so it does not show how long an outage of the
+// inspection lasted. Each watch therefore also has its replica's own clock readings. For example,
+// suppose that a majority's watches end at ledger time 100 s and resume at 101 s, and that one
+// replica's clock reads 12:00 and 12:05 at those moments. By that replica, the outage lasted five
+// minutes.
+//
+// Watches are lined up by ledger time, so the replicas' clocks need not agree. A length is measured on
+// each replica's own clock, and the median of those lengths is used, so that one wrong clock changes
+// nothing. With an even number, the less favourable middle value is used: the longer for an outage, and
+// the shorter for recorded time. A wrong clock may then exaggerate an outage, but it cannot hide one.
 
 const (
-	// nearby is how close, in ledger time, a replica's watches must come to both ends of an outage for its
-	// clock to time that outage. A replica that was away for longer may have missed other outages too.
-	nearby = 5 * time.Second
+	// maxWatchDistance is how close, in ledger time, a replica's watches must come to both ends of an
+	// outage for its clock to be used to time the outage. A replica that was away for longer may have
+	// missed other outages too.
+	maxWatchDistance = 5 * time.Second
 
 	// longestSpan caps each length, so that absurd clocks cannot overflow a sum.
 	longestSpan = 10 * 365 * 24 * time.Hour
 )
 
-// A span is a part of the timeline in which nothing changed.
+// A span is a part of the timeline in which neither the terms nor the state of any link changed.
 type span struct {
 	length  time.Duration // in real time
-	terms   *Accord       // whose taps had to be recording
-	watched bool          // by a majority of replicas; if not, no link counts as recording
-	silent  []string      // if so, the taps that no majority saw recording
+	terms   *Accord       // the terms in force, which say which taps had to be recording
+	watched bool          // whether a majority of replicas was watching; if not, no link counts as recording
+	silent  []string      // if watched, the taps that no majority saw recording
 }
 
-// witnesses holds each replica's watches, in order of ledger time and without overlaps.
-type witnesses [][]*Watch
+// replicaWatches has one list for each replica: its watches, in order of ledger time and without
+// overlaps.
+type replicaWatches [][]*Watch
 
-func newWitnesses(watches []*Watch) (all witnesses) {
+// groupWatches sorts watches by replica. It drops a watch that overlaps an earlier one of the same
+// replica, so that no replica can count twice towards a majority.
+func groupWatches(watches []*Watch) (all replicaWatches) {
 	bySigner := map[string][]*Watch{}
 	for _, w := range watches {
 		bySigner[w.Signer] = append(bySigner[w.Signer], w)
@@ -69,8 +79,9 @@ func around(own []*Watch, t time.Duration) (before, after *Watch) {
 	return before, after
 }
 
-// covering returns the watches that cover the moment just before a ledger time.
-func (all witnesses) covering(t time.Duration) (watches []*Watch) {
+// covering returns the watches that cover the moment just before a ledger time, at most one from each
+// replica.
+func (all replicaWatches) covering(t time.Duration) (watches []*Watch) {
 	for _, own := range all {
 		if w, _ := around(own, t); w != nil && w.To >= t {
 			watches = append(watches, w)
@@ -80,7 +91,7 @@ func (all witnesses) covering(t time.Duration) (watches []*Watch) {
 }
 
 // edges returns, in order, every ledger time at which a watch starts or ends.
-func (all witnesses) edges() (edges []time.Duration) {
+func (all replicaWatches) edges() (edges []time.Duration) {
 	for _, own := range all {
 		for _, w := range own {
 			edges = append(edges, w.From, w.To)
@@ -90,8 +101,9 @@ func (all witnesses) edges() (edges []time.Duration) {
 	return slices.Compact(edges)
 }
 
-// real converts a length of ledger time inside the watch to the replica's monotonic time.
-func (w *Watch) real(ledger time.Duration) time.Duration {
+// realLength converts a length of ledger time inside the watch to real time, by the replica's monotonic
+// clock.
+func (w *Watch) realLength(ledger time.Duration) time.Duration {
 	return time.Duration(min(float64(ledger)/float64(w.To-w.From)*float64(w.Length), float64(longestSpan)))
 }
 
@@ -100,7 +112,7 @@ func (w *Watch) wallBefore(t time.Duration) time.Time {
 	if t > w.To {
 		return w.End.Add(t - w.To)
 	}
-	return w.End.Add(-w.real(w.To - t))
+	return w.End.Add(-w.realLength(w.To - t))
 }
 
 // wallAfter returns the replica's wall clock at a ledger time in the watch or just before it.
@@ -108,7 +120,7 @@ func (w *Watch) wallAfter(t time.Duration) time.Time {
 	if t < w.From {
 		return w.Start.Add(t - w.From)
 	}
-	return w.Start.Add(w.real(t - w.From))
+	return w.Start.Add(w.realLength(t - w.From))
 }
 
 // upperMedian sorts its argument, which must not be empty.
@@ -123,15 +135,16 @@ func lowerMedian[T cmp.Ordered](values []T) T {
 	return values[(len(values)-1)/2]
 }
 
-// outage returns the real time between two ledger times, each of which a majority watched.
-func (all witnesses) outage(from, to time.Duration) time.Duration {
+// outage returns the real time that passed between two ledger times. A majority's watches must end at
+// from, and a majority's must resume at to.
+func (all replicaWatches) outage(from, to time.Duration) time.Duration {
 	var lengths []time.Duration
 	var stopped, resumed []time.Time // by replicas that saw only one end
 	for _, own := range all {
 		before, _ := around(own, from)
 		_, after := around(own, to)
-		sawStart := before != nil && from-before.To <= nearby
-		sawEnd := after != nil && after.From-to <= nearby
+		sawStart := before != nil && from-before.To <= maxWatchDistance
+		sawEnd := after != nil && after.From-to <= maxWatchDistance
 		switch {
 		case sawStart && sawEnd:
 			lengths = append(lengths, after.wallAfter(to).Sub(before.wallBefore(from)))
@@ -141,7 +154,9 @@ func (all witnesses) outage(from, to time.Duration) time.Duration {
 			resumed = append(resumed, after.wallAfter(to))
 		}
 	}
-	// Two majorities share a replica, so there is always one length. If that is all, others saw each end.
+	// Any two majorities share a replica, so there is at least one length. If there is only one, that
+	// replica could shorten the outage by itself. Get a second opinion by comparing the clocks of two
+	// other replicas that each saw one end.
 	if len(lengths) == 1 && len(stopped) > 0 && len(resumed) > 0 {
 		lengths = append(lengths, resumed[0].Sub(stopped[0]))
 	}
@@ -153,7 +168,7 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	var lengths []time.Duration
 	var epochs []uint64
 	for _, w := range watches {
-		lengths, epochs = append(lengths, w.real(ledger)), append(epochs, w.Epoch)
+		lengths, epochs = append(lengths, w.realLength(ledger)), append(epochs, w.Epoch)
 	}
 	// Recorded time that is too long would raise every share, and push earlier outages out of the period.
 	s := span{length: max(lowerMedian(lengths), 0), terms: a.At(upperMedian(epochs)), watched: true}
@@ -176,7 +191,7 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 }
 
 // spans returns the timeline from ledger time 0 to the last moment that a majority watched.
-func (all witnesses) spans(a *Accord) (spans []span) {
+func (all replicaWatches) spans(a *Accord) (spans []span) {
 	var previous, watchedTo time.Duration
 	majority := a.Majority()
 	for _, edge := range all.edges() {
@@ -201,9 +216,10 @@ func (all witnesses) spans(a *Accord) (spans []span) {
 	return spans
 }
 
-// openEpoch returns the epoch that was open at a time by the replicas' clocks, or an earlier one.
-// It is the median of what the replicas last said before then, so one of them cannot make it later.
-func (all witnesses) openEpoch(a *Accord, t time.Time) uint64 {
+// openEpoch returns the epoch that was open at time t by the replicas' clocks, or an earlier one. It
+// takes the median of the epochs in the replicas' last watches before t, so that one replica cannot
+// make the answer later.
+func (all replicaWatches) openEpoch(a *Accord, t time.Time) uint64 {
 	said := map[string]uint64{}
 	for _, own := range all {
 		for _, w := range own {
@@ -220,20 +236,20 @@ func (all witnesses) openEpoch(a *Accord, t time.Time) uint64 {
 	return lowerMedian(epochs)
 }
 
-// LastWatched returns the last moment that a majority of replicas watched, in ledger time
-// and by the median of their wall clocks. Both are zero if there is none.
+// LastWatched returns the last moment that a majority of replicas watched, both in ledger time and by
+// the median of their wall clocks. Both results are zero if there is no such moment.
 func LastWatched(a *Accord, watches []*Watch) (ledger time.Duration, wall time.Time) {
-	return newWitnesses(watches).last(a)
+	return groupWatches(watches).last(a)
 }
 
-func (all witnesses) last(a *Accord) (time.Duration, time.Time) {
+func (all replicaWatches) last(a *Accord) (time.Duration, time.Time) {
 	for _, edge := range slices.Backward(all.edges()) {
 		if len(all.covering(edge)) < a.Majority() {
 			continue
 		}
 		var walls []time.Time
 		for _, own := range all {
-			if w, _ := around(own, edge); w != nil && edge-w.To <= nearby {
+			if w, _ := around(own, edge); w != nil && edge-w.To <= maxWatchDistance {
 				walls = append(walls, w.wallBefore(edge))
 			}
 		}

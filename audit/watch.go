@@ -9,14 +9,16 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Watch is one replica's statement about an unbroken stretch of time: ledger time kept advancing, and
-// records signed by every tap but those in Silent kept arriving. It pairs ledger time, on which all
-// replicas agree, with the replica's own clocks, so that a reader can work out real time.
+// A Watch is one replica's signed statement about an unbroken stretch of time. It says that ledger time
+// kept advancing, and that signed records kept arriving from every tap except those in Silent. It pairs
+// ledger time, on which all replicas agree, with the replica's own clocks, so that a reader can work
+// out real time.
 //
-// A replica rewrites its latest watch as it grows. It starts another when Silent changes, at each seal, and
-// after any interruption. Time that no majority's watches cover counts as not recorded.
+// A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent
+// changes, at each seal, and after any interruption. Time that is not covered by a majority's watches
+// counts as not recorded.
 type Watch struct {
-	Epoch      uint64        // the one that was open meanwhile; the watch is about the taps of its terms
+	Epoch      uint64        // the open epoch, whose terms say which taps the watch is about
 	From, To   time.Duration // ledger time
 	Length     time.Duration // from From to To, by the replica's monotonic clock
 	Start, End time.Time     // From and To, by the replica's wall clock
@@ -24,7 +26,9 @@ type Watch struct {
 	Signed
 }
 
-func (*Watch) kind() string  { return "watch" }
+func (*Watch) kind() string { return "watch" }
+
+// Key returns the watch's key in the ledger, which all versions of one watch share.
 func (w *Watch) Key() string { return fmt.Sprintf("watch/%s/%019d", w.Signer, w.From) }
 
 func (w *Watch) body(c *canon.Coder) {
@@ -44,12 +48,12 @@ func (w *Watch) Verify(a *Accord) error {
 	return a.checkSigned(w, anyEpoch, Replica)
 }
 
-// A ProbeReport is one checker process's count of the probes that it sent while it knew one
-// epoch to be open. The checker rewrites it as the counts grow, and the ledger keeps the last version.
-// A report is complete once the same process has made one for a later epoch.
+// A ProbeReport is one checker process's count of the probes that it sent while it believed a given
+// epoch to be open. The checker replaces the report as the counts grow, and the ledger keeps the last
+// version. A report is complete once the same process has made one for a later epoch.
 type ProbeReport struct {
 	Epoch   uint64
-	Run     uint64 // random for each process, so that a restart adds to the counts and does not replace them
+	Run     uint64 // the process's run id, so that a restart adds to the counts and does not replace them
 	Version uint32 // rises with each rewrite
 
 	Delivered uint32        // probes that reached any link, and so may be exchanges in a lane
@@ -58,8 +62,9 @@ type ProbeReport struct {
 	Signed
 }
 
-// LinkProbes counts one link's probes. Those that failed while the replicas did not hear the tap
-// are left out, because the link's gap explains them. Both counts stop rising once Sent is 65,535.
+// LinkProbes counts the probes of one link. A probe that failed while the replicas were not hearing
+// from the tap is left out, because the link's gap explains the failure. Both counts stop rising once
+// Sent is 65,535.
 type LinkProbes struct {
 	Sent, Receipted uint16
 }
@@ -68,8 +73,8 @@ type LinkProbes struct {
 // The checker could not have seen a bypass of that link meanwhile.
 type LinkFailure struct {
 	Tap     string
-	Length  time.Duration // of the longest such spell, counted whole even if it began in an earlier epoch
-	Ongoing bool
+	Length  time.Duration // of the longest such failure, in full even if it began in an earlier epoch
+	Ongoing bool          // the probes were still failing when the report was made
 }
 
 func (*ProbeReport) kind() string { return "probe-report" }

@@ -42,16 +42,16 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 7, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 107}}
 	byByte := audit.Sample{By: audit.ByByte, Position: 102}
 	for name, forge := range map[string]func(*Opening){
-		"":       func(*Opening) {},
-		"prompt": func(o *Opening) { o.Exchange.Prompt[5]++ },
-		"seed":   func(o *Opening) { o.Exchange.Seed = new(uint64) },
-		"salt":   func(o *Opening) { o.Exchange.MetaSalt[0]++ },
-		"text":   func(o *Opening) { o.Answer.Text[0]++ },
-		"batch":  func(o *Opening) { o.Answer.Steps[1]++ },
-		"model":  func(o *Opening) { o.Answer.Model[0]++ },
-		"state":  func(o *Opening) { o.Answer.State[0]++ },
-		"ending": func(o *Opening) { o.Answer.Finish = audit.Length },
-		"disguise": func(o *Opening) { // the same bytes are hashed, but the ending poses as steps
+		"":              func(*Opening) {},
+		"prompt":        func(o *Opening) { o.Exchange.Prompt[5]++ },
+		"seed":          func(o *Opening) { o.Exchange.Seed = new(uint64) },
+		"salt":          func(o *Opening) { o.Exchange.MetaSalt[0]++ },
+		"text":          func(o *Opening) { o.Answer.Text[0]++ },
+		"batch":         func(o *Opening) { o.Answer.Steps[1]++ },
+		"model":         func(o *Opening) { o.Answer.Model[0]++ },
+		"state":         func(o *Opening) { o.Answer.State[0]++ },
+		"finish reason": func(o *Opening) { o.Answer.Finish = audit.Length },
+		"finish reason as steps": func(o *Opening) { // the same bytes are hashed, but the finish reason poses as steps
 			o.Answer.Steps = append(append(o.Answer.Steps, 0, 0, 0, byte(audit.Stop)), o.Answer.State[:]...)
 			o.Answer.Finish = audit.Open
 		},
