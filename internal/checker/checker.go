@@ -92,11 +92,11 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		votes:    make(chan *audit.Vote, ledger.MaxBatch),
 	}
 	c.registerMetrics()
-	disguises, err := readDisguises(o.Probes)
+	templates, err := readTemplates(o.Probes)
 	if err != nil {
 		return err
 	}
-	probes := newProber(self, c.ledger, disguises)
+	probes := newProber(self, c.ledger, templates)
 	self.SetReady(func() error {
 		if c.pool.slots.Load() == 0 {
 			return errors.New("no replayer is connected: start one with this checker's key")

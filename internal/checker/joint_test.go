@@ -31,7 +31,7 @@ func (b bench) drawStream(whole *link.Opening) *streamDraw {
 	}
 	var position uint64
 	var sent int
-	for _, tokens := range []uint32{1, 50, 150, 200} { // The ending comes in a piece of its own.
+	for _, tokens := range []uint32{1, 50, 150, 200} { // The finish reason comes in a piece of its own.
 		o := &link.Opening{Exchange: whole.Exchange}
 		o.Answer, _ = whole.Answer.Split(link.Extent{Tokens: tokens})
 		size := uint32(len(o.Answer.Text) - sent)
@@ -108,17 +108,17 @@ func TestAJointOpeningWithAnythingUncheckedOpensNothing(t *testing.T) {
 	b := newBench(t)
 	d := b.drawStream(served(model.Named("nano")))
 	for name, forge := range map[string]func(*link.JointOpening){
-		"no prefix":                    func(o *link.JointOpening) { o.Prefixes = nil },
-		"more answer than was drawn":   func(o *link.JointOpening) { o.Prefixes = o.Prefixes[:2] },
-		"an ending that was not drawn": func(o *link.JointOpening) { o.Prefixes = o.Prefixes[:4] },
-		"a prefix twice":               func(o *link.JointOpening) { o.Prefixes = slices.Insert(o.Prefixes, 0, o.Prefixes[0]) },
-		"prefixes out of order":        func(o *link.JointOpening) { o.Prefixes[0], o.Prefixes[1] = o.Prefixes[1], o.Prefixes[0] },
-		"a shorter prefix":             func(o *link.JointOpening) { o.Prefixes[1].Tokens-- },
-		"an early ending":              func(o *link.JointOpening) { o.Prefixes[1].Finished = true },
-		"a sample that was not drawn":  func(o *link.JointOpening) { o.Prefixes[1].Index = uint32(len(d.Samples)) },
-		"the neighbour's sample":       func(o *link.JointOpening) { o.Prefixes[0].Index = neighbour },
-		"another frame's leaves":       func(o *link.JointOpening) { o.Prefixes[1].Leaves = o.Prefixes[2].Leaves },
-		"leaves for a request":         func(o *link.JointOpening) { o.Prefixes[4].Leaves = o.Prefixes[2].Leaves },
+		"no prefix":                          func(o *link.JointOpening) { o.Prefixes = nil },
+		"more answer than was drawn":         func(o *link.JointOpening) { o.Prefixes = o.Prefixes[:2] },
+		"a finish reason that was not drawn": func(o *link.JointOpening) { o.Prefixes = o.Prefixes[:4] },
+		"a prefix twice":                     func(o *link.JointOpening) { o.Prefixes = slices.Insert(o.Prefixes, 0, o.Prefixes[0]) },
+		"prefixes out of order":              func(o *link.JointOpening) { o.Prefixes[0], o.Prefixes[1] = o.Prefixes[1], o.Prefixes[0] },
+		"a shorter prefix":                   func(o *link.JointOpening) { o.Prefixes[1].Tokens-- },
+		"an early finish reason":             func(o *link.JointOpening) { o.Prefixes[1].Finished = true },
+		"a sample that was not drawn":        func(o *link.JointOpening) { o.Prefixes[1].Index = uint32(len(d.Samples)) },
+		"the neighbour's sample":             func(o *link.JointOpening) { o.Prefixes[0].Index = neighbour },
+		"another frame's leaves":             func(o *link.JointOpening) { o.Prefixes[1].Leaves = o.Prefixes[2].Leaves },
+		"leaves for a request":               func(o *link.JointOpening) { o.Prefixes[4].Leaves = o.Prefixes[2].Leaves },
 	} {
 		o := link.Join(d.distinct)
 		forge(o)

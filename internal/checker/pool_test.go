@@ -168,11 +168,11 @@ func TestAskingForASlotOverAPipeDoesNotCrashTheChecker(t *testing.T) {
 	b := newBench(t)
 	self := b.Self("checker-0")
 	go self.RPC.Serve(t.Context(), newPool(self).server())
-	pipe, err := b.Self("checker-0").RPC.Stream(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
+	stream, err := b.Self("checker-0").RPC.Stream(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := pipe.RecvMsg(new(checkerpb.Job)); status.Code(err) != codes.Unimplemented {
+	if err := stream.RecvMsg(new(checkerpb.Job)); status.Code(err) != codes.Unimplemented {
 		t.Fatal(err)
 	}
 }

@@ -32,57 +32,60 @@ import (
 
 const (
 	probeTimeout = 10 * time.Second
-	probeTokens  = 16
-	probeBytes   = 1 << 20 // of a response
+	probeTokens  = 16      // the most tokens that a made-up probe asks for
+	probeBytes   = 1 << 20 // the most of a response that is read
 
 	watchEvery = 500 * time.Millisecond // how often the replicas are asked about the links
 
-	// A checker that is cut off from the replicas goes on probing. It keeps only
-	// so much for them, and ordinary receipts cannot crowd out a bypass.
+	// A checker that cannot reach the replicas goes on probing, and holds the evidence until it can.
+	// These limit how many probes may be waiting. The limit for bypasses is higher, so that ordinary
+	// receipts cannot crowd one out.
 	keptReceipts = 256
 	keptBypasses = 16 * keptReceipts
 )
 
-// A prober asks each link for an answer at random times, as any client might, to see
-// whether output can be had around the tap.
+// A prober sends requests to each link at random times, as an ordinary client, to see whether it can
+// get output that the tap did not record.
 type prober struct {
 	self      *node.Self
 	ledger    *ledger.Client
 	client    *http.Client
-	disguises []disguise
+	templates []probeTemplate
 	sent      *prometheus.CounterVec
-	tally     *tally
-	links     atomic.Pointer[linkNews] // as last heard
-	heard     atomic.Bool              // the ledger answered when last asked
+	counters  *probeCounters
+	links     atomic.Pointer[linkStatus] // the replicas' last answer
+	heard     atomic.Bool                // whether the ledger answered when last asked
 
 	waiting atomic.Int64 // probes whose evidence the ledger has yet to take
 }
 
-// linkNews is what the replicas said about the links, and when they were asked.
-type linkNews struct {
+// linkStatus is what the replicas said about the links, and when they were asked.
+type linkStatus struct {
 	links []ledger.Link
 	asked time.Time
 }
 
-// live reports whether the replicas are known to be hearing a link's tap.
-func (n *linkNews) live(tap string) bool {
+// live reports whether the replicas said recently that they hear from a link's tap.
+func (n *linkStatus) live(tap string) bool {
 	i := slices.IndexFunc(n.links, func(l ledger.Link) bool { return l.Tap == tap })
 	return i >= 0 && n.links[i].Lane > 0 && !n.links[i].Gap && time.Since(n.asked) < 4*watchEvery
 }
 
-func newProber(self *node.Self, l *ledger.Client, disguises []disguise) *prober {
+func newProber(self *node.Self, l *ledger.Client, templates []probeTemplate) *prober {
 	p := &prober{
-		self: self, ledger: l, disguises: disguises, tally: newTally(),
-		// A kept connection would go on reaching the tap after something else took its address.
+		self: self, ledger: l, templates: templates, counters: newProbeCounters(),
+		// Use a new connection for each probe. An old one would still reach the tap after something
+		// else had taken over its address.
 		client: &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, Proxy: http.ProxyFromEnvironment}},
 		sent:   prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_probes_total", Help: "Probes, by what they found."}, []string{"found"}),
 	}
 	self.Metrics.MustRegister(p.sent)
-	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.tally.failingLinks)
-	p.links.Store(new(linkNews))
+	self.Gauge("checker_links_failing_probes", "Links whose tap the replicas hear, but from which most probes get no receipt.", p.counters.failingLinks)
+	p.links.Store(new(linkStatus))
 	return p
 }
 
+// err returns an error if the ledger did not answer when last asked.
 func (p *prober) err() error {
 	if !p.heard.Load() {
 		return ledger.ErrUnavailable
@@ -90,8 +93,9 @@ func (p *prober) err() error {
 	return nil
 }
 
-// run probes each link as a Poisson process, so that past probes say nothing about the next.
-// It goes on while the ledger is away, when a bypass would pay best.
+// run probes the links until ctx ends. The probes of each link are a Poisson process, so past probes
+// say nothing about when the next will come. Probing continues while the ledger is unreachable, which
+// is when a bypass would be most tempting.
 func (p *prober) run(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -103,36 +107,41 @@ func (p *prober) run(ctx context.Context) {
 	case <-ctx.Done():
 	}
 	for ctx.Err() == nil {
-		// Pick among all links at the rate of a gap, and thin out the picks of healthy ones.
+		// Pick links at the fast rate that applies during a gap. Then skip most picks of healthy links,
+		// which leaves those at the policy's rate.
 		a := p.self.Accord()
-		mean := float64(a.Policy.Probe.Duration) / audit.ProbeHaste / float64(len(a.Names(audit.Tap)))
+		mean := float64(a.Policy.Probe.Duration) / audit.ProbeSpeedup / float64(len(a.Names(audit.Tap)))
 		sleep.For(ctx, time.Duration(rand.ExpFloat64()*mean))
 		if links := p.links.Load().links; len(links) > 0 {
-			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(audit.ProbeHaste) == 0 {
+			if link := links[rand.N(len(links))]; p.urgent(link) || rand.N(audit.ProbeSpeedup) == 0 {
 				wg.Go(func() { p.probe(ctx, link) })
 			}
 		}
 	}
 }
 
-// urgent reports whether a link is in a gap, has yet to show whether probes can get a receipt from it, or seems to be recovering.
+// urgent reports whether a link should be probed at the fast rate.
 func (p *prober) urgent(link ledger.Link) bool {
-	l := p.tally.record(link.Tap)
-	return link.Gap || !l.receipted && l.tried < firstProbes || l.failing && !l.missed
+	l := p.counters.record(link.Tap)
+	untested := !l.receipted && l.tried < firstProbes
+	recovering := l.failing && !l.missed
+	return link.Gap || untested || recovering
 }
 
+// watch keeps p.links up to date until ctx ends.
 func (p *prober) watch(ctx context.Context) {
 	for ctx.Err() == nil {
 		asked := time.Now()
 		links, err := p.ledger.Links(ctx)
 		p.heard.Store(err == nil)
 		if err == nil {
-			p.links.Store(&linkNews{links, asked})
+			p.links.Store(&linkStatus{links, asked})
 		}
 		sleep.For(ctx, watchEvery)
 	}
 }
 
+// probe sends one request to a link, counts the result, and gives the ledger any evidence.
 func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	a := p.self.Accord()
 	tap, ok := a.Node(link.Tap)
@@ -140,12 +149,13 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		return
 	}
 	wasLive := p.links.Load().live(link.Tap)
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.tally.delivered(time.Now()) }}
-	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, pick(p.disguises, a))
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.counters.delivered(time.Now()) }}
+	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, pickTemplate(p.templates, a))
 	found, release := x.examine(a, link.Tap)
 	if found == unreceipted {
-		// The tap may have been given a key or an address that this checker has yet to hear of.
-		if !p.insist(ctx, keptBypasses, func() error { _, err := p.ledger.Amendments(ctx); return err }) {
+		// Before accusing anyone, fetch the amendments. One may have given the tap a new key or
+		// address.
+		if !p.retry(ctx, keptBypasses, func() error { _, err := p.ledger.Amendments(ctx); return err }) {
 			return
 		}
 		a = p.self.Accord()
@@ -155,8 +165,10 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 		found, release = x.examine(a, link.Tap)
 	}
 	p.sent.WithLabelValues(string(found)).Inc()
-	if ctx.Err() == nil && (found == receipted || wasLive && p.links.Load().live(link.Tap)) {
-		log := p.tally.count(link.Tap, found == receipted, a.Policy.Silence.Duration, time.Now())
+	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
+	liveThroughout := wasLive && p.links.Load().live(link.Tap)
+	if ctx.Err() == nil && (found == receipted || liveThroughout) {
+		log := p.counters.count(link.Tap, found == receipted, a.Policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
 		}
@@ -171,28 +183,32 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	}
 	switch {
 	case found == receipted:
-		// A copy of the tap's key would sign as well, so ask whether the lane bears the receipt out.
-		p.insist(ctx, keptReceipts, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
+		// Someone with a copy of the tap's key could sign a receipt too, so have the replicas check
+		// that its record is in the lane.
+		p.retry(ctx, keptReceipts, func() error { _, err := p.ledger.Complain(ctx, *release); return err })
 	case found == unreceipted:
 		p.self.Log.Warn("a probe got model output without a valid receipt", "tap", link.Tap)
 		fact.Outcome = blame(tap.Public)
-		p.insist(ctx, keptBypasses, report)
+		p.retry(ctx, keptBypasses, report)
 	case link.Gap && p.couldSeeBypass(link.Tap, x):
 		fact.Outcome = audit.ProbeDark
-		report() // only ever counted, so not worth keeping through an outage
+		report() // dark probes are only counted, so this one is not worth retrying
 	}
 }
 
-// couldSeeBypass reports whether a probe that got no output is evidence that the link gave none. It is not if
-// this checker gets no receipts even from the running tap, or hung up on a server whose certificate it did not trust.
-func (p *prober) couldSeeBypass(tap string, x probing) bool {
-	l := p.tally.record(tap)
+// couldSeeBypass reports whether a probe that got no output is evidence that the link was serving none.
+// It is not evidence if this checker fails to get receipts even when the tap is running, or if the
+// checker itself hung up because it did not trust the server's certificate.
+func (p *prober) couldSeeBypass(tap string, x probeResult) bool {
+	l := p.counters.record(tap)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](x.err)
 	return l.receipted && !l.failing && !untrusted
 }
 
-// blame says what output without a receipt shows about a link. It is the operator's doing only if nobody
-// else could have altered the answer. A tap never redirects, so one who does answers for where it leads.
+// blame returns the outcome of a probe that got output without a receipt. That is proof against the
+// operator only if nobody else could have altered the answer, which means over HTTPS or loopback. A
+// redirect to plain HTTP is no excuse: a tap never redirects, so whoever did is responsible for the
+// answer.
 func blame(link string) audit.ProbeOutcome {
 	if u, err := url.Parse(link); err == nil && (u.Scheme == "https" || net.ParseIP(u.Hostname()).IsLoopback()) {
 		return audit.ProbeBypass
@@ -200,29 +216,31 @@ func blame(link string) audit.ProbeOutcome {
 	return audit.ProbeUnproven
 }
 
-// insist keeps evidence until the ledger has taken it, and reports whether it did.
-// If most probes are waiting for the ledger already, it tries only once.
-func (p *prober) insist(ctx context.Context, most int64, do func() error) bool {
-	keep := p.waiting.Add(1) <= most
+// retry calls do, which gives evidence to the ledger, for as long as the ledger is unavailable. It
+// reports whether do succeeded. If maxWaiting probes are already waiting for the ledger, it tries only
+// once.
+func (p *prober) retry(ctx context.Context, maxWaiting int64, do func() error) bool {
+	keep := p.waiting.Add(1) <= maxWaiting
 	defer p.waiting.Add(-1)
 	for {
-		if err := do(); !errors.Is(err, ledger.ErrUnavailable) || !keep || !sleep.For(ctx, time.Second) {
+		err := do()
+		if !errors.Is(err, ledger.ErrUnavailable) || !keep || !sleep.For(ctx, time.Second) {
 			return err == nil
 		}
 	}
 }
 
-// A probing is a request to a link, and the whole response if one came.
-type probing struct {
+// A probeResult is a request to a link, and the whole response if one came.
+type probeResult struct {
 	request, response []byte
 	receipt           string
 	status            int   // of the response
 	err               error // why there is no response
 }
 
-// failure says why a probe got no output. The text is safe to log: errors in reading
-// a response can quote it, so only those from lower layers are passed on.
-func (x probing) failure() string {
+// failure says why a probe got no output, in text that is safe to log. An error from parsing a response
+// can quote the response, so only errors from the layers below HTTP are passed on.
+func (x probeResult) failure() string {
 	if x.err == nil {
 		return fmt.Sprintf("HTTP status %d, with no model output", x.status)
 	}
@@ -240,10 +258,11 @@ func (x probing) failure() string {
 	return "the response is not valid HTTP, or the request could not be sent"
 }
 
-func send(ctx context.Context, client *http.Client, link string, d disguise) probing {
+// send posts a template's request to the link at the given URL.
+func send(ctx context.Context, client *http.Client, link string, d probeTemplate) probeResult {
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+"/v1/chat/completions", bytes.NewReader(d.Body))
 	if err != nil {
-		return probing{request: d.Body, err: err}
+		return probeResult{request: d.Body, err: err}
 	}
 	r.Header.Set("Content-Type", "application/json")
 	for name, value := range d.Headers {
@@ -251,14 +270,14 @@ func send(ctx context.Context, client *http.Client, link string, d disguise) pro
 	}
 	response, err := client.Do(r)
 	if err != nil {
-		return probing{request: d.Body, err: err}
+		return probeResult{request: d.Body, err: err}
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, probeBytes))
 	if err != nil {
-		return probing{request: d.Body, err: err}
+		return probeResult{request: d.Body, err: err}
 	}
-	return probing{request: d.Body, response: body, receipt: response.Header.Get(openai.ReceiptHeader), status: response.StatusCode}
+	return probeResult{request: d.Body, response: body, receipt: response.Header.Get(openai.ReceiptHeader), status: response.StatusCode}
 }
 
 // A sighting is what a probe found.
@@ -270,8 +289,9 @@ const (
 	unreceipted sighting = "bypass"
 )
 
-// examine says what the probing found, and returns the release if the link's own tap signed for the answer.
-func (x probing) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
+// examine classifies the result. If the answer has a valid receipt from the link's own tap, it also
+// returns the receipt's release.
+func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
 	text := content(x.response)
 	if text == "" {
 		return dark, nil
@@ -287,8 +307,9 @@ func (x probing) examine(a *audit.Accord, tap string) (sighting, *audit.Release)
 	return receipted, &receipt.Release
 }
 
-// content reads an answer's text as loosely as a client would, so that a bypass cannot hide behind an
-// odd field. Decoding into a struct would fail on one of another type, and match names in any case.
+// content extracts an answer's text as leniently as a client would, so that a bypass cannot hide behind
+// an odd field. Decoding into a struct would differ in two ways: it fails on a field of an unexpected
+// type, and it matches names without regard to case.
 func content(response []byte) string {
 	var answer map[string]any
 	json.Unmarshal(response, &answer)

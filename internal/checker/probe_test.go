@@ -77,7 +77,7 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"a made-up receipt":           {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
 		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
 		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
-		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", pick(nil, b.Accord).Body, "hello") })},
+		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", pickTemplate(nil, b.Accord).Body, "hello") })},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			request, _ := io.ReadAll(r.Body)
@@ -87,11 +87,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if name == "a timeout" {
 			client.Timeout = 50 * time.Millisecond
 		}
-		if got, _ := send(t.Context(), client, server.URL, pick(nil, b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
 			t.Errorf("%s counts as %q, want %q", name, got, c.want)
 		}
 		server.Close()
-		if got, _ := send(t.Context(), client, server.URL, pick(nil, b.Accord)).examine(b.Accord, "tap-0"); got != dark {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord)).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
 	}
@@ -151,7 +151,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
 			}
 			if c.want == audit.ProbeDark {
-				p.tally.count("tap-0", true, time.Second, time.Now())
+				p.counters.count("tap-0", true, time.Second, time.Now())
 				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
 				if len(w.probes) > 0 {
 					t.Errorf("a server that the checker would not talk to was reported as %s", (<-w.probes).Outcome)
@@ -173,11 +173,11 @@ func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
 	p, away := new(prober), func() error { return ledger.ErrUnavailable }
 	var ended atomic.Int64
 	for range 3 * keptReceipts {
-		go func() { p.insist(t.Context(), keptReceipts, away); ended.Add(1) }()
+		go func() { p.retry(t.Context(), keptReceipts, away); ended.Add(1) }()
 	}
 	nodetest.Eventually(t, "the surplus to be dropped", func() bool { return ended.Load() == 2*keptReceipts })
 	answers := []error{ledger.ErrUnavailable, nil}
-	if !p.insist(t.Context(), keptBypasses, func() (err error) { err, answers = answers[0], answers[1:]; return err }) {
+	if !p.retry(t.Context(), keptBypasses, func() (err error) { err, answers = answers[0], answers[1:]; return err }) {
 		t.Error("receipts crowded out a bypass")
 	}
 }
@@ -191,20 +191,20 @@ func TestADisguisedProbeCatchesABypassThatServesOnlyCustomers(t *testing.T) {
 		}
 	}))
 	defer bypass.Close()
-	read := func(content string) ([]disguise, error) {
+	read := func(content string) ([]probeTemplate, error) {
 		name := filepath.Join(t.TempDir(), "probes")
 		if err := os.WriteFile(name, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return readDisguises(name)
+		return readTemplates(name)
 	}
 	customer, err := read(`{"headers": {"User-Agent": "OpenAI/Python", "Authorization": "Bearer paid"}, "body": ` + body + "}\n")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for want, disguises := range map[sighting][]disguise{dark: nil, unreceipted: customer} {
-		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pick(disguises, b.Accord)).examine(b.Accord, "tap-0"); got != want {
-			t.Errorf("with %d disguises the probe found %q, want %q", len(disguises), got, want)
+	for want, templates := range map[sighting][]probeTemplate{dark: nil, unreceipted: customer} {
+		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, b.Accord)).examine(b.Accord, "tap-0"); got != want {
+			t.Errorf("with %d templates the probe found %q, want %q", len(templates), got, want)
 		}
 	}
 	for _, bad := range []string{"", body, `{"body": {"stream":true,` + body[1:] + "}"} {
@@ -217,17 +217,17 @@ func TestADisguisedProbeCatchesABypassThatServesOnlyCustomers(t *testing.T) {
 func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
 	b := bench{nodetest.New(t, nil, func(terms *audit.Terms) { terms.Policy.MaxTokens = 100 }), t}
 	request := []byte(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`)
-	if got, _ := (probing{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello")}).examine(b.Accord, "tap-0"); got != receipted {
+	if got, _ := (probeResult{request: request, response: []byte(completion), receipt: b.receipt("tap-0", request, "hello")}).examine(b.Accord, "tap-0"); got != receipted {
 		t.Errorf("an honest tap's answer counts as %q", got)
 	}
 }
 
 func FuzzProbeResponse(f *testing.F) {
 	b := newBench(f)
-	request := pick(nil, b.Accord).Body
+	request := pickTemplate(nil, b.Accord).Body
 	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
 	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
-		if got, _ := (probing{request: request, response: response, receipt: receipt}).examine(b.Accord, "tap-0"); got == receipted {
+		if got, _ := (probeResult{request: request, response: response, receipt: receipt}).examine(b.Accord, "tap-0"); got == receipted {
 			t.Fatal("a receipt was forged")
 		}
 	})

@@ -16,55 +16,61 @@ import (
 const (
 	reportEvery = time.Second
 
-	// A link is failing once its failed probes outnumber its receipts by failingLead, and have been ahead for
-	// as long as the policy's silence. It recovers when receipts have made up that lead.
-	// Neither the moment before the replicas notice a gap, nor an occasional refusal, is enough.
+	// A link counts as failing once its failed probes outnumber its receipts by failingLead, and have
+	// been ahead for as long as the policy's silence. It recovers when receipts have made up that lead.
+	// So an occasional refusal does not mark a link as failing, and nor do the failures in the moment
+	// before the replicas notice a gap.
 	failingLead = 5
 
-	// firstProbes is how many probes of a link are sent at the rate of a gap, until one gets a receipt.
+	// firstProbes is how many probes of a new link are sent at the fast rate, unless one gets a receipt
+	// sooner.
 	firstProbes = 2 * failingLead
 
 	logEvery = time.Minute // for each link's failed probes
 )
 
-// A linkRecord is how this process's probes of one link have gone.
-type linkRecord struct {
-	tried     int  // probes of the live link
-	receipted bool // one has got a receipt, so probes are known to be able to reach the link
+// A linkHistory is how this process's probes of one link have gone.
+type linkHistory struct {
+	tried     int  // probes counted so far
+	receipted bool // some probe has got a receipt, which shows that probes can reach the link
 
-	lead    int       // of failures over receipts, from 0 to failingLead
+	lead    int       // failures minus receipts, kept between 0 and failingLead
 	since   time.Time // when lead last rose from 0
 	failing bool
-	missed  bool // the last probe failed
-	logged  time.Time
+	missed  bool      // the last probe failed
+	logged  time.Time // when a failure was last logged
 }
 
-// A tally counts probes for the reports that a checker signs. It is safe for concurrent use.
-type tally struct {
-	run uint64
+// probeCounters counts probes for the reports that a checker signs. There is one report for each epoch,
+// of which only the open epoch's still changes. It is safe for concurrent use.
+type probeCounters struct {
+	run uint64 // this process's run id
 
 	mu      sync.Mutex
-	links   map[string]*linkRecord
-	taps    []string             // those that the open report counts, in its order
+	links   map[string]*linkHistory
+	taps    []string             // the links that the open report counts, in its order
 	open    *audit.ProbeReport   // nil until the open epoch is known
-	unsaved []*audit.ProbeReport // those that have changed since the ledger took them, oldest first
+	unsaved []*audit.ProbeReport // reports whose latest version is not in the ledger, oldest first
 }
 
-func newTally() *tally { return &tally{run: rand.Uint64(), links: map[string]*linkRecord{}} }
+func newProbeCounters() *probeCounters {
+	return &probeCounters{run: rand.Uint64(), links: map[string]*linkHistory{}}
+}
 
-// link returns a link's record. The caller holds t.mu.
-func (t *tally) link(tap string) *linkRecord {
-	if t.links[tap] == nil {
-		t.links[tap] = new(linkRecord)
+// link returns a link's history. The caller holds c.mu.
+func (c *probeCounters) link(tap string) *linkHistory {
+	if c.links[tap] == nil {
+		c.links[tap] = new(linkHistory)
 	}
-	return t.links[tap]
+	return c.links[tap]
 }
 
-// changed gives the open report a new version, with the links that are failing. The caller holds t.mu.
-func (t *tally) changed(now time.Time) {
+// changed updates the open report's list of failing links, gives it a new version and marks it unsaved.
+// The caller holds c.mu.
+func (c *probeCounters) changed(now time.Time) {
 	var failures []audit.LinkFailure
-	for _, tap := range t.taps {
-		f, l := t.open.Failure(tap), t.link(tap)
+	for _, tap := range c.taps {
+		f, l := c.open.Failure(tap), c.link(tap)
 		f.Ongoing = l.failing
 		if l.failing {
 			f.Tap, f.Length = tap, max(f.Length, now.Sub(l.since))
@@ -73,41 +79,42 @@ func (t *tally) changed(now time.Time) {
 			failures = append(failures, f)
 		}
 	}
-	t.open.Failures = failures
-	t.open.Version++
-	if !slices.Contains(t.unsaved, t.open) {
-		t.unsaved = append(t.unsaved, t.open)
+	c.open.Failures = failures
+	c.open.Version++
+	if !slices.Contains(c.unsaved, c.open) {
+		c.unsaved = append(c.unsaved, c.open)
 	}
 }
 
-// enter starts another report if a later epoch has begun, and says whether it did.
-func (t *tally) enter(a *audit.Accord, epoch uint64, now time.Time) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.open != nil && t.open.Epoch >= epoch {
+// enter starts a new report if epoch is later than the open report's, and reports whether it did.
+func (c *probeCounters) enter(a *audit.Accord, epoch uint64, now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open != nil && c.open.Epoch >= epoch {
 		return false
 	}
-	t.taps = a.At(epoch).Names(audit.Tap)
-	t.open = &audit.ProbeReport{Epoch: epoch, Run: t.run, Links: make([]audit.LinkProbes, len(t.taps))}
-	t.changed(now)
+	c.taps = a.At(epoch).Names(audit.Tap)
+	c.open = &audit.ProbeReport{Epoch: epoch, Run: c.run, Links: make([]audit.LinkProbes, len(c.taps))}
+	c.changed(now)
 	return true
 }
 
-// delivered counts a probe that is about to be written to a link.
-func (t *tally) delivered(now time.Time) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.open != nil {
-		t.open.Delivered++
-		t.changed(now)
+// delivered counts a probe that has connected to a link, and so may become an exchange in its lane.
+func (c *probeCounters) delivered(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open != nil {
+		c.open.Delivered++
+		c.changed(now)
 	}
 }
 
-// count records whether a probe of a live link got a receipt. It reports whether a failure is due to be logged.
-func (t *tally) count(tap string, receipted bool, patience time.Duration, now time.Time) (log bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	l := t.link(tap)
+// count records whether a probe of a live link got a receipt. Failures must have been ahead for
+// minDuration before the link counts as failing. It reports whether the caller should log this failure.
+func (c *probeCounters) count(tap string, receipted bool, minDuration time.Duration, now time.Time) (log bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.link(tap)
 	l.tried, l.missed = l.tried+1, !receipted
 	if receipted {
 		l.receipted, l.lead = true, max(l.lead-1, 0)
@@ -118,48 +125,48 @@ func (t *tally) count(tap string, receipted bool, patience time.Duration, now ti
 		}
 		was := l.failing
 		l.lead = min(l.lead+1, failingLead)
-		l.failing = was || l.lead == failingLead && now.Sub(l.since) >= patience
+		l.failing = was || l.lead == failingLead && now.Sub(l.since) >= minDuration
 		log = l.failing != was || now.Sub(l.logged) >= logEvery
 	}
 	if log {
 		l.logged = now
 	}
-	if i := slices.Index(t.taps, tap); i >= 0 {
-		if counts := &t.open.Links[i]; counts.Sent < math.MaxUint16 {
+	if i := slices.Index(c.taps, tap); i >= 0 {
+		if counts := &c.open.Links[i]; counts.Sent < math.MaxUint16 {
 			counts.Sent++
 			if receipted {
 				counts.Receipted++
 			}
 		}
-		t.changed(now)
+		c.changed(now)
 	}
 	return log
 }
 
-// record returns a copy of a link's record.
-func (t *tally) record(tap string) linkRecord {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return *t.link(tap)
+// record returns a copy of a link's history.
+func (c *probeCounters) record(tap string) linkHistory {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return *c.link(tap)
 }
 
 // failingLinks returns how many of the open epoch's links are failing.
-func (t *tally) failingLinks() (n float64) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, tap := range t.taps {
-		if t.link(tap).failing {
+func (c *probeCounters) failingLinks() (n float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, tap := range c.taps {
+		if c.link(tap).failing {
 			n++
 		}
 	}
 	return n
 }
 
-// pending returns copies of the reports that the ledger lacks.
-func (t *tally) pending() (reports []*audit.ProbeReport) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, r := range t.unsaved {
+// pending returns copies of the unsaved reports.
+func (c *probeCounters) pending() (reports []*audit.ProbeReport) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.unsaved {
 		version := *r
 		version.Links = slices.Clone(r.Links)
 		reports = append(reports, &version)
@@ -168,22 +175,23 @@ func (t *tally) pending() (reports []*audit.ProbeReport) {
 }
 
 // saved notes that a version of a report need not be sent again.
-func (t *tally) saved(version *audit.ProbeReport) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.unsaved = slices.DeleteFunc(t.unsaved, func(r *audit.ProbeReport) bool {
+func (c *probeCounters) saved(version *audit.ProbeReport) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unsaved = slices.DeleteFunc(c.unsaved, func(r *audit.ProbeReport) bool {
 		return r.Epoch == version.Epoch && r.Version == version.Version
 	})
 }
 
-// report writes the tally to the ledger every second and after each seal, until ctx ends.
-// It calls started once the first report is in, so that readers know of every process that probes.
+// report writes the probe reports to the ledger every second and after each seal, until ctx ends. It
+// calls started once the first is written. Probing waits for that, so that readers of the ledger know
+// of every process that sends probes.
 func (p *prober) report(ctx context.Context, started func()) {
 	var sent time.Time
 	started = sync.OnceFunc(started)
 	p.ledger.Await(ctx, func(status ledger.Status) bool { // called at least every ledger.PollHold
 		now := time.Now()
-		entered := p.tally.enter(p.self.Accord(), status.Sealed+1, now)
+		entered := p.counters.enter(p.self.Accord(), status.Sealed+1, now)
 		if !entered && now.Sub(sent) < reportEvery {
 			return false
 		}
@@ -195,9 +203,9 @@ func (p *prober) report(ctx context.Context, started func()) {
 	})
 }
 
-// save submits the reports that the ledger lacks. If the replicas are away, they are kept for the next call.
+// save submits the unsaved reports. Any that the ledger does not take stay unsaved for the next call.
 func (p *prober) save(ctx context.Context) error {
-	reports := p.tally.pending()
+	reports := p.counters.pending()
 	facts := make([]audit.Fact, len(reports))
 	for i, r := range reports {
 		p.self.Sign(r)
@@ -209,7 +217,7 @@ func (p *prober) save(ctx context.Context) error {
 			p.self.Log.Warn("the replicas rejected a probe report", "epoch", reports[i].Epoch, "error", result)
 		}
 		if !errors.Is(result, ledger.ErrConflict) { // after a conflict, an earlier version arrived late, and this one must be sent again
-			p.tally.saved(reports[i])
+			p.counters.saved(reports[i])
 		}
 	}
 	return err

@@ -19,13 +19,13 @@ func TestALinkIsFailingOnlyWhileMostOfItsProbesGetNoReceipt(t *testing.T) {
 		"xxrxxrxxrxxrxxr":          {true, true},
 		"xxxxxxxxxxxxxxxxrrrrr":    {true, false},
 	} {
-		tally, now := newTally(), time.Now()
-		tally.enter(a, 1, now)
+		counters, now := newProbeCounters(), time.Now()
+		counters.enter(a, 1, now)
 		for i, probe := range probes {
-			tally.count("tap-0", probe == 'r', 5*time.Second, now.Add(time.Duration(i)*time.Second))
+			counters.count("tap-0", probe == 'r', 5*time.Second, now.Add(time.Duration(i)*time.Second))
 		}
-		r := tally.pending()[0]
-		if f := r.Failure("tap-0"); f.Length > 0 != want.ever || f.Ongoing != want.now || tally.failingLinks() > 0 != want.now {
+		r := counters.pending()[0]
+		if f := r.Failure("tap-0"); f.Length > 0 != want.ever || f.Ongoing != want.now || counters.failingLinks() > 0 != want.now {
 			t.Errorf("%s gives %+v", probes, f)
 		}
 		if l := r.Links[0]; int(l.Sent) != len(probes) || int(l.Receipted) != strings.Count(probes, "r") {
@@ -35,19 +35,19 @@ func TestALinkIsFailingOnlyWhileMostOfItsProbesGetNoReceipt(t *testing.T) {
 }
 
 func TestAReportIsSentAgainUntilTheLedgerHasItsLastVersion(t *testing.T) {
-	a, tally, now := newBench(t).Accord, newTally(), time.Now()
-	tally.enter(a, 1, now)
-	sent := tally.pending()[0]
-	tally.delivered(now)
-	tally.enter(a, 2, now)
-	tally.saved(sent)
-	pending := tally.pending()
+	a, counters, now := newBench(t).Accord, newProbeCounters(), time.Now()
+	counters.enter(a, 1, now)
+	sent := counters.pending()[0]
+	counters.delivered(now)
+	counters.enter(a, 2, now)
+	counters.saved(sent)
+	pending := counters.pending()
 	if len(pending) != 2 || pending[0].Delivered != 1 || pending[1].Epoch != 2 {
 		t.Fatalf("%+v", pending)
 	}
-	tally.saved(pending[0])
-	tally.saved(pending[1])
-	if left := tally.pending(); len(left) > 0 {
+	counters.saved(pending[0])
+	counters.saved(pending[1])
+	if left := counters.pending(); len(left) > 0 {
 		t.Errorf("%+v", left)
 	}
 }
@@ -66,7 +66,7 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 			io.WriteString(conn, response)
 			conn.Close()
 		}))
-		if got := send(t.Context(), server.Client(), server.URL, pick(nil, a)).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
+		if got := send(t.Context(), server.Client(), server.URL, pickTemplate(nil, a)).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
 			t.Errorf("%q is logged as %q", response, got)
 		}
 		server.Close()

@@ -13,15 +13,17 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
-// A disguise is the request that a probe sends. A bypass that can tell probes from customers
-// need only turn them away, so a checker that means to catch one brings a customer's requests.
-type disguise struct {
+// A probeTemplate is a request that a probe can send. An operator who can tell probes from customers
+// need only route the probes through the tap, so a checker should be given requests that look like real
+// customers'.
+type probeTemplate struct {
 	Headers map[string]string `json:"headers"`
 	Body    json.RawMessage   `json:"body"`
 }
 
-// readDisguises reads a file with one disguise on each line. It has none if the name is empty.
-func readDisguises(name string) (all []disguise, _ error) {
+// readTemplates reads a file that has one template on each line, as JSON. It returns none if the name
+// is empty.
+func readTemplates(name string) (all []probeTemplate, _ error) {
 	if name == "" {
 		return nil, nil
 	}
@@ -30,7 +32,7 @@ func readDisguises(name string) (all []disguise, _ error) {
 		return nil, err
 	}
 	for i, line := range bytes.Split(bytes.TrimSpace(data), []byte("\n")) {
-		var d disguise
+		var d probeTemplate
 		err := json.Unmarshal(line, &d)
 		if q, _, bad := openai.ParseRequest(d.Body, openai.MaxTokens); err != nil || bad != nil || q.Stream {
 			return nil, fmt.Errorf(`%s:%d: want {"headers": {...}, "body": {...}}, with an unstreamed request that a tap would take`, name, i+1)
@@ -43,11 +45,11 @@ func readDisguises(name string) (all []disguise, _ error) {
 var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple
 	water river city bread train letter garden winter music history price plan recipe meeting question answer`)
 
-// pick returns one of the disguises, or if there are none, makes up a small request.
-// That differs every time, so that no old receipt fits it.
-func pick(disguises []disguise, a *audit.Accord) disguise {
-	if len(disguises) > 0 {
-		return disguises[rand.N(len(disguises))]
+// pickTemplate returns one of the templates at random. If there are none, it makes up a small request,
+// which differs every time so that no old receipt can match it.
+func pickTemplate(templates []probeTemplate, a *audit.Accord) probeTemplate {
+	if len(templates) > 0 {
+		return templates[rand.N(len(templates))]
 	}
 	words := make([]string, 16+rand.N(16))
 	for i := range words {
@@ -58,5 +60,5 @@ func pick(disguises []disguise, a *audit.Accord) disguise {
 		"messages":   []map[string]string{{"role": "user", "content": strings.Join(words, " ")}},
 		"max_tokens": 1 + rand.N(min(probeTokens, a.Policy.MaxTokens)),
 	})
-	return disguise{map[string]string{"Authorization": "Bearer " + cryptorand.Text()}, body}
+	return probeTemplate{map[string]string{"Authorization": "Bearer " + cryptorand.Text()}, body}
 }

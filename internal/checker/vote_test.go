@@ -107,7 +107,7 @@ var lies = map[string]struct {
 	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Reseeded(model.Named("nano"), 1)) }},
 	"one letter":                 {audit.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
 	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.State[0]++ }},
-	"another ending":             {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
+	"another finish reason":      {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
 	"an undeclared digest":       {audit.UndeclaredModel, func(o *link.Opening) { o.Answer.Model[0]++ }},
 	"an undeclared name":         {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "secret" }},
 	"another model's digest":     {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "huge" }},

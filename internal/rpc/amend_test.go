@@ -38,8 +38,8 @@ func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
 	}
 	retired, bystander := c.Self("replica-1"), c.Self("replica-2")
 	retiredEchoes, bystanderEchoes := open(retired), open(bystander)
-	pipe, err := retired.RPC.Stream(t.Context(), "replica-0", "/test/Echo")
-	if err != nil || !echoes(pipe) || !retiredEchoes() || !bystanderEchoes() {
+	stream, err := retired.RPC.Stream(t.Context(), "replica-0", "/test/Echo")
+	if err != nil || !echoes(stream) || !retiredEchoes() || !bystanderEchoes() {
 		t.Fatal("no echo before the amendment")
 	}
 
@@ -53,7 +53,7 @@ func TestARetiredKeyIsRefusedAndLosesItsOpenStreams(t *testing.T) {
 		t.Fatal(err)
 	}
 	server.SetAccord(amended)
-	for deadline := time.Now().Add(30 * time.Second); retiredEchoes() || echoes(pipe); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(30 * time.Second); retiredEchoes() || echoes(stream); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("a stream outlives its key")
 		}

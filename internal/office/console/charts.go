@@ -12,19 +12,21 @@ import (
 // The assurance curve's plot area, within the viewBox of its page.
 const curveLeft, curveRight, curveTop, curveBottom = 58, 520, 10, 220
 
+// A curve is the assurance chart, in the coordinates of its SVG.
 type curve struct {
 	Requests, Bytes string // the points of a polyline
 	Across, Up      []tick
 }
 
+// A tick is a labelled grid line.
 type tick struct {
 	At    float64
 	Label string
 }
 
-// plotCurve puts the share of bad output across, on a logarithmic scale, and the confidence up.
+// plotCurve plots confidence on the y axis against the share of bad output on a logarithmic x axis.
 func plotCurve(points []audit.Bounds) (c curve) {
-	low, high := 0.0, math.Inf(-1) // decades
+	low, high := 0.0, math.Inf(-1) // the x axis's range, as powers of ten
 	for _, p := range points {
 		for _, share := range []float64{p.Requests.Share, p.Bytes.Share} {
 			if share > 0 {
@@ -57,33 +59,35 @@ func plotCurve(points []audit.Bounds) (c curve) {
 	return c
 }
 
-// A mark is a gap's place on a timeline, in percent.
-type mark struct {
+// A gapMark is a gap's position and width on a timeline, in percent.
+type gapMark struct {
 	Gap
 	X, Width float64
 }
 
-// narrowestMark keeps a second visible in a year.
+// narrowestMark is the least width of a mark, in percent, so that a gap of a second is visible on a
+// timeline of a year.
 const narrowestMark = 0.8
 
-// Place returns where a time lies in the period, in percent.
-func (p Period) Place(t time.Time) float64 {
+// Position returns where a time lies in the period, in percent.
+func (p Period) Position(t time.Time) float64 {
 	return min(max(100*float64(t.Sub(p.From))/float64(max(p.To.Sub(p.From), 1)), 0), 100)
 }
 
-// plotMarks leaves out a gap that the last mark of its kind already covers, so a timeline's
-// size is bounded. Graver kinds come last, to be drawn on top.
-func plotMarks(p Period, gaps []Gap) (marks []mark) {
-	at := p.Place
+// plotMarks lays out gaps on a timeline. It skips a gap that the last mark of the same kind already
+// covers, which bounds the size of the page. The more serious kinds come last, so that they are drawn
+// on top.
+func plotMarks(p Period, gaps []Gap) (marks []gapMark) {
+	at := p.Position
 	covered := map[string]float64{}
 	for _, g := range gaps {
 		if end, ok := covered[g.Kind]; !ok || at(g.To) > end {
 			width := max(at(g.To)-at(g.From), narrowestMark)
-			m := mark{g, min(at(g.From), 100-width), width}
+			m := gapMark{g, min(at(g.From), 100-width), width}
 			marks, covered[g.Kind] = append(marks, m), m.X+m.Width
 		}
 	}
 	order := []string{notRecording, inspectionDown, "outage", "unexplained-gap", "concealment"}
-	slices.SortStableFunc(marks, func(a, b mark) int { return slices.Index(order, a.Kind) - slices.Index(order, b.Kind) })
+	slices.SortStableFunc(marks, func(a, b gapMark) int { return slices.Index(order, a.Kind) - slices.Index(order, b.Kind) })
 	return marks
 }

@@ -1,9 +1,15 @@
-// Package console is the office's web page and JSON API, both made from the same values.
+// Package console serves the office's web pages and JSON API, both of which are made from the same
+// values.
 //
-// It shows only what it has read from the ledger and checked against the accord. When it cannot
-// read the ledger it says so, and stops calling the operator compliant. A page fetches nothing from
-// elsewhere, and works without scripts. Off loopback everything needs the token, except what is
-// public by design: checkpoints, and complaints from users. docs/api.md describes the API.
+// It shows only what it has read from the ledger and verified against the accord. When it cannot read
+// the ledger it says so, and stops calling the operator compliant. The pages load nothing from other
+// sites, and work without JavaScript. Everything requires the token if one is set, and is otherwise
+// served only to this machine. The exceptions are checkpoints and users' complaints, which are public
+// by design.
+//
+// Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
+// background, and overview.go, epochs.go and findings.go build the views from it. The templates are in
+// pages/. docs/api.md describes the API.
 package console
 
 import (
@@ -32,25 +38,27 @@ import (
 
 // Options are the console's settings.
 type Options struct {
-	Token   string      // without one, the console is only for its own machine
-	Webhook string      // a URL that is told of each finding, and of each change of standing
+	Token   string      // the password and bearer token; without one, only this machine may use the console
+	Webhook string      // a URL to which each finding and each change of standing is posted
 	TLS     *tls.Config // without it, plain HTTP
 }
 
 //go:embed pages static
 var files embed.FS
 
+// A console holds what all requests share. Background goroutines replace the snapshot and the list of
+// replicas atomically, and handlers only read them.
 type console struct {
 	Options
 	self   *node.Self
 	ledger *ledger.Client
-	alarm  func() error
+	alarm  func() error // returns why the office has stopped drawing, or nil
 	pages  *template.Template
 
 	snapshot atomic.Pointer[snapshot]
 	replicas atomic.Pointer[[]Replica]
-	bundles  bundles
-	public   *rate.Limiter // of calls to the replicas that need no token
+	bundles  bundleCache
+	public   *rate.Limiter // limits the calls to the replicas that anyone can cause without the token
 }
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
@@ -112,7 +120,7 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	return nil
 }
 
-// A view makes one value, which is served both as a page and as JSON.
+// A view computes the answer to a query, which can be rendered as a page or as JSON.
 type view func(*query) (any, error)
 
 func (c *console) handler() http.Handler {
@@ -162,20 +170,22 @@ func (c *console) handler() http.Handler {
 
 const apiPrefix = "/api/v1"
 
-// A query is one request, and the one moment from which it is answered.
+// A query is one HTTP request, with the snapshot, accord and time from which all of its answer is made.
 type query struct {
 	*http.Request
 	console  *console
 	snapshot *snapshot
 	accord   *audit.Accord
 	now      time.Time
-	invalid  error // a parameter that could not be read
+	invalid  error // set if a parameter could not be parsed; it overrides the view's result
 }
 
 func (c *console) query(r *http.Request) *query {
 	return &query{Request: r, console: c, snapshot: c.snapshot.Load(), accord: c.self.Accord(), now: time.Now().UTC()}
 }
 
+// answer runs a view. It logs any error that is not a refusal, and shows the reader a general message
+// in its place.
 func (q *query) answer(v view) (any, *refusal) {
 	value, err := v(q)
 	if err = cmp.Or(q.invalid, err); err == nil {
@@ -196,6 +206,7 @@ func (q *query) stale() bool {
 	return min(q.now.Sub(q.snapshot.Read), q.now.Sub(q.snapshot.Complete)) > evidence.StaleAfter
 }
 
+// number returns a numeric parameter, or otherwise if it is absent. A malformed one sets q.invalid.
 func (q *query) number(name string, otherwise uint64) uint64 {
 	if q.FormValue(name) == "" {
 		return otherwise
@@ -208,13 +219,15 @@ func (q *query) number(name string, otherwise uint64) uint64 {
 	return n
 }
 
-// pathNumber returns 0, which is no epoch, for anything but a number.
+// pathNumber returns a number from the path. For anything else it returns 0, which is never a valid
+// epoch.
 func (q *query) pathNumber(name string) uint64 {
 	n, _ := strconv.ParseUint(q.PathValue(name), 10, 64)
 	return n
 }
 
-// paginate returns the page that q asks for, and the query of the next if there is one.
+// paginate returns the part of a list that q asks for, and the query string of the next page if there
+// is one.
 func paginate[T any](q *query, all []T) (page []T, next string) {
 	start := min(int(q.number("offset", 0)), len(all))
 	end := min(start+min(max(int(q.number("limit", 50)), 1), 1000), len(all))
@@ -226,7 +239,7 @@ func paginate[T any](q *query, all []T) (page []T, next string) {
 	return all[start:end], next
 }
 
-// A refusal is an error that a reader may see.
+// A refusal is an HTTP error whose message is fit to show to the reader.
 type refusal struct {
 	Status  int    `json:"-"`
 	Message string `json:"error"`
@@ -237,12 +250,13 @@ func (r *refusal) Error() string { return r.Message }
 func notFound(message string) error   { return &refusal{http.StatusNotFound, message} }
 func badRequest(message string) error { return &refusal{http.StatusBadRequest, message} }
 
-// A file is an answer of the API that is not JSON.
+// A file is a view's result that the API serves as raw bytes, and not as JSON.
 type file struct {
 	contentType, name string
 	data              []byte
 }
 
+// api returns a handler that serves a view as JSON, or as a file.
 func (c *console) api(v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		value, refused := c.query(r).answer(v)
@@ -268,6 +282,7 @@ func writeJSON(w http.ResponseWriter, status int, value any) {
 	json.NewEncoder(w).Encode(value)
 }
 
+// page returns a handler that renders a view with the named template.
 func (c *console) page(name string, v view) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		q := c.query(r)
@@ -279,8 +294,8 @@ func (c *console) page(name string, v view) http.HandlerFunc {
 	}
 }
 
-// A frame is what a page's template is given.
-type frame struct {
+// pageData is what a page's template is given.
+type pageData struct {
 	Page      string
 	Accord    *audit.Accord
 	Read, Now time.Time
@@ -289,9 +304,11 @@ type frame struct {
 	View      any
 }
 
+// render writes a page. It renders into a buffer first, so that a template's error cannot leave half a
+// page.
 func (c *console) render(w http.ResponseWriter, q *query, status int, name string, value any) {
 	var page bytes.Buffer
-	f := frame{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.Token != "" && name != "login", value}
+	f := pageData{name, q.accord, q.snapshot.Read, q.now, q.stale(), c.Token != "" && name != "login", value}
 	if err := c.pages.ExecuteTemplate(&page, name+".html", f); err != nil {
 		c.self.Log.Error("cannot render a page", "page", name, "error", err)
 		http.Error(w, "The page could not be made.", http.StatusInternalServerError)

@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Totals add up some epochs.
+// Totals are the sums of some epochs' traffic and verdicts.
 type Totals struct {
 	Exchanges    uint64 `json:"exchanges"`
 	Bytes        uint64 `json:"bytes"`
@@ -35,6 +35,7 @@ func total(epochs ...*audit.Summary) (t Totals) {
 	return t
 }
 
+// bounds returns the bounds on bad output in some epochs, at each of the confidences.
 func bounds(epochs []*audit.Summary, confidences ...float64) []audit.Bounds {
 	all := make([]audit.Bounds, len(confidences))
 	for i, c := range confidences {
@@ -43,7 +44,7 @@ func bounds(epochs []*audit.Summary, confidences ...float64) []audit.Bounds {
 	return all
 }
 
-// Assurance is what the verdicts of a range of epochs prove.
+// Assurance is the bound on bad output in a range of epochs, at several levels of confidence.
 type Assurance struct {
 	From uint64 `json:"from"` // 0 if the range is empty
 	To   uint64 `json:"to"`
@@ -59,7 +60,7 @@ func assurance(epochs []*audit.Summary) Assurance {
 	return a
 }
 
-// At returns the point of the curve that has the given confidence.
+// At returns the point of the curve that has the given confidence. It panics if there is none.
 func (a Assurance) At(confidence float64) audit.Bounds {
 	return a.Curve[slices.IndexFunc(a.Curve, func(b audit.Bounds) bool { return b.Confidence == confidence })]
 }
@@ -115,7 +116,8 @@ func (q *query) epochs() (any, error) {
 	return EpochList{newEpochs(page), len(all), next}, nil
 }
 
-// A Signature is a node's, and has been checked against the accord.
+// A Signature is a node's name and its signature in hexadecimal. It has been verified against the
+// accord.
 type Signature struct {
 	Signer    string `json:"signer"`
 	Signature string `json:"signature"`
@@ -133,7 +135,7 @@ type EpochDetail struct {
 	DrawProof    string      `json:"draw_proof,omitempty"`
 	List         []Challenge `json:"challenge_list"`
 	Next         string      `json:"next,omitempty"`
-	Verdict      string      `json:"-"`
+	Verdict      string      `json:"-"` // the verdict by which List is filtered, if any
 }
 
 func (q *query) epoch() (any, error) {
@@ -200,7 +202,7 @@ type Reveal struct {
 	Signature
 }
 
-// A Vote is one checker's.
+// A Vote is one checker's vote on a challenge.
 type Vote struct {
 	Verdict string `json:"verdict"`
 	Reason  string `json:"reason"`
@@ -208,6 +210,7 @@ type Vote struct {
 	Signature
 }
 
+// dissents reports whether a vote differs from its challenge's verdict.
 func dissents(ch *audit.Challenge, v audit.Vote) bool {
 	return ch.Verdict() != audit.Undecided && v.Reason != ch.Verdict()
 }
@@ -218,6 +221,7 @@ type drawnEpoch struct {
 	samples []audit.Sample
 }
 
+// evidence returns an epoch's verified bundle, from the cache or from the replicas.
 func (q *query) evidence(epoch uint64) (*drawnEpoch, error) {
 	summary, err := q.snapshot.epoch(epoch)
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A Severity says what a finding or an attention item asks of an inspector.
+// A Severity says how serious a finding or an attention item is.
 type Severity string
 
 const (
@@ -18,8 +18,9 @@ const (
 	Notice    Severity = "notice"    // for the record
 )
 
-// A Finding is one from the ledger, or else an epoch's mismatches or missed reveals:
-// to an inspector those are findings too.
+// A Finding is a finding as the console shows it. Besides the ledger's findings, the console makes one
+// for each epoch's mismatches and one for its missed reveals, because to an inspector those are
+// findings too.
 type Finding struct {
 	ID        string    `json:"id"`
 	Kind      string    `json:"kind"`
@@ -31,18 +32,19 @@ type Finding struct {
 	Detail    string    `json:"detail"`
 	SettledBy string    `json:"settled_by,omitempty"` // the later finding that explains a gap
 
-	cause    string
-	recorded *audit.Finding // nil for verdicts
+	cause    string         // the key in wordings
+	recorded *audit.Finding // the ledger's finding; nil for one that was made from verdicts
 }
 
 // Wording is what the console says about one cause of findings.
 type Wording struct {
 	severity Severity
-	title    string // %s is the subject
+	title    string // %s stands for the subject
 	Meaning  string `json:"meaning"`
 	Advice   string `json:"advice"`
 }
 
+// wordings has an entry for each audit.Cause, and for the two failed verdicts, by name.
 var wordings = map[string]Wording{
 	"mismatch": {Violation, "The %s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
@@ -112,14 +114,16 @@ func findingID(cause, subject string, number uint64) string {
 	return fmt.Sprintf("%s/%s/%d", cause, subject, number)
 }
 
-// listFindings returns every finding, newest first.
+// listFindings returns the ledger's findings and those made from the epochs' verdicts, newest first. It
+// links each unexplained gap to the later finding that settles it, preferring concealment to an outage.
 func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding {
 	var all []*Finding
 	settled := map[audit.LaneID]string{}
 	for _, r := range recorded {
 		f := newFinding(r.Cause.String(), r.Subject, r.Number())
 		f.Kind, f.Epoch, f.Time, f.Detail, f.recorded = r.Kind(), r.Epoch, r.Time, sentence(r.Detail()), r
-		if lane := (audit.LaneID{Tap: r.Subject, Number: r.Lane}); f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
+		lane := audit.LaneID{Tap: r.Subject, Number: r.Lane}
+		if f.Kind == "concealment" || f.Kind == "outage" && settled[lane] == "" {
 			settled[lane] = f.ID
 		}
 		all = append(all, f)
@@ -176,11 +180,12 @@ type Report struct {
 	Accord     audit.Hash     `json:"accord"`
 	Standing   audit.Standing `json:"overall"` // over the inspection's whole life
 	Statements []Statement    `json:"statements"`
-	Challenges []Challenge    `json:"challenges"` // the first few that it concerns
-	More       int            `json:"more_challenges"`
+	Challenges []Challenge    `json:"challenges"`      // the first few challenges that the finding is about
+	More       int            `json:"more_challenges"` // how many more there are
 }
 
-// reportChallenges keeps a printed report to a few pages. The bundle has the rest.
+// reportChallenges limits the challenges in a report, so that it prints on a few pages. The bundle has
+// the rest.
 const reportChallenges = 10
 
 // A Statement is one signed piece of a finding's evidence.
@@ -244,7 +249,8 @@ func (q *query) report() (any, error) {
 	return r, nil
 }
 
-// statements puts a finding's evidence into words. A dissent's votes are shown with their challenge.
+// statements describes each signed part of a finding's evidence in a sentence. It leaves out a
+// dissent's votes, which are shown with their challenge.
 func statements(f *audit.Finding) (all []Statement) {
 	says := func(s audit.Signed, format string, args ...any) {
 		all = append(all, Statement{fmt.Sprintf(format, args...), signature(s)})

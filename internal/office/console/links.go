@@ -10,12 +10,12 @@ import (
 // A Link is one tap's timeline.
 type Link struct {
 	Tap    string `json:"tap"`
-	Silent bool   `json:"silent"` // now
+	Silent bool   `json:"silent"` // whether the tap is silent now
 	Gaps   []Gap  `json:"gaps"`   // oldest first
 }
 
-// A Gap is a stretch of real time in which a link was not recording, or a concealment.
-// Its kind is that of its finding, or else one of those below.
+// A Gap is a stretch of real time in which a link was not recording, or in which traffic was concealed.
+// Its Kind is that of its finding if it has one, and otherwise notRecording or inspectionDown.
 type Gap struct {
 	Kind    string    `json:"kind"`
 	From    time.Time `json:"from"`
@@ -28,7 +28,8 @@ const (
 	inspectionDown = "inspection-down" // no majority of replicas was watching
 )
 
-// sameGap is how far a finding's time may be from a gap that the replicas' watches show, if they are one event.
+// sameGap is how long before a measured gap a finding may be dated, and still be taken to describe that
+// gap.
 const sameGap = 3 * time.Second
 
 // links returns each link's timeline. Times and lengths come from the coverage claim, because
@@ -54,8 +55,9 @@ func (q *query) links(c audit.CoverageClaim, from time.Time) []Link {
 	return links
 }
 
-// explainGaps gives each measured gap the findings that were made during it. Both lists are oldest first.
-// A finding that fits no gap, such as a bypass of a live tap or a very quick restart, keeps its own times.
+// explainGaps matches findings to the gaps that the replicas' watches measured. Both lists are oldest
+// first. A finding that was made during a gap takes that gap's times and replaces it. A finding that
+// fits no gap, such as a bypass of a running tap or a very quick restart, keeps its own times.
 func explainGaps(measured []audit.CoverageGap, findings []Gap) []Gap {
 	gaps := []Gap{}
 	for _, m := range measured {

@@ -20,7 +20,8 @@ const (
 	sessionLength = 12 * time.Hour
 )
 
-// guard admits whoever has the token or a session. With no token set, it admits only this machine.
+// guard wraps the private routes. It admits a request that has the token or a session cookie. If no
+// token is set, it admits only requests from this machine.
 func (c *console) guard(private http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		bearer, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
@@ -38,27 +39,29 @@ func (c *console) guard(private http.Handler) http.HandlerFunc {
 	}
 }
 
-// local reports whether r comes from this machine on its own behalf: not through
-// a proxy, and not from a foreign page whose name was pointed at loopback.
+// local reports whether r really comes from a user of this machine. It is false for a request that a
+// local proxy forwarded, and for one from a foreign site whose name resolves to loopback (DNS
+// rebinding).
 func local(r *http.Request) bool {
 	loopback := func(hostPort string) bool {
 		host := (&url.URL{Host: hostPort}).Hostname()
 		return host == "localhost" || net.ParseIP(host).IsLoopback()
 	}
-	// An nginx that was told nothing adds no header, but speaks HTTP/1.0.
+	// By default nginx adds no proxy header, but it does speak HTTP/1.0.
 	proxied := !r.ProtoAtLeast(1, 1) || slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header.Get(name) != "" })
 	return loopback(r.RemoteAddr) && loopback(r.Host) && !proxied
 }
 
 var proxyHeaders = []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-Ip"}
 
+// isToken compares a guess with the token in constant time.
 func (c *console) isToken(guess string) bool {
 	a, b := sha256.Sum256([]byte(guess)), sha256.Sum256([]byte(c.Token))
 	return c.Token != "" && hmac.Equal(a[:], b[:])
 }
 
-// session is an expiry time and its MAC under the token. So sessions
-// outlast a restart without being stored, and all end when the token changes.
+// session returns the value of a session cookie: the expiry time, and its MAC under the token. Sessions
+// therefore survive a restart without being stored, and all end when the token changes.
 func (c *console) session(expiry int64) string {
 	text := strconv.FormatInt(expiry, 10)
 	mac := hmac.New(sha256.New, []byte(c.Token))
@@ -81,7 +84,8 @@ type loginForm struct {
 	Wrong bool
 }
 
-// ownPage matches no address that a browser would take for another site's.
+// ownPage matches the paths to which a login may redirect. It excludes any that a browser would treat
+// as another site, such as "//example.com".
 var ownPage = regexp.MustCompile(`^/([a-z?][\w/?=&.-]*)?$`)
 
 func (c *console) login(w http.ResponseWriter, r *http.Request) {

@@ -51,17 +51,18 @@ type Item struct {
 	Page     string   `json:"page,omitempty"`
 }
 
-// A Checker is one checker's part in the period. Its backlog is over all time.
+// A Checker is one checker's participation in the period. Its backlog covers all time.
 type Checker struct {
 	Name     string `json:"name"`
 	Votes    uint64 `json:"votes"`
 	Dissents uint64 `json:"dissents"`
 	Absences uint64 `json:"absences"` // challenges that were archived without its vote
-	Backlog  uint64 `json:"backlog"`  // settled reveals that lack its vote
+	Backlog  uint64 `json:"backlog"`  // reveals on which it has yet to vote
 	Behind   bool   `json:"behind"`   // some of them are overdue
 }
 
-// period returns the period that q asks for. Its start is zero if it is the inspection's whole life.
+// period returns the period that q asks for, or the one named otherwise. start is zero for the
+// inspection's whole life.
 func (q *query) period(otherwise string) (p Period, start time.Time, err error) {
 	i := slices.IndexFunc(periods, func(p Period) bool { return p.Name == cmp.Or(q.FormValue("period"), otherwise) })
 	if i < 0 {
@@ -116,8 +117,9 @@ func (q *query) overview() (any, error) {
 		Epochs: newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
 		Links:  q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
-	o.Attention = append([]Item{}, slices.Concat(q.faults(o), grouped(findings), earlier(s.findings[len(findings):]))...) // never null
-	// An outage of the inspection, or failing probes, leave no finding to list.
+	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), groupFindings(findings), earlierViolations(s.findings[len(findings):]))...) // never null
+	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
+	// list that here.
 	if c := standing.Claims.Coverage; c.State == audit.Unconfirmed && !slices.ContainsFunc(o.Attention, func(i Item) bool { return i.Severity == Warning }) {
 		o.Attention = append(o.Attention, Item{Severity: Warning, Text: "Coverage is unconfirmed.", Detail: c.Because, Page: "/#links"})
 	}
@@ -125,10 +127,11 @@ func (q *query) overview() (any, error) {
 	return o, nil
 }
 
+// rank orders severities, most serious first.
 func rank(s Severity) int { return slices.Index([]Severity{Violation, Warning, Notice}, s) }
 
-// faults lists what is wrong at this moment, whatever the period.
-func (q *query) faults(o *Overview) (items []Item) {
+// currentProblems lists what is wrong at this moment, whatever the period.
+func (q *query) currentProblems(o *Overview) (items []Item) {
 	add := func(page, format string, args ...any) {
 		items = append(items, Item{Severity: Warning, Text: fmt.Sprintf(format, args...), Page: page})
 	}
@@ -146,21 +149,23 @@ func (q *query) faults(o *Overview) (items []Item) {
 		add("/epochs", "%s", stalled)
 	}
 	if silent := names(o.Links, func(l Link) (string, bool) { return l.Tap, l.Silent }); len(silent) > 0 {
-		add("/#links", "Nothing is being heard from %s. Any traffic there is not being recorded.", some(silent))
+		add("/#links", "Nothing is being heard from %s. Any traffic there is not being recorded.", listNames(silent))
 	}
 	if behind := names(o.Checkers, func(c Checker) (string, bool) { return c.Name, c.Behind }); len(behind) > 0 {
-		add("/#checkers", "Votes from %s are overdue.", some(behind))
+		add("/#checkers", "Votes from %s are overdue.", listNames(behind))
 	}
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
-		add("/#replicas", "No answer from %s. Service needs %d of the %d replicas.", some(down), q.accord.Majority(), len(o.Replicas))
+		add("/#replicas", "No answer from %s. Service needs %d of the %d replicas.", listNames(down), q.accord.Majority(), len(o.Replicas))
 	}
 	return items
 }
 
+// overdue reports whether all of an epoch's votes should have been cast by now.
 func (q *query) overdue(e *audit.Summary) bool {
 	return q.snapshot.Read.Sub(e.Time) > q.accord.Policy.Deadline.Duration+q.accord.Policy.Overdue.Duration
 }
 
+// names returns the names of the elements that pick selects.
 func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
 	for _, one := range all {
 		if name, ok := pick(one); ok {
@@ -170,8 +175,9 @@ func names[T any](all []T, pick func(T) (string, bool)) (picked []string) {
 	return picked
 }
 
-// grouped makes one item of the findings of each cause, so that a hundred of one cannot bury another.
-func grouped(findings []*Finding) (items []Item) {
+// groupFindings makes one item for each cause, from its newest finding, so that a hundred findings of
+// one cause cannot bury another. It leaves out notices.
+func groupFindings(findings []*Finding) (items []Item) {
 	var latest []*Finding
 	counts := map[string]int{}
 	for _, f := range findings {
@@ -193,8 +199,9 @@ func grouped(findings []*Finding) (items []Item) {
 	return items
 }
 
-// earlier keeps a short period from hiding an old violation.
-func earlier(findings []*Finding) []Item {
+// earlierViolations returns a notice if there are violations among the findings from before the period,
+// so that choosing a short period cannot hide them.
+func earlierViolations(findings []*Finding) []Item {
 	violations := names(findings, func(f *Finding) (string, bool) { return f.ID, f.Severity == Violation })
 	if len(violations) == 0 {
 		return nil
@@ -202,26 +209,27 @@ func earlier(findings []*Finding) []Item {
 	return []Item{{Severity: Notice, Text: "Before this period: " + count(len(violations), "violation") + ".", Page: "/?period=all"}}
 }
 
+// checkers returns each checker's participation in the given epochs.
 func (q *query) checkers(period []*audit.Summary) (checkers []Checker) {
 	for _, name := range q.accord.Names(audit.Checker) {
 		c := Checker{Name: name}
-		turnout := func(e *audit.Summary) (t audit.Participation, lacking uint64) {
+		participation := func(e *audit.Summary) (t audit.Participation, missing uint64) {
 			if i := slices.IndexFunc(e.Participation, func(t audit.Participation) bool { return t.Checker == name }); i >= 0 {
 				t = e.Participation[i]
 			}
 			return t, uint64(e.Reveals - min(t.Votes, e.Reveals))
 		}
 		for _, e := range period {
-			t, lacking := turnout(e)
+			t, missing := participation(e)
 			c.Votes += uint64(t.Votes)
 			c.Dissents += uint64(t.Dissents)
 			if e.Archived() {
-				c.Absences += lacking
+				c.Absences += missing
 			}
 		}
 		for _, e := range q.snapshot.Epochs[q.snapshot.Archived:] {
-			if _, lacking := turnout(e); lacking > 0 && !e.Archived() {
-				c.Backlog += lacking
+			if _, missing := participation(e); missing > 0 && !e.Archived() {
+				c.Backlog += missing
 				c.Behind = c.Behind || q.overdue(e)
 			}
 		}

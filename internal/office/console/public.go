@@ -28,18 +28,22 @@ func (q *query) checkpoint() (any, error) {
 // ComplaintPath is where a user posts a complaint.
 const ComplaintPath = apiPrefix + "/complaints"
 
-// A complaint is a receipt's release alone. The rest of a receipt holds a salt, with which
-// the office could test guesses at the text, so a whole receipt is never accepted.
+// A complaint is the body that a user posts: only the release from a receipt. The rest of a receipt
+// includes a salt, with which the office could test guesses at the user's text, so a whole receipt is
+// never accepted.
 type complaint struct {
 	Release []byte `json:"release"`
 }
 
-// A Ruling says what became of a release. If it is missing, a finding of concealment follows.
+// A Ruling is the answer to a complaint. It says whether the release's record is in its lane. If the
+// record is missing, a finding of concealment follows.
 type Ruling struct {
 	Status string `json:"status"` // "sealed", "committed", "expired" or "missing"
 	Epoch  uint64 `json:"epoch,omitempty"`
 }
 
+// complain passes a user's complaint to the replicas. Anyone may call it, so it checks the signature
+// and a rate limit first.
 func (q *query) complain() (any, error) {
 	var c complaint
 	var release audit.Release
@@ -54,8 +58,8 @@ func (q *query) complain() (any, error) {
 	if !q.console.public.Allow() {
 		return nil, &refusal{http.StatusTooManyRequests, "Too many complaints at once. Try again shortly."}
 	}
-	standing, err := q.console.ledger.Complain(q.Context(), release)
-	return Ruling{standing.State.String(), standing.Epoch}, err
+	status, err := q.console.ledger.Complain(q.Context(), release)
+	return Ruling{status.State.String(), status.Epoch}, err
 }
 
 // Complain hands a release to the office whose console is at the given address.
@@ -86,8 +90,9 @@ func postJSON(ctx context.Context, url string, body []byte) (*http.Response, err
 		return nil, err
 	}
 	r.Header.Set("Content-Type", "application/json")
-	return direct.Do(r)
+	return noRedirects.Do(r)
 }
 
-// direct follows no redirect, which could turn a post into a GET whose success means nothing.
-var direct = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// noRedirects is a client that follows no redirects. Following one could turn a POST into a GET, whose
+// success would not mean that the body was delivered.
+var noRedirects = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}

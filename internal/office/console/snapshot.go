@@ -16,23 +16,23 @@ import (
 )
 
 const (
-	refresh     = time.Second
-	slowRefresh = 5 * time.Second
+	refresh     = time.Second     // the usual pause between readings of the ledger
+	slowRefresh = 5 * time.Second // the longest pause
 	keptBundles = 4
 )
 
-// A snapshot is one reading of the ledger, with its findings put into words. It never changes.
+// A snapshot is one reading of the ledger, with its findings prepared for display. It is immutable.
 type snapshot struct {
 	*evidence.Reading
-	findings []*Finding // those recorded and those that verdicts amount to, newest first
+	findings []*Finding // from listFindings, newest first
 }
 
 func newSnapshot(r *evidence.Reading) *snapshot {
 	return &snapshot{r, listFindings(r.Epochs, r.Findings)}
 }
 
-// watch keeps the snapshot current. Pages are made from it alone, so no reader can load the replicas
-// except by opening an epoch, and a year of epochs is fetched once.
+// watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
+// no load on the replicas unless they open an epoch's evidence.
 func (c *console) watch(ctx context.Context) {
 	reader := evidence.NewReader(c.self, filepath.Join(c.self.Dir, "verified.v1"))
 	for failing := false; ctx.Err() == nil; {
@@ -62,7 +62,8 @@ func pauseAfter(took time.Duration) time.Duration {
 	return max(refresh, min(3*took, slowRefresh, spare))
 }
 
-// failed counts the verdicts that are not matches. Before the first reading it is not a number, or each restart would look like a rise.
+// failed counts the mismatches and missed reveals, for a gauge. It returns NaN before the first
+// reading. Zero would make every restart look like new failures.
 func (s *snapshot) failed() (n float64) {
 	if s.Read.IsZero() {
 		return math.NaN()
@@ -88,7 +89,8 @@ type Replica struct {
 	Published uint64 `json:"published"` // its latest epoch, when it last answered
 }
 
-// watchReplicas runs apart from watch, so that a paused replica does not make the rest stale.
+// watchReplicas polls each replica's status until ctx ends. It is separate from watch, so that waiting
+// for a paused replica does not delay the snapshot.
 func (c *console) watchReplicas(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep.For(ctx, refresh) {
 		replicas := slices.Clone(*c.replicas.Load())
@@ -107,26 +109,28 @@ func (c *console) watchReplicas(ctx context.Context) {
 	}
 }
 
-// bundles remembers the evidence of the last few epochs that were opened. Checking
-// one takes four signatures a challenge, and an open page asks again every two seconds.
-type bundles struct {
+// A bundleCache holds the evidence of the last few epochs that were opened. Verifying a bundle takes
+// four signature checks for each challenge, and an open page reloads every two seconds.
+type bundleCache struct {
 	mu   sync.Mutex // held while fetching, so that readers share the work
-	kept []keptBundle
+	kept []cachedBundle
 }
 
-type keptBundle struct {
+type cachedBundle struct {
 	*audit.Bundle
 	facts uint32 // how many reveals and votes the summary counted when it was fetched
 }
 
-func (b *bundles) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (*audit.Bundle, error) {
+// get returns an epoch's verified bundle. It fetches the bundle again if the summary counts more
+// reveals and votes than it did last time.
+func (b *bundleCache) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (*audit.Bundle, error) {
 	facts := e.Reveals
 	for _, t := range e.Participation {
 		facts += t.Votes
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if i := slices.IndexFunc(b.kept, func(k keptBundle) bool { return k.Draw.Epoch == e.Epoch }); i >= 0 {
+	if i := slices.IndexFunc(b.kept, func(k cachedBundle) bool { return k.Draw.Epoch == e.Epoch }); i >= 0 {
 		if b.kept[i].facts >= facts {
 			return b.kept[i].Bundle, nil
 		}
@@ -141,6 +145,6 @@ func (b *bundles) get(ctx context.Context, l *ledger.Client, e *audit.Summary) (
 	if len(b.kept) == keptBundles {
 		b.kept = slices.Delete(b.kept, 0, 1)
 	}
-	b.kept = append(b.kept, keptBundle{bundle, facts})
+	b.kept = append(b.kept, cachedBundle{bundle, facts})
 	return bundle, nil
 }

@@ -19,14 +19,15 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A webhook posts each finding at least once, oldest first, and each change of standing. It lists
-// the posts that were taken in a file, one to a line. Losing any of that file only repeats posts, so it is never synced.
+// A webhook posts each finding at least once, oldest first, and each change of standing. It appends a
+// line to a file for each post that the receiver accepts. Losing part of that file only causes posts to
+// be repeated, so it is never fsynced.
 type webhook struct {
 	*console
 	path      string
-	delivered map[string]bool
+	delivered map[string]bool // the lines of the file
 	waiting   atomic.Int64
-	announced string // the line of the last standing that was taken
+	announced string // the line for the last standing that was accepted
 	started   time.Time
 }
 
@@ -49,6 +50,7 @@ func newWebhook(c *console) (*webhook, error) {
 	return h, os.MkdirAll(c.self.Dir, 0o700)
 }
 
+// run posts what is new every second, with exponential backoff after a failure, until ctx ends.
 func (h *webhook) run(ctx context.Context) {
 	for pause := refresh; ctx.Err() == nil; sleep.For(ctx, pause) {
 		if err := errors.Join(h.deliver(ctx), h.announce(ctx)); err == nil {
@@ -60,7 +62,8 @@ func (h *webhook) run(ctx context.Context) {
 	}
 }
 
-// deliver goes on past a finding that the receiver refuses, so that one cannot hold back the rest.
+// deliver posts the findings that have not been accepted yet. It continues past one that the receiver
+// refuses, so that one cannot block the rest.
 func (h *webhook) deliver(ctx context.Context) (failure error) {
 	waiting := slices.DeleteFunc(slices.Clone(h.snapshot.Load().findings), func(f *Finding) bool { return h.delivered[f.ID+"\n"] })
 	h.waiting.Store(int64(len(waiting)))
@@ -87,7 +90,7 @@ const standingPrefix = "standing/"
 func (h *webhook) announce(ctx context.Context) error {
 	s, now := h.snapshot.Load(), time.Now()
 	if s.Complete.IsZero() && now.Sub(h.started) < evidence.StaleAfter {
-		return nil // an office that has only just started is not news
+		return nil // give an office that has just started time to read the ledger
 	}
 	standing := h.assess(s, time.Time{}, now)
 	line := standingPrefix + string(standing.Overall)
@@ -144,6 +147,7 @@ func (h *webhook) post(ctx context.Context, value any) (status int, err error) {
 	return response.StatusCode, nil
 }
 
+// remember records that a post was accepted.
 func (h *webhook) remember(line string) error {
 	h.delivered[line] = true
 	f, err := os.OpenFile(h.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

@@ -11,7 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// helpers are what pages may call.
+// helpers are the functions that the templates may call.
 var helpers = template.FuncMap{
 	"number":     number[uint64],
 	"count":      count[uint64],
@@ -20,7 +20,7 @@ var helpers = template.FuncMap{
 	"sizeAtMost": sizeAtMost,
 	"percent":    percent,
 	"date":       date,
-	"seconds":    func(s float64) string { return span(time.Duration(s * float64(time.Second))) },
+	"seconds":    func(s float64) string { return duration(time.Duration(s * float64(time.Second))) },
 	"label":      func(code any) label { return labels[fmt.Sprint(code)] },
 	"state":      stateLabel,
 	"reason":     func(code string) string { return reasons[code] },
@@ -31,7 +31,7 @@ var helpers = template.FuncMap{
 	"marks":      plotMarks,
 }
 
-// A label is how a code of the API is shown.
+// A label is how the pages show one of the API's codes: its text, and the CSS class that colours it.
 type label struct{ Text, Tone string }
 
 var labels = map[string]label{
@@ -66,28 +66,29 @@ func stateLabel(state audit.ClaimState) label {
 	return labels[string(state)]
 }
 
+// reasons explains each audit.Reason to an inspector, by name.
 var reasons = map[string]string{
 	"":                    "Two checkers have not agreed yet.",
 	"replayed":            "The declared model gave exactly the same answer.",
 	"text-differs":        "The declared model gave a different answer.",
-	"state-differs":       "The text was the same, but the model's inner state or its ending was not.",
+	"state-differs":       "The text was the same, but the model's inner state, or the reason why the answer ended, was not.",
 	"undeclared-model":    "The answer came from a model that was not declared.",
 	"impossible-metadata": "The operator's account of how it made the answer is impossible.",
 	"deadline-passed":     "The operator showed nothing before the deadline.",
 	"bad-opening":         "What the operator showed is not what it had served.",
 }
 
-type whole interface{ int | uint32 | uint64 }
+type integer interface{ int | uint32 | uint64 }
 
 // number writes n with a comma between thousands.
-func number[N whole](n N) string {
+func number[N integer](n N) string {
 	if n < 1000 {
 		return fmt.Sprint(n)
 	}
 	return fmt.Sprintf("%s,%03d", number(n/1000), n%1000)
 }
 
-// size writes a number of bytes in decimal units, to two or three figures.
+// size formats a number of bytes in decimal units, such as "1.5 MB" or "320 kB".
 func size(bytes uint64) string {
 	value, units := float64(bytes), []string{"B", "kB", "MB", "GB", "TB", "PB", "EB"}
 	for value >= 999.5 {
@@ -111,7 +112,10 @@ func sizeAtMost(bytes uint64) string {
 	return size(max(bytes, (bytes+step-1)/step*step)) // the sum overflows only beyond 17 EB
 }
 
-func count[N whole](n N, noun string) string { return number(n) + " " + noun + choose(n == 1, "", "s") }
+// count formats a number with its noun, such as "1 epoch" or "1,200 epochs".
+func count[N integer](n N, noun string) string {
+	return number(n) + " " + noun + choose(n == 1, "", "s")
+}
 
 func choose(first bool, a, b string) string {
 	if first {
@@ -120,8 +124,9 @@ func choose(first bool, a, b string) string {
 	return b
 }
 
-// some names up to three things, and counts the rest.
-func some(names []string) string {
+// listNames joins up to three names for a sentence. If there are more, it names two and counts the
+// rest.
+func listNames(names []string) string {
 	if len(names) > 3 {
 		names = []string{names[0], names[1], count(len(names)-2, "other")}
 	}
@@ -131,7 +136,8 @@ func some(names []string) string {
 	return names[0]
 }
 
-// percent keeps two significant digits. It rounds up, because the shares shown are upper bounds.
+// percent formats a share with two significant digits. It rounds up, because the shares that are shown
+// are upper bounds.
 func percent(share float64) string {
 	if share <= 0 {
 		return "0%"
@@ -143,7 +149,8 @@ func percent(share float64) string {
 
 func date(t time.Time) string { return t.UTC().Format("2 Jan 2006, 15:04:05") }
 
-func span(d time.Duration) string {
+// duration formats a length of time in a single unit, such as "90 seconds" or "3 hours".
+func duration(d time.Duration) string {
 	switch {
 	case d < 2*time.Minute:
 		return count(int(d.Round(time.Second)/time.Second), "second")
@@ -155,7 +162,8 @@ func span(d time.Duration) string {
 	return count(int(d/day), "day")
 }
 
-// sentence capitalises a phrase, unless it starts with a node's name, and ends it.
+// sentence turns a phrase into a sentence. It capitalises the first word, unless that is a node's name
+// such as "tap-0".
 func sentence(phrase string) string {
 	if first, _, _ := strings.Cut(phrase, " "); !strings.Contains(first, "-") {
 		phrase = strings.ToUpper(phrase[:1]) + phrase[1:]

@@ -13,11 +13,13 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// A cache keeps the counts of archived epochs, so that a bundle is verified once and not at every start.
+// A cache keeps the counts of archived epochs, so that each bundle is verified once and not at every
+// start.
 //
-// Its file has one line for each epoch: a MAC and a summary, in base64. The MAC is under the reader's
-// own key, so nobody else can plant a count. A line that is torn or forged is skipped, and only costs
-// verifying that epoch again. The file is therefore never synced, and several processes may append to it.
+// Its file has one line for each epoch: a MAC and a summary, in base64. The MAC's key is the reader's
+// own, so nobody else can plant a count. A line that is torn or forged is skipped, at the cost of
+// verifying that epoch again. The file therefore needs no fsync, and several processes may append to
+// it.
 type cache struct {
 	self *node.Self
 	path string

@@ -17,21 +17,27 @@ type Observed struct {
 	ledger.Observations
 	At time.Time // when they were listed
 
-	// Skew is how far this machine's clock is ahead of the replicas' clocks. It is 0 unless they were seen to differ.
+	// Skew is how far this machine's clock is ahead of the replicas' clocks. It is 0 unless the clocks
+	// have been seen to differ.
 	Skew time.Duration
 
-	cursors map[string]uint64 // after the last observation that each replica gave
-	mark    mark
+	cursors map[string]uint64 // each replica's cursor in the list of observations
+	mark    clockMark
 }
 
-// A mark is a moment by this machine's clock at which ledger time had not passed a value.
-// Once a majority has watched beyond that value, its clocks can be compared with this one.
-type mark struct {
+// A clockMark is a moment, by this machine's clock, at which ledger time was no later than a given
+// value.
+//
+// It serves to tell a skewed clock from an outage, since both make the watches look old. If a later
+// listing shows that a majority has watched beyond that ledger time, then the last watched moment lies
+// between the mark and that listing. The replicas' clock reading for that moment can then be compared
+// with this machine's clock.
+type clockMark struct {
 	ledger time.Duration
 	at     time.Time
 }
 
-// observe returns the last observations with all that have been written since.
+// observe returns the last observations, merged with all that have been written since.
 func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
 	o, err := r.observeOnce(ctx, last)
 	if !last.At.IsZero() {
@@ -39,20 +45,22 @@ func (r *Reader) observe(ctx context.Context, last Observed) (Observed, error) {
 	}
 	// In a first reading, watches that look old mean either an outage or a skewed clock. A short wait shows which.
 	giveUp := time.Now().Add(audit.CoverageLag)
-	for err == nil && !o.current(r.self.Accord()) && time.Now().Before(giveUp) && sleep.For(ctx, ledger.PollHold/2) {
+	for err == nil && !o.upToDate(r.self.Accord()) && time.Now().Before(giveUp) && sleep.For(ctx, ledger.PollHold/2) {
 		o, err = r.observeOnce(ctx, o)
 	}
 	return o, err
 }
 
-// current reports whether the last watched moment, if there is one, is close to the time of the listing.
-func (o *Observed) current(a *audit.Accord) bool {
+// upToDate reports whether the last watched moment, if there is one, is close to the time of the
+// listing.
+func (o *Observed) upToDate(a *audit.Accord) bool {
 	_, wall := audit.LastWatched(a, o.Watches)
 	return wall.IsZero() || o.At.Sub(wall.Add(o.Skew)).Abs() <= audit.CoverageLag
 }
 
+// observeOnce lists the new observations at a majority of replicas, merges them, and updates the skew.
 func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, error) {
-	fresh := mark{at: time.Now()}
+	fresh := clockMark{at: time.Now()}
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) error {
 		replica := r.ledger.Pinned(l.replica)
 		status, err := replica.Status(ctx)
@@ -80,7 +88,7 @@ func (r *Reader) observeOnce(ctx context.Context, last Observed) (Observed, erro
 	return o, nil
 }
 
-// merge adds observations, without changing the lists that o had.
+// merge adds observations. It makes new lists, because earlier readings share the old ones.
 func (o *Observed) merge(news ledger.Observations) {
 	type id struct {
 		signer     string
@@ -116,8 +124,10 @@ func latest[T any, ID comparable](old, fresh []*T, identify func(*T) (id ID, ver
 	})
 }
 
-// compareClocks corrects Skew if the last watched moment is known to lie between the mark and the listing.
-func (o *Observed) compareClocks(a *audit.Accord, fresh mark) {
+// compareClocks corrects Skew if the last watched moment is known to lie between o.mark and the
+// listing, and the replicas' clocks put it elsewhere. It replaces the mark with fresh once the mark is
+// used or too old to be useful.
+func (o *Observed) compareClocks(a *audit.Accord, fresh clockMark) {
 	const tolerance = time.Second
 	watched, wall := audit.LastWatched(a, o.Watches)
 	switch {
@@ -131,8 +141,9 @@ func (o *Observed) compareClocks(a *audit.Accord, fresh mark) {
 	}
 }
 
-// coverage returns the coverage claim for the period that starts at from. If the reading has
-// gone stale, the period runs until now, so that the time since shows as not recorded.
+// coverage returns the coverage claim for the period that starts at from. While the reading is fresh,
+// the period ends when the observations were listed. Once it is stale, the period runs until now, so
+// that the time since shows as not recorded.
 func (r *Reading) coverage(a *audit.Accord, from time.Time) audit.CoverageClaim {
 	o, now := &r.Observed, time.Now()
 	if now.Sub(r.Read) <= StaleAfter || now.Sub(r.Complete) <= StaleAfter {

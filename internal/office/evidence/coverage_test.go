@@ -37,13 +37,13 @@ func TestASkewedClockIsToldFromAnOutage(t *testing.T) {
 		read := func(elapsed, ledgerTime, watchedTo time.Duration) bool {
 			o.At = start.Add(elapsed + skew)
 			o.merge(watched(start, watchedTo))
-			o.compareClocks(a, mark{ledgerTime, o.At})
-			return o.current(a)
+			o.compareClocks(a, clockMark{ledgerTime, o.At})
+			return o.upToDate(a)
 		}
 		for elapsed := time.Minute; elapsed <= time.Minute+3*time.Second; elapsed += time.Second {
 			read(elapsed, elapsed, elapsed-time.Second)
 		}
-		if !o.current(a) {
+		if !o.upToDate(a) {
 			t.Errorf("a skew of %v is taken for an outage", skew)
 		}
 		// The replicas stall. When they return, they first write the last second that they watched before.

@@ -1,10 +1,13 @@
-// Package evidence reads the ledger for the console and the command line, without taking any
-// single replica's word for a verdict.
+// Package evidence reads the ledger for the console and the command line, without trusting any single
+// replica for a verdict.
 //
-// A replica's summary of an epoch is only a hint that there is something new to fetch. The counts
-// come from the epoch's bundle, in which the reader verifies every proof and vote. Listings are
-// asked of a majority of replicas and merged, so one replica cannot hide an epoch, a vote or a
-// finding by leaving it out. Archived epochs never change, so each is verified once and cached.
+// A replica's summary of an epoch is used only as a hint that there is something new to fetch. The
+// counts come from the epoch's bundle, in which the reader verifies every proof and vote (recount.go).
+// Each list is requested from a majority of replicas and merged, so one replica cannot hide an epoch, a
+// vote or a finding by leaving it out (survey.go). An archived epoch never changes, so it is verified
+// once and cached (cache.go).
+//
+// Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it.
 package evidence
 
 import (
@@ -24,19 +27,20 @@ import (
 // policy tolerates.
 const StaleAfter = 10 * time.Second
 
-// A Reading is the ledger as a reader has verified it. It never changes. The zero value is a ledger not yet read.
+// A Reading is an immutable, verified snapshot of the ledger. The zero value means that the ledger has
+// not been read yet.
 type Reading struct {
-	Read     time.Time // when it was made
-	Complete time.Time // when a reading last had no Trouble
-	Trouble  error     // why this one may lack something that the ledger holds
+	Read     time.Time // when the reading began
+	Complete time.Time // when this or an earlier reading last finished without Trouble
+	Trouble  error     // why this reading may be missing something, or nil
 
-	Epochs   []*audit.Summary // epoch n is at n-1, counted from its votes
+	Epochs   []*audit.Summary // epoch n is at index n-1, with verdicts counted from its votes
 	Archived int              // how many of the first epochs can no longer change
 	Findings []*audit.Finding // in the ledger's order
 	Links    []ledger.Link
 	Observed Observed
 
-	cursors map[string]uint64 // after the last finding that each replica gave
+	cursors map[string]uint64 // each replica's cursor in the list of findings
 }
 
 // A Reader makes readings. It is not safe for concurrent use.
@@ -75,7 +79,9 @@ func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, err
 	return epochs, trouble
 }
 
-// Next reads what has changed since the last reading.
+// Next returns a new reading, and fetches only what has changed since the last. Pass a zero Reading the
+// first time. If only part of the ledger could be read or verified, Next still returns a reading, with
+// Trouble set.
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	started := time.Now()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
@@ -161,8 +167,9 @@ func (r *Reading) Doubt(now time.Time) string {
 	return fmt.Sprintf("The office has not been able to read the ledger since %s UTC. What is shown here may be out of date.", r.Read.UTC().Format("2 Jan 2006, 15:04:05"))
 }
 
-// Standing assesses the period that starts at from, which is zero for the inspection's whole life.
-// A doubt that is not empty keeps every claim from holding.
+// Standing assesses the period that starts at from, which is zero for the inspection's whole life. Pass
+// the result of [Reading.Doubt], or any other reason to distrust the reading, as doubt. Unless that is
+// empty, no claim holds.
 func (r *Reading) Standing(a *audit.Accord, from time.Time, doubt string) audit.Standing {
 	return audit.Assess(a, audit.Evidence{
 		From: from, Read: r.Read, Epochs: r.Epochs, Doubt: doubt,

@@ -15,7 +15,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// hedgeAfter is how long a replica has to deliver an epoch's evidence before the next is asked as well.
+// hedgeAfter is how long a replica has to deliver an epoch's evidence before the next replica is asked
+// as well.
 const hedgeAfter = 3 * time.Second
 
 // A hint is what one replica says about one epoch. Only its root, which a majority cosigned, can be trusted.
@@ -24,11 +25,12 @@ type hint struct {
 	*audit.Summary
 }
 
-// recount returns every epoch that is known or that any listing has, counted from its votes.
-// The known epochs and the listings all start at the same epoch.
+// recount returns every epoch that is already known or is in any listing, with its verdicts counted
+// from its votes. The known epochs and the listings must all start at the same epoch.
 //
-// An epoch whose evidence cannot be had keeps its known count, or has no verdicts, and is reported
-// in trouble: it must not hide what the other epochs prove. Two roots for one epoch are an error.
+// If an epoch's evidence cannot be fetched, that epoch keeps its known count, or has no verdicts, and
+// the reason is returned as trouble. It is not an error, because it must not hide what the other epochs
+// prove. Two different roots for one epoch are an error.
 func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audit.Summary) (epochs []*audit.Summary, trouble, err error) {
 	var hints [][]hint
 	for _, l := range listings {
@@ -41,12 +43,12 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 	}
 	epochs = make([]*audit.Summary, max(len(known), len(hints)))
 	copy(epochs, known)
-	for i, told := range hints {
-		first := told[0]
+	for i, epochHints := range hints {
+		first := epochHints[0]
 		if epochs[i] == nil {
 			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &audit.Summary{Epoch: first.Epoch, Root: first.Root})
 		}
-		for _, h := range told {
+		for _, h := range epochHints {
 			if h.Root != epochs[i].Root {
 				return nil, nil, fmt.Errorf("epoch %d has the root %s, and %s gives %s", h.Epoch, epochs[i].Root, h.replica, h.Root)
 			}
@@ -55,9 +57,9 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 	var group errgroup.Group
 	group.SetLimit(min(runtime.GOMAXPROCS(0), 8))
 	troubles := make([]error, len(hints))
-	for i, told := range hints {
+	for i, epochHints := range hints {
 		group.Go(func() error {
-			epochs[i], troubles[i] = r.recountOne(ctx, epochs[i], told, len(listings))
+			epochs[i], troubles[i] = r.recountOne(ctx, epochs[i], epochHints, len(listings))
 			return nil
 		})
 	}
@@ -65,8 +67,12 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 	return epochs, cmp.Or(troubles...), ctx.Err()
 }
 
-// recountOne brings one epoch's count up to date, given the hints in some number of listings.
-// It fails only if every hint tells of more than could be verified: a single one may be a lie.
+// recountOne brings one epoch's count up to date. listings is how many replicas answered, and hints are
+// from those that listed the epoch.
+//
+// It fetches evidence only from replicas that claim more progress than is known. A single replica's
+// claim may be a lie, so it returns an error only if all of them claim more and none can prove it. It
+// returns a usable summary even then.
 func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []hint, listings int) (*audit.Summary, error) {
 	if known.Archived() {
 		return known, nil
@@ -76,7 +82,9 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return verified(known) && progress(h.Summary) <= progress(known) })
 	best, bundle := *known, audit.Hash{}
 	if len(ahead) > 0 {
-		if len(ahead) < len(hints) { // the known count is recent enough, so a replica that stalls may not hold up the reading
+		// Some replica confirms the known count, so one that claims more and then stalls must not delay
+		// the reading.
+		if len(ahead) < len(hints) {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
 			defer cancel()
@@ -85,16 +93,19 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 		if err == nil {
 			best, bundle = *fetched.Summary, fetched.bundle
 		} else if len(ahead) == len(hints) {
-			if !verified(known) { // the size and date are shown on the replica's word, with no verdict
+			if !verified(known) { // show the size and date that a replica gave, with no verdicts
 				best.Cosignatures, best.Time, best.Length, best.Totals = least.Cosignatures, least.Time, least.Length, least.Totals
 			}
 			return &best, fmt.Errorf("the evidence of epoch %d: %w", known.Epoch, err)
 		}
 	}
 
-	// The count is final once all agree that the epoch is archived, and nothing of it remains to be fetched.
-	archived := least.Archived() && len(hints) == listings && !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
-	if archived && best.Closed() && (bundle == least.Bundle || progress(&best) >= progress(least.Summary)) {
+	// The count is final once every listing says that the epoch is archived with the same bundle, and
+	// nothing in that bundle remains to be fetched.
+	sameBundle := !slices.ContainsFunc(hints, func(h hint) bool { return h.Bundle != least.Bundle })
+	archived := least.Archived() && len(hints) == listings && sameBundle
+	fetchedAll := bundle == least.Bundle || progress(&best) >= progress(least.Summary)
+	if archived && best.Closed() && fetchedAll {
 		best.Bundle = least.Bundle
 		if listings > 1 { // one replica could call an epoch archived early, to keep a third vote from being seen
 			r.cache.put(&best)
@@ -103,10 +114,12 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	return &best, nil
 }
 
-// verified reports whether one of the reader's own summaries comes from a verified seal. Until then it has no previous root.
+// verified reports whether one of the reader's own summaries was made from a verified seal. Otherwise
+// it is a placeholder, which has no previous root.
 func verified(s *audit.Summary) bool { return s.Previous != audit.Hash{} }
 
-// progress counts an epoch's draw, reveals and votes. It only ever rises.
+// progress returns the number of an epoch's facts: its draw, reveals and votes. For any one epoch, the
+// true number never falls.
 func progress(s *audit.Summary) (facts uint64) {
 	if !s.Drawn {
 		return 0
@@ -123,7 +136,8 @@ type count struct {
 	bundle audit.Hash
 }
 
-// fetchAny asks the replicas that gave the hints, in order, and returns the first count that one of them proves.
+// fetchAny returns the first count that any of the hints' replicas proves. It asks them in order, and
+// moves on to the next when one fails or has taken hedgeAfter.
 func (r *Reader) fetchAny(ctx context.Context, known *audit.Summary, hints []hint) (count, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -154,8 +168,9 @@ func (r *Reader) fetchAny(ctx context.Context, known *audit.Summary, hints []hin
 	return count{}, errors.Join(errs...)
 }
 
-// fetch has a replica prove its hint. It refuses evidence that lacks a known verdict, or
-// that holds less than the replica said, since another replica may then have more to show.
+// fetch gets the evidence for a hint from its replica, and counts it. It refuses evidence that omits a
+// verdict that is already known, or that has less in it than the replica claimed, since another replica
+// may then have more to show.
 func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c count, err error) {
 	replica := r.ledger.Pinned(h.replica)
 	if h.Drawn {

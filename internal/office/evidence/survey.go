@@ -11,12 +11,13 @@ import (
 )
 
 const (
-	retryPause  = 100 * time.Millisecond
+	retryDelay  = 100 * time.Millisecond
 	retryFor    = 10 * time.Second // how long a replica that fails is asked again
-	quorumGrace = 3 * time.Second  // how long after the first answer the rest of a majority is awaited, at least
+	quorumGrace = 3 * time.Second  // the least time to wait for the rest of a majority, after the first answer
 )
 
-// A listing is one replica's account of the ledger. Its signatures have been checked, but it may be incomplete or miscounted.
+// A listing is one replica's answer to a survey. Its signatures have been checked, but it may be
+// incomplete or miscounted.
 type listing struct {
 	replica  string
 	epochs   []audit.Summary
@@ -24,7 +25,7 @@ type listing struct {
 	cursor   uint64
 
 	observations ledger.Observations
-	ledgerTime   time.Duration // just before they were listed
+	ledgerTime   time.Duration // read just before the observations were listed
 	at           time.Time     // when the listing was finished
 }
 
@@ -47,7 +48,7 @@ func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing
 				l := &listing{replica: replica}
 				err := list(ctx, l)
 				again := errors.Is(err, ledger.ErrUnavailable) && len(r.replicas) > 1 && time.Since(started) < retryFor
-				if !again || !sleep.For(ctx, retryPause) {
+				if !again || !sleep.For(ctx, retryDelay) {
 					answers <- answer{l, err}
 					return
 				}

@@ -4,7 +4,7 @@
 "use strict";
 
 const interval = 2000;
-const patience = 10000;
+const timeout = 10000;
 
 function patch(old, fresh) {
   if (old.isEqualNode(fresh)) return;
@@ -22,11 +22,11 @@ function patch(old, fresh) {
 }
 
 async function refresh() {
-  const response = await fetch(location.href, { signal: AbortSignal.timeout(patience) });
+  const response = await fetch(location.href, { signal: AbortSignal.timeout(timeout) });
   if (response.status === 401) location.reload();
   if (!response.ok) throw new Error(response.statusText);
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
-  // New rows push old ones down, so focus follows the link and not its place.
+  // New rows push old ones down, so focus follows the link and not its position.
   const href = document.activeElement.closest("main a")?.getAttribute("href");
   for (const id of ["live", "main"]) patch(document.getElementById(id), page.getElementById(id));
   if (href && document.activeElement.getAttribute("href") !== href) {
