@@ -1,20 +1,33 @@
-// Package handover lets a replica that stopped cleanly prove, at its next start, that its disk is the very
-// one that it stopped with. The restart is then no different from a pause, and needs no majority of the
-// other replicas. The ledger and the lanes each use it separately.
+// Package handover lets a replica that stopped cleanly prove, at its next start, that its disk is the very one that it
+// stopped with. The restart is then no different from a pause, and needs no majority of the other replicas. So a
+// cluster that is down to a bare majority survives an upgrade or a reboot. The ledger (package raftkv) and the
+// lanes (package lanes) each use it with tokens of their own, and their comments list the other ways to come back.
 //
-// A disk cannot prove this alone, since an old copy of it would prove the same. So after its last
-// acknowledgement, a stopping replica asks the others for tokens, which they keep only in memory. It writes
-// those of exactly [Holders] of them into a [Note], with a digest of its state. A later start may resume if
+// # The protocol
 //
-//   - the disk still has that digest, so it is not damaged, nor pieced together from copies; and
-//   - every holder in the note redeems its token, which it does only for the first run that it has
-//     heard from since. So no run in between has acknowledged anything.
+// A run is one execution of a replica, and is named by a random run id. A disk cannot prove by itself that it is
+// recent, since a backup of it would prove the same. So after its last acknowledgement, a stopping run asks the
+// other replicas for tokens, which each of them keeps in a [Keeper], in memory only. The run writes the tokens of
+// exactly [Holders] replicas into a [Note], with a digest of its state. A later run may resume if both of these hold:
 //
-// The second point needs every other way of starting to reach a holder. Another run that resumes from the
-// same note reaches all of them. A run that catches up instead, as after a crash, must first hear from
-// n/2+1 of the n-1 other replicas, and the holders are too many for it to avoid.
+//   - The disk still has that digest, so it is neither damaged nor pieced together from copies.
+//   - Every holder in the note redeems its token. A holder does that only for the first run that it has
+//     heard from since the stop.
 //
-// A holder that restarts forgets its token, and the note is then worthless. That costs time, and nothing else.
+// # Why it is safe
+//
+// Resuming is wrong only if some run in between has acknowledged something. Such a run came into service in one of
+// two ways, and either reaches a holder. If it resumed from the same note, it reached all of them. If it caught up, it
+// had answers from at least n/2+1 of the n-1 other replicas, and fewer than that are not holders.
+//
+// For example, of five replicas A stops, and B and C hold its tokens. A's next run catches up from C, D and E, and
+// acknowledges writes. Then A's disk is restored from a backup that was made after the stop. B has heard
+// nothing and would redeem its token, but C has heard from the run in between, so A does not resume.
+//
+// A holder that restarts forgets its token, which makes the note worthless. That costs time and nothing else. If
+// tokens were kept on disk, two replicas that were restored from backups could vouch for each other.
+//
+// The argument assumes that two runs of a replica never overlap, and that a process's memory is never restored from a snapshot.
 package handover
 
 import (
@@ -30,11 +43,11 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
-// Timeout is how long a replica waits for tokens, or for their redemption.
+// Timeout is how long a replica waits for tokens to be issued or redeemed.
 const Timeout = 3 * time.Second
 
-// Holders returns how many tokens a note has among n replicas: the fewest that n/2+1 of the n-1 others
-// cannot avoid. That is one of three or four replicas, and two of five or six.
+// Holders returns how many tokens a note has in a cluster of n replicas. It is the smallest number of the n-1 other
+// replicas that overlaps any n/2+1 of them: one in a cluster of three or four, and two in one of five or six.
 func Holders(n int) int { return (n - 1) / 2 }
 
 // File is the name of the note, in the folder of the store that it describes.
@@ -51,7 +64,7 @@ var (
 // ErrTooFew means that a stopping replica could not get enough tokens, and has written no note.
 var ErrTooFew = errors.New("too few other replicas are running to witness the stop")
 
-// Explain adds to the reason why a replica cannot catch up the reason why it cannot resume either.
+// Explain combines the reason why a replica cannot catch up with the reason why it cannot resume either.
 func Explain(catchingUp, resuming error) error {
 	return fmt.Errorf("%w; and this replica's own disk may be an old copy: %w", catchingUp, resuming)
 }
@@ -61,13 +74,13 @@ func Explain(catchingUp, resuming error) error {
 type Note struct {
 	Version int            `json:"version"`
 	Digest  audit.Hash     `json:"digest"`
-	Tokens  map[int]uint64 `json:"tokens"` // by each holder's place among the replicas
+	Tokens  map[int]uint64 `json:"tokens"` // by each holder's index among the replicas
 }
 
 const version = 1
 
-// Write makes a note durable. That is the commit point of a handover, and a crash before it is just a crash.
-// The digest must come from memory and not from reading the disk back, which may have been damaged already.
+// Write makes a note durable. That is the commit point of a handover: a replica that dies before it has simply crashed.
+// The digest must be computed from memory. One that was read back from the disk would certify any damage there.
 func Write(d disk.Disk, digest audit.Hash, tokens map[int]uint64) error {
 	data, err := json.Marshal(Note{version, digest, tokens})
 	if err != nil {
@@ -107,8 +120,8 @@ func Discard(d disk.Disk) {
 	}
 }
 
-// A Keeper is one replica's memory of the others' runs, and of the tokens that it has given them. A run is
-// named by a random number. The zero Keeper is ready, and safe for concurrent use. It must never be stored.
+// A Keeper is one replica's memory of the other replicas' runs, and of the tokens that it has given them.
+// The zero Keeper is ready for use, and is safe for concurrent use. It must never be written to disk.
 type Keeper struct {
 	mu       sync.Mutex
 	replicas map[int]*history
@@ -116,15 +129,15 @@ type Keeper struct {
 
 // A history is what a keeper knows of one replica.
 type history struct {
-	runs     []uint64 // in the order in which they were first heard from
-	issuedTo uint64   // one of the last two runs, if token is not 0
-	token    uint64
+	runs     []uint64 // run ids, in the order in which they were first heard from
+	issuedTo uint64   // the run that was given the token, which is one of the last two
+	token    uint64   // 0 if there is none, or if it is void
 }
 
-// rememberedRuns bounds a history, against a replica that restarts for ever.
+// rememberedRuns bounds a history, in case a replica restarts again and again.
 const rememberedRuns = 64
 
-// hear notes a run, and returns its replica's history and whether it is the latest there. The caller holds mu.
+// hear records a run. It returns the replica's history, and whether the run is the latest in it. The caller holds mu.
 func (k *Keeper) hear(replica int, run uint64) (h *history, latest bool) {
 	if k.replicas == nil {
 		k.replicas = map[int]*history{}
@@ -143,15 +156,18 @@ func (k *Keeper) hear(replica int, run uint64) (h *history, latest bool) {
 	return h, run == h.runs[len(h.runs)-1]
 }
 
-// Hear notes that a run of a replica has begun. From then on, no later run can redeem an earlier one's token.
+// Hear records that a run of a replica has begun. From then on, no later run can redeem an earlier run's token.
 func (k *Keeper) Hear(replica int, run uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.hear(replica, run)
 }
 
-// Issue returns the token for a run that has stopped, and the same one if it is asked again. It returns 0
-// if a later run has been heard from, as when a process that was given up for dead is finally shut down.
+// Issue returns a token for a run that has stopped, and the same token if it is asked again. It returns 0 if a later
+// run has been heard from, as when a process that was given up for dead is finally shut down.
+//
+// The keeper chooses the token, and not the caller. Otherwise a request that was delayed in
+// the network could arrive after a later start, and make an old note valid again.
 func (k *Keeper) Issue(replica int, run uint64) (token uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -165,8 +181,8 @@ func (k *Keeper) Issue(replica int, run uint64) (token uint64) {
 	return h.token
 }
 
-// Redeem reports whether a run is the first since the one that was given the token.
-// That run may ask again, in case it did not get the answer.
+// Redeem reports whether the token is valid, and the run is the first since the one that was given it.
+// The same run may ask again, in case it did not get the answer.
 func (k *Keeper) Redeem(replica int, run, token uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -12,8 +12,9 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// appendBatch applies a tap's batch. The ack may be sent only after settle.
-func (b *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error) {
+// appendBatch applies a tap's batch, and returns the acknowledgement. That may be sent only
+// after syncBeforeReply has succeeded. An error means that the batch is invalid.
+func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error) {
 	head, err := parseHead(batch.Head)
 	if err != nil {
 		return nil, err
@@ -21,124 +22,129 @@ func (b *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error) 
 	if head.Lane.Tap != tap {
 		return nil, fmt.Errorf("%s may not write lane %s", tap, head.Lane)
 	}
-	if !b.ready() {
+	if !inc.ready() {
 		return &pb.Ack{Status: pb.Ack_LATER}, nil
 	}
-	b.heardFrom(head.Lane)
-	if b.Admit != nil {
-		err = b.Admit(head.Lane)
+	inc.heardFrom(head.Lane)
+	if inc.Admit != nil {
+		err = inc.Admit(head.Lane)
 	}
-	if err == nil && b.full() {
+	if err == nil && inc.full() {
 		err = ErrFull
 	}
 	var out logstore.Outcome
 	if err == nil {
-		if err := head.Verify(b.accord()); err != nil {
+		if err := head.Verify(inc.accord()); err != nil {
 			return nil, err
 		}
-		out, err = b.logs.Append(head, batch.From, batch.Records)
+		out, err = inc.logStore.Append(head, batch.From, batch.Records)
 	}
 	switch {
 	case errors.Is(err, ErrFenced):
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
 	case errors.Is(err, logstore.ErrBadRecords):
 		return nil, err
-	case b.noteDamage(err) != nil:
+	case inc.noteDamage(err) != nil:
 		return &pb.Ack{Status: pb.Ack_LATER}, nil
-	case b.fenceIfForked(out.Fork):
+	case inc.fenceIfForked(out.Fork):
 		return &pb.Ack{Status: pb.Ack_FENCED}, nil
 	case out.Diverged:
 		return &pb.Ack{Status: pb.Ack_DIVERGED}, nil
 	case !out.Held:
-		signal(b.behind)
+		signal(inc.behind)
 		return &pb.Ack{Status: pb.Ack_BEHIND, Size: out.Have}, nil
 	}
-	b.counters.batches.Add(1)
-	b.counters.records.Add(head.Size - batch.From)
+	inc.counters.batches.Add(1)
+	inc.counters.records.Add(head.Size - batch.From)
 	return &pb.Ack{Status: pb.Ack_HELD, Size: head.Size}, nil
 }
 
-// fenceIfForked fences a lane that f proves to have two writers.
-func (b *incarnation) fenceIfForked(f *audit.Fork) bool {
-	if f == nil || f.Verify(b.accord()) != nil {
+// fenceIfForked reports whether f, which may be nil, proves that a lane has two histories. If so, it fences the lane.
+func (inc *incarnation) fenceIfForked(f *audit.Fork) bool {
+	if f == nil || f.Verify(inc.accord()) != nil {
 		return false
 	}
-	b.logs.RaiseFlags(f.Long.Lane, logstore.Flags{Fenced: true})
-	if b.Fork != nil {
-		b.Fork(f)
+	inc.logStore.RaiseFlags(f.Long.Lane, logstore.Flags{Fenced: true})
+	if inc.Fork != nil {
+		inc.Fork(f)
 	}
 	return true
 }
 
-// syncBeforeReply is the last step before any reply leaves, and returns the boot ids for it.
+// syncBeforeReply is the last step before any reply leaves, and is the commit point of what the reply reports.
+// It returns the incarnation numbers that the reply must carry.
 //
-// They are read after the work is done. So of a write and a peer's new boot id, whichever comes
-// second sees the first: the writer hears that the peer's old ack is void, or the peer copies the write.
-func (b *incarnation) syncBeforeReply() (incarnations []uint64, err error) {
-	id := b.number.Load()
-	incarnations = b.logs.Metadata().Incarnations
-	if id != 0 && incarnations[b.me] != id {
-		return nil, b.end(fmt.Errorf("boot %d is over: another replica has heard of a later one", id))
+// The numbers are read after the request's work is done. So when a write races with a peer's registration of
+// a new number, whichever comes second sees the first. Either the writer learns that the peer's old
+// acknowledgement is void, or the peer's inventory, which follows its registration, lists the write.
+func (inc *incarnation) syncBeforeReply() (incarnations []uint64, err error) {
+	number := inc.number.Load()
+	incarnations = inc.logStore.Metadata().Incarnations
+	if number != 0 && incarnations[inc.me] != number {
+		return nil, inc.end(fmt.Errorf("incarnation %d is over: another replica has heard of a later one", number))
 	}
-	return incarnations, b.logs.Sync()
+	return incarnations, inc.logStore.Sync()
 }
 
-// answer does what another replica asks, or this one. The answer may be sent only after settle.
-func (b *incarnation) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err error) {
-	a = &pb.Answer{RunId: b.runID, CaughtUp: b.ready()}
+// answer handles a question from a replica, which may be this one. The answer may be sent only after syncBeforeReply has succeeded.
+func (inc *incarnation) answer(ctx context.Context, q *pb.Question) (a *pb.Answer, err error) {
+	a = &pb.Answer{RunId: inc.runID, CaughtUp: inc.ready()}
 	if !a.CaughtUp && !q.Starting {
 		return nil, ErrCatchingUp
 	}
 	switch q := q.Kind.(type) {
 	case *pb.Question_Hello:
-		a.Prior = b.mergeIncarnations(q.Hello.Incarnations)
+		a.Prior = inc.mergeIncarnations(q.Hello.Incarnations)
 	case *pb.Question_Inventory:
-		b.serveInventory(a)
+		inc.serveInventory(a)
 	case *pb.Question_Survey:
-		err = b.serveSurvey(q.Survey, a)
+		err = inc.serveSurvey(q.Survey, a)
 	case *pb.Question_Hold:
-		err = b.serveHold(ctx, q.Hold, a)
+		err = inc.serveHold(ctx, q.Hold, a)
 	case *pb.Question_Copy:
-		err = b.serveCopy(q.Copy, a)
+		err = inc.serveCopy(q.Copy, a)
 	case *pb.Question_Tile:
-		err = b.serveTile(q.Tile, a)
+		err = inc.serveTile(q.Tile, a)
 	case *pb.Question_Prove:
-		err = b.serveProof(q.Prove, a)
+		err = inc.serveProof(q.Prove, a)
 	case *pb.Question_PutBlobs:
-		err = b.servePutBlobs(q.PutBlobs, a)
+		err = inc.servePutBlobs(q.PutBlobs, a)
 	case *pb.Question_GetBlobs:
-		b.serveGetBlobs(q.GetBlobs, a)
+		inc.serveGetBlobs(q.GetBlobs, a)
 	case *pb.Question_ListBlobs:
-		a.Data = joinHashes(b.blobs.List(q.ListBlobs.Epoch))
+		a.Data = joinHashes(inc.blobs.List(q.ListBlobs.Epoch))
 	case *pb.Question_Handover:
-		b.serveHandover(q.Handover, a)
+		inc.serveHandover(q.Handover, a)
 	default:
 		err = errors.New("an unknown question")
 	}
-	return a, b.noteDamage(err)
+	return a, inc.noteDamage(err)
 }
 
-// mergeIncarnations merges a list of boot ids, and returns those known before.
-func (b *incarnation) mergeIncarnations(incarnations []uint64) (prior []uint64) {
-	return b.logs.RaiseMetadata(logstore.Metadata{Incarnations: incarnations[:min(len(incarnations), b.replicas)]}).Incarnations
+// mergeIncarnations raises the known incarnation numbers to those given, and returns the ones that were known before.
+func (inc *incarnation) mergeIncarnations(incarnations []uint64) (prior []uint64) {
+	return inc.logStore.RaiseMetadata(logstore.Metadata{Incarnations: incarnations[:min(len(incarnations), inc.replicas)]}).Incarnations
 }
 
-func (b *incarnation) serveInventory(a *pb.Answer) {
-	a.Genesis = b.logs.Metadata().Genesis // first, so that it vouches only for a list made after catching up
-	for _, id := range b.logs.Lanes() {
-		state, _ := b.logs.Lane(id)
+// serveInventory lists all that this replica holds.
+func (inc *incarnation) serveInventory(a *pb.Answer) {
+	// The flag is read first. If this replica finished catching up while
+	// it made the list, an incomplete list could otherwise pass for a sound disk's.
+	a.Genesis = inc.logStore.Metadata().Genesis
+	for _, id := range inc.logStore.Lanes() {
+		state, _ := inc.logStore.Lane(id)
 		a.Lanes = append(a.Lanes, wireState(state))
 	}
-	for _, id := range b.logs.Retired() {
+	for _, id := range inc.logStore.Retired() {
 		a.Retired = append(a.Retired, wireID(id))
 	}
-	for _, s := range b.blobs.Summaries() {
+	for _, s := range inc.blobs.Summaries() {
 		a.BlobSummaries = append(a.BlobSummaries, &pb.BlobSummary{Epoch: s.Epoch, Sum: slices.Clone(s.Sum[:])})
 	}
-	a.Dropped = b.logs.Metadata().Dropped
+	a.Dropped = inc.logStore.Metadata().Dropped
 }
 
-// checkID keeps lanes that cannot exist off the shelf.
+// checkID rejects the name of a lane that cannot exist, so that it never reaches the log store.
 func checkID(id audit.LaneID) error {
 	if len(id.Tap) == 0 || len(id.Tap) > 63 || id.Number == 0 {
 		return errors.New("not a lane's name")
@@ -146,20 +152,20 @@ func checkID(id audit.LaneID) error {
 	return audit.Unmarshal(audit.Marshal(&audit.Head{Lane: id}), new(audit.Head))
 }
 
-// serveCopy answers a Copy. It also tries the asker's own head against this replica's, to find a fork.
-func (b *incarnation) serveCopy(q *pb.Copy, a *pb.Answer) error {
-	room := b.rangeRecords
+// serveCopy returns the records that the caller lacks. It also compares the caller's own heads with this replica's, to find forks.
+func (inc *incarnation) serveCopy(q *pb.Copy, a *pb.Answer) error {
+	room := inc.rangeRecords
 	for _, item := range q.Items {
 		head, err := parseHead(item.Head)
 		if err != nil {
 			return err
 		}
-		state, _ := b.logs.Lane(head.Lane)
+		state, _ := inc.logStore.Lane(head.Lane)
 		if theirs, err := parseHead(item.Own); err == nil && theirs.Lane == head.Lane && theirs.Size <= state.Head.Size {
-			b.offer(theirs, logstore.RecordRange{})
+			inc.offer(theirs, logstore.RecordRange{})
 		}
-		p, err := b.logs.ReadRange(head, item.From, room)
-		b.noteDamage(err) // the excerpt is empty, and the asker turns to another replica
+		p, err := inc.logStore.ReadRange(head, item.From, room)
+		inc.noteDamage(err) // the range is then empty, and the caller turns to another replica
 		a.Ranges = append(a.Ranges, wireRange(p))
 		room -= uint64(len(p.Records) / audit.RecordSize)
 		if room == 0 {
@@ -169,12 +175,13 @@ func (b *incarnation) serveCopy(q *pb.Copy, a *pb.Answer) error {
 	return nil
 }
 
-func (b *incarnation) serveTile(q *pb.Tile, a *pb.Answer) (err error) {
+// serveTile returns a tile if this replica has it, and the lane's state, from which the caller can tell whether it ought to.
+func (inc *incarnation) serveTile(q *pb.Tile, a *pb.Answer) (err error) {
 	id := parseID(q.Lane)
 	if err := checkID(id); err != nil {
 		return err
 	}
-	state, tree := b.logs.Lane(id)
+	state, tree := inc.logStore.Lane(id)
 	a.Lanes = []*pb.Lane{wireState(state)}
 	if q.Number < state.Head.Size/tile.Records {
 		a.Data, err = tree.Tile(q.Number)

@@ -11,121 +11,128 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// antiEntropy is one round of a ready replica's upkeep: it takes from the others whatever it lacks.
-// No promise rests on it, but it brings each record back to a full set of copies.
-func (b *incarnation) antiEntropy(ctx context.Context) error {
+// antiEntropy copies from the other replicas whatever this one lacks, and repairs its damaged tiles. A ready replica
+// runs it about once a second. Safety does not depend on it, but it brings every record back to a full set of copies.
+func (inc *incarnation) antiEntropy(ctx context.Context) error {
 	var errs []error
-	for r := range b.ask(ctx, b.others(), inventory, shortTimeout) {
-		states, err := b.mergeInventory(r)
+	for r := range inc.ask(ctx, inc.others(), inventory, shortTimeout) {
+		states, err := inc.mergeInventory(r)
 		if err == nil {
-			err = b.copyMissing(ctx, r, states, b.pickAFew)
+			err = inc.copyMissing(ctx, r, states, inc.pickAFew)
 		}
 		errs = append(errs, err)
 	}
-	for _, damage := range b.damagedTiles() {
-		if _, sole := b.repairTile(ctx, damage); sole {
-			// Only a replica that is catching up may drop records.
-			return b.end(fmt.Errorf("%w, and no other replica has it", damage))
+	for _, damage := range inc.damagedTiles() {
+		if _, sole := inc.repairTile(ctx, damage); sole {
+			// The records cannot be repaired, and must be dropped. This incarnation may have
+			// acknowledged them, so it ends, and the next one drops them while it catches up.
+			return inc.end(fmt.Errorf("%w, and no other replica has it", damage))
 		}
 	}
-	_, err := b.syncBeforeReply()
+	_, err := inc.syncBeforeReply()
 	return errors.Join(append(errs, err)...)
 }
 
-// mergeInventory merges all that an inventory says has been decided, and returns its lanes.
-func (b *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
+// mergeInventory takes over the decisions in another replica's inventory: which lanes are fenced, closed, pruned or
+// retired, and which epochs' blobs are dropped. None of those is ever undone. It returns the inventory's lanes.
+func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 	states, err := parseStates(r.Lanes)
 	if err != nil {
 		return nil, err
 	}
-	b.mergeIncarnations(r.Incarnations)
-	before := len(b.logs.Lanes())
+	inc.mergeIncarnations(r.Incarnations)
+	before := len(inc.logStore.Lanes())
 	for _, last := range r.Retired {
 		if err := checkID(parseID(last)); err != nil {
 			return nil, err
 		}
-		b.logs.Retire(parseID(last))
+		inc.logStore.Retire(parseID(last))
 	}
-	expired := len(b.logs.Lanes()) < before
+	expired := len(inc.logStore.Lanes()) < before
 	for _, s := range states {
-		was, _ := b.logs.Lane(s.Head.Lane)
-		if was.End == nil && s.End != nil && (s.End.Lane != s.Head.Lane || s.End.Verify(b.accord()) != nil) {
+		was, _ := inc.logStore.Lane(s.Head.Lane)
+		if was.End == nil && s.End != nil && (s.End.Lane != s.Head.Lane || s.End.Verify(inc.accord()) != nil) {
 			return nil, fmt.Errorf("replica %d has a false end for lane %s", r.from, s.Head.Lane)
 		}
-		now := b.logs.RaiseFlags(s.Head.Lane, s.Flags)
+		now := inc.logStore.RaiseFlags(s.Head.Lane, s.Flags)
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {
-		err = b.sweep()
+		err = inc.sweep()
 	}
-	return states, errors.Join(err, b.dropBlobs(r.Dropped))
+	return states, errors.Join(err, inc.dropBlobs(r.Dropped))
 }
 
-// copyMissing copies the records and blobs that an inventory lists, and fails if it still lacks some.
-func (b *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, urgent blobPicker) error {
+// copyMissing copies the records and blobs that an inventory lists, and fails if this replica still lacks some.
+// Of the permanent blobs, it copies only those that urgent picks.
+func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, urgent blobPicker) error {
 	heads := make([]*audit.Head, len(states))
 	for i := range states {
 		heads[i] = &states[i].Head
-		if own, _ := b.logs.Lane(heads[i].Lane); own.End != nil && heads[i].Size > own.End.Size {
+		if own, _ := inc.logStore.Lane(heads[i].Lane); own.End != nil && heads[i].Size > own.End.Size {
 			heads[i] = own.End
 		}
 	}
-	for i, status := range b.pullRecords(ctx, r.from, heads, b.copyPriority()) {
-		own, _ := b.logs.Lane(heads[i].Lane)
-		forked := status == pb.HeadStatus_DIVERGED && own.Fenced && own.End == nil // its seal will choose
-		if heads[i].Size > own.Head.Size && heads[i].Size >= own.Pruned && !forked {
+	for i, status := range inc.pullRecords(ctx, r.from, heads, inc.copyPriority()) {
+		own, _ := inc.logStore.Lane(heads[i].Lane)
+		lacking := heads[i].Size > own.Head.Size && heads[i].Size >= own.Pruned
+		// A forked lane cannot be copied until a seal has chosen between its histories.
+		forked := status == pb.HeadStatus_DIVERGED && own.Fenced && own.End == nil
+		if lacking && !forked {
 			return fmt.Errorf("replica %d did not give lane %s up to %d", r.from, heads[i].Lane, heads[i].Size)
 		}
 	}
-	return b.copyMissingBlobs(ctx, r, urgent)
+	return inc.copyMissingBlobs(ctx, r, urgent)
 }
 
-// pullRecords copies from one replica what this one lacks of the given heads, and says how far it got with each.
-func (b *incarnation) pullRecords(ctx context.Context, source int, heads []*audit.Head, urgency priority) []pb.HeadStatus {
-	holdings := make([]pb.HeadStatus, len(heads))
+// pullRecords copies from one replica the records that this one lacks under the given heads, for as long as
+// the disk has room for writes of the given priority. It returns whether each head is now held.
+func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*audit.Head, urgency priority) []pb.HeadStatus {
+	statuses := make([]pb.HeadStatus, len(heads))
 	have := make([]uint64, len(heads))
 	var wanted []int
 	for i, head := range heads {
-		if own, _ := b.logs.Lane(head.Lane); head.Size > own.Head.Size && head.Verify(b.accord()) != nil {
+		if own, _ := inc.logStore.Lane(head.Lane); head.Size > own.Head.Size && head.Verify(inc.accord()) != nil {
 			continue
 		}
-		holdings[i], have[i] = b.offer(head, logstore.RecordRange{})
-		if holdings[i] == pb.HeadStatus_LACKING && have[i] < head.Size {
+		statuses[i], have[i] = inc.offer(head, logstore.RecordRange{})
+		if statuses[i] == pb.HeadStatus_LACKING && have[i] < head.Size {
 			wanted = append(wanted, i)
 		}
 	}
-	for len(wanted) > 0 && source != b.me && b.hasRoom(urgency, 0) {
+	for len(wanted) > 0 && source != inc.me && inc.hasRoom(urgency, 0) {
 		q := new(pb.Copy)
 		for _, i := range wanted {
-			own, _ := b.logs.Lane(heads[i].Lane)
+			own, _ := inc.logStore.Lane(heads[i].Lane)
 			q.Items = append(q.Items, &pb.Copy_Item{Head: audit.Marshal(heads[i]), From: have[i], Own: audit.Marshal(&own.Head)})
 		}
-		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, transferTimeout)
+		r, err := inc.askOne(ctx, source, &pb.Question{Kind: &pb.Question_Copy{Copy: q}}, transferTimeout)
 		if err != nil || len(r.Ranges) == 0 || len(r.Ranges) > len(wanted) {
 			break
 		}
 		var again []int
 		for j, p := range r.Ranges {
 			i, had := wanted[j], have[wanted[j]]
-			holdings[i], have[i] = b.offer(heads[i], parseRange(p))
-			if holdings[i] == pb.HeadStatus_LACKING && have[i] > had {
+			statuses[i], have[i] = inc.offer(heads[i], parseRange(p))
+			if statuses[i] == pb.HeadStatus_LACKING && have[i] > had {
 				again = append(again, i)
 			}
-			b.counters.copied.Add(uint64(len(p.Records) / audit.RecordSize))
+			inc.counters.copied.Add(uint64(len(p.Records) / audit.RecordSize))
 		}
 		wanted = append(again, wanted[len(r.Ranges):]...)
-		if b.logs.Sync() != nil {
+		if inc.logStore.Sync() != nil {
 			break
 		}
 	}
-	return holdings
+	return statuses
 }
 
-// offer hands the shelf a head from another replica, and acts on any damage or fork that this shows.
-func (b *incarnation) offer(head *audit.Head, p logstore.RecordRange) (_ pb.HeadStatus, have uint64) {
-	out, err := b.logs.Offer(head, p)
-	b.noteDamage(err)
-	b.fenceIfForked(out.Fork)
+// offer gives the log store a head from another replica, with any records that lead towards it, and acts on damage
+// or a fork that this brings to light. It returns whether the head is now held, and how many records the lane has.
+func (inc *incarnation) offer(head *audit.Head, p logstore.RecordRange) (_ pb.HeadStatus, have uint64) {
+	out, err := inc.logStore.Offer(head, p)
+	inc.noteDamage(err)
+	inc.fenceIfForked(out.Fork)
 	switch {
 	case out.Held:
 		return pb.HeadStatus_HELD, out.Have
@@ -135,17 +142,18 @@ func (b *incarnation) offer(head *audit.Head, p logstore.RecordRange) (_ pb.Head
 	return pb.HeadStatus_LACKING, out.Have
 }
 
-// repairTile replaces a damaged tile by another replica's copy. If it cannot, sole says whether all the others lack one.
-func (b *incarnation) repairTile(ctx context.Context, d tile.Damage) (repaired, sole bool) {
-	_, tree := b.logs.Lane(d.Lane)
+// repairTile replaces a damaged tile with another replica's copy. If it cannot, sole
+// reports whether every other replica answered that its lane does not reach that far.
+func (inc *incarnation) repairTile(ctx context.Context, d tile.Damage) (repaired, sole bool) {
+	_, tree := inc.logStore.Lane(d.Lane)
 	lacking := 0
-	repaired = tree.Verify(d.Tile) == nil
-	if !repaired { // it may have been pruned since
+	repaired = tree.Verify(d.Tile) == nil // the tile may have been pruned since it was found damaged
+	if !repaired {
 		q := &pb.Question{Kind: &pb.Question_Tile{Tile: &pb.Tile{Lane: wireID(d.Lane), Number: d.Tile}}}
-		for r := range b.ask(ctx, b.others(), q, shortTimeout) {
-			repaired, _ = b.logs.RepairTile(d, r.Data)
+		for r := range inc.ask(ctx, inc.others(), q, shortTimeout) {
+			repaired, _ = inc.logStore.RepairTile(d, r.Data)
 			if repaired {
-				b.counters.repaired.Add(1)
+				inc.counters.repairs.Add(1)
 				break
 			}
 			if s, err := parseStates(r.Lanes); err == nil && len(s) == 1 && s[0].Head.Size/tile.Records <= d.Tile {
@@ -154,10 +162,10 @@ func (b *incarnation) repairTile(ctx context.Context, d tile.Damage) (repaired, 
 		}
 	}
 	if repaired {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		delete(b.damaged, d)
+		inc.mu.Lock()
+		defer inc.mu.Unlock()
+		delete(inc.damaged, d)
 		return true, false
 	}
-	return false, lacking == b.replicas-1
+	return false, lacking == inc.replicas-1
 }

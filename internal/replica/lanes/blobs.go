@@ -12,19 +12,21 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// putBlobs returns once a majority has synced the blobs; with none, once it has shown that it could.
-func (b *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error {
+// putBlobs returns nil once a majority has synced the blobs, which it sends in as many messages as they need.
+// Given no blobs, it tests that a majority has room and can sync a write.
+func (inc *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	for {
 		n, timeout := 0, shortTimeout
-		for size := 0; n < len(blobs) && size < b.blobBytes; n++ {
+		for size := 0; n < len(blobs) && size < inc.blobBytes; n++ {
 			size, timeout = size+len(blobs[n]), transferTimeout
 		}
 		q := &pb.Question{Kind: &pb.Question_PutBlobs{PutBlobs: &pb.PutBlobs{Epoch: epoch, Blobs: blobs[:n]}}}
-		replies, err := b.askMajority(ctx, q, timeout, b.putIsDecided)
+		replies, err := inc.askMajority(ctx, q, timeout, inc.putIsDecided)
 		if slices.ContainsFunc(replies, func(r reply) bool { return r.Pruned }) {
 			return ErrDropped
 		}
-		if full := countFull(replies); full > 0 && b.isMajority(len(replies)) && !b.isMajority(len(replies)-full) {
+		answered, stored := len(replies), len(replies)-countFull(replies)
+		if inc.isMajority(answered) && !inc.isMajority(stored) {
 			return ErrFull
 		}
 		blobs = blobs[n:]
@@ -43,21 +45,22 @@ func countFull(replies []reply) (n int) {
 	return n
 }
 
-// putIsDecided reports whether a majority has stored some blobs, or has no room for them.
-func (b *incarnation) putIsDecided(replies []reply) bool {
+// putIsDecided reports whether a majority has stored the blobs, or a majority has no room for them.
+func (inc *incarnation) putIsDecided(replies []reply) bool {
 	full := countFull(replies)
-	return b.isMajority(len(replies)-full) || b.isMajority(full)
+	return inc.isMajority(len(replies)-full) || inc.isMajority(full)
 }
 
-func (b *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
+// servePutBlobs stores blobs if there is room. Given none, it makes the sync before the reply write to the disk, as a test.
+func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	if len(q.Blobs) == 0 {
-		a.Full = !b.hasRoomForBlobs(q.Epoch, 0)
+		a.Full = !inc.hasRoomForBlobs(q.Epoch, 0)
 		if !a.Full {
-			b.logs.Touch()
+			inc.logStore.Touch()
 		}
 		return nil
 	}
-	err := b.storeBlobs(q.Epoch, q.Blobs, func(size int) bool { return b.hasRoomForBlobs(q.Epoch, size) })
+	err := inc.storeBlobs(q.Epoch, q.Blobs, func(size int) bool { return inc.hasRoomForBlobs(q.Epoch, size) })
 	a.Pruned, a.Full = errors.Is(err, ErrDropped), errors.Is(err, ErrFull)
 	if a.Pruned || a.Full {
 		return nil
@@ -65,40 +68,40 @@ func (b *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	return err
 }
 
-// storeBlobs stores blobs if fits accepts their size. If the disk fails, the replica falls silent
-// until it is repaired, so that it does not go on to claim that it could store some.
-func (b *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
+// storeBlobs stores blobs if fits accepts their total size. If the write fails, it fails the log store too. The replica
+// is then silent until it has been repaired, so that it does not tell Store.Writable that it could store blobs.
+func (inc *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
 	size := 0
 	for _, data := range blobs {
 		size += len(data)
 	}
-	b.storing.Lock()
-	defer b.storing.Unlock()
+	inc.storing.Lock()
+	defer inc.storing.Unlock()
 	if !fits(size) {
 		return ErrFull
 	}
-	err := b.blobs.Put(epoch, blobs)
+	err := inc.blobs.Put(epoch, blobs)
 	if err != nil && !errors.Is(err, ErrDropped) {
-		b.logs.Fail(err)
+		inc.logStore.Fail(err)
 	}
 	return err
 }
 
-func (b *incarnation) dropped(epoch uint64) bool {
-	return epoch != Permanent && epoch <= b.logs.Metadata().Dropped
+func (inc *incarnation) dropped(epoch uint64) bool {
+	return epoch != Permanent && epoch <= inc.logStore.Metadata().Dropped
 }
 
 // getBlob returns a blob from this replica, or else from another.
-func (b *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
-	if data, ok := b.blobs.Get(epoch, hash); ok {
+func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte, error) {
+	if data, ok := inc.blobs.Get(epoch, hash); ok {
 		return data, nil
 	}
-	if b.dropped(epoch) {
+	if inc.dropped(epoch) {
 		return nil, ErrDropped
 	}
 	q := &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: &pb.GetBlobs{Epoch: epoch, Hashes: hash[:]}}}
 	lacking := 1
-	for r := range b.ask(ctx, b.others(), q, transferTimeout) {
+	for r := range inc.ask(ctx, inc.others(), q, transferTimeout) {
 		if len(r.Blobs) == 1 && sha256.Sum256(r.Blobs[0]) == hash {
 			return r.Blobs[0], nil
 		}
@@ -107,69 +110,71 @@ func (b *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Hash
 		}
 		lacking++
 	}
-	// A bare majority is no proof of absence: one of them may have just lost its copy to damage.
-	if lacking < b.replicas {
+	// It takes all replicas to show that a blob does not exist. In a mere majority,
+	// the only replica that had a copy may have just lost it to damage.
+	if lacking < inc.replicas {
 		return nil, ErrNoMajority
 	}
 	return nil, ErrNoBlob
 }
 
-func (b *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
-	room := b.blobBytes
+// serveGetBlobs returns the requested blobs that this replica has, as far as they fit in one message.
+func (inc *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
+	room := inc.blobBytes
 	for _, hash := range splitHashes(q.Hashes) {
-		if data, ok := b.blobs.Get(q.Epoch, hash); ok {
+		if data, ok := inc.blobs.Get(q.Epoch, hash); ok {
 			if len(a.Blobs) > 0 && len(data) > room {
 				break
 			}
 			a.Blobs, room = append(a.Blobs, data), room-len(data)
 		}
 	}
-	a.Pruned = b.dropped(q.Epoch)
+	a.Pruned = inc.dropped(q.Epoch)
 }
 
-// copyMissingBlobs copies the blobs of each epoch for which an inventory's sum differs from this replica's.
-// Permanent blobs pile up for years, so of those that it lacks it copies only the ones that urgent picks.
-func (b *incarnation) copyMissingBlobs(ctx context.Context, from reply, urgent blobPicker) error {
+// copyMissingBlobs copies the missing blobs of each epoch whose summary in an inventory differs from this replica's.
+// Permanent blobs pile up for years, so of those it copies only the ones that urgent picks.
+func (inc *incarnation) copyMissingBlobs(ctx context.Context, from reply, urgent blobPicker) error {
 	own := map[uint64][]byte{}
-	for _, s := range b.blobs.Summaries() {
+	for _, s := range inc.blobs.Summaries() {
 		own[s.Epoch] = s.Sum[:]
 	}
 	for _, s := range from.BlobSummaries {
-		if b.dropped(s.Epoch) || bytes.Equal(own[s.Epoch], s.Sum) {
+		if inc.dropped(s.Epoch) || bytes.Equal(own[s.Epoch], s.Sum) {
 			continue
 		}
-		hashes, err := b.listBlobs(ctx, from, s.Epoch)
+		hashes, err := inc.listBlobs(ctx, from, s.Epoch)
 		if err != nil {
 			return err
 		}
 		if s.Epoch == Permanent {
-			hashes = urgent(b.missingBlobs(Permanent, hashes))
+			hashes = urgent(inc.missingBlobs(Permanent, hashes))
 		}
-		if err := b.pullBlobs(ctx, from.from, s.Epoch, hashes); err != nil {
+		if err := inc.pullBlobs(ctx, from.from, s.Epoch, hashes); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// A blobPicker chooses, of the permanent blobs that a replica lacks, those to copy now.
+// A blobPicker is given the permanent blobs that this replica lacks, and returns those to copy now.
 type blobPicker func([]audit.Hash) []audit.Hash
 
-// pickAFew picks enough for one round of upkeep, so that years of blobs never hold up the lanes.
-func (b *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
+// pickAFew is the blobPicker for anti-entropy. It takes a few in each round, so that years of blobs never hold up the lanes.
+func (inc *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
 	const few = 16
 	if len(hashes) > few {
-		signal(b.behind)
+		signal(inc.behind)
 	}
 	return hashes[:min(len(hashes), few)]
 }
 
-// pickUnderReplicated returns a picker of the permanent blobs that the sources alone do not hold a majority of.
-// A replica that joins can lack the others, just as one that was slow to receive them does.
-func (b *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) (blobPicker, error) {
+// pickUnderReplicated returns the blobPicker for catching up. It picks the blobs that are not on a majority of the cluster
+// without this replica. The rest are safe already, and this replica may lack them just as one that was slow to receive them may.
+func (inc *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) (blobPicker, error) {
 	holders := map[audit.Hash]int{}
 	for _, r := range sources {
-		hashes, err := b.listBlobs(ctx, r, Permanent)
+		hashes, err := inc.listBlobs(ctx, r, Permanent)
 		if err != nil {
 			return nil, err
 		}
@@ -178,27 +183,29 @@ func (b *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) 
 		}
 	}
 	return func(hashes []audit.Hash) []audit.Hash {
-		return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return b.isMajority(holders[hash]) })
+		return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return inc.isMajority(holders[hash]) })
 	}, nil
 }
 
-// listBlobs lists an epoch's blobs at the sender of a reply, in the same life.
-func (b *incarnation) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit.Hash, error) {
-	again, err := b.askAgain(ctx, []reply{from}, &pb.Question{Kind: &pb.Question_ListBlobs{ListBlobs: &pb.ListBlobs{Epoch: epoch}}})
+// listBlobs asks the sender of a reply for the hashes of an epoch's blobs. It fails if the sender has restarted since.
+func (inc *incarnation) listBlobs(ctx context.Context, from reply, epoch uint64) ([]audit.Hash, error) {
+	again, err := inc.askAgain(ctx, []reply{from}, &pb.Question{Kind: &pb.Question_ListBlobs{ListBlobs: &pb.ListBlobs{Epoch: epoch}}})
 	if err != nil {
 		return nil, err
 	}
 	return splitHashes(again[0].Data), nil
 }
 
-func (b *incarnation) missingBlobs(epoch uint64, hashes []audit.Hash) []audit.Hash {
-	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !b.blobs.Lacks(epoch, hash) })
+// missingBlobs returns the hashes of the blobs that this replica should copy. It modifies the slice.
+func (inc *incarnation) missingBlobs(epoch uint64, hashes []audit.Hash) []audit.Hash {
+	return slices.DeleteFunc(hashes, func(hash audit.Hash) bool { return !inc.blobs.Lacks(epoch, hash) })
 }
 
-func (b *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
-	fits := func(size int) bool { return b.hasRoom(b.copyPriority(), size) }
+// pullBlobs copies the given blobs from one replica. It fails if a round trip brings none of those that are still missing.
+func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
+	fits := func(size int) bool { return inc.hasRoom(inc.copyPriority(), size) }
 	for before := len(hashes) + 1; ; before = len(hashes) {
-		hashes = b.missingBlobs(epoch, hashes)
+		hashes = inc.missingBlobs(epoch, hashes)
 		switch len(hashes) {
 		case 0:
 			return nil
@@ -209,9 +216,9 @@ func (b *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, h
 			return ErrFull
 		}
 		q := &pb.GetBlobs{Epoch: epoch, Hashes: joinHashes(hashes[:min(len(hashes), 4096)])}
-		r, err := b.askOne(ctx, source, &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: q}}, transferTimeout)
+		r, err := inc.askOne(ctx, source, &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: q}}, transferTimeout)
 		if err == nil {
-			err = b.storeBlobs(epoch, r.Blobs, fits)
+			err = inc.storeBlobs(epoch, r.Blobs, fits)
 		}
 		if err != nil {
 			return err

@@ -28,18 +28,18 @@ var smallWriterLimits = lanewriter.Limits{Batch: 200, Backlog: 100}
 
 var unlimited = rate.NewLimiter(rate.Inf, 0)
 
-// A cluster is replicas and writers in a world. They run the real rules on forgetful disks.
-// The ledger is a list that always works. After every event the cluster checks its promises.
+// A cluster is replicas and lane writers in a simulated world. They run the real protocol, on disks that can lose
+// unsynced writes. The ledger is modelled as a list of seals that never fails. After every event, check tests the promises.
 type cluster struct {
 	*world
 	keys        *nodetest.Cluster
 	replicas    []*replica
 	lanes       []*simLane
 	fatalf      func(string, ...any)
-	antiEntropy bool // replicas copy from each other in the background
-	onStart     func(*replica)
-	onReply     func(_ *replica, slow bool)
-	slow        *pb.Question // questions of this kind are often held up
+	antiEntropy bool                        // replicas copy from each other in the background
+	onStart     func(*replica)              // called when a replica has opened its disk
+	onReply     func(_ *replica, slow bool) // called when a replica has replied; slow says whether the question was of the slow kind
+	slow        *pb.Question                // questions of this kind are often held up
 
 	epoch   uint64
 	blobs   []simBlob // those confirmed
@@ -47,12 +47,14 @@ type cluster struct {
 	forks   []*audit.Fork
 }
 
+// A replica is one simulated host: its disk, and the process that runs on it now.
 type replica struct {
 	*process
 	index int
 	disk  *disktest.Disk
 	inc   *incarnation // nil while it is down
-	// bad is set from when its disk is tampered with until it has started and caught up; fresh, from that start.
+	// bad is set from when the disk is tampered with until the replica has started again and caught up.
+	// fresh is set if the replica has started since the disk was last tampered with.
 	bad, fresh bool
 	rotten     bool // a bit of its disk has been flipped at some time
 }
@@ -67,7 +69,7 @@ type simLane struct {
 	*process
 	*lanewriter.Sender
 	history
-	node    int // its place in the network
+	node    int // its address in the simulated network, where taps come after the replicas
 	streams []*simStream
 
 	sealed []audit.Head // by each epoch, from the empty head on
@@ -77,7 +79,8 @@ type simLane struct {
 
 func (l *simLane) last() audit.Head { return l.sealed[len(l.sealed)-1] }
 
-// A simStream delivers in order. Once it loses something, it delivers nothing more that way.
+// A simStream is a tap's connection to a replica. It delivers in order, and once it has lost a message it delivers
+// nothing more in that direction. In its arrays, index 0 is towards the replica and 1 is towards the tap.
 type simStream struct {
 	to       *process
 	arrives  [2]time.Duration
@@ -105,7 +108,7 @@ func (c *cluster) stop() {
 	}
 }
 
-func (r *replica) ready() bool { return r.inc != nil && r.inc.ready() && r.inc.logs.Err() == nil }
+func (r *replica) ready() bool { return r.inc != nil && r.inc.ready() && r.inc.logStore.Err() == nil }
 
 func (c *cluster) crash(r *replica) {
 	r.kill()
@@ -131,34 +134,34 @@ func (c *cluster) start(r *replica) {
 			}
 		})
 	}
-	b, err := s.open(c.rand.Uint64())
-	r.process, r.inc, r.fresh = p, b, true
+	inc, err := s.open(c.rand.Uint64())
+	r.process, r.inc, r.fresh = p, inc, true
 	if err != nil {
 		again(err)
 		return
 	}
-	var upkeep func()
-	upkeep = func() {
-		b.addUptime(tick)
-		if err := errors.Join(b.measureSpace(), c.maintain(r)); err != nil {
+	var onTick func()
+	onTick = func() {
+		inc.addUptime(tick)
+		if err := errors.Join(inc.measureSpace(), c.maintain(r)); err != nil {
 			again(err)
 			return
 		}
-		if r.fresh && b.ready() && len(b.damagedTiles()) == 0 {
+		if r.fresh && inc.ready() && len(inc.damagedTiles()) == 0 {
 			r.bad = false
 		}
-		p.in(tick, upkeep)
+		p.in(tick, onTick)
 	}
-	p.in(tick, upkeep)
+	p.in(tick, onTick)
 	p.spawn(func() {
-		for err := b.join(context.Background()); err != nil; err = b.join(context.Background()) {
+		for err := inc.join(context.Background()); err != nil; err = inc.join(context.Background()) {
 			p.sleep(tick)
 		}
-		c.log("replica %d has caught up as boot %d", r.index, b.number.Load())
+		c.log("replica %d has caught up as incarnation %d", r.index, inc.number.Load())
 		for {
 			p.sleep(c.upTo(2 * antiEntropyEvery))
 			if c.antiEntropy {
-				b.antiEntropy(context.Background())
+				inc.antiEntropy(context.Background())
 			}
 		}
 	})
@@ -170,8 +173,8 @@ func (c *cluster) start(r *replica) {
 // serve does what service.Ask does, and lets time pass before the sync.
 func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 	r := c.replicas[to]
-	b, p := r.inc, r.process
-	if b == nil {
+	inc, p := r.inc, r.process
+	if inc == nil {
 		answer(nil)
 		return
 	}
@@ -180,10 +183,10 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		if slow && c.chance(0.5) {
 			p.sleep(c.upTo(1500 * time.Millisecond))
 		}
-		a, err := b.answer(context.Background(), q)
+		a, err := inc.answer(context.Background(), q)
 		p.sleep(c.upTo(time.Millisecond))
 		if err == nil {
-			a.Incarnations, err = b.syncBeforeReply()
+			a.Incarnations, err = inc.syncBeforeReply()
 		}
 		if err != nil {
 			a = nil
@@ -195,7 +198,7 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 	})
 }
 
-// open starts a writer, as NewWriter does.
+// open starts a writer, as lanewriter.New does.
 func (c *cluster) open(tap int, number uint64) *simLane {
 	id := audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: number}
 	l := &simLane{process: &process{world: c.world}, node: len(c.replicas) + tap, streams: make([]*simStream, len(c.replicas)), sealed: []audit.Head{{Lane: id}}}
@@ -248,17 +251,17 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 		}
 	}
 	carry(0, l.node, r.index, s.to, func() {
-		b := r.inc
-		ack, err := b.appendBatch(l.Lane().Tap, batch)
+		inc := r.inc
+		ack, err := inc.appendBatch(l.Lane().Tap, batch)
 		if err != nil {
 			c.fatalf("replica %d rejects a batch: %v", r.index, err)
 		}
-		if ack.Status == pb.Ack_HELD && !b.ready() {
+		if ack.Status == pb.Ack_HELD && !inc.ready() {
 			c.fatalf("replica %d acknowledges before it has caught up", r.index)
 		}
 		s.working = max(s.working, c.now) + c.upTo(time.Millisecond)
 		s.to.in(s.working-c.now, func() {
-			if ack.Incarnations, err = b.syncBeforeReply(); err != nil {
+			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
 			carry(1, r.index, l.node, l.process, func() {
@@ -274,22 +277,23 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 	})
 }
 
-// seal does what a replica's sealer does, from one of its tasks. It closes the lanes that ends picks.
+// seal does what the coordinator does to seal an epoch, and checks the cut. It closes the lanes
+// that ends picks. It must be called from one of the replica's tasks.
 func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) bool) error {
-	b, epoch := r.inc, c.epoch
+	inc, epoch := r.inc, c.epoch
 	lanes := slices.DeleteFunc(slices.Clone(c.lanes), func(l *simLane) bool { return l.ended })
 	ids, edges, committed := make([]audit.LaneID, len(lanes)), make([]Edge, len(lanes)), make([]uint64, len(lanes))
 	for i, l := range lanes {
 		ids[i], edges[i].Previous = l.Lane(), l.last()
 	}
-	silent, err := b.silences(context.Background(), ids)
+	silent, err := inc.silences(context.Background(), ids)
 	if err != nil {
 		return err
 	}
 	for i, l := range lanes {
 		edges[i].Fence, committed[i] = ends(l, silent[i]), l.Committed()
 	}
-	heads, err := b.cut(context.Background(), edges)
+	heads, err := inc.cut(context.Background(), edges)
 	if err != nil {
 		return err
 	}
@@ -308,7 +312,7 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 		}
 		l.sealed, l.ended = append(l.sealed, head), edges[i].Fence
 		if l.ended {
-			b.raiseFlags([]audit.Head{head}, closedAt)
+			inc.raiseFlags([]audit.Head{head}, closedAt)
 		}
 	}
 	return nil
@@ -338,8 +342,8 @@ func (c *cluster) putBlobs(r *replica, epoch uint64) error {
 	return err
 }
 
-// check fails unless every majority that could answer now would include a replica that has each
-// thing that was ever confirmed. That catches a loss at once, and not only if a later cut trips on it.
+// check fails unless every majority that could answer now includes a replica that holds each confirmed
+// record, fence and blob. That catches a loss at once, and not only if a later cut happens to need what was lost.
 func (c *cluster) check() {
 	held := func(has func(*incarnation) bool) bool {
 		lacking := 0
@@ -355,15 +359,18 @@ func (c *cluster) check() {
 			c.fatalf("%s committed %d records, but is closed at %d", l.Lane(), l.Committed(), l.last().Size)
 		}
 		size := max(l.Committed(), l.last().Size)
-		if !held(func(b *incarnation) bool { s, _ := b.logs.Lane(l.Lane()); return s.Head.Size >= size || s.Gone() }) {
+		if !held(func(inc *incarnation) bool {
+			s, _ := inc.logStore.Lane(l.Lane())
+			return s.Head.Size >= size || s.Gone()
+		}) {
 			c.fatalf("a majority lacks the %d confirmed records of %s%s", size, l.Lane(), c.describe(l))
 		}
-		if l.ended && !held(func(b *incarnation) bool { s, _ := b.logs.Lane(l.Lane()); return s.Fenced }) {
+		if l.ended && !held(func(inc *incarnation) bool { s, _ := inc.logStore.Lane(l.Lane()); return s.Fenced }) {
 			c.fatalf("a majority lacks the fence of %s%s", l.Lane(), c.describe(l))
 		}
 	}
 	for _, blob := range c.blobs {
-		if (blob.epoch == Permanent || blob.epoch > c.dropped) && !held(func(b *incarnation) bool { return b.blobs.Has(blob.epoch, blob.hash) }) {
+		if (blob.epoch == Permanent || blob.epoch > c.dropped) && !held(func(inc *incarnation) bool { return inc.blobs.Has(blob.epoch, blob.hash) }) {
 			c.fatalf("a majority lacks a confirmed blob of epoch %d", blob.epoch)
 		}
 	}
@@ -372,7 +379,7 @@ func (c *cluster) check() {
 func (c *cluster) describe(l *simLane) (text string) {
 	for _, r := range c.replicas {
 		if r.inc != nil {
-			s, tree := r.inc.logs.Lane(l.Lane())
+			s, tree := r.inc.logStore.Lane(l.Lane())
 			text += fmt.Sprintf("\nreplica %d: ready %v, bad %v, head %d, records %d to %d, pruned %d, fenced %v, closed %v",
 				r.index, r.ready(), r.bad, s.Head.Size, tree.Base, tree.Size(), s.Pruned, s.Fenced, s.End != nil)
 		}

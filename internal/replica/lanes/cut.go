@@ -13,10 +13,10 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// An Edge is a lane that is to be cut.
+// An Edge is a request for one lane's head in an epoch's cut.
 type Edge struct {
-	Previous audit.Head // where the last seal left it; with only Lane set if none has it
-	Fence    bool       // stop its writer first, so that the seal can close it
+	Previous audit.Head // the lane's head in the last seal; only Lane is set if no seal has the lane yet
+	Fence    bool       // fence the lane first, so that the seal can close it
 }
 
 // A candidate is a head, and a replica that says it holds it.
@@ -25,13 +25,14 @@ type candidate struct {
 	source int
 }
 
-// cut returns for each lane a head that a majority holds. It is at least Previous, and covers every
-// record that was committed before the call; for a fenced lane, every record that ever will be.
+// cut implements Store.Cut, in two rounds. First it surveys a majority, and takes each lane's highest head.
+// That majority overlaps every quorum that has committed records, so the head covers them. Then it asks
+// all replicas to hold that head, copying records if need be, because it may so far be on one replica alone.
 //
-// Only a cloned key can spoil that. A forked lane is cut at the highest head that a majority will
-// hold, or else left where it was, so that one tap cannot stop the sealing of the others.
-func (b *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
-	replies, err := b.surveyMajority(ctx, edges)
+// If a tap's key was cloned, replicas may hold different histories. Such a lane is cut at the highest head that
+// a majority can hold, or else left at Previous, so that one tap cannot stop the sealing of the others.
+func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
+	replies, err := inc.surveyMajority(ctx, edges)
 	if err != nil {
 		return nil, err
 	}
@@ -59,19 +60,24 @@ func (b *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, erro
 		slices.SortStableFunc(candidates[i], func(x, y candidate) int { return cmp.Compare(y.head.Size, x.head.Size) })
 	}
 	for {
-		q, lanes := new(pb.Hold), []int(nil)
+		q := new(pb.Hold)
+		var lanes []int // for each of the question's items, the index of its edge
 		for i, c := range candidates {
 			if len(c) > 0 {
-				q.Items = append(q.Items, &pb.Hold_Item{Head: audit.Marshal(&c[0].head), Source: uint32(c[0].source), Previous: audit.Marshal(&edges[i].Previous)})
+				q.Items = append(q.Items, &pb.Hold_Item{
+					Head:     audit.Marshal(&c[0].head),
+					Source:   uint32(c[0].source),
+					Previous: audit.Marshal(&edges[i].Previous),
+				})
 				lanes = append(lanes, i)
 			}
 		}
 		if len(lanes) == 0 {
 			return heads, nil
 		}
-		replies, _ := b.askMajority(ctx, &pb.Question{Kind: &pb.Question_Hold{Hold: q}}, 2*shortTimeout, func(replies []reply) bool {
+		replies, _ := inc.askMajority(ctx, &pb.Question{Kind: &pb.Question_Hold{Hold: q}}, 2*shortTimeout, func(replies []reply) bool {
 			for j := range lanes {
-				if !b.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)) {
+				if !inc.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)) {
 					return false
 				}
 			}
@@ -79,7 +85,7 @@ func (b *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, erro
 		})
 		for j, i := range lanes {
 			switch {
-			case b.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)):
+			case inc.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)):
 				heads[i], candidates[i] = candidates[i][0].head, nil
 			case countStatus(replies, j, pb.HeadStatus_DIVERGED) > 0:
 				candidates[i] = candidates[i][1:]
@@ -90,7 +96,7 @@ func (b *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, erro
 	}
 }
 
-// countStatus returns how many replies say h of an item.
+// countStatus returns how many replies to a Hold give an item the status h.
 func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 	for _, r := range replies {
 		if item < len(r.HeadStatuses) && r.HeadStatuses[item] == h {
@@ -100,14 +106,14 @@ func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 	return n
 }
 
-// silences returns for how long each of a majority has not heard from each lane's writer.
-// One replica's word is not enough: it may be the one that is cut off.
-func (b *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
+// silences implements Store.Silence. It takes the shortest silence that any of a majority reports,
+// because a single replica that hears nothing from a tap may itself be the one that is partitioned.
+func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
 	edges := make([]Edge, len(lanes))
 	for i, id := range lanes {
 		edges[i].Previous.Lane = id
 	}
-	replies, err := b.surveyMajority(ctx, edges)
+	replies, err := inc.surveyMajority(ctx, edges)
 	if err != nil {
 		return nil, err
 	}
@@ -119,37 +125,39 @@ func (b *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]tim
 	return silent, nil
 }
 
-// surveyMajority returns a majority's reports on the lanes, each with one for every edge.
-func (b *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
+// surveyMajority fences the lanes whose edges ask for it, and returns a majority's replies. Each has one lane for every edge.
+func (inc *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
 	q := new(pb.Survey)
 	for _, e := range edges {
 		q.Items = append(q.Items, &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence})
 	}
-	replies, err := b.askMajority(ctx, &pb.Question{Kind: &pb.Question_Survey{Survey: q}}, shortTimeout, nil)
+	replies, err := inc.askMajority(ctx, &pb.Question{Kind: &pb.Question_Survey{Survey: q}}, shortTimeout, nil)
 	if i := slices.IndexFunc(replies, func(r reply) bool { return len(r.Lanes) != len(edges) }); i >= 0 {
 		return nil, fmt.Errorf("replica %d answered for other lanes than it was asked about", replies[i].from)
 	}
 	return replies, err
 }
 
-// serveSurvey reports on lanes. A fence and the head that it stops at are one step.
-func (b *incarnation) serveSurvey(q *pb.Survey, a *pb.Answer) error {
+// serveSurvey reports the state of some lanes, and fences those that it is asked to.
+// Fencing a lane and reading its head are one atomic step, so no batch can slip in between.
+func (inc *incarnation) serveSurvey(q *pb.Survey, a *pb.Answer) error {
 	for _, item := range q.Items {
 		id := parseID(item.Lane)
 		if err := checkID(id); err != nil {
 			return err
 		}
-		l := wireState(b.logs.RaiseFlags(id, logstore.Flags{Fenced: item.Fence}))
-		l.SilentNs = int64(b.silence(id))
+		l := wireState(inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence}))
+		l.SilentNs = int64(inc.silence(id))
 		a.Lanes = append(a.Lanes, l)
 	}
 	return nil
 }
 
-// serveHold copies what it lacks of some heads, and says which it now has.
-func (b *incarnation) serveHold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
+// serveHold copies the records that this replica lacks under some heads, and reports which heads it then holds.
+// A head that does not extend the previous seal's is reported as diverged.
+func (inc *incarnation) serveHold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 	a.HeadStatuses = make([]pb.HeadStatus, len(q.Items))
-	for _, source := range b.everyone() {
+	for _, source := range inc.everyone() {
 		var heads, previous []*audit.Head
 		var items []int
 		for i, item := range q.Items {
@@ -169,9 +177,9 @@ func (b *incarnation) serveHold(ctx context.Context, q *pb.Hold, a *pb.Answer) e
 			}
 			heads, previous, items = append(heads, head), append(previous, before), append(items, i)
 		}
-		for j, status := range b.pullRecords(ctx, source, heads, catchingUp) {
+		for j, status := range inc.pullRecords(ctx, source, heads, catchingUp) {
 			if status == pb.HeadStatus_HELD {
-				if extends, _ := b.offer(previous[j], logstore.RecordRange{}); extends == pb.HeadStatus_DIVERGED {
+				if extends, _ := inc.offer(previous[j], logstore.RecordRange{}); extends == pb.HeadStatus_DIVERGED {
 					status = extends
 				}
 			}

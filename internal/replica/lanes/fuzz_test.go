@@ -29,7 +29,7 @@ func FuzzMessages(f *testing.F) {
 		return c, l
 	}
 	c, l := setUp(f)
-	held, _ := c.replicas[0].inc.logs.Lane(l.Lane())
+	held, _ := c.replicas[0].inc.logStore.Lane(l.Lane())
 	head, id := audit.Marshal(&held.Head), wireID(l.Lane())
 	for _, m := range []proto.Message{
 		&pb.Batch{Head: head, From: 299, Records: l.history.records[299].Append(nil)},
@@ -51,19 +51,19 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, l := setUp(t)
 		r := c.replicas[0]
-		b := r.inc
+		inc := r.inc
 		if batch := new(pb.Batch); proto.Unmarshal(data, batch) == nil {
-			b.appendBatch("tap-0", batch)
+			inc.appendBatch("tap-0", batch)
 		}
 		if q := new(pb.Question); proto.Unmarshal(data, q) == nil {
-			r.spawn(func() { b.answer(context.Background(), q) })
+			r.spawn(func() { inc.answer(context.Background(), q) })
 		}
 		if ack := new(pb.Ack); proto.Unmarshal(data, ack) == nil {
 			l.Ack(0, ack, c.now)
 			c.write(l, 1)
 		}
 		c.run(200 * time.Millisecond)
-		state, tree := b.logs.Lane(l.Lane())
+		state, tree := inc.logStore.Lane(l.Lane())
 		if tree.Root() != l.rootAt(tree.Size()) || state.Head.Verify(keys.Accord) != nil || state.Head == (audit.Head{Lane: l.Lane()}) {
 			t.Fatal("the lane has changed")
 		}

@@ -16,9 +16,10 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// A boot that stops cleanly can be resumed by the next start, under the same boot id, as if the replica had
-// only been paused. Package handover has the argument. Here, a start that catches up instead is known to the
-// holders by the boot id that it registers, and their answers to a redemption carry the ids that they know.
+// An incarnation that stops cleanly can be resumed by the next start, under the same number, as if the replica
+// had only been paused. Package handover has the argument. It requires that a start which catches up instead
+// leaves a trace at one of the token holders. In the lanes, that trace is the higher incarnation number
+// which the start registers, and which the holder includes in its answer when the token is redeemed.
 
 // HandOver lets the next start resume without a majority of the other replicas.
 // Call it after Run has returned and the server has stopped, and once nothing else uses the store.
@@ -26,7 +27,7 @@ func (s *Store) HandOver(ctx context.Context) error {
 	if s.stopped == nil {
 		return ErrCatchingUp
 	}
-	for s.questions.Load() > 0 { // those that it put to itself
+	for s.questions.Load() > 0 { // the server has stopped, but this replica's questions to itself may be in progress
 		if !sleep.For(ctx, time.Millisecond) {
 			return ctx.Err()
 		}
@@ -35,105 +36,107 @@ func (s *Store) HandOver(ctx context.Context) error {
 	return s.stopped.handOver(ctx)
 }
 
-// handOver writes the note for a boot that has been ended by nothing but the stop.
-func (b *incarnation) handOver(ctx context.Context) error {
-	if !b.ready() {
-		// It was stopped while starting, and may have used up its predecessor's tokens, so it needs its own.
-		if err := b.redeem(ctx); err != nil {
+// handOver collects tokens and writes the note of a clean stop. The incarnation must have ended, and for no other reason than the stop.
+func (inc *incarnation) handOver(ctx context.Context) error {
+	if !inc.ready() {
+		// The replica was stopped while it was starting. If this run has presented its predecessor's tokens, no
+		// later run can redeem them. So it takes over from the predecessor now, and then gets tokens of its own.
+		if err := inc.redeem(ctx); err != nil {
 			return fmt.Errorf("the lanes had not caught up: %w", err)
 		}
-		b.number.Store(b.predecessor.id)
+		inc.number.Store(inc.predecessor.number)
 	}
-	if b.logs.Metadata().Incarnations[b.me] != b.number.Load() {
-		return errors.New("another replica has heard of a later boot")
+	if inc.logStore.Metadata().Incarnations[inc.me] != inc.number.Load() {
+		return errors.New("another replica has heard of a later incarnation")
 	}
 	tokens := map[int]uint64{}
-	q := &pb.Question{Kind: &pb.Question_Handover{Handover: &pb.Handover{Replica: uint32(b.me), RunId: b.runID}}}
-	for r := range b.ask(ctx, b.others(), q, handover.Timeout) {
+	q := &pb.Question{Kind: &pb.Question_Handover{Handover: &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID}}}
+	for r := range inc.ask(ctx, inc.others(), q, handover.Timeout) {
 		if r.Token != 0 {
 			tokens[r.from] = r.Token
 		}
-		if len(tokens) == handover.Holders(b.replicas) {
-			lanes, err := b.logs.Close()
+		if len(tokens) == handover.Holders(inc.replicas) {
+			lanes, err := inc.logStore.Close()
 			if err != nil {
 				return err
 			}
-			return handover.Write(b.disk, b.digest(lanes), tokens)
+			return handover.Write(inc.disk, inc.digest(lanes), tokens)
 		}
 	}
 	return handover.ErrTooFew
 }
 
-// digest adds the names of the blobs to a digest of the shelf.
-func (b *incarnation) digest(lanes audit.Hash) audit.Hash {
+// digest combines a digest of the log store with the hashes of all blobs.
+func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
 	data := lanes[:]
-	for _, s := range b.blobs.Summaries() {
+	for _, s := range inc.blobs.Summaries() {
 		data = append(binary.BigEndian.AppendUint64(data, s.Epoch), s.Sum[:]...)
 	}
 	return sha256.Sum256(data)
 }
 
-// A predecessor is what a boot found on its disk of the one before it.
+// A predecessor is what an incarnation found on the disk about the one before it.
 type predecessor struct {
 	handover.Note
-	id  uint64 // its boot id
-	err error  // why it cannot be resumed, if that is so
+	number uint64 // its incarnation number
+	err    error  // why it cannot be resumed, if that is so
 }
 
-// readPredecessor must be called once the disk has been checked, and before the boot answers anybody.
-func (b *incarnation) readPredecessor() predecessor {
-	note, err := handover.Read(b.disk, b.replicas, func() audit.Hash { return b.digest(b.logs.OpenedAs()) })
-	if err == nil && len(b.damagedTiles()) > 0 {
+// readPredecessor must be called after the disk has been checked, and before the incarnation answers anybody.
+func (inc *incarnation) readPredecessor() predecessor {
+	note, err := handover.Read(inc.disk, inc.replicas, func() audit.Hash { return inc.digest(inc.logStore.OpenedAs()) })
+	if err == nil && len(inc.damagedTiles()) > 0 {
 		err = handover.ErrChanged
 	}
-	return predecessor{note, b.logs.Metadata().Incarnations[b.me], err}
+	return predecessor{note, inc.logStore.Metadata().Incarnations[inc.me], err}
 }
 
-// resume makes one attempt to take over from the predecessor, after which the boot is ready.
-// It copies nothing. Like a replica that was paused, it gets what it missed from taps and from tend.
-func (b *incarnation) resume(ctx context.Context) error {
-	if err := b.redeem(ctx); err != nil {
+// resume makes one attempt to take over from the predecessor, and the incarnation is ready if it succeeds. It copies
+// nothing. Like a replica that was paused, it gets what it missed from the taps and through anti-entropy.
+func (inc *incarnation) resume(ctx context.Context) error {
+	if err := inc.redeem(ctx); err != nil {
 		return err
 	}
-	if err := b.logs.Sync(); err != nil {
+	if err := inc.logStore.Sync(); err != nil {
 		return err
 	}
-	handover.Discard(b.disk)
-	b.log.Info("lanes resume from a clean stop", "boot", b.predecessor.id)
-	b.number.Store(b.predecessor.id)
+	handover.Discard(inc.disk)
+	inc.log.Info("lanes resume from a clean stop", "incarnation", inc.predecessor.number)
+	inc.number.Store(inc.predecessor.number)
 	return nil
 }
 
-// redeem returns nil if the holders confirm that no other boot has served since the predecessor.
-// It takes the boot ids that they know, since a start in between may have registered one and lost it.
-func (b *incarnation) redeem(ctx context.Context) error {
-	p := b.predecessor
+// redeem returns nil if the token holders confirm that no other run has served since the predecessor stopped.
+// A run that resumed has voided the tokens. A run that caught up has registered a higher number with a holder.
+func (inc *incarnation) redeem(ctx context.Context) error {
+	p := inc.predecessor
 	if p.err != nil {
 		return p.err
 	}
 	for _, holder := range slices.Sorted(maps.Keys(p.Tokens)) {
-		redeem := &pb.Handover{Replica: uint32(b.me), RunId: b.runID, Token: p.Tokens[holder]}
-		r, err := b.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
+		redeem := &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID, Token: p.Tokens[holder]}
+		r, err := inc.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
 		if err != nil {
 			return handover.ErrSilent
 		}
 		if !r.Redeemed {
 			return handover.ErrVoid
 		}
-		b.mergeIncarnations(r.Incarnations)
+		inc.mergeIncarnations(r.Incarnations)
 	}
-	if b.logs.Metadata().Incarnations[b.me] != p.id {
+	if inc.logStore.Metadata().Incarnations[inc.me] != p.number {
 		return handover.ErrVoid
 	}
 	return nil
 }
 
-// serveHandover issues a token or redeems one. A boot that has not caught up issues none, since
-// a stopping replica does not say that it is starting. It might not know the latest boot ids.
-func (b *incarnation) serveHandover(q *pb.Handover, a *pb.Answer) {
+// serveHandover issues a token or redeems one. Only a replica that is ready issues tokens, because one that is
+// starting might not know the latest incarnation numbers. The method answer ensures that: a
+// stopping replica does not set Starting in its question.
+func (inc *incarnation) serveHandover(q *pb.Handover, a *pb.Answer) {
 	if q.Token == 0 {
-		a.Token = b.tokens.Issue(int(q.Replica), q.RunId)
+		a.Token = inc.tokens.Issue(int(q.Replica), q.RunId)
 	} else {
-		a.Redeemed = b.tokens.Redeem(int(q.Replica), q.RunId, q.Token)
+		a.Redeemed = inc.tokens.Redeem(int(q.Replica), q.RunId, q.Token)
 	}
 }

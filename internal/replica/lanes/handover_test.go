@@ -59,8 +59,8 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 		{"redeem a token twice", shared, "h.token = 0 //", "//"},
 		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},
 		{"ignore the digest", shared, "note.Digest != digest()", "false"},
-		{"ignore a later boot id", "handover.go", "b.shelf.Metadata().Incarnations[b.me] != p.id", "false"},
-		{"ignore damaged tiles", "handover.go", "len(b.damage()) > 0", "false"},
+		{"ignore a later incarnation number", "handover.go", "inc.logStore.Metadata().Incarnations[inc.me] != p.number", "false"},
+		{"ignore damaged tiles", "handover.go", "len(inc.damagedTiles()) > 0", "false"},
 		{"leave the blobs out of the digest", "handover.go", "sha256.Sum256(data)", "sha256.Sum256(data[:len(lanes)])"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
@@ -73,7 +73,7 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 type stopSchedule struct {
 	*schedule
 	seen  map[*replica]*incarnation // the last that became ready
-	stops map[*replica]stop         // the last clean one, if no boot has been ready since
+	stops map[*replica]stop         // the last clean one, if no incarnation has been ready since
 
 	resumed, wrongDisks int64
 }
@@ -101,7 +101,7 @@ func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(
 	s.run(time.Second)
 	s.restartSurvivorsInTurn()
 	s.loss, s.delayed = pick(s.world, 0, 0, 0.01), pick(s.world, 0, 0, 0.05)
-	s.antiEntropy = s.chance(0.3) // it soon tells a holder of a boot id that was registered elsewhere, which hides faults
+	s.antiEntropy = s.chance(0.3) // it soon tells a holder of an incarnation number that was registered elsewhere, which hides faults
 	for range 3 {
 		r := pick(s.world, s.replicas...)
 		for range 6 {
@@ -112,38 +112,38 @@ func simulateStops(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(
 	return s
 }
 
-// contents describes what a boot holds, without the digest that is under test.
-func contents(b *incarnation) (text string) {
-	for _, id := range b.logs.Lanes() {
-		if state, _ := b.logs.Lane(id); !state.Gone() && (state.Head.Size > 0 || state.Flags != logstore.Flags{}) {
+// contents describes what an incarnation holds, without the digest that is under test.
+func contents(inc *incarnation) (text string) {
+	for _, id := range inc.logStore.Lanes() {
+		if state, _ := inc.logStore.Lane(id); !state.Gone() && (state.Head.Size > 0 || state.Flags != logstore.Flags{}) {
 			text += fmt.Sprintf("%s at %d, fenced %v, closed %v; ", id, state.Head.Size, state.Fenced, state.End != nil)
 		}
 	}
-	for _, s := range b.blobs.Summaries() {
-		text += fmt.Sprintf("%d blobs of epoch %d; ", len(b.blobs.List(s.Epoch)), s.Epoch)
+	for _, s := range inc.blobs.Summaries() {
+		text += fmt.Sprintf("%d blobs of epoch %d; ", len(inc.blobs.List(s.Epoch)), s.Epoch)
 	}
 	return text
 }
 
 func (s *stopSchedule) checkResumptions() {
 	for _, r := range s.replicas {
-		b := r.inc
-		if b == nil || !b.ready() || s.seen[r] == b {
+		inc := r.inc
+		if inc == nil || !inc.ready() || s.seen[r] == inc {
 			continue
 		}
 		last, stopped := s.stops[r]
-		s.seen[r] = b
+		s.seen[r] = inc
 		delete(s.stops, r)
-		if b.number.Load() != b.predecessor.id {
+		if inc.number.Load() != inc.predecessor.number {
 			continue // it caught up
 		}
 		s.resumed++
 		switch {
 		case !stopped:
 			s.fatalf("replica %d resumed, though it has served since its last clean stop", r.index)
-		case contents(b) != last.contents:
-			s.fatalf("replica %d resumed with\n%s\nbut stopped with\n%s", r.index, contents(b), last.contents)
-		case len(b.logs.Scan()) > 0:
+		case contents(inc) != last.contents:
+			s.fatalf("replica %d resumed with\n%s\nbut stopped with\n%s", r.index, contents(inc), last.contents)
+		case len(inc.logStore.Scan()) > 0:
 			s.fatalf("replica %d resumed with a damaged tile", r.index)
 		}
 		r.bad, r.fresh = last.bad, !last.bad
@@ -152,20 +152,20 @@ func (s *stopSchedule) checkResumptions() {
 
 // stopCleanly does what a replica does on SIGTERM, and keeps a copy of the disk that this leaves.
 func (s *stopSchedule) stopCleanly(r *replica) {
-	b := r.inc
+	inc := r.inc
 	s.crash(r)
-	if b == nil || b.logs.Err() != nil {
+	if inc == nil || inc.logStore.Err() != nil {
 		return
 	}
 	s.log("replica %d stops cleanly", r.index)
-	if b.ready() {
-		s.stops[r] = stop{contents(b), r.bad}
+	if inc.ready() {
+		s.stops[r] = stop{contents(inc), r.bad}
 	}
-	b.end(errors.New("stopped"))
+	inc.end(errors.New("stopped"))
 	p, done := &process{world: s.world}, false
-	r.process, b.net = p, wire{p, r.index, s.serve}
+	r.process, inc.net = p, wire{p, r.index, s.serve}
 	p.spawn(func() {
-		s.log("replica %d has handed over: %v", r.index, b.handOver(context.Background()))
+		s.log("replica %d has handed over: %v", r.index, inc.handOver(context.Background()))
 		done = true
 	})
 	for !done {

@@ -23,163 +23,187 @@ import (
 )
 
 const (
-	// startCheck bounds the permanent blobs that a start rehashes. The scrubber takes the years before.
-	startCheck = 256 << 20
-	// journalPerLane spaces out snapshots, each of which costs a sync for every busy lane.
+	// startCheckBytes bounds the permanent blobs that a start rehashes, newest first.
+	// Years of bundles would take too long, so the older ones are left to the scrubber.
+	startCheckBytes = 256 << 20
+	// journalPerLane lets the journal grow with the number of lanes, because a snapshot costs an fsync for each busy lane.
 	journalPerLane = 256 << 10
 )
 
-// A environment is what a replica is given from outside, and keeps from one boot to the next.
+// limits are sizes that the simulation shrinks, so that short runs reach them.
+type limits struct {
+	journal      int64  // bytes reserved for each of the journal's two files
+	rangeRecords uint64 // records in one message
+	blobBytes    int    // bytes of blobs in one message, which a single blob may exceed
+}
+
+var defaultLimits = limits{journal: 16 << 20, rangeRecords: 16 << 10, blobBytes: 4 << 20}
+
+// An environment is what a replica is given from outside, and keeps from one
+// incarnation to the next. The simulation supplies its own disk and network.
 type environment struct {
 	limits
 	Hooks
-	me, replicas int // its place among the accord's replicas, and their number
-	accord       func() *audit.Accord
-	disk         disk.Disk
-	net          network
-	log          *slog.Logger
-	behind       chan struct{} // signalled when there is something to copy from the others
-	counters     counters
+	me       int // this replica's index among the accord's replicas
+	replicas int // how many there are
+	accord   func() *audit.Accord
+	disk     disk.Disk
+	net      network
+	log      *slog.Logger
+	behind   chan struct{} // signalled when there is something to copy from the others
+	counters counters
 }
 
-type counters struct{ batches, records, copied, repaired, rewrites atomic.Uint64 }
+// counters are exported as metrics, which describe them.
+type counters struct{ batches, records, copied, repairs, rewrites atomic.Uint64 }
 
-// A incarnation is one run of a replica's lanes: from opening the disk until a crash, or until
-// something happens after which the disk cannot be vouched for. A failed write alone is not
-// that: the replica is silent until it is repaired, which to the others is just a pause. It is safe for concurrent use.
+// An incarnation is a replica's lanes and blobs, from the opening of the disk until the process stops or can no
+// longer vouch for the disk. It is safe for concurrent use.
+//
+// It starts without a number. In that state it answers only replicas that are starting too, and counts in no quorum.
+// It becomes ready when join gives it a new number, or when resume gives it that of a predecessor which stopped
+// cleanly. A failed write does not end it: it is silent until repairFromMemory succeeds.
 type incarnation struct {
 	*environment
-	logs  *logstore.Store
-	blobs *blob.Store
-	runID uint64 // random, so that others can tell that it restarted before it has a boot id
+	logStore *logstore.Store
+	blobs    *blob.Store
 
-	number atomic.Uint64         // its boot id; zero until it has caught up
+	// runID is random. By it, other replicas can tell that this one has restarted, even before it has a number.
+	runID  uint64
+	number atomic.Uint64         // zero until it is ready, and then constant
 	space  atomic.Pointer[space] // as last measured
 
-	storing sync.Mutex // held from finding room for blobs until they have taken it
+	storing sync.Mutex // held from checking that blobs fit on the disk until they are written
 
-	predecessor predecessor
-	tokens      handover.Keeper // for other replicas' clean stops
+	predecessor predecessor     // set by open, and then constant
+	tokens      handover.Keeper // the tokens given to other replicas when they stopped
 
-	mu        sync.Mutex
-	uptime    time.Duration                  // time for which it has been running and caught up
-	lastHeard map[audit.LaneID]time.Duration // when, by awake, each writer last spoke
-	damaged   map[tile.Damage]bool
+	mu        sync.Mutex                     // guards the fields below
+	uptime    time.Duration                  // for how long it has been ready and not paused
+	lastHeard map[audit.LaneID]time.Duration // the uptime at which each watched lane's tap last sent a batch
+	damaged   map[tile.Damage]bool           // tiles that await a copy from another replica
 }
 
-// open starts a boot: it recovers what the disk holds, and checks it.
-func (s *environment) open(random uint64) (*incarnation, error) {
-	b := &incarnation{environment: s, runID: random, lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
+// open starts an incarnation, which is not yet ready. It recovers what the disk holds, and checks it.
+// The random number becomes the run id.
+func (env *environment) open(random uint64) (*incarnation, error) {
+	inc := &incarnation{environment: env, runID: random, lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
 	var inLanes, inBlobs []error
 	var err error
-	if b.logs, inLanes, err = logstore.Open(s.disk, s.accord().ID(), s.journal, random); err != nil {
+	if inc.logStore, inLanes, err = logstore.Open(env.disk, env.accord().ID(), env.journal, random); err != nil {
 		return nil, err
 	}
-	if b.blobs, inBlobs, err = blob.Open(s.disk); err != nil {
+	if inc.blobs, inBlobs, err = blob.Open(env.disk); err != nil {
 		return nil, err
 	}
-	if err := disk.SyncAll(s.disk); err != nil { // it is about to vouch for files that it did not write
+	// The files may have just been copied from a backup, and not be durable yet.
+	if err := disk.SyncAll(env.disk); err != nil {
 		return nil, err
 	}
 	for _, problem := range append(inLanes, inBlobs...) {
-		s.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
+		env.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
 	}
-	b.logs.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, s.replicas)})
-	if err := b.blobs.Drop(b.logs.Metadata().Dropped); err != nil {
+	inc.logStore.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, env.replicas)})
+	if err := inc.blobs.Drop(inc.logStore.Metadata().Dropped); err != nil {
 		return nil, err
 	}
-	for _, damage := range b.logs.Scan() {
-		b.noteDamage(damage)
+	for _, damage := range inc.logStore.Scan() {
+		inc.noteDamage(damage)
 	}
-	budget := int64(startCheck)
-	for _, pack := range b.blobs.Packs() {
+	budget := int64(startCheckBytes)
+	for _, pack := range inc.blobs.Packs() {
 		if pack.Epoch == Permanent && budget < 0 {
 			break
 		}
-		read := b.scrubPack(pack)
+		read := inc.scrubPack(pack)
 		if pack.Epoch == Permanent {
 			budget -= read
 		}
 	}
-	b.predecessor = b.readPredecessor()
-	return b, b.measureSpace()
+	inc.predecessor = inc.readPredecessor()
+	return inc, inc.measureSpace()
 }
 
-func (b *incarnation) ready() bool { return b.number.Load() != 0 }
+// ready reports whether the incarnation has caught up or resumed, and so may count in quorums.
+func (inc *incarnation) ready() bool { return inc.number.Load() != 0 }
 
-// end ends the boot: it sends no more replies.
-func (b *incarnation) end(why error) error {
-	b.logs.Stop(why)
+// end makes every later sync fail, so that the incarnation sends no more replies. It returns why.
+func (inc *incarnation) end(why error) error {
+	inc.logStore.Stop(why)
 	return why
 }
 
-// noteDamage remembers the damage that err reports, if it does, and returns err.
-func (b *incarnation) noteDamage(err error) error {
+// noteDamage queues a tile for repair, if err says that the tile is damaged. It returns err.
+func (inc *incarnation) noteDamage(err error) error {
 	if damage, ok := errors.AsType[tile.Damage](err); ok {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if !b.damaged[damage] {
-			b.damaged[damage] = true
-			b.log.Warn("a tile will be copied from another replica", "problem", damage)
-			signal(b.behind)
+		inc.mu.Lock()
+		defer inc.mu.Unlock()
+		if !inc.damaged[damage] {
+			inc.damaged[damage] = true
+			inc.log.Warn("a tile will be copied from another replica", "problem", damage)
+			signal(inc.behind)
 		}
 	}
 	return err
 }
 
-// damagedTiles lists the damaged tiles, each lane's last first, since a copy is checked against the tile after it.
-func (b *incarnation) damagedTiles() []tile.Damage {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(b.damaged), func(x, y tile.Damage) int {
+// damagedTiles lists the tiles that await repair. Each lane's last tile comes
+// first, because a copy of a tile is checked against the tile after it.
+func (inc *incarnation) damagedTiles() []tile.Damage {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(inc.damaged), func(x, y tile.Damage) int {
 		return cmp.Or(x.Lane.Compare(y.Lane), cmp.Compare(y.Tile, x.Tile))
 	})
 }
 
-// addUptime counts time towards silence. The caller leaves out time for which the process did not run.
-func (b *incarnation) addUptime(d time.Duration) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.ready() {
-		b.uptime += d
+// addUptime advances the clock by which taps' silence is measured. The caller leaves out time for which the process was paused.
+func (inc *incarnation) addUptime(d time.Duration) {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	if inc.ready() {
+		inc.uptime += d
 	}
 }
 
-// heardFrom ends a writer's silence. It keeps nothing about a lane that no replica has asked about, since a tap can name any.
-func (b *incarnation) heardFrom(id audit.LaneID) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if _, watched := b.lastHeard[id]; watched {
-		b.lastHeard[id] = b.uptime
+// heardFrom ends a lane's silence. It ignores a lane that no replica has
+// asked about, since a tap could otherwise fill memory with made-up lanes.
+func (inc *incarnation) heardFrom(id audit.LaneID) {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	if _, watched := inc.lastHeard[id]; watched {
+		inc.lastHeard[id] = inc.uptime
 	}
 }
 
-// silence returns for how long a writer has not spoken, counting from the first call.
-func (b *incarnation) silence(id audit.LaneID) time.Duration {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if _, ok := b.lastHeard[id]; !ok {
-		b.lastHeard[id] = b.uptime
+// silence returns for how long a lane's tap has sent nothing. The first call for a lane starts watching it, and returns zero.
+func (inc *incarnation) silence(id audit.LaneID) time.Duration {
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	if _, ok := inc.lastHeard[id]; !ok {
+		inc.lastHeard[id] = inc.uptime
 	}
-	return b.uptime - b.lastHeard[id]
+	return inc.uptime - inc.lastHeard[id]
 }
 
-// snapshotIfDue makes one if the journal has nearly used its space.
-func (b *incarnation) snapshotIfDue() error {
-	if bytes, lanes := b.logs.Journalled(); bytes < max(b.journal*3/4, min(int64(lanes)*journalPerLane, 8*b.journal)) {
-		return b.logs.Err()
+// snapshotIfDue makes a snapshot if the journal has grown enough. It returns an error if any write has failed.
+func (inc *incarnation) snapshotIfDue() error {
+	bytes, lanes := inc.logStore.Journalled()
+	forBusyLanes := min(int64(lanes)*journalPerLane, 8*inc.journal)
+	if bytes < max(inc.journal*3/4, forBusyLanes) {
+		return inc.logStore.Err()
 	}
-	return b.logs.Snapshot()
+	return inc.logStore.Snapshot()
 }
 
 // repairFromMemory makes one attempt to go on after a failed write. The process has kept running, so it still knows
-// all that it has promised, and needs no other replica. After logstore.ErrBeyondRepair the boot is over.
-func (b *incarnation) repairFromMemory() error {
-	if b.space.Load().free == 0 {
-		return b.logs.Err() // the snapshot would fail, after every tile had been read
+// all that it has acknowledged, and needs no other replica. After logstore.ErrBeyondRepair, the incarnation must end.
+func (inc *incarnation) repairFromMemory() error {
+	if inc.space.Load().free == 0 {
+		return inc.logStore.Err() // the repair would read every tile, and then fail for lack of space
 	}
-	err := b.logs.Repair(func() error {
-		err := b.blobs.CheckPresent()
+	err := inc.logStore.Repair(func() error {
+		err := inc.blobs.CheckPresent()
 		if disk.Classify(err).NeedsRepair() {
 			return fmt.Errorf("%w: %w", logstore.ErrBeyondRepair, err)
 		}
@@ -188,76 +212,81 @@ func (b *incarnation) repairFromMemory() error {
 	if err != nil {
 		return err
 	}
-	b.counters.rewrites.Add(1)
-	signal(b.behind)
-	return b.sweep() // of whatever expired meanwhile
+	inc.counters.rewrites.Add(1)
+	signal(inc.behind)
+	return inc.sweep() // files of lanes that expired during the failure are still there
 }
 
-// raiseFlags durably sets marks on the lanes of some heads.
-func (b *incarnation) raiseFlags(heads []audit.Head, marks func(*audit.Head) logstore.Flags) error {
+// raiseFlags durably sets flags on the lane of each head, and deletes the records that thereby expire.
+func (inc *incarnation) raiseFlags(heads []audit.Head, flags func(*audit.Head) logstore.Flags) error {
 	expired := false
 	for _, head := range heads {
-		was, _ := b.logs.Lane(head.Lane)
-		now := b.logs.RaiseFlags(head.Lane, marks(&head))
+		was, _ := inc.logStore.Lane(head.Lane)
+		now := inc.logStore.RaiseFlags(head.Lane, flags(&head))
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {
-		return b.sweep()
+		return inc.sweep()
 	}
-	return b.logs.Sync()
+	return inc.logStore.Sync()
 }
 
-// sweep gives back the disk and memory that expired lanes took.
-func (b *incarnation) sweep() error {
-	err := b.logs.Sweep()
-	lanes := b.logs.Lanes()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	maps.DeleteFunc(b.lastHeard, func(id audit.LaneID, _ time.Duration) bool {
+// sweep frees the files and the memory of expired records and lanes.
+func (inc *incarnation) sweep() error {
+	err := inc.logStore.Sweep()
+	lanes := inc.logStore.Lanes()
+	inc.mu.Lock()
+	defer inc.mu.Unlock()
+	maps.DeleteFunc(inc.lastHeard, func(id audit.LaneID, _ time.Duration) bool {
 		_, kept := slices.BinarySearchFunc(lanes, id, audit.LaneID.Compare)
 		return !kept
 	})
 	return err
 }
 
-// dropBlobs deletes the blobs of every epoch up to the given one. It deletes before it syncs, since the sync
-// may need the room. After a crash in between, the ledger or another replica says again that they are finished.
-func (b *incarnation) dropBlobs(through uint64) error {
-	b.logs.RaiseMetadata(logstore.Metadata{Dropped: through})
-	if err := b.blobs.Drop(through); err != nil {
+// dropBlobs deletes the blobs of every epoch up to the given one. It deletes them before it syncs the record of that, since
+// the sync may need the space. If the replica crashes in between, the ledger or another replica tells it again to drop them.
+func (inc *incarnation) dropBlobs(through uint64) error {
+	inc.logStore.RaiseMetadata(logstore.Metadata{Dropped: through})
+	if err := inc.blobs.Drop(through); err != nil {
 		return err
 	}
-	return b.logs.Sync()
+	return inc.logStore.Sync()
 }
 
-// scrub rehashes everything once, at a pace in bytes, unless ctx ends first.
-func (b *incarnation) scrub(ctx context.Context, pace *rate.Limiter) {
-	b.logs.Snapshot() // replaces the snapshot and the journal, rot and all; a failure leads to a repair
-	for _, id := range b.logs.Lanes() {
-		_, tree := b.logs.Lane(id)
+// scrub rehashes all records and blobs once, unless ctx ends first. The limiter counts bytes.
+// Whatever is damaged is left for anti-entropy to copy from another replica.
+func (inc *incarnation) scrub(ctx context.Context, limiter *rate.Limiter) {
+	// The snapshot and the journal need no check, because a new snapshot replaces
+	// both from memory. If it fails, Store.maintain notices and repairs the disk.
+	inc.logStore.Snapshot()
+	for _, id := range inc.logStore.Lanes() {
+		_, tree := inc.logStore.Lane(id)
 		for n, end := tree.Full(); n < end; n++ {
-			_, tree := b.logs.Lane(id) // afresh, or pruning would look like damage
-			b.noteDamage(tree.Verify(n))
-			if pace.WaitN(ctx, tile.Bytes) != nil {
+			_, tree := inc.logStore.Lane(id) // fetched again, because a tile that was pruned meanwhile would look damaged
+			inc.noteDamage(tree.Verify(n))
+			if limiter.WaitN(ctx, tile.Bytes) != nil {
 				return
 			}
 		}
 	}
-	for _, pack := range b.blobs.Packs() {
-		for owed := b.scrubPack(pack); owed >= 0; owed -= scrubStep {
-			if pace.WaitN(ctx, int(min(owed, scrubStep))) != nil {
+	for _, pack := range inc.blobs.Packs() {
+		for owed := inc.scrubPack(pack); owed >= 0; owed -= scrubStep {
+			if limiter.WaitN(ctx, int(min(owed, scrubStep))) != nil {
 				return
 			}
 		}
 	}
 }
 
-func (b *incarnation) scrubPack(pack blob.Pack) (read int64) {
-	read, damaged, err := b.blobs.Scrub(pack)
+// scrubPack rehashes one file of blobs, and returns how many bytes it read.
+// The blob store forgets damaged blobs, so anti-entropy finds them missing.
+func (inc *incarnation) scrubPack(pack blob.Pack) (read int64) {
+	read, damaged, err := inc.blobs.Scrub(pack)
 	if damaged {
-		b.counters.repaired.Add(1)
-		b.log.Warn("blobs will be copied from another replica", "problem", errors.Join(fmt.Errorf("%s is damaged", pack.File), err))
-		signal(b.behind)
+		inc.counters.repairs.Add(1)
+		inc.log.Warn("blobs will be copied from another replica", "problem", errors.Join(fmt.Errorf("%s is damaged", pack.File), err))
+		signal(inc.behind)
 	}
 	return read
 }

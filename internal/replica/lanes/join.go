@@ -15,93 +15,103 @@ import (
 
 var errTooFew = errors.New("waiting for all other replicas, or for a majority that has caught up")
 
-// ErrDisksLost means that a majority of replicas have empty or damaged lanes. Any committed record
-// may have been on those alone, so none of them catches up, whatever the other replicas hold.
+// ErrDisksLost means that a majority of replicas have empty or damaged lanes. A committed record may have
+// been on those disks alone, so no replica catches up, whatever the others hold. The refusal
+// is not stored: it ends if the lost disks turn up again.
 var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or damaged lanes")
 
-// join makes one attempt to catch up, after which the boot is ready. It trusts nothing on this disk
-// to be recent. What it copies is kept even if it fails, so attempts add up.
+// join makes one attempt to catch up, and the incarnation is ready if it succeeds. It assumes that this disk may be
+// an old copy. Whatever it copies is kept even if it fails, so that repeated attempts make progress.
 //
-// It puts three questions to the same sources: which boot ids they know, whether they will register
-// a new one, and what they hold. No source may restart in between. So there is one moment at which
-// all of them know the new id, and all that they held at that moment is copied. Every majority
-// includes a source: what it acknowledged earlier is copied, and what it acknowledges later voids
-// this replica's old acks.
+// It puts three questions to the same sources:
 //
-// If there are too few sources, it tries to resume from a clean stop instead (handover.go).
-func (b *incarnation) join(ctx context.Context) error {
-	sources, err := b.findSources(ctx)
+//  1. Which incarnation numbers do you know?
+//  2. Register this higher one.
+//  3. What do you hold?
+//
+// The attempt fails if a source restarts in between. So there is one moment at which all the sources
+// know the new number, and everything that they held at that moment is copied. The package's comment
+// explains why that is enough.
+//
+// The commit point is the sync of the Genesis flag. After a crash before it, a disk that counted as lost still does.
+//
+// If there are too few sources, join tries to resume from a clean stop instead (handover.go).
+func (inc *incarnation) join(ctx context.Context) error {
+	sources, err := inc.findSources(ctx)
 	if err != nil {
-		if resuming := b.resume(ctx); resuming != nil {
+		if resuming := inc.resume(ctx); resuming != nil {
 			return handover.Explain(err, resuming)
 		}
 		return nil
 	}
 	for _, r := range sources {
-		b.mergeIncarnations(r.Incarnations)
+		inc.mergeIncarnations(r.Incarnations)
 	}
-	incarnations := slices.Clone(b.logs.Metadata().Incarnations)
-	incarnations[b.me]++
-	b.mergeIncarnations(incarnations)
-	id := incarnations[b.me]
+	incarnations := slices.Clone(inc.logStore.Metadata().Incarnations)
+	incarnations[inc.me]++
+	inc.mergeIncarnations(incarnations)
+	number := incarnations[inc.me]
 
-	if sources, err = b.askAgain(ctx, sources, &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Incarnations: incarnations}}}); err != nil {
+	register := &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{Incarnations: incarnations}}}
+	if sources, err = inc.askAgain(ctx, sources, register); err != nil {
 		return err
 	}
 	for _, r := range sources {
-		b.mergeIncarnations(r.Incarnations)
-		if len(r.Prior) != b.replicas || r.Prior[b.me] >= id {
-			return fmt.Errorf("boot id %d is taken", id)
+		inc.mergeIncarnations(r.Incarnations)
+		if len(r.Prior) != inc.replicas || r.Prior[inc.me] >= number {
+			return fmt.Errorf("incarnation number %d is taken", number)
 		}
 	}
 
-	if sources, err = b.askAgain(ctx, sources, inventory); err != nil {
+	if sources, err = inc.askAgain(ctx, sources, inventory); err != nil {
 		return err
 	}
-	if b.isMajority(b.lostDisks(sources)) {
+	if inc.isMajority(inc.lostDisks(sources)) {
 		return ErrDisksLost
 	}
-	if err := b.copyAll(ctx, sources); err != nil {
+	if err := inc.copyAll(ctx, sources); err != nil {
 		return err
 	}
-	b.logs.RaiseMetadata(logstore.Metadata{Genesis: true})
-	if err := b.logs.Sync(); err != nil {
+	inc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})
+	if err := inc.logStore.Sync(); err != nil {
 		return err
 	}
-	if b.logs.Metadata().Incarnations[b.me] != id {
-		return fmt.Errorf("boot id %d is taken", id)
+	if inc.logStore.Metadata().Incarnations[inc.me] != number {
+		return fmt.Errorf("incarnation number %d is taken", number)
 	}
-	handover.Discard(b.disk)
-	b.number.Store(id)
+	handover.Discard(inc.disk)
+	inc.number.Store(number)
 	return nil
 }
 
 var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{}}}
 
-// findSources returns a majority of the cluster that has caught up, or else all the other replicas.
-// Fewer would not do: those that have not caught up may have lost anything, but not all can have.
-func (b *incarnation) findSources(ctx context.Context) ([]reply, error) {
-	var all, verified []reply
-	for r := range b.ask(ctx, b.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
+// findSources returns the replies of a majority of the cluster that has caught up, or else those of all the other replicas.
+//
+// A majority that includes replicas which are starting would not do. One of those may have lost a write, and the
+// only replica that still has it may be the one left out. Among all the others, at least one has kept each write.
+func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
+	var all, caughtUp []reply
+	for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
 		all = append(all, r)
 		if r.CaughtUp {
-			verified = append(verified, r)
+			caughtUp = append(caughtUp, r)
 		}
-		if b.isMajority(len(verified)) {
-			return verified, nil
+		if inc.isMajority(len(caughtUp)) {
+			return caughtUp, nil
 		}
 	}
-	if len(all) < b.replicas-1 {
+	if len(all) < inc.replicas-1 {
 		return nil, errTooFew
 	}
 	return all, nil
 }
 
-// lostDisks counts the replicas, among this one and those that sent the inventories, that are no witness
-// of what was committed. A replica becomes a witness again only at the very end of a successful join, so
-// what it has copied so far does not make it one, even if it restarts.
-func (b *incarnation) lostDisks(inventories []reply) (lost int) {
-	if !b.logs.Metadata().Genesis {
+// lostDisks counts the disks that were found empty or damaged, among this replica's and those that the inventories describe.
+// Such a disk has no Genesis flag, and regains it only at the very end of a successful join. So replicas that
+// have copied part of the data, and have perhaps restarted since, cannot vouch for each other.
+func (inc *incarnation) lostDisks(inventories []reply) (lost int) {
+	if !inc.logStore.Metadata().Genesis {
 		lost++
 	}
 	for _, r := range inventories {
@@ -112,14 +122,14 @@ func (b *incarnation) lostDisks(inventories []reply) (lost int) {
 	return lost
 }
 
-// askAgain returns every source's answer to q, from the same life as its last.
-func (b *incarnation) askAgain(ctx context.Context, sources []reply, q *pb.Question) (again []reply, err error) {
+// askAgain returns every source's answer to q. It fails if a source is silent, or has restarted since its previous reply.
+func (inc *incarnation) askAgain(ctx context.Context, sources []reply, q *pb.Question) (again []reply, err error) {
 	runIDs := map[int]uint64{}
 	var to []int
 	for _, r := range sources {
 		to, runIDs[r.from] = append(to, r.from), r.RunId
 	}
-	for r := range b.ask(ctx, to, q, shortTimeout) {
+	for r := range inc.ask(ctx, to, q, shortTimeout) {
 		if r.RunId == runIDs[r.from] {
 			again = append(again, r)
 		}
@@ -130,30 +140,31 @@ func (b *incarnation) askAgain(ctx context.Context, sources []reply, q *pb.Quest
 	return again, nil
 }
 
-// copyAll copies what the sources' inventories list, but for permanent blobs that are safe without it.
-func (b *incarnation) copyAll(ctx context.Context, sources []reply) error {
+// copyAll copies everything that the sources' inventories list, and repairs this replica's damaged tiles.
+// It leaves out permanent blobs that a majority holds anyway.
+func (inc *incarnation) copyAll(ctx context.Context, sources []reply) error {
 	lists := make([][]logstore.State, len(sources))
 	for i, r := range sources {
 		var err error
-		if lists[i], err = b.mergeInventory(r); err != nil {
+		if lists[i], err = inc.mergeInventory(r); err != nil {
 			return err
 		}
 	}
-	for _, damage := range b.damagedTiles() {
+	for _, damage := range inc.damagedTiles() {
 		held := func(s logstore.State) bool {
 			return s.Head.Lane == damage.Lane && s.Head.Size/tile.Records > damage.Tile
 		}
-		if repaired, _ := b.repairTile(ctx, damage); !repaired && !slices.ContainsFunc(slices.Concat(lists...), held) {
-			_, tree := b.logs.Lane(damage.Lane)
+		if repaired, _ := inc.repairTile(ctx, damage); !repaired && !slices.ContainsFunc(slices.Concat(lists...), held) {
+			_, tree := inc.logStore.Lane(damage.Lane)
 			loss, proven := disk.ProvenLoss(tree.Verify(damage.Tile))
 			if !proven {
 				return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
 			}
 			// The sources have all that was ever confirmed, and the tile is not part of that.
-			b.logs.Forget(damage.Lane, loss)
+			inc.logStore.Forget(damage.Lane, loss)
 		}
 	}
-	scarce, err := b.pickUnderReplicated(ctx, sources)
+	scarce, err := inc.pickUnderReplicated(ctx, sources)
 	if err != nil {
 		return err
 	}
@@ -162,7 +173,7 @@ func (b *incarnation) copyAll(ctx context.Context, sources []reply) error {
 	for range 2 {
 		errs = nil
 		for i, r := range sources {
-			errs = append(errs, b.copyMissing(ctx, r, lists[i], scarce))
+			errs = append(errs, inc.copyMissing(ctx, r, lists[i], scarce))
 		}
 		if errors.Join(errs...) == nil {
 			break

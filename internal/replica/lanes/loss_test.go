@@ -7,9 +7,9 @@ import (
 	"github.com/tapseal/tapseal/internal/disk/disktest"
 )
 
-// loseDisks ends a schedule beyond what can be survived. A minority falls behind, and the others lose their
-// disks, at once or one after another, among restarts. The replicas may stop for good, but the checks that
-// follow every event still hold: no majority may be ready that lacks something confirmed.
+// loseDisks ends a schedule with more faults than can be survived. A minority falls behind, and the others lose their
+// disks, at once or one after another, with restarts in between. The replicas may stop for good, but the check that
+// follows every event must still pass: no majority may be ready that lacks something confirmed.
 func (s *schedule) loseDisks() {
 	s.log("a majority is about to lose its disks")
 	s.idle = false

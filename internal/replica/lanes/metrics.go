@@ -9,18 +9,18 @@ import (
 func (s *Store) registerMetrics() {
 	gauge := func(name, help string, read func(*incarnation) int) {
 		s.self.Gauge("lanes_"+name, help, func() float64 {
-			if b := s.current.Load(); b != nil {
-				return float64(read(b))
+			if inc := s.current.Load(); inc != nil {
+				return float64(read(inc))
 			}
 			return 0
 		})
 	}
-	gauge("incarnation", "The replica's incarnation number, or 0 while it catches up.", func(b *incarnation) int { return int(b.number.Load()) })
-	gauge("kept", "Lanes that are open or within the receipt window.", func(b *incarnation) int { _, n := b.logs.Journalled(); return n })
-	gauge("journal_bytes", "Bytes journalled since the last snapshot.", func(b *incarnation) int { n, _ := b.logs.Journalled(); return int(n) })
-	gauge("damaged_tiles", "Tiles waiting for a copy from another replica.", func(b *incarnation) int { return len(b.damagedTiles()) })
-	gauge("disk_full", "1 while new records and draws are refused, to leave room for finishing the audit of older ones.", func(b *incarnation) int {
-		if b.full() {
+	gauge("incarnation", "The replica's incarnation number, or 0 while it catches up.", func(inc *incarnation) int { return int(inc.number.Load()) })
+	gauge("kept", "Lanes that are open or within the receipt window.", func(inc *incarnation) int { _, n := inc.logStore.Journalled(); return n })
+	gauge("journal_bytes", "Bytes journalled since the last snapshot.", func(inc *incarnation) int { n, _ := inc.logStore.Journalled(); return int(n) })
+	gauge("damaged_tiles", "Tiles waiting for a copy from another replica.", func(inc *incarnation) int { return len(inc.damagedTiles()) })
+	gauge("disk_full", "1 while new records and draws are refused, to leave room for finishing the audit of older ones.", func(inc *incarnation) int {
+		if inc.full() {
 			return 1
 		}
 		return 0
@@ -33,7 +33,7 @@ func (s *Store) registerMetrics() {
 	counter("batches", "Batches taken from taps.", &s.counters.batches)
 	counter("records", "Records taken from taps.", &s.counters.records)
 	counter("copied_records", "Records copied from other replicas.", &s.counters.copied)
-	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counters.repaired)
+	counter("repairs", "Damaged tiles and packs of blobs that were replaced.", &s.counters.repairs)
 	counter("rewrites", "Times that a write failed, and the disk was written again from memory.", &s.counters.rewrites)
 
 	s.syncSeconds = prometheus.NewHistogram(prometheus.HistogramOpts{

@@ -11,73 +11,75 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// How long to wait for an answer. Running out of it is never taken for one.
+// How long to wait for an answer. A timeout is never taken to mean anything about what a replica holds.
 const (
 	shortTimeout    = 2 * time.Second
-	transferTimeout = 10 * time.Second // for answers that move data
+	transferTimeout = 10 * time.Second // for questions that move records or blobs
 )
 
 // A network carries questions between replicas. It is gRPC, or the simulation.
 type network interface {
-	// ask puts q to each of the given replicas at once, and yields the answers as they come.
-	// It ends when all have answered or failed. A question may take effect at any later time.
+	// ask sends q to the given replicas in parallel, and yields their answers as they arrive. The sequence ends when
+	// all have answered, failed or timed out. A question that was not answered may still take effect at any later time.
 	ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply]
 }
 
-// A reply is an answer whose Incarnations has one id for each replica.
+// A reply is an answer and its sender. The network has checked that Incarnations has a number for every replica.
 type reply struct {
 	from int
 	*pb.Answer
 }
 
-func (b *incarnation) everyone() []int {
-	all := make([]int, b.replicas)
+// everyone returns the indexes of all replicas, including this one.
+func (inc *incarnation) everyone() []int {
+	all := make([]int, inc.replicas)
 	for i := range all {
 		all[i] = i
 	}
 	return all
 }
 
-func (b *incarnation) others() []int { return slices.Delete(b.everyone(), b.me, b.me+1) }
+func (inc *incarnation) others() []int { return slices.Delete(inc.everyone(), inc.me, inc.me+1) }
 
-func (b *incarnation) isMajority(n int) bool { return n > b.replicas/2 }
+func (inc *incarnation) isMajority(n int) bool { return n > inc.replicas/2 }
 
-// ask is the network's, in this boot's name.
-func (b *incarnation) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
-	return b.net.ask(ctx, to, &pb.Question{Starting: !b.ready(), Kind: q.Kind}, timeout)
+// ask sends q over the network, marked with whether this incarnation is still starting.
+func (inc *incarnation) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
+	return inc.net.ask(ctx, to, &pb.Question{Starting: !inc.ready(), Kind: q.Kind}, timeout)
 }
 
 // askOne puts a question to one replica.
-func (b *incarnation) askOne(ctx context.Context, to int, q *pb.Question, timeout time.Duration) (reply, error) {
-	for r := range b.ask(ctx, []int{to}, q, timeout) {
+func (inc *incarnation) askOne(ctx context.Context, to int, q *pb.Question, timeout time.Duration) (reply, error) {
+	for r := range inc.ask(ctx, []int{to}, q, timeout) {
 		return r, nil
 	}
 	return reply{}, fmt.Errorf("replica %d did not answer", to)
 }
 
-// askMajority puts q to every replica, and returns as soon as the current replies are a majority of
-// which enough, if given, is true. If that never happens, it returns them with ErrNoMajority.
-func (b *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) (valid []reply, err error) {
+// askMajority sends q to every replica, and returns as soon as it has a quorum of replies. Only replies from
+// ready replicas count, and only those that are not stale. If enough is not nil, it must also accept the replies.
+// If there is no such quorum, askMajority returns the replies that do count, with ErrNoMajority.
+func (inc *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) (valid []reply, err error) {
 	for range 3 {
 		var all []reply
-		for r := range b.ask(ctx, b.everyone(), q, timeout) {
+		for r := range inc.ask(ctx, inc.everyone(), q, timeout) {
 			if !r.CaughtUp {
 				continue
 			}
 			all = append(all, r)
 			valid = dropStale(all)
-			if b.isMajority(len(valid)) && (enough == nil || enough(valid)) {
+			if inc.isMajority(len(valid)) && (enough == nil || enough(valid)) {
 				return valid, nil
 			}
 		}
 		if len(valid) == len(all) {
-			break // none was stale, so asking again at once would not help
+			break // no reply was stale, so an immediate retry would not help
 		}
 	}
 	return valid, ErrNoMajority
 }
 
-// dropStale returns the replies that come from the latest boot that any of them has heard of.
+// dropStale returns the replies whose senders are not known, from any of the replies, to have begun a later incarnation.
 func dropStale(replies []reply) []reply {
 	var latest []uint64
 	for _, r := range replies {

@@ -10,13 +10,14 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// A query names one record under a head: by its index, or as the holder of the k-th exchange or byte.
+// A query names one record under a head: the k-th record, or the one that holds the k-th exchange or byte.
 type query struct {
 	head *audit.Head
 	by   pb.Prove_By
 	k    uint64
 }
 
+// counted returns the running total that a query by exchange or by byte refers to.
 func (q query) counted(t audit.Totals) uint64 {
 	if q.by == pb.Prove_BYTE {
 		return t.Bytes
@@ -24,6 +25,7 @@ func (q query) counted(t audit.Totals) uint64 {
 	return t.Exchanges
 }
 
+// check returns an error if k is beyond what the head covers.
 func (q query) check() error {
 	end := q.head.Size
 	if q.by != pb.Prove_INDEX {
@@ -35,7 +37,7 @@ func (q query) check() error {
 	return nil
 }
 
-// matches reports whether the query names this record.
+// matches reports whether r, at the given index, is the record that the query names.
 func (q query) matches(index uint64, r *audit.Record) bool {
 	if q.by == pb.Prove_INDEX {
 		return index == q.k
@@ -44,7 +46,7 @@ func (q query) matches(index uint64, r *audit.Record) bool {
 	return after-own <= q.k && q.k < after
 }
 
-// verify checks an excerpt of one record against the signed head, so no damage can become a wrong answer.
+// verify checks a range of one record against the query and its signed head, so that damage can never become a wrong answer.
 func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
 	record, err := audit.ParseRecord(p.Records)
 	if err == nil && !q.matches(p.From, &record) {
@@ -57,19 +59,19 @@ func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
 }
 
 // prove answers a query from this replica's records, or else from another's.
-func (b *incarnation) prove(ctx context.Context, q query) (audit.Proof, error) {
+func (inc *incarnation) prove(ctx context.Context, q query) (audit.Proof, error) {
 	if err := q.check(); err != nil {
 		return audit.Proof{}, err
 	}
-	p, err := b.lookUp(q)
-	if errors.Is(b.noteDamage(err), ErrPruned) || errors.Is(err, ErrFenced) {
+	p, err := inc.lookUp(q)
+	if errors.Is(inc.noteDamage(err), ErrPruned) || errors.Is(err, ErrFenced) {
 		return audit.Proof{}, err
 	}
 	if proof, err := q.verify(p); err == nil {
 		return proof, nil
 	}
 	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: audit.Marshal(q.head), By: q.by, K: q.k}}}
-	for r := range b.ask(ctx, b.others(), question, shortTimeout) {
+	for r := range inc.ask(ctx, inc.others(), question, shortTimeout) {
 		if r.Pruned {
 			return audit.Proof{}, ErrPruned
 		}
@@ -82,9 +84,9 @@ func (b *incarnation) prove(ctx context.Context, q query) (audit.Proof, error) {
 	return audit.Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
 }
 
-// lookUp answers a query from this replica's records, unverified.
-func (b *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
-	state, tree := b.logs.Lane(q.head.Lane)
+// lookUp answers a query from this replica's records. The caller must verify the result.
+func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
+	state, tree := inc.logStore.Lane(q.head.Lane)
 	switch {
 	case q.head.Size <= state.Pruned:
 		return p, ErrPruned
@@ -109,18 +111,19 @@ func (b *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 		return p, err
 	}
 	if record, err := audit.ParseRecord(p.Records); err == nil && p.From == state.Pruned && p.From > 0 && !q.matches(p.From, &record) {
-		return p, ErrPruned // the search ran into the oldest record kept
+		return p, ErrPruned // the search stopped at the oldest record that is kept, and the one wanted is older
 	}
 	p.Proof, err = tree.Path(p.From, q.head.Size)
 	return p, err
 }
 
-func (b *incarnation) serveProof(question *pb.Prove, a *pb.Answer) error {
+// serveProof answers another replica's query from this replica's records.
+func (inc *incarnation) serveProof(question *pb.Prove, a *pb.Answer) error {
 	head, err := parseHead(question.Head)
 	if err != nil {
 		return err
 	}
-	p, err := b.lookUp(query{head, question.By, question.K})
+	p, err := inc.lookUp(query{head, question.By, question.K})
 	if errors.Is(err, ErrPruned) {
 		a.Pruned = true
 		return nil

@@ -13,7 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
 )
 
-// maintain does what Store.maintain does, with one attempt at a repair each time. A failing disk soon mends.
+// maintain does what Store.maintain does, with one attempt at a repair each time. A failing disk soon works again.
 func (c *cluster) maintain(r *replica) error {
 	if r.inc.snapshotIfDue() == nil {
 		return nil
@@ -25,12 +25,12 @@ func (c *cluster) maintain(r *replica) error {
 	if errors.Is(err, logstore.ErrBeyondRepair) {
 		return err
 	}
-	if r.inc.logs.Err() != nil {
+	if r.inc.logStore.Err() != nil {
 		return nil
 	}
 	c.log("replica %d has repaired its disk", r.index)
 	if err := c.durablyHolds(r); err != nil && !r.rotten {
-		c.fatalf("replica %d goes on after a repair, but a power cut would show that %v", r.index, err)
+		c.fatalf("replica %d goes on after a repair, but a power loss would show that %v", r.index, err)
 	}
 	return nil
 }
@@ -45,15 +45,15 @@ func (c *cluster) durablyHolds(r *replica) error {
 	if damaged := stored.Scan(); len(damaged) > 0 {
 		return damaged[0]
 	}
-	for _, id := range r.inc.logs.Lanes() {
-		want, _ := r.inc.logs.Lane(id)
+	for _, id := range r.inc.logStore.Lanes() {
+		want, _ := r.inc.logStore.Lane(id)
 		got, _ := stored.Lane(id)
 		if got.Fenced != want.Fenced || !want.Gone() && got.Head != want.Head {
 			return fmt.Errorf("it has %s at %d and not %d, or lacks its fence", id, got.Head.Size, want.Head.Size)
 		}
 	}
-	if got, want := stored.Metadata().Incarnations, r.inc.logs.Metadata().Incarnations; !slices.Equal(got, want) {
-		return fmt.Errorf("it knows the boot ids %v and not %v", got, want)
+	if got, want := stored.Metadata().Incarnations, r.inc.logStore.Metadata().Incarnations; !slices.Equal(got, want) {
+		return fmt.Errorf("it knows the incarnation numbers %v and not %v", got, want)
 	}
 	blobs, _, err := blob.Open(d)
 	if err != nil {
@@ -74,7 +74,7 @@ func (s *schedule) failSync(r *replica) {
 	if r.inc != nil {
 		s.log("replica %d has its disk fail in a snapshot", r.index)
 		r.disk.FailAfter(s.rand.IntN(4), false)
-		r.inc.logs.Snapshot()
+		r.inc.logStore.Snapshot()
 	}
 }
 
@@ -82,7 +82,7 @@ func (s *schedule) failSync(r *replica) {
 func (s *schedule) swapDisk(r *replica) {
 	if r.inc != nil && s.spoil(r) {
 		s.log("replica %d has its disk swapped for an old or empty one", r.index)
-		r.inc.logs.Fail(disktest.ErrFailed)
+		r.inc.logStore.Fail(disktest.ErrFailed)
 		r.disk.Restore(pick(s.world, append(slices.Clone(s.backups[r.index]), disktest.New())...))
 	}
 }
@@ -93,9 +93,9 @@ func TestAFailedWriteIsRepairedWithoutTheOtherReplicas(t *testing.T) {
 	s.crash(s.replica(C))
 	was := s.replica(A).inc
 	s.replica(A).disk.SetFree(0)
-	was.logs.Snapshot()
+	was.logStore.Snapshot()
 	s.append(600, A, B)
-	s.want(was.logs.Err() != nil && s.Committed() == 300, "a write should have failed, and nothing more be committed")
+	s.want(was.logStore.Err() != nil && s.Committed() == 300, "a write should have failed, and nothing more be committed")
 
 	s.replica(A).disk.SetFree(1 << 30)
 	s.wait()
@@ -118,12 +118,12 @@ func TestAnOldDiskIsNotTrustedBecauseTheProcessKeptRunning(t *testing.T) {
 			backup := r.disk.Copy()
 			s.reach(C)
 			confirm(s)
-			must(t, r.inc.logs.Snapshot())
+			must(t, r.inc.logStore.Snapshot())
 			s.crash(s.replica(B))
 			s.reach(C, A)
 
 			r.bad, r.fresh = true, false
-			r.inc.logs.Fail(disktest.ErrFailed)
+			r.inc.logStore.Fail(disktest.ErrFailed)
 			r.disk.Restore(backup)
 			s.wait()
 			s.want(!r.ready(), "a backup and a replica that lags make a majority")
@@ -139,7 +139,9 @@ func TestAnOldDiskIsNotTrustedBecauseTheProcessKeptRunning(t *testing.T) {
 func TestAFullReplicaStillTakesWhatLeadsToFreeingIt(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(3, A, B, C)
-	must(t, s.on(A, func(b *incarnation) error { return b.putBlobs(context.Background(), 1, [][]byte{make([]byte, 1<<20)}) }))
+	must(t, s.on(A, func(inc *incarnation) error {
+		return inc.putBlobs(context.Background(), 1, [][]byte{make([]byte, 1<<20)})
+	}))
 	leave := func(eighths float64) {
 		for _, r := range s.cluster.replicas {
 			free, total, _ := r.disk.Space()

@@ -22,22 +22,24 @@ var Access = rpc.Access{
 // Register adds the service by which taps and other replicas reach the store.
 func (s *Store) Register(srv *rpc.Server) { pb.RegisterLanesServer(srv, service{store: s}) }
 
+// service is the gRPC server of a Store.
 type service struct {
 	pb.UnimplementedLanesServer
 	store *Store
 }
 
+// Append answers one tap's batches in order. Each acknowledgement waits for its own sync, which other taps' batches may share.
 func (s service) Append(call pb.Lanes_AppendServer) error {
 	tap := rpc.Caller(call.Context()).Name
 	for batch := new(pb.Batch); call.RecvMsg(batch) == nil; {
 		ack := &pb.Ack{Status: pb.Ack_LATER}
-		if b := s.store.current.Load(); b != nil {
+		if inc := s.store.current.Load(); inc != nil {
 			var err error
-			if ack, err = b.appendBatch(tap, batch); err != nil {
+			if ack, err = inc.appendBatch(tap, batch); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
 			}
 			start := time.Now()
-			if ack.Incarnations, err = b.syncBeforeReply(); err != nil {
+			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
 			s.store.syncSeconds.Observe(time.Since(start).Seconds())
@@ -49,21 +51,22 @@ func (s service) Append(call pb.Lanes_AppendServer) error {
 	return nil
 }
 
-// maxQuestions bounds those being answered. A sync cannot be cancelled, so behind a hung disk they would pile up.
+// maxQuestions bounds the questions in progress. A sync cannot be cancelled, so behind a hung disk they would pile up.
 const maxQuestions = 1024
 
+// Ask answers one question from a replica. This replica calls it directly for its questions to itself.
 func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 	defer s.store.questions.Add(-1)
 	if s.store.questions.Add(1) > maxQuestions {
 		return nil, status.Error(codes.Unavailable, "too many questions are waiting for this replica's disk")
 	}
-	b := s.store.current.Load()
-	if b == nil {
+	inc := s.store.current.Load()
+	if inc == nil {
 		return nil, status.Error(codes.Unavailable, ErrCatchingUp.Error())
 	}
-	a, err := b.answer(ctx, q)
+	a, err := inc.answer(ctx, q)
 	if err == nil {
-		a.Incarnations, err = b.syncBeforeReply()
+		a.Incarnations, err = inc.syncBeforeReply()
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
@@ -71,7 +74,7 @@ func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 	return a, nil
 }
 
-// peers is the network over gRPC: one function for each replica, this one included.
+// peers is the network over gRPC. It has one function for each replica, including this one.
 type peers []func(context.Context, *pb.Question) (*pb.Answer, error)
 
 func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
@@ -79,7 +82,7 @@ func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.D
 		replies := make(chan reply, len(to))
 		for _, i := range to {
 			go func() {
-				// A majority does not cancel the rest, so that the slowest replica gets the write too.
+				// The call outlives a caller that has its quorum already, so that the slowest replica gets the write too.
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				a, err := p[i](ctx, q)
@@ -89,7 +92,7 @@ func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.D
 				replies <- reply{i, a}
 			}()
 		}
-		late := time.After(timeout + tick) // this replica's own disk may hang
+		late := time.After(timeout + tick) // the call to this replica ignores its timeout if the disk hangs
 		for range to {
 			var r reply
 			select {

@@ -71,9 +71,9 @@ func simulationKeys(t *testing.T) [2]*nodetest.Cluster {
 // A schedule is a cluster with random work and random faults.
 type schedule struct {
 	*cluster
-	calm        bool    // the faults are over
-	idle        bool    // and so is the work
-	fenceChance float64 // how often a sealer fences a lane for no reason
+	calm        bool    // no more faults are injected
+	idle        bool    // no more records or blobs are written
+	fenceChance float64 // how often a seal fences a lane that is not silent
 	writers     [2]*simLane
 	backups     [][]*disktest.Disk
 }
@@ -104,12 +104,12 @@ func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(strin
 
 func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
 
-// serveClients does what a tap does.
+// serveClients does what a tap does: it writes records, and opens a new lane when its writer is dead or fenced.
 func (s *schedule) serveClients(tap int) {
 	switch l := s.writers[tap]; {
 	case l.dead || l.Fenced() || l.ended:
 		if !l.Fenced() && !l.dead && s.chance(0.9) {
-			s.write(l, 1) // it has not heard yet
+			s.write(l, 1) // the tap has not yet learnt that its lane is closed
 			break
 		}
 		l.kill()
@@ -120,12 +120,12 @@ func (s *schedule) serveClients(tap int) {
 	s.in(s.upTo(400*time.Millisecond), func() { s.serveClients(tap) })
 }
 
-// work gives a replica that starts all that the ledger would have it do.
+// work starts the tasks by which a replica seals, stores blobs, prunes, scrubs and reads at random times.
 func (s *schedule) work(r *replica) {
-	b := r.inc
+	inc := r.inc
 	every := func(longest time.Duration, do func()) {
 		r.every(longest, func() {
-			if b.ready() {
+			if inc.ready() {
 				do()
 			}
 		})
@@ -143,26 +143,26 @@ func (s *schedule) work(r *replica) {
 	every(5*time.Second, func() {
 		for _, l := range s.lanes {
 			if l.ended {
-				b.raiseFlags([]audit.Head{l.last()}, closedAt)
+				inc.raiseFlags([]audit.Head{l.last()}, closedAt)
 			}
 			if head := pick(s.world, l.sealed...); !s.idle && s.chance(0.5) {
 				l.pruned = max(l.pruned, head.Size)
-				b.raiseFlags([]audit.Head{head}, prunedTo)
+				inc.raiseFlags([]audit.Head{head}, prunedTo)
 			}
 		}
 		if through := s.epoch / 2; !s.idle {
 			s.dropped = max(s.dropped, through)
-			b.dropBlobs(through)
+			inc.dropBlobs(through)
 		}
 		if s.calm || s.chance(0.3) {
-			b.scrub(context.Background(), unlimited)
+			inc.scrub(context.Background(), unlimited)
 		}
 	})
-	every(time.Second, func() { s.read(b, pick(s.world, s.lanes...)) })
+	every(time.Second, func() { s.read(inc, pick(s.world, s.lanes...)) })
 }
 
 // read asks for a random sealed record. It may fail, but must not be wrong.
-func (s *schedule) read(b *incarnation, l *simLane) error {
+func (s *schedule) read(inc *incarnation, l *simLane) error {
 	head := l.last()
 	if head.Size == 0 {
 		return nil
@@ -174,7 +174,7 @@ func (s *schedule) read(b *incarnation, l *simLane) error {
 	} else if want.Size > 0 {
 		q.by, q.k = pb.Prove_EXCHANGE, want.Totals.Exchanges-1
 	}
-	proof, err := b.prove(context.Background(), q)
+	proof, err := inc.prove(context.Background(), q)
 	switch {
 	case errors.Is(err, ErrPruned) && index < l.pruned:
 		return nil
@@ -184,7 +184,8 @@ func (s *schedule) read(b *incarnation, l *simLane) error {
 	return err
 }
 
-// injectFaults injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
+// injectFaults runs the cluster for d, under random faults. Each schedule draws its own mix
+// of faults, since a bug often shows only if one kind is present and another is absent.
 func (s *schedule) injectFaults(d time.Duration) {
 	s.loss, s.delayed = pick(s.world, 0, 0, 0.003, 0.03), pick(s.world, 0, 0.01, 0.05, 0.2)
 	s.antiEntropy, s.fenceChance = s.chance(0.6), pick(s.world, 0, 0.1, 0.6)
@@ -222,6 +223,7 @@ func (s *schedule) injectFaults(d time.Duration) {
 	}
 }
 
+// span returns a random duration for a fault.
 func (s *schedule) span() time.Duration {
 	return s.upTo(pick(s.world, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second))
 }
@@ -240,6 +242,7 @@ func (s *schedule) restart(r *replica) {
 	})
 }
 
+// blackout sometimes restarts all replicas at once.
 func (s *schedule) blackout(*replica) {
 	if s.chance(0.4) {
 		for _, r := range s.replicas {
@@ -248,7 +251,7 @@ func (s *schedule) blackout(*replica) {
 	}
 }
 
-// spoil reports whether r's disk may go bad, with the bad ones still a minority.
+// spoil marks r's disk as bad and returns true, unless that would make the bad disks a majority.
 func (s *schedule) spoil(r *replica) bool {
 	bad := 1
 	for _, other := range s.replicas {
@@ -263,6 +266,7 @@ func (s *schedule) spoil(r *replica) bool {
 	return true
 }
 
+// tamper restarts r on an old or empty disk.
 func (s *schedule) tamper(r *replica) {
 	if s.spoil(r) {
 		s.log("replica %d gets an old or empty disk", r.index)
@@ -274,6 +278,7 @@ func (s *schedule) tamper(r *replica) {
 	}
 }
 
+// rot flips a few bits on r's disk.
 func (s *schedule) rot(r *replica) {
 	if files, _ := r.disk.List(); len(files) > 0 && s.spoil(r) {
 		for range 1 + s.rand.IntN(3) {
@@ -357,7 +362,7 @@ func (s *schedule) recover() {
 	for _, r := range s.replicas {
 		r.disk.FailAfter(-1, false)
 		if r.bad && !r.fresh && r.inc != nil {
-			s.restart(r) // the way in which this test knows that a disk is good again
+			s.restart(r) // this test counts a disk as good again only after a restart
 		}
 	}
 	s.run(time.Second)
@@ -383,7 +388,7 @@ func (s *schedule) recover() {
 		s.fatalf("after the last fault, a read hangs")
 	}
 	for _, r := range s.replicas {
-		if err := errors.Join(r.inc.logs.Sync(), s.fsck(r)); err != nil {
+		if err := errors.Join(r.inc.logStore.Sync(), s.fsck(r)); err != nil {
 			s.fatalf("after the last fault, the disk of replica %d is not clean: %v", r.index, err)
 		}
 	}
@@ -395,6 +400,7 @@ func (c *cluster) fsck(r *replica) error {
 	return errors.Join(slices.Concat(report.Problems, problems, []error{err, inBlobs})...)
 }
 
+// unhealed returns nil once all records are sealed and every replica holds everything, and otherwise says what is missing.
 func (s *schedule) unhealed() error {
 	for _, l := range s.writers {
 		if l.dead || l.Err(s.now) != nil || l.ended || l.last().Size < l.Size() || l.Committed() < l.Size() {
@@ -406,14 +412,14 @@ func (s *schedule) unhealed() error {
 			return fmt.Errorf("replica %d has not caught up", r.index)
 		}
 		for _, l := range s.lanes {
-			state, _ := r.inc.logs.Lane(l.Lane())
+			state, _ := r.inc.logStore.Lane(l.Lane())
 			if !slices.Contains(s.writers[:], l) && state.End == nil || state.Head != l.last() && !state.Gone() {
 				return fmt.Errorf("replica %d has %s at %d, and not as it was sealed, at %d", r.index, l.Lane(), state.Head.Size, l.last().Size)
 			}
 		}
-		for _, b := range s.blobs {
-			if want := b.epoch == Permanent || b.epoch > s.dropped; want && !r.inc.blobs.Has(b.epoch, b.hash) {
-				return fmt.Errorf("replica %d lacks a blob of epoch %d", r.index, b.epoch)
+		for _, stored := range s.blobs {
+			if want := stored.epoch == Permanent || stored.epoch > s.dropped; want && !r.inc.blobs.Has(stored.epoch, stored.hash) {
+				return fmt.Errorf("replica %d lacks a blob of epoch %d", r.index, stored.epoch)
 			}
 		}
 	}

@@ -6,12 +6,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Freeing space takes writes. An epoch's openings are deleted when it is archived, and its records a
-// receipt window later. To get there it needs a seal, a draw with its proofs, openings, votes, a
-// bundle and the passing of ledger time. So a replica keeps a reserve, and as its disk fills it
-// refuses new work first and the writes that finish old work last.
+// A replica must write in order to free space. An epoch's openings are deleted when the epoch is archived, and its
+// records a receipt window later. Before that, the epoch needs a seal, a draw with its proofs, openings, votes,
+// a bundle and the passing of ledger time, all of which are writes. So a replica keeps a reserve. As its disk
+// fills, it refuses new work first, and the writes that finish old work last.
 
-// reserve is the free space below which a disk counts as full, or an eighth of a smaller disk.
+// reserve is the free space below which a disk counts as full. A disk of under 8 GiB reserves an eighth of its size instead.
 const reserve = 1 << 30
 
 // A priority is how many eighths of the reserve a write must leave free.
@@ -24,7 +24,7 @@ const (
 	oldestEpoch priority = 3
 	// catchingUp is what a replica must copy from the others in order to join them, or to hold a cut.
 	catchingUp priority = 2
-	// archiving is bundles, and the sync that lets ledger time advance. The last eighth is the ledger's.
+	// archiving is bundles, and the sync that lets ledger time advance. The last eighth is left for the ledger's own file.
 	archiving priority = 1
 )
 
@@ -37,42 +37,42 @@ type space struct{ free, reserve uint64 }
 // fits reports whether a write of the given priority and size may be made.
 func (s *space) fits(p priority, size int) bool { return s.free >= s.reserve*uint64(p)/8+uint64(size) }
 
-// measureSpace finds out how much room the disk has.
-func (b *incarnation) measureSpace() error {
-	free, total, err := b.disk.Space()
+// measureSpace updates inc.space, and logs when the disk becomes full.
+func (inc *incarnation) measureSpace() error {
+	free, total, err := inc.disk.Space()
 	if err != nil {
 		return err
 	}
 	now := &space{free, min(reserve, total/8)}
-	was := b.space.Swap(now)
+	was := inc.space.Swap(now)
 	if !now.fits(newWork, 0) && (was == nil || was.fits(newWork, 0)) {
-		b.log.Error("taking no new work until the audit has freed some space", "problem", ErrFull, "free", free)
+		inc.log.Error("taking no new work until the audit has freed some space", "problem", ErrFull, "free", free)
 	}
 	return nil
 }
 
 // full reports whether the disk had no room for new work when it was last measured.
-func (b *incarnation) full() bool { return !b.space.Load().fits(newWork, 0) }
+func (inc *incarnation) full() bool { return !inc.space.Load().fits(newWork, 0) }
 
 // hasRoom measures the disk, and reports whether a write of the given priority and size may be made.
-func (b *incarnation) hasRoom(p priority, size int) bool {
-	return b.measureSpace() == nil && b.space.Load().fits(p, size)
+func (inc *incarnation) hasRoom(p priority, size int) bool {
+	return inc.measureSpace() == nil && inc.space.Load().fits(p, size)
 }
 
 // hasRoomForBlobs reports whether the replica takes that many bytes of an epoch's blobs.
-func (b *incarnation) hasRoomForBlobs(epoch uint64, size int) bool {
+func (inc *incarnation) hasRoomForBlobs(epoch uint64, size int) bool {
 	if epoch == Permanent {
-		return b.hasRoom(archiving, size)
+		return inc.hasRoom(archiving, size)
 	}
-	// A later epoch's blobs may cross into the reserve, which makes the disk full. If they were refused
-	// before that, the replica would go on serving while it took no openings.
-	oldest := b.logs.Metadata().Dropped + 1
-	return b.hasRoom(oldestEpoch, size) && (epoch <= oldest || !b.full())
+	// A later epoch's blobs are taken until the disk is full, even if the last of them reach into the reserve.
+	// If they were refused any sooner, the replica would still take taps' records while it refused their openings.
+	oldest := inc.logStore.Metadata().Dropped + 1
+	return inc.hasRoom(oldestEpoch, size) && (epoch <= oldest || !inc.full())
 }
 
-// copyPriority is the priority of filling in what this replica lacks.
-func (b *incarnation) copyPriority() priority {
-	if b.ready() {
+// copyPriority is the priority of copying what this replica lacks. Copying is more urgent while the replica is catching up.
+func (inc *incarnation) copyPriority() priority {
+	if inc.ready() {
 		return newWork
 	}
 	return catchingUp
@@ -80,17 +80,17 @@ func (b *incarnation) copyPriority() priority {
 
 // ListBlobs returns the hashes of the blobs that this replica holds of an epoch, even while it is catching up.
 func (s *Store) ListBlobs(epoch uint64) []audit.Hash {
-	if b := s.current.Load(); b != nil {
-		return b.blobs.List(epoch)
+	if inc := s.current.Load(); inc != nil {
+		return inc.blobs.List(epoch)
 	}
 	return nil
 }
 
-// FreeBlobs deletes some of an epoch's blobs from this replica alone, even while it is catching up.
-// The caller must know that nobody will ever need them. They are not copied again until the next boot.
+// FreeBlobs deletes some of an epoch's blobs from this replica alone, even while it is catching up. The
+// caller must know that nobody will ever need them. This incarnation does not copy them from other replicas again.
 func (s *Store) FreeBlobs(epoch uint64, hashes []audit.Hash) error {
-	if b := s.current.Load(); b != nil {
-		return b.blobs.Free(epoch, hashes)
+	if inc := s.current.Load(); inc != nil {
+		return inc.blobs.Free(epoch, hashes)
 	}
 	return ErrCatchingUp
 }

@@ -74,7 +74,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// A history makes the records of a lane: a frame, then an exchange, in turn.
+// A history generates the records of a lane, alternating between frames and exchanges. Histories with different salts differ.
 type history struct {
 	salt     uint64
 	records  []audit.Record
@@ -188,7 +188,7 @@ func TestAStoreStartsOverWhenItsFolderVanishes(t *testing.T) {
 	was := r.stores[0].current.Load()
 	must(t, os.Rename(r.stores[0].self.Dir, filepath.Join(t.TempDir(), "gone")))
 	commit(t, w, h, 1)
-	nodetest.Eventually(t, "it has a new boot", func() bool { b, _ := r.stores[0].ready(); return b != nil && b != was })
+	nodetest.Eventually(t, "it has a new incarnation", func() bool { inc, _ := r.stores[0].ready(); return inc != nil && inc != was })
 	r.stops[1]()
 	commit(t, w, h, 1)
 }
@@ -277,7 +277,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		"half a head":      {"tap-0", func(b *pb.Batch) { b.Head = b.Head[:50] }, codes.InvalidArgument},
 		"half a record":    {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:100] }, codes.InvalidArgument},
 		"too many records": {"tap-0", func(b *pb.Batch) { b.From = 1 }, codes.InvalidArgument},
-		"a false tally":    {"tap-0", miscount(func(_ []audit.Record, t *audit.Counters) { t.Bytes++ }), codes.InvalidArgument},
+		"false counters":   {"tap-0", miscount(func(_ []audit.Record, t *audit.Counters) { t.Bytes++ }), codes.InvalidArgument},
 		"false totals":     {"tap-0", miscount(func(r []audit.Record, _ *audit.Counters) { r[0].Totals.Exchanges++ }), codes.InvalidArgument},
 		"an unknown kind":  {"tap-0", miscount(func(r []audit.Record, _ *audit.Counters) { r[0].Kind = 99 }), codes.InvalidArgument},
 		"too few records":  {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:audit.RecordSize] }, codes.OK},
@@ -289,7 +289,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 			t.Errorf("%s: got %v, %v", name, ack, err)
 		}
 	}
-	if _, tree := r.stores[0].current.Load().logs.Lane(firstLane); tree.Size() != 0 {
+	if _, tree := r.stores[0].current.Load().logStore.Lane(firstLane); tree.Size() != 0 {
 		t.Fatal("a bad batch left records behind")
 	}
 	if ack, err := send("tap-0", good()); ack.GetStatus() != pb.Ack_HELD {
@@ -300,7 +300,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 	}
 }
 
-// A hung disk finishes no sync while its lock is held.
+// A hung disk finishes no sync while the test holds its lock.
 type hung struct {
 	disk.Disk
 	sync.RWMutex
@@ -315,9 +315,9 @@ func (d *hung) Sync(file string) error {
 func TestQuestionsDoNotPileUpBehindAHungDisk(t *testing.T) {
 	s, d := NewStore(nodetest.New(t, nil).Self("replica-0"), Hooks{}), &hung{Disk: disktest.New()}
 	s.disk, s.limits = d, smallLimits
-	b, err := s.open(1)
+	inc, err := s.open(1)
 	must(t, err)
-	s.current.Store(b)
+	s.current.Store(inc)
 	d.Lock()
 	defer d.Unlock()
 	var refused atomic.Int64

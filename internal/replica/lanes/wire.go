@@ -6,7 +6,7 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// parseHead decodes a head, which it does not verify.
+// parseHead decodes a head, without verifying its signature.
 func parseHead(data []byte) (*audit.Head, error) {
 	head := new(audit.Head)
 	return head, audit.Unmarshal(data, head)
@@ -50,6 +50,7 @@ func parseRange(p *pb.RecordRange) logstore.RecordRange {
 	return logstore.RecordRange{From: p.From, Records: p.Records, Start: p.Start, Proof: splitHashes(p.Proof)}
 }
 
+// joinHashes encodes a list of hashes as their concatenation.
 func joinHashes(hashes []audit.Hash) (data []byte) {
 	for _, hash := range hashes {
 		data = append(data, hash[:]...)
@@ -57,6 +58,7 @@ func joinHashes(hashes []audit.Hash) (data []byte) {
 	return data
 }
 
+// splitHashes is the inverse of joinHashes. It ignores a partial hash at the end.
 func splitHashes(data []byte) (hashes []audit.Hash) {
 	for ; len(data) >= len(audit.Hash{}); data = data[len(audit.Hash{}):] {
 		hashes = append(hashes, audit.Hash(data))

@@ -26,17 +26,19 @@ type world struct {
 	logf   func(string, ...any)
 	after  func() // called after every event
 
-	partitioned map[[2]int]bool // from, to
-	loss        float64         // of messages
-	delayed     float64         // the share of messages that take up to seconds
+	partitioned map[[2]int]bool // the directions in which nothing arrives, as {from, to}
+	loss        float64         // the share of messages that are lost
+	delayed     float64         // the share of messages that take up to 1.5 s
 }
 
+// An event is something that will happen at a simulated time. Its serial number breaks ties.
 type event struct {
 	at     time.Duration
 	serial int
 	do     func()
 }
 
+// events is a heap, with the earliest event first.
 type events []event
 
 func (e events) Len() int      { return len(e) }
@@ -53,6 +55,7 @@ func (e *events) Pop() any {
 	return last
 }
 
+// log adds a line to the trace, and prints it if a single seed is being run.
 func (w *world) log(format string, args ...any) {
 	line := fmt.Sprintf("%9.3f ", w.now.Seconds()) + fmt.Sprintf(format, args...)
 	h := fnv.New64a()
@@ -63,11 +66,13 @@ func (w *world) log(format string, args ...any) {
 	}
 }
 
+// in schedules do for when d has passed.
 func (w *world) in(d time.Duration, do func()) {
 	w.serial++
 	heap.Push(&w.events, event{w.now + d, w.serial, do})
 }
 
+// run lets d pass, and runs the events that fall due.
 func (w *world) run(d time.Duration) {
 	end := w.now + d
 	for len(w.events) > 0 && w.events[0].at <= end {
@@ -80,6 +85,8 @@ func (w *world) run(d time.Duration) {
 }
 
 func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+// upTo returns a random positive duration of at most d.
 func (w *world) upTo(d time.Duration) time.Duration {
 	return 1 + time.Duration(w.rand.Int64N(int64(d)))
 }
@@ -126,8 +133,10 @@ type task struct {
 	yield  func(struct{}) bool
 }
 
+// killed is the panic that unwinds a task when its process is killed.
 type killed struct{}
 
+// spawn starts do as a task, which is the simulation's goroutine.
 func (p *process) spawn(do func()) {
 	t := new(task)
 	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
@@ -180,7 +189,7 @@ func (p *process) kill() {
 	p.tasks = nil
 }
 
-// A wire is the network as one replica's process sees it. It loses, delays, reorders and repeats.
+// A wire is the network as one replica's process sees it. It loses, delays, reorders and duplicates messages.
 type wire struct {
 	*process
 	from  int

@@ -20,8 +20,8 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// A puppet is a member whose Raft messages the test writes. Unless it is given an actor's answers,
-// the guard finds it absent, like a member that is cut off for just as long as the guard asks.
+// A puppet is a peer whose Raft messages the test writes. Unless it is given a scriptedPeer's answers,
+// the guard finds it absent, like a peer that is partitioned for just as long as the guard asks.
 type puppet struct {
 	raftkvpb.PeerServer
 	c     *cluster
@@ -57,7 +57,7 @@ func (p *puppet) send(to *host, msg *raftpb.Message) {
 	}
 }
 
-// await returns the next message of one of the given types from a member. It calls meanwhile while it waits.
+// await returns the next message of one of the given types from a store. It calls meanwhile while it waits.
 func (p *puppet) await(from *host, meanwhile func(), types ...raftpb.MessageType) (msg *raftpb.Message) {
 	p.c.t.Helper()
 	p.c.eventually(fmt.Sprint(from.name, " sends ", types), func() bool {
@@ -73,13 +73,13 @@ func (p *puppet) await(from *host, meanwhile func(), types ...raftpb.MessageType
 	return msg
 }
 
-// wins asks a member for its vote, and is not put off by the member's having a leader.
+// wins asks a store for its vote. It marks the request as a transfer of leadership, so that a store that has a leader still considers it.
 func (p *puppet) wins(voter *host, term uint64, last position) bool {
 	msg := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &term, LogTerm: &last.term, Index: &last.index, Context: []byte("CampaignTransfer")}
 	return !p.await(voter, func() { p.send(voter, msg) }, raftpb.MsgVoteResp).GetReject()
 }
 
-// replicates asks a member to append an empty entry after last, and returns whether it acknowledged that.
+// replicates asks a store to append an empty entry after last, and returns whether it acknowledged that.
 func (p *puppet) replicates(to *host, term uint64, last position) bool {
 	entry := &raftpb.Entry{Term: &term, Index: new(last.index + 1)}
 	msg := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Term: &term, LogTerm: &last.term, Index: &last.index, Entries: []*raftpb.Entry{entry}}
@@ -87,7 +87,7 @@ func (p *puppet) replicates(to *host, term uint64, last position) bool {
 	return !reply.GetReject() && reply.GetTerm() == term
 }
 
-// withAnAbsentPeer starts five members, and puts a puppet in the place of one follower.
+// withAnAbsentPeer starts five stores, and puts a puppet in the place of one follower.
 // It returns another follower, a copy of that one's file, and the remaining three.
 func withAnAbsentPeer(t *testing.T) (c *cluster, absent *puppet, forgetful *host, old []byte, rest []*host) {
 	c = startCluster(t, 5)
@@ -98,7 +98,7 @@ func withAnAbsentPeer(t *testing.T) (c *cluster, absent *puppet, forgetful *host
 	return c, c.puppet(followers[0], raftkvpb.UnimplementedPeerServer{}), followers[1], c.backup(followers[1]), append(followers[2:], leader)
 }
 
-// latest returns the most advanced position in any member's log.
+// latest returns the most advanced position in any store's log.
 func (c *cluster) latest() (last position) {
 	for _, h := range c.hosts {
 		if own := h.store.Load().state.Load().last(); own.compare(last) > 0 {
@@ -108,7 +108,7 @@ func (c *cluster) latest() (last position) {
 	return last
 }
 
-// separate makes each of the hosts deaf to each of the others.
+// separate partitions each of these hosts from each of those.
 func separate(these []*host, those ...*host) {
 	for _, a := range these {
 		for _, b := range those {
@@ -141,7 +141,7 @@ func TestAForgottenVoteCannotElectAnAbsentCandidate(t *testing.T) {
 	}
 }
 
-// A leader that is merely cut off holds an entry and a forgotten acknowledgement of it. One more would commit the entry.
+// A leader that is merely partitioned holds an entry and a forgotten acknowledgement of it. One more would commit the entry.
 func TestAForgottenAckCannotCommitAnAbsentLeadersEntry(t *testing.T) {
 	t.Parallel()
 	const term = 1000
@@ -169,7 +169,7 @@ func TestAForgottenAckCannotCommitAnAbsentLeadersEntry(t *testing.T) {
 	c.expect("k", "v", forgetful)
 }
 
-func TestAVoteForAnEarlierLifeOfTheCandidateDoesNotCount(t *testing.T) {
+func TestAVoteForAnEarlierRunOfTheCandidateDoesNotCount(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	candidate, voter := c.hosts[0], c.puppet(c.hosts[1], &scriptedPeer{self: c.nodes.Self(c.hosts[1].name)})
@@ -181,22 +181,22 @@ func TestAVoteForAnEarlierLifeOfTheCandidateDoesNotCount(t *testing.T) {
 		case raftpb.MsgPreVote:
 			voter.send(candidate, &raftpb.Message{Type: raftpb.MsgPreVoteResp.Enum(), Term: msg.Term})
 		case raftpb.MsgVote:
-			life := msg.GetVote()
+			runID := msg.GetVote()
 			if votes == 0 {
-				life++
+				runID++
 			}
 			votes++
-			voter.send(candidate, &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: msg.Term, Vote: &life})
+			voter.send(candidate, &raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), Term: msg.Term, Vote: &runID})
 		case raftpb.MsgApp:
 			if votes < 2 {
-				t.Error("it was elected by a vote that was meant for another life")
+				t.Error("it was elected by a vote that was meant for another run")
 			}
 			return
 		}
 	}
 }
 
-// In each round one member of five is dead or cut off, and often it is the leader. Two others restart in turn on bad disks.
+// In each round one store of five is dead or partitioned, and often it is the leader. Two others restart in turn on bad disks.
 func TestNothingConfirmedIsLostWhileOneOfFiveIsAbsent(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5)

@@ -84,7 +84,7 @@ func (h *history) step(ctx context.Context, m *Store, rng *rand.Rand) error {
 func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{3, 5} {
-		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
+		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			rounds := 12
 			if longtest.On() {
@@ -116,8 +116,8 @@ func randomFaults(t *testing.T, n, rounds int) {
 
 		// A minority falls behind, so that the newest writes are on a bare majority...
 		for _, h := range hosts[n/2+1:] {
-			switch fault := []string{"cut off", "deaf", "full"}[rng.IntN(3)]; fault {
-			case "cut off":
+			switch fault := []string{"partitioned", "deaf", "full"}[rng.IntN(3)]; fault {
+			case "partitioned":
 				c.isolate(h)
 			case "deaf":
 				for _, other := range hosts {
@@ -133,7 +133,7 @@ func randomFaults(t *testing.T, n, rounds int) {
 		c.kill(dead...)
 		for i, h := range dead {
 			c.must(os.Truncate(h.path(), min(h.synced.Load(), int64(len(c.backup(h))))))
-			fault := "power cut"
+			fault := "power loss"
 			if i < n/2 {
 				fault = []string{"old copy", "wipe", "flip"}[rng.IntN(3)]
 			}
@@ -161,7 +161,7 @@ func randomFaults(t *testing.T, n, rounds int) {
 	record.verify(c, rounds, done)
 }
 
-// startClients runs two clients against each member, until stop is called.
+// startClients runs two clients against each store, until stop is called.
 func (c *cluster) startClients() (record *history, stop func()) {
 	record = &history{t: c.t, values: map[string]string{}, winners: map[string]bool{}}
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -177,7 +177,7 @@ func (c *cluster) startClients() (record *history, stop func()) {
 	return record, func() { cancel(); clients.Wait() }
 }
 
-// verify checks that every member holds all that any client was told.
+// verify checks that every store holds all that any client was told.
 func (h *history) verify(c *cluster, rounds int, done map[string]int) {
 	t := c.t
 	for _, host := range c.hosts {

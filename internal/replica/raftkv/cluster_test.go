@@ -24,7 +24,7 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// A cluster is real members, talking mutual TLS over loopback, with a network and disks that a
+// A cluster is real stores, talking mutual TLS over loopback, with a network and disks that a
 // test can break. Only the test's own goroutine starts and kills them.
 type cluster struct {
 	t     testing.TB
@@ -33,13 +33,14 @@ type cluster struct {
 	quiet bool
 }
 
+// A host is one replica's machine: its folder, the store that runs on it, and its faults.
 type host struct {
 	name, dir       string
 	store           atomic.Pointer[Store] // the latest, running or not
 	stop            func()
-	partitionedFrom sync.Map    // names whose calls and messages are lost
-	full            atomic.Bool // the disk
-	synced          atomic.Int64
+	partitionedFrom sync.Map     // names of the peers whose surveys and Raft messages do not reach this host
+	full            atomic.Bool  // the disk refuses writes
+	synced          atomic.Int64 // how many bytes of the file would survive a power loss
 }
 
 func newCluster(t testing.TB, n int) *cluster {
@@ -72,7 +73,7 @@ func (c *cluster) start(hosts ...*host) {
 	}
 }
 
-// startUnguarded starts a member as plain Raft would, to show that a scenario needs the guard.
+// startUnguarded starts a store as plain Raft would, to show that a scenario needs the guard.
 func (c *cluster) startUnguarded(h *host) {
 	c.run(h, func(m *Store, ctx context.Context) error {
 		defer close(m.stopped)
@@ -98,7 +99,7 @@ func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 	h.stop = stop
 }
 
-// serve runs a member's service and f, until the function that it returns is called.
+// serve runs a store's service and f, until the function that it returns is called.
 func (c *cluster) serve(self *node.Self, s raftkvpb.PeerServer, f func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	srv := self.RPC.Server(Access)
@@ -116,7 +117,7 @@ func (c *cluster) serve(self *node.Self, s raftkvpb.PeerServer, f func(context.C
 	return stop
 }
 
-// kill is a crash: a member does nothing on its way out but close its file.
+// kill is a crash: a store does nothing on its way out but close its file.
 func (c *cluster) kill(hosts ...*host) {
 	for _, h := range hosts {
 		h.stop()
@@ -153,6 +154,7 @@ func (c *cluster) flip(h *host, share float64) {
 	c.must(err)
 }
 
+// isolate partitions a host from all the others, until heal.
 func (c *cluster) isolate(h *host) {
 	for _, other := range c.hosts {
 		h.partitionedFrom.Store(other.name, true)
@@ -239,7 +241,7 @@ func facts(prefix string, n int, absent ...string) []Txn {
 	return txns
 }
 
-// A faultyFile fills up in the middle of a write, and knows what a power cut would leave of it.
+// A faultyFile fills up in the middle of a write, and knows what a power loss would leave of it.
 type faultyFile struct {
 	disk.File
 	host    *host
@@ -271,6 +273,7 @@ func (d faultyDisk) Open(name string, mode disk.Mode) (disk.File, error) {
 	return &faultyFile{File: f, host: d.host}, err
 }
 
+// A faultyService drops surveys and Raft messages from the peers that its host is partitioned from.
 type faultyService struct {
 	service
 	host *host
@@ -278,7 +281,7 @@ type faultyService struct {
 
 func (s faultyService) hears(ctx context.Context) error {
 	if _, deaf := s.host.partitionedFrom.Load(rpc.Caller(ctx).Name); deaf {
-		return grpcstatus.Error(codes.Unavailable, "cut off")
+		return grpcstatus.Error(codes.Unavailable, "partitioned")
 	}
 	return nil
 }

@@ -15,27 +15,22 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// Raft is safe only if a member remembers two kinds of promise: the entries it acknowledged and
-// the votes it gave. A member on an old disk has forgotten some, and cannot tell. So before it takes
-// any part in Raft, a starting member replaces its state with one that makes forgetting harmless.
-// There are two ways to get one: fromAllOthers, which works even if every member is starting, and
-// fromBarrier, which works while a majority is running, whatever has become of the rest.
-//
-// Either way, the member then records the term of that state as one in which it has voted, for itself.
-// If neither way is open, a member that can prove that it has forgotten nothing keeps its state (handover.go).
+// This file is the start-up guard. A starting store may have forgotten entries that it acknowledged and votes
+// that it cast. So before it takes any part in Raft, it replaces its state with one that makes forgetting
+// harmless, or proves that it has forgotten nothing (handover.go). The package's comment has the overview.
 
 const (
 	guardRetry = 50 * time.Millisecond
-	// stallTimeout is how long a peer may send nothing. A copy may take any time while it moves.
+	// stallTimeout is how long a peer may send nothing. A copy may take any time, as long as it makes progress.
 	stallTimeout = 3 * time.Second
 )
 
-// ErrDisksLost means that a majority of members have an empty or damaged file. Any committed entry
-// may have been on those alone, so the guard lets nobody pass, whatever the other members hold.
+// ErrDisksLost means that a majority of replicas have an empty or damaged file. A committed entry may have been
+// in those files alone, so the guard lets no store pass, whatever the others hold. The refusal
+// is not stored: it ends if the lost disks turn up again.
 var ErrDisksLost = errors.New("a majority of the replicas' disks have an empty or damaged ledger")
 
-// guard returns true once the member's file and memory hold all that it may have promised, and
-// false if ctx ends first.
+// guard returns true once the store's file and memory hold all that it may have promised, and false if ctx ends first.
 func (m *Store) guard(ctx context.Context) bool {
 	began := time.Now()
 	for {
@@ -68,16 +63,18 @@ func (m *Store) recoverPromises(ctx context.Context) error {
 		}
 		return nil
 	}
-	return m.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be cut off from the leader
+	return m.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be partitioned from the leader
 }
 
-// fromAllOthers recovers from the most advanced image that any member holds. Every promise was made
-// to another member, which had stored the entry or the term before it asked. So that image holds every
-// entry that was committed, or that a leader may yet commit on the strength of a forgotten acknowledgement.
+// fromAllOthers recovers from the most advanced log that any store holds. first is a survey that all peers answered.
 //
-// It needs every member's answer, since the only other holder of an entry may be the one left out.
-// It asks them all a second time, and gives up if any has restarted since the first survey. Otherwise an
-// entry could dodge the survey, by being copied to a member already asked and wiped from one not yet asked.
+// Every promise was made to a peer, which had stored the entry or the term before it asked. So the most advanced log
+// holds every entry that was committed, or that a leader may yet commit on the strength of a forgotten
+// acknowledgement. And the highest term that any peer knows is at least that of any forgotten vote.
+//
+// It needs every peer's answer, since the only other holder of an entry may be the one left out. It also
+// surveys them a second time, and gives up if any has restarted since the first survey. Otherwise an entry
+// could be missed, by being copied to a peer that has been asked and then wiped from one that has not.
 func (m *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionReply) error {
 	second, err := m.survey(ctx)
 	if err != nil {
@@ -106,17 +103,17 @@ func (m *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionRep
 	return m.adopt(ctx, donor, state, term)
 }
 
-// fromBarrier asks a running member to commit a barrier, which is an empty entry, and copies that
-// member's image. The barrier is newer than this process, so the majority that commits it does not
-// include this member. That disarms every forgotten promise, even one made to a member that is absent:
+// fromBarrier asks a running peer to commit a barrier, which is an empty entry, and copies that peer's state.
+// The barrier is newer than this process, so the majority that commits it does not include this store.
+// That makes every forgotten promise harmless, even one that was made to a peer which is now absent:
 //
 //   - An acknowledged entry is either before the barrier in the log, and so in the copy, or it is a
 //     deposed leader's and can never be committed.
 //   - A vote in a term above the barrier's went to a candidate whose log lacks the barrier, and whom a
-//     majority therefore refuses. And this member will not vote in the barrier's term, or an earlier one.
+//     majority therefore refuses. And this store will not vote in the barrier's term, or an earlier one.
 //
-// Copying from a majority without the barrier would not do. The absent member may be a leader or a
-// candidate that holds this member's forgotten promise, and needs only one more to complete a majority.
+// Copying from a majority without the barrier would not do. The absent peer may be a leader or a
+// candidate that holds this store's forgotten promise, and needs only one more to complete a majority.
 func (m *Store) fromBarrier(ctx context.Context, donor string) error {
 	state, err := m.fetchState(ctx, donor, &raftkvpb.StateRequest{Barrier: true})
 	if err != nil {
@@ -125,8 +122,10 @@ func (m *Store) fromBarrier(ctx context.Context, donor string) error {
 	return m.adopt(ctx, donor, state, m.state.Load().term)
 }
 
-// adopt makes im this member's state, in the given term or a later one. It commits when the file is
-// renamed into place. A crash before that leaves the old file, which is still empty or damaged if it was.
+// adopt makes state this store's own, in the given term or in the state's, whichever is later. It records a vote for
+// this store in that term, in place of any vote that was forgotten.
+//
+// The commit point is the rename of the new file. A crash before that leaves the old file, and if that counted as lost it still does.
 func (m *Store) adopt(ctx context.Context, donor string, state persistentState, term uint64) error {
 	state = state.applyTo(state.commit, nil)
 	state.term, state.vote = max(term, state.term), m.id
@@ -142,7 +141,7 @@ func (m *Store) adopt(ctx context.Context, donor string, state persistentState, 
 
 func (m *Store) isMajority(n int) bool { return n > len(m.names)/2 }
 
-// namesOf returns the members whose replies to a survey satisfy is, which is given nil for an absent member.
+// namesOf returns the names of the replicas whose replies to a survey satisfy is. For an absent peer, is gets nil.
 func (m *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.PositionReply) bool) (names []string) {
 	for i, p := range replies {
 		if is(p) {
@@ -152,8 +151,8 @@ func (m *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.Pos
 	return names
 }
 
-// survey returns every member's position, in the order of their names.
-// The position of a member that did not answer is nil, and the error names that member.
+// survey returns every store's position, this one's included, in the order of their names.
+// The position of a peer that did not answer is nil, and the error names that peer.
 func (m *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
@@ -172,6 +171,7 @@ func (m *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
 	return replies, errors.Join(errs...)
 }
 
+// askPosition asks one store for its position. The two sides also learn each other's run ids, for their token keepers.
 func (m *Store) askPosition(ctx context.Context, name string) (*raftkvpb.PositionReply, error) {
 	if name == m.self.Name {
 		return service{m: m}.Position(ctx, nil)
@@ -187,7 +187,7 @@ func (m *Store) askPosition(ctx context.Context, name string) (*raftkvpb.Positio
 	return p, nil
 }
 
-// fetchState copies a member's image.
+// fetchState copies a peer's persistent state.
 func (m *Store) fetchState(ctx context.Context, name string, req *raftkvpb.StateRequest) (persistentState, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -203,6 +203,7 @@ func (m *Store) fetchState(ctx context.Context, name string, req *raftkvpb.State
 	}})
 }
 
+// A chunkReader reads a stream of chunks as one sequence of bytes.
 type chunkReader struct {
 	next func() (*raftkvpb.Chunk, error)
 	left []byte

@@ -28,8 +28,8 @@ func (c *cluster) waitsAtGuard(h *host, because string) {
 
 func passedGuard(h *host) bool { return h.store.Load().isVoting() }
 
-// confirmedByBareMajority leaves "k" on the leader and the forgetful, who are all dead. The others
-// are running, and lack it. It returns copies of the forgetful's files from before the write.
+// confirmedByBareMajority commits "k" on the leader and just enough followers, which it calls forgetful, and kills them all.
+// The others keep running, and lack the key. It also returns copies of the forgetful followers' files from before the write.
 func confirmedByBareMajority(c *cluster) (leader *host, forgetful, others []*host, old [][]byte) {
 	leader, followers := c.roles()
 	forgetful, others = followers[:len(followers)/2], followers[len(followers)/2:]
@@ -124,12 +124,12 @@ func TestANewClusterNeedsAGenesisOnAMajority(t *testing.T) {
 	c.expect("k", "v", c.hosts...)
 }
 
-// An scriptedPeer plays a member from a script.
+// A scriptedPeer answers the guard with whatever the test tells it to.
 type scriptedPeer struct {
 	raftkvpb.UnimplementedPeerServer
 	self               *node.Self
 	runID, term, index atomic.Uint64
-	restarting         atomic.Bool // it restarts between any two questions
+	restarting         atomic.Bool // it claims to have restarted between any two surveys
 	state              func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error
 	votes              chan bool
 }
@@ -214,12 +214,12 @@ func TestRestoredBackupDoesNotVoteTwiceInATerm(t *testing.T) {
 func TestGuardStartsOverWhenAPeerRestarts(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
-	restless := c.scriptedPeer(c.hosts[1], nil)
-	restless.restarting.Store(true)
+	restarting := c.scriptedPeer(c.hosts[1], nil)
+	restarting.restarting.Store(true)
 	c.scriptedPeer(c.hosts[2], nil)
 	c.start(c.hosts[0])
 	c.waitsAtGuard(c.hosts[0], "replica-1 restarted")
-	restless.restarting.Store(false)
+	restarting.restarting.Store(false)
 	c.eventually("it passes", func() bool { return passedGuard(c.hosts[0]) })
 }
 

@@ -14,18 +14,20 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// A member that stopped cleanly, and can prove that its file is the one that it stopped with, has forgotten
-// nothing. It may then go on as plain Raft would, with its own term and vote. Package handover has the
-// argument. Here, the holders hear of a start that takes another way through the guard from its survey.
+// A store that stopped cleanly, and can prove that its file is the one that it stopped with, has forgotten
+// nothing. It may then go on as plain Raft would, with its own term and vote. Package handover has the argument.
+// It requires that a start which takes another way through the guard leaves a trace at one of the token holders.
+// In the ledger, that trace is the run id in the survey with which every attempt begins.
 
-// HandOver lets the next start pass the guard without a majority of the other members. Call it after Run has returned.
+// HandOver lets the next start pass the guard without a majority of the peers. Call it after Run has returned.
 func (m *Store) HandOver(ctx context.Context) error {
 	defer m.disk.close()
 	if m.state.Load() == nil {
 		return errors.New("the ledger's file had not been read")
 	}
 	if !m.isVoting() {
-		// It was stopped at the guard, and its survey has used up the last stop's tokens, so it needs its own.
+		// The store was stopped at the guard. Its survey has made the last stop's tokens useless to any
+		// later run. So it redeems them now, and then gets tokens of its own.
 		if err := m.fromCleanStop(ctx); err != nil {
 			return fmt.Errorf("the ledger had not caught up: %w", err)
 		}
@@ -34,7 +36,7 @@ func (m *Store) HandOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The file's last records may not be synced, and it may have damage that no scrub has found yet.
+	// The file is written again because its last records may not be synced, and it may have damage that no scrub has found yet.
 	state := *m.state.Load()
 	if err := m.disk.rewrite(state); err != nil {
 		return err
@@ -44,7 +46,7 @@ func (m *Store) HandOver(ctx context.Context) error {
 
 func (m *Store) folder() disk.Disk { return m.disk.folder }
 
-// collectTokens asks all the other members for a token, and returns as many of the first as a note takes.
+// collectTokens asks all peers for a token, and returns the first handover.Holders that it gets, by the index of each holder's name.
 func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
@@ -57,7 +59,7 @@ func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 		if name == m.self.Name {
 			continue
 		}
-		conn := m.self.RPC.DialNew(name) // the shared one may be waiting to redial a member that has just restarted
+		conn := m.self.RPC.DialNew(name) // the shared one may be waiting to redial a store that has just restarted
 		defer conn.Close()
 		go func() {
 			reply, _ := raftkvpb.NewPeerClient(conn).Handover(ctx, &raftkvpb.HandoverRequest{RunId: m.runID})
@@ -76,7 +78,7 @@ func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 	return nil, handover.ErrTooFew
 }
 
-// digest is the hash of the image's encoding, or zero for an empty disk.
+// digest returns the hash of the state's encoding, or zero for an empty disk.
 func (state persistentState) digest() (sum audit.Hash) {
 	if state.view == nil {
 		return sum
@@ -89,12 +91,12 @@ func (state persistentState) digest() (sum audit.Hash) {
 	return sum
 }
 
-// readNote returns the note of a clean stop, if it is for the image that was loaded.
+// readNote returns the note of a clean stop, if it is for the state that was loaded.
 func (m *Store) readNote() (handover.Note, error) {
 	return handover.Read(m.folder(), len(m.names), m.state.Load().digest)
 }
 
-// fromCleanStop makes one attempt to pass the guard on the member's own file.
+// fromCleanStop makes one attempt to pass the guard on the store's own file, by redeeming the tokens of a clean stop.
 func (m *Store) fromCleanStop(ctx context.Context) error {
 	note, err := m.readNoteOnce()
 	if err != nil {
@@ -125,6 +127,8 @@ func (m *Store) fromCleanStop(ctx context.Context) error {
 	return nil
 }
 
+// Handover issues a token to a peer that has stopped, or redeems one for a peer that is starting. A store may hold tokens
+// before it has passed the guard, since all that a holder must do is to remember which of the peer's runs it has heard from.
 func (s service) Handover(ctx context.Context, req *raftkvpb.HandoverRequest) (*raftkvpb.HandoverReply, error) {
 	caller := int(s.m.idOf(rpc.Caller(ctx).Name))
 	if req.Token == 0 {

@@ -33,7 +33,7 @@ func (c *cluster) stopCleanly(h *host) (holders []*host) {
 	return holders
 }
 
-// copyFolder returns a function that puts a stopped member's whole folder back as it is now.
+// copyFolder returns a function that puts a stopped store's whole folder back as it is now.
 func (c *cluster) copyFolder(h *host) (restore func()) {
 	backup := filepath.Join(c.t.TempDir(), "backup")
 	c.must(os.CopyFS(backup, os.DirFS(h.dir)))
@@ -46,7 +46,7 @@ func (c *cluster) copyFolder(h *host) (restore func()) {
 func TestABareMajorityRestartsCleanlyInTurnAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{3, 5} {
-		t.Run(fmt.Sprint(n, " members"), func(t *testing.T) {
+		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, n)
 			dead, survivors := c.hosts[:n/2], c.hosts[n/2:]
@@ -86,7 +86,7 @@ func TestABareMajorityRestartsCleanlyInTurnAndLosesNothing(t *testing.T) {
 	}
 }
 
-// In each case a member stops cleanly, and later finds only the holders of that stop's tokens running.
+// In each case a store stops cleanly, and later finds only the holders of that stop's tokens running.
 func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 	t.Parallel()
 	// serveAgain starts h and has it confirm a write, which an earlier copy of its disk lacks.
@@ -96,7 +96,7 @@ func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		refusal error
-		// spoil is given a member that has just stopped, and calls leave once the rest should be dead.
+		// spoil is given a store that has just stopped, and calls leave once the rest should be dead.
 		spoil func(c *cluster, h *host, holders []*host, leave func())
 	}{
 		"a copy from an earlier clean stop": {handover.ErrVoid, func(c *cluster, h *host, _ []*host, leave func()) {
@@ -167,7 +167,7 @@ func TestOnlyTheVeryLastStateResumes(t *testing.T) {
 	}
 }
 
-func TestAMemberThatIsStoppedAgainAtTheGuardStillResumes(t *testing.T) {
+func TestAStoreThatIsStoppedAgainAtTheGuardStillResumes(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	h := c.hosts[1]
@@ -200,7 +200,7 @@ func TestAStopThatNobodyWitnessesLeavesNoNote(t *testing.T) {
 
 func TestPlantedFaultsInResumingAreCaught(t *testing.T) {
 	longtest.Only(t)
-	const shared = "../../handover/handover.go"
+	const shared = "../handover/handover.go"
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"redeem a token twice", shared, "h.token = 0 //", "//"},
 		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},

@@ -23,7 +23,7 @@ func newMetrics(m *Store) metrics {
 			return 0
 		})
 	}
-	held := func(name, help string, of func(*persistentState) int) {
+	ofState := func(name, help string, of func(*persistentState) int) {
 		m.self.Gauge("raft_"+name, help, func() float64 {
 			if state := m.state.Load(); state != nil && state.view != nil {
 				return float64(of(state))
@@ -31,12 +31,12 @@ func newMetrics(m *Store) metrics {
 			return 0
 		})
 	}
-	flag("serving", "Whether this member of the ledger is serving. Its log says why not.", func() bool { return m.Err() == nil })
-	flag("leader", "Whether this member leads the ledger.", m.IsLeader)
-	held("term", "The Raft term, which rises with each election.", func(state *persistentState) int { return int(state.term) })
-	held("revision", "Writes and deletions applied since the genesis.", func(state *persistentState) int { return int(state.view.Revision()) })
-	held("entries", "Keys in the ledger.", func(state *persistentState) int { return state.view.Len() })
-	held("unapplied", "Log entries stored but not yet applied.", func(state *persistentState) int { return len(state.log) })
+	flag("serving", "Whether this replica serves the ledger. Its log says why not.", func() bool { return m.Err() == nil })
+	flag("leader", "Whether this replica leads the ledger.", m.IsLeader)
+	ofState("term", "The Raft term, which rises with each election.", func(state *persistentState) int { return int(state.term) })
+	ofState("revision", "Writes and deletions applied since the genesis.", func(state *persistentState) int { return int(state.view.Revision()) })
+	ofState("entries", "Keys in the ledger.", func(state *persistentState) int { return state.view.Len() })
+	ofState("unapplied", "Log entries stored but not yet applied.", func(state *persistentState) int { return len(state.log) })
 	return metrics{
 		guardSeconds: with.NewGauge(opts("guard_seconds", "How long the start-up guard took; 0 until it is passed.")),
 		fileBytes:    with.NewGauge(opts("file_bytes", "The size of the ledger's file.")),

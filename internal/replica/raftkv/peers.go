@@ -20,18 +20,19 @@ import (
 )
 
 const (
-	chunkBytes   = 1 << 20
+	chunkBytes   = 1 << 20 // well under gRPC's limit for a message
 	messageLimit = 1 << 30 // a Raft snapshot is one message
 )
 
-var errNotReady = grpcstatus.Error(codes.Unavailable, "this member is starting or stopping")
+var errNotReady = grpcstatus.Error(codes.Unavailable, "this replica is starting or stopping")
 
-// service answers the other members.
+// service answers the peers.
 type service struct {
 	raftkvpb.UnimplementedPeerServer
 	m *Store
 }
 
+// Position reports how far this store's log reaches, and notes the caller's run. The store's own survey passes a nil request.
 func (s service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
 	if req.GetRunId() != 0 {
 		s.m.tokens.Hear(int(s.m.idOf(rpc.Caller(ctx).Name)), req.RunId)
@@ -39,7 +40,9 @@ func (s service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*
 	if s.m.state.Load() == nil {
 		return nil, errNotReady
 	}
-	lost := s.m.lost.Load() // before the image, so that an empty image is never reported as sound
+	// The flag is read before the state. If the guard were passed in between the other way
+	// round, an empty state could be reported as a sound disk's.
+	lost := s.m.lost.Load()
 	state := s.m.state.Load()
 	last := state.last()
 	return &raftkvpb.PositionReply{
@@ -48,6 +51,7 @@ func (s service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*
 	}, nil
 }
 
+// State streams this store's persistent state, after committing a barrier if the caller asks for one.
 func (s service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
 	if req.Barrier {
 		if _, err := s.m.propose(stream.Context(), nil); err != nil {
@@ -62,11 +66,12 @@ func (s service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingSe
 	return w.writeImage(*state)
 }
 
+// Step passes a peer's Raft messages to the loop. It refuses them until the guard has been passed.
 func (s service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
 	m, ctx := s.m, stream.Context()
 	from := m.idOf(rpc.Caller(ctx).Name)
 	if from == 0 || from == m.id {
-		return grpcstatus.Error(codes.PermissionDenied, "only the other members may take part in the ledger")
+		return grpcstatus.Error(codes.PermissionDenied, "only the other replicas may take part in the ledger")
 	}
 	if !m.isVoting() {
 		return errNotReady
@@ -92,7 +97,7 @@ func (s service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb
 		}
 		whole = nil
 		if msg.GetFrom() != from || msg.GetTo() != m.id {
-			continue // a request passed on by a former leader; its sender will try again
+			continue // a proposal or read that a former leader forwarded; its origin will retry
 		}
 		select {
 		case m.inbox <- msg:
@@ -104,14 +109,14 @@ func (s service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb
 	}
 }
 
-// decodeMessage refuses what no member sends.
+// decodeMessage decodes a Raft message, and rejects any that no correct peer sends, since the library may panic on those.
 func decodeMessage(b []byte) (*raftpb.Message, error) {
 	msg := new(raftpb.Message)
 	if err := proto.Unmarshal(b, msg); err != nil {
 		return nil, err
 	}
 	if msg.GetType() < 0 || raft.IsLocalMsg(msg.GetType()) { // which panics on a negative type
-		return nil, errors.New("not a message between members")
+		return nil, errors.New("not a message between peers")
 	}
 	for _, e := range msg.Entries {
 		if e.GetType() != raftpb.EntryNormal || len(e.Data) > 2*kv.MaxTxnBytes {
@@ -145,17 +150,18 @@ func (send chunkWriter) Write(p []byte) (int, error) {
 	return n, nil
 }
 
+// peer returns a client for another replica's store, on the node's shared connection.
 func (m *Store) peer(name string) raftkvpb.PeerClient {
 	return raftkvpb.NewPeerClient(m.self.RPC.Dial(name))
 }
 
-// A sendReport tells Raft of a message that was lost, or a snapshot that was sent.
+// A sendReport tells Raft that a message to a peer was lost, or what became of a snapshot.
 type sendReport struct {
 	to             uint64
 	snapshot, lost bool
 }
 
-// sendLoop sends a queue of messages to one member, until ctx ends. It drops what it cannot send.
+// sendLoop sends a queue of messages to one peer, until ctx ends. It drops what it cannot send, and reports that to Raft.
 func (m *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- sendReport) {
 	var stream raftkvpb.Peer_StepClient
 	send := func(msg *raftpb.Message) error {

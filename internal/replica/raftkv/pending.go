@@ -15,111 +15,114 @@ import (
 
 // A proposal is a batch of transactions on its way through Raft.
 //
-// Raft may lose it when the leader changes, and a blind retry could apply it twice. So it is
-// valid only in the term in which it was submitted. Once an entry of a later term has been
-// applied without it, it never will be, and it is submitted again.
+// Raft may lose a proposal when the leader changes, and a blind retry could apply it twice. So a proposal is valid only
+// in a log entry of the term in which it was submitted. Once an entry of a later term has been applied and the
+// proposal has not, it never will be, and it is safe to submit it again.
 type proposal struct {
 	ctx  context.Context
 	txns []*raftkvpb.Txn
 
-	number  uint64
-	term    uint64 // 0 while it is not submitted
+	number  uint64 // identifies it among this run's proposals
+	term    uint64 // in which it was submitted, or 0 if it is waiting to be
 	results []Result
 	err     error
 	done    chan struct{} // closed after results or err is set
 }
 
-// A read waits until this member has applied all that was committed when it began.
+// A read waits until this store has applied everything that was committed when the read began. It uses Raft's ReadIndex.
 type read struct {
 	ctx   context.Context
-	index uint64 // 0 until the leader has said what that was
-	asked bool
+	index uint64 // the commit index to wait for, or 0 until the leader has reported it
+	asked bool   // a ReadIndex request has been made for it
 	done  chan struct{}
 }
 
-// pending holds the callers that the Raft loop owes an answer.
+// pending holds the proposals and reads that the Raft loop has yet to answer. Only the loop's goroutine uses it.
 type pending struct {
 	node      *raft.RawNode
 	runID     uint64
-	counter   uint64
-	proposals []*proposal // by number
+	counter   uint64      // numbers proposals and ReadIndex requests
+	proposals []*proposal // in the order of their numbers
 	reads     []*read
 
-	readRequest []byte // names the one request for a read index that is in flight, if any
-	readSentTo  uint64 // the leader that was last sent it
-	ticks       int    // since then
+	readRequest []byte // identifies the one ReadIndex request that is in flight, or is nil
+	readSentTo  uint64 // the leader to which that request was last sent
+	ticks       int    // since it was last sent
 }
 
-// readRetryTicks is how soon a question is taken for lost.
+// readRetryTicks is how long an unanswered ReadIndex request waits before it is sent again.
 const readRetryTicks = 4
 
-func (w *pending) addProposal(p *proposal) {
-	w.counter++
-	p.number = w.counter
-	w.proposals = append(w.proposals, p)
+func (q *pending) addProposal(p *proposal) {
+	q.counter++
+	p.number = q.counter
+	q.proposals = append(q.proposals, p)
 }
 
-func (w *pending) addRead(r *read) { w.reads = append(w.reads, r) }
+func (q *pending) addRead(r *read) { q.reads = append(q.reads, r) }
 
 // tick forgets the callers that have given up.
-func (w *pending) tick() {
-	w.ticks++
-	w.proposals = slices.DeleteFunc(w.proposals, func(p *proposal) bool { return p.ctx.Err() != nil })
-	w.reads = slices.DeleteFunc(w.reads, func(r *read) bool { return r.ctx.Err() != nil })
+func (q *pending) tick() {
+	q.ticks++
+	q.proposals = slices.DeleteFunc(q.proposals, func(p *proposal) bool { return p.ctx.Err() != nil })
+	q.reads = slices.DeleteFunc(q.reads, func(r *read) bool { return r.ctx.Err() != nil })
 }
 
-// submit hands Raft whatever it does not have yet.
-func (w *pending) submit() {
-	s := w.node.BasicStatus()
+// submit hands Raft the proposals and reads that it does not have yet, if there is a leader.
+func (q *pending) submit() {
+	s := q.node.BasicStatus()
 	if s.Lead == raft.None {
 		return
 	}
-	for _, p := range w.proposals {
+	for _, p := range q.proposals {
 		if p.term == 0 && p.ctx.Err() == nil {
-			data, err := proto.Marshal(&raftkvpb.Command{RunId: w.runID, Number: p.number, Term: s.GetTerm(), Txns: p.txns})
-			if err != nil || w.node.Propose(data) != nil {
-				break // the leader has too much uncommitted
+			data, err := proto.Marshal(&raftkvpb.Command{RunId: q.runID, Number: p.number, Term: s.GetTerm(), Txns: p.txns})
+			if err != nil || q.node.Propose(data) != nil {
+				break // the leader has too much uncommitted; later proposals wait too, to keep the order
 			}
 			p.term = s.GetTerm()
 		}
 	}
-	// A read may share only a question that is first asked after it began.
-	if w.readRequest == nil && slices.ContainsFunc(w.reads, func(r *read) bool { return !r.asked }) {
-		for _, r := range w.reads {
+	// A read may share only a request that is first made after the read began. An
+	// earlier request's index could miss a transaction that was committed in between.
+	if q.readRequest == nil && slices.ContainsFunc(q.reads, func(r *read) bool { return !r.asked }) {
+		for _, r := range q.reads {
 			r.asked = true
 		}
-		w.counter++
-		w.readRequest = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.runID), w.counter)
-		w.readSentTo = raft.None
+		q.counter++
+		q.readRequest = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, q.runID), q.counter)
+		q.readSentTo = raft.None
 	}
-	if w.readRequest != nil && (w.readSentTo != s.Lead || w.ticks >= readRetryTicks) {
-		w.readSentTo, w.ticks = s.Lead, 0
-		w.node.ReadIndex(w.readRequest)
+	if q.readRequest != nil && (q.readSentTo != s.Lead || q.ticks >= readRetryTicks) {
+		q.readSentTo, q.ticks = s.Lead, 0
+		q.node.ReadIndex(q.readRequest)
 	}
 }
 
-// applied notes a command's results, if it is this member's.
-func (w *pending) applied(c *raftkvpb.Command, results []Result) {
-	if c.RunId != w.runID {
+// applied records a command's results, if this run proposed it.
+func (q *pending) applied(c *raftkvpb.Command, results []Result) {
+	if c.RunId != q.runID {
 		return
 	}
-	if i := slices.IndexFunc(w.proposals, func(p *proposal) bool { return p.number == c.Number }); i >= 0 {
-		w.proposals[i].results = results
+	if i := slices.IndexFunc(q.proposals, func(p *proposal) bool { return p.number == c.Number }); i >= 0 {
+		q.proposals[i].results = results
 	}
 }
 
-// failSubmitted fails the submitted proposals: a snapshot does not say whether it includes them.
-func (w *pending) failSubmitted() {
-	for _, p := range w.proposals {
+// failSubmitted fails the proposals that Raft has been given. It is called when
+// a snapshot replaces the log, because a snapshot does not say whether it includes them.
+func (q *pending) failSubmitted() {
+	for _, p := range q.proposals {
 		if p.term != 0 {
-			p.err = fmt.Errorf("%w: this member fell behind", ErrUnavailable)
+			p.err = fmt.Errorf("%w: this replica fell behind", ErrUnavailable)
 		}
 	}
 }
 
-// release releases the callers that a published view, applied up to at, satisfies.
-func (w *pending) release(at position, states []raft.ReadState) {
-	w.proposals = slices.DeleteFunc(w.proposals, func(p *proposal) bool {
+// release wakes the callers that can be answered, now that a view applied up to at has been
+// published. It also marks for resubmission the proposals that can no longer be applied.
+func (q *pending) release(at position, states []raft.ReadState) {
+	q.proposals = slices.DeleteFunc(q.proposals, func(p *proposal) bool {
 		if p.results != nil || p.err != nil {
 			close(p.done)
 			return true
@@ -130,17 +133,17 @@ func (w *pending) release(at position, states []raft.ReadState) {
 		return false
 	})
 	for _, s := range states {
-		if w.readRequest == nil || !bytes.Equal(s.RequestCtx, w.readRequest) {
+		if q.readRequest == nil || !bytes.Equal(s.RequestCtx, q.readRequest) {
 			continue
 		}
-		w.readRequest = nil
-		for _, r := range w.reads {
+		q.readRequest = nil
+		for _, r := range q.reads {
 			if r.asked && r.index == 0 {
 				r.index = s.Index
 			}
 		}
 	}
-	w.reads = slices.DeleteFunc(w.reads, func(r *read) bool {
+	q.reads = slices.DeleteFunc(q.reads, func(r *read) bool {
 		ready := r.index != 0 && r.index <= at.index
 		if ready {
 			close(r.done)

@@ -15,9 +15,9 @@ func TestTheGuardsTestsCatchPlantedFaults(t *testing.T) {
 	for _, p := range []struct{ name, file, right, wrong, test string }{
 		{"no barrier, and a forgotten vote", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenVoteCannotElectAnAbsentCandidate"},
 		{"no barrier, and a forgotten ack", "guard.go", "Barrier: true", "Barrier: false", "TestAForgottenAckCannotCommitAnAbsentLeadersEntry"},
-		{"count a vote for an earlier life", "raft.go", "msg.GetVote() != l.life", "false", "TestAVoteForAnEarlierLifeOfTheCandidateDoesNotCount"},
+		{"count a vote for an earlier run", "raft.go", "msg.GetVote() != l.runID", "false", "TestAVoteForAnEarlierRunOfTheCandidateDoesNotCount"},
 		{"refuse only if all disks are lost", "guard.go", "m.isMajority(len(lost))", "len(lost) == len(m.names)", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost"},
-		{"take a damaged file for a witness", "disk.go", "&& !errors.Is(err, errUnwritten)", "&& false", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost/damaged"},
+		{"take a damaged file for a sound one", "disk.go", "&& !errors.Is(err, errUnwritten)", "&& false", "TestNobodyPassesTheGuardOnceAMajorityOfDisksIsLost/damaged"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			path, err := filepath.Abs(p.file)

@@ -22,36 +22,37 @@ const (
 	scrubEvery    = 5 * time.Second
 	scrubPerByte  = 100 * time.Nanosecond // so scrubbing reads at most 10 MB a second
 	diskRetry     = 250 * time.Millisecond
-	// The file is rewritten when it is this much more than twice what the ledger holds.
+	// The file is rewritten when it exceeds twice the size of the ledger by this much.
 	compactionSlack = 2 << 20
-	// Between one and two times this much of the log stays in memory, for members a little behind.
+	// Between one and two times this much of the log stays in memory, so that a peer that is a little behind needs no snapshot.
 	logBytes = 4 << 20
 )
 
-// A loop drives Raft. One goroutine owns all of it.
+// A loop drives the Raft library. Run's goroutine owns all of it.
 type loop struct {
 	*Store
 	node    *raft.RawNode
 	storage storage
-	latest  persistentState
-	queues  map[uint64]chan *raftpb.Message
+	latest  persistentState                 // runs ahead of Store.state while it is being made durable
+	queues  map[uint64]chan *raftpb.Message // messages to send, by the peer's id
 	pending pending
 
-	candidateRuns map[uint64]uint64 // for each member, the life in which it last asked for a vote
+	candidateRuns map[uint64]uint64 // for each peer, the run that last asked for a vote
 
-	leader       uint64
-	caughtUp     bool
+	leader       uint64    // or raft.None
+	caughtUp     bool      // the first read since the start has completed
 	trimmedAt    uint64    // the applied index when the log in memory was last trimmed
-	untrimmed    int       // bytes of log since then
-	compactAfter time.Time // a failed compaction is not tried again at once
+	untrimmed    int       // bytes added to the log since then
+	compactAfter time.Time // delays the next compaction after one has failed
 }
 
-// storage is Raft's view of the log. A snapshot is made only when a laggard needs one.
+// storage is the library's view of the log. It makes a snapshot only when a lagging peer needs one.
 type storage struct {
 	*raft.MemoryStorage
 	m *Store
 }
 
+// Snapshot encodes the applied part of the state, in the format of the file.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	state := *s.m.state.Load()
 	state.log, state.commit = nil, state.applied.index
@@ -61,6 +62,7 @@ func (s storage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: s.metadata(state.applied)}, err
 }
 
+// metadata describes a snapshot at a position. The voters are always all the replicas.
 func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
 	conf := new(raftpb.ConfState)
 	for _, name := range s.m.names {
@@ -69,6 +71,7 @@ func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
 	return &raftpb.SnapshotMetadata{Term: &at.term, Index: &at.index, ConfState: conf}
 }
 
+// newLoop starts the library from the state with which the store passed the guard.
 func newLoop(m *Store) (*loop, error) {
 	state := *m.state.Load()
 	l := &loop{Store: m, latest: state, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
@@ -111,6 +114,7 @@ func (m *Store) runRaft(ctx context.Context) error {
 			helpers.Go(func() { m.sendLoop(ctx, name, queue, deliveries) })
 		}
 	}
+	// The store reports that it is catching up until one linearizable read has completed.
 	first := &read{ctx: ctx, done: make(chan struct{})}
 	l.pending.addRead(first)
 	caughtUp := first.done
@@ -120,7 +124,7 @@ func (m *Store) runRaft(ctx context.Context) error {
 	tick := time.NewTicker(heartbeat)
 	defer tick.Stop()
 	type scrubbed struct {
-		generation int
+		generation int // of the file that was read, which may have been rewritten since
 		err        error
 	}
 	scrubDue, scrubs := time.After(scrubEvery), make(chan scrubbed, 1)
@@ -160,7 +164,8 @@ func (m *Store) runRaft(ctx context.Context) error {
 	}
 }
 
-// advance does all that Raft has ready. What queued up during one fsync shares the next.
+// advance takes everything that is queued, and does all the work that Raft then has
+// ready. So the requests that arrived during one fsync share the next.
 func (l *loop) advance(ctx context.Context) error {
 	for range len(l.inbox) {
 		l.step(<-l.inbox)
@@ -173,8 +178,8 @@ func (l *loop) advance(ctx context.Context) error {
 	}
 	for l.pending.submit(); l.node.HasReady(); l.pending.submit() {
 		rd := l.node.Ready()
-		// Nothing is sent before it is stored, even by a leader, which Raft would allow. The guard
-		// depends on it: whoever was asked to acknowledge an entry can get it back from the asker.
+		// Raft would let a leader send entries before it has stored them, but here nothing is sent first. The
+		// guard depends on that: a store that has forgotten an entry can get it back from the leader that sent it.
 		if err := l.persist(ctx, rd); err != nil {
 			return err
 		}
@@ -196,7 +201,8 @@ func (l *loop) advance(ctx context.Context) error {
 	return nil
 }
 
-// persist makes rd's snapshot, entries and hard state durable, however long that takes.
+// persist makes rd's snapshot, entries and hard state durable, however long that takes. This is the commit point of
+// every promise: after a crash before it, no peer has been told anything. A snapshot or a failed append rewrites the whole file.
 func (l *loop) persist(ctx context.Context, rd raft.Ready) error {
 	hasSnapshot, hasState := !raft.IsEmptySnap(rd.Snapshot), !raft.IsEmptyHardState(rd.HardState)
 	if !hasSnapshot && !hasState && len(rd.Entries) == 0 {
@@ -229,8 +235,8 @@ func (l *loop) persist(ctx context.Context, rd raft.Ready) error {
 	return l.storage.Append(rd.Entries)
 }
 
-// repair writes the file afresh from memory, and reports whether it did so before ctx ended.
-// Until then the member is silent, which to the others is just a pause.
+// repair writes the file again from memory, and reports whether it succeeded before ctx ended.
+// Until then the store sends no Raft messages, which to its peers is just a pause.
 func (l *loop) repair(ctx context.Context) bool {
 	for {
 		err := l.disk.rewrite(l.latest)
@@ -244,7 +250,7 @@ func (l *loop) repair(ctx context.Context) bool {
 	}
 }
 
-// compact keeps the file in proportion to the ledger.
+// compact rewrites the file if it has grown out of proportion to the ledger.
 func (l *loop) compact() {
 	const perEntry = 24 // at most, besides its key and value
 	live := l.latest.view.Bytes() + perEntry*int64(l.latest.view.Len())
@@ -261,7 +267,7 @@ func (l *loop) compact() {
 	}
 }
 
-// trim keeps the log in memory short.
+// trim keeps the log in memory short. Each time logBytes have been added, it drops the entries that were applied the time before.
 func (l *loop) trim(added []*raftpb.Entry) error {
 	const perEntry = 128 // of memory, besides its data
 	for _, e := range added {
@@ -278,10 +284,12 @@ func (l *loop) trim(added []*raftpb.Entry) error {
 	return nil
 }
 
-// step hands Raft a message from another member, unless it is a vote that an earlier life of this member
-// asked for. A member on an old disk may stand twice in one term, and the guard of a voter that has since
-// restarted disarms only the first candidacy. A request for a vote therefore carries the candidate's life,
-// and the response repeats it. Both use the Vote field, which Raft leaves unused between members.
+// step hands Raft a message from a peer, unless it is a vote that an earlier run of this store asked for.
+//
+// A store on an old disk may stand for election twice in one term. A voter that has restarted in between has made
+// its forgotten vote harmless for the first candidacy only, so that vote must not count for the second.
+// A request for a vote therefore carries the candidate's run id, and the response repeats it.
+// Both use the Vote field, which the library leaves unused in messages between peers.
 func (l *loop) step(msg *raftpb.Message) {
 	switch msg.GetType() {
 	case raftpb.MsgVote:
@@ -291,9 +299,10 @@ func (l *loop) step(msg *raftpb.Message) {
 			return
 		}
 	}
-	l.node.Step(msg) // its errors are about one message, which Raft can lose
+	l.node.Step(msg) // an error concerns only this message, and Raft tolerates losing it
 }
 
+// send queues messages for the peers, without blocking. It adds run ids to votes, as step explains.
 func (l *loop) send(msgs []*raftpb.Message) {
 	for _, msg := range msgs {
 		switch msg.GetType() {
@@ -310,6 +319,7 @@ func (l *loop) send(msgs []*raftpb.Message) {
 	}
 }
 
+// report tells Raft what became of a message.
 func (l *loop) report(d sendReport) {
 	outcome := raft.SnapshotFinish
 	if d.lost {
@@ -321,6 +331,7 @@ func (l *loop) report(d sendReport) {
 	}
 }
 
+// publish makes the latest state visible to other goroutines, and wakes those that wait for a new view.
 func (l *loop) publish() {
 	l.state.Store(new(l.latest))
 	if old := l.view.Swap(l.latest.view); old != l.latest.view {
@@ -339,15 +350,17 @@ func (l *loop) reportStatus() {
 	}
 }
 
-// applyTo returns im with its log applied up to a committed index. If applied is not nil, it is
-// told each command's results.
+// applyTo returns the state with its log applied up to index, which must be committed.
+// If applied is not nil, it is called with each command's results.
 func (state persistentState) applyTo(index uint64, applied func(*raftkvpb.Command, []Result)) persistentState {
 	n := int(index - state.applied.index)
 	v := state.view.Draft()
 	for _, e := range state.log[:n] {
 		var c raftkvpb.Command
 		if proto.Unmarshal(e.Data, &c) != nil || c.Term != e.GetTerm() {
-			continue // on every member alike; a new leader's empty entry ends here too
+			// Every store skips the same entries: a new leader's empty one, and a
+			// command that reached the log in another term than it was submitted in.
+			continue
 		}
 		results := make([]Result, len(c.Txns))
 		for i, t := range c.Txns {

@@ -1,16 +1,3 @@
-// Package raftkv is one replica's share of the ledger: a small ordered map, kept identical on
-// all replicas by etcd's Raft library, and changed only by conditional transactions.
-//
-// It guarantees that a committed transaction is never lost or changed, and that [Member.Read]
-// sees every transaction committed before it was called, provided that at any one time only a
-// minority of members have an old, empty or damaged disk. Kills, pauses, partitions and full
-// disks, of any number of members, cost time and nothing else.
-//
-// An old copy of a disk looks like a good one, so every start goes through the guard (guard.go),
-// which needs a running majority, an answer from all other members, or proof of a clean stop
-// (handover.go). It lets nobody pass once a majority of disks are empty or damaged. After the guard,
-// memory is the truth and the file a checksummed copy of it (disk.go), written again whenever it is
-// damaged or has grown.
 package raftkv
 
 import (
@@ -38,8 +25,8 @@ import (
 // requestTimeout is how long a read, or a megabyte of transactions, waits for a majority.
 const requestTimeout = 5 * time.Second
 
-// ErrUnavailable means that this member cannot answer now; another may. A transaction that
-// returned it may have been committed, or may still be.
+// ErrUnavailable means that this replica cannot answer now, though another may. A transaction
+// that failed with it may have been committed, or may still be.
 var ErrUnavailable = errors.New("the ledger is unavailable")
 
 var (
@@ -49,7 +36,7 @@ var (
 	errStopped    = fmt.Errorf("%w: stopped", ErrUnavailable)
 )
 
-// Access lets only replicas call a member. Members know each other by name alone, so an
+// Access lets only replicas call a store. Peers know each other by name alone, so an
 // amendment can change a replica's key or host without Raft noticing.
 var Access = rpc.Access{
 	raftkvpb.Peer_Position_FullMethodName: {audit.Replica},
@@ -58,40 +45,43 @@ var Access = rpc.Access{
 	raftkvpb.Peer_Handover_FullMethodName: {audit.Replica},
 }
 
-// A Store's methods may be called from any goroutine, before Run too.
+// A Store is one replica's copy of the ledger. Its methods may be called from any goroutine, even before Run.
+// Only Run's goroutine touches Raft and the file. The other goroutines reach it through channels, and
+// read what it publishes in the atomic fields.
 type Store struct {
 	self    *node.Self
-	cluster []byte   // the accord's identity
-	names   []string // of all members, sorted
-	id      uint64   // in Raft: the place of its name, from 1
-	runID   uint64
+	cluster []byte     // the accord's identity
+	names   []string   // of all replicas, sorted
+	id      uint64     // in Raft: the index of this replica's name in names, plus 1
+	runID   uint64     // random, so that peers can tell that this replica has restarted
 	disk    *stateFile // owned by Run
 	metrics metrics
 
-	// held is everything this member has promised. It is stored before any message that
-	// depends on it is sent. It is nil until the file has been read.
+	// state is everything that this store has promised. It is made durable, and published here,
+	// before any message that depends on it is sent. It is nil until the file has been read.
 	state  atomic.Pointer[persistentState]
-	view   atomic.Pointer[View]
+	view   atomic.Pointer[View] // the ledger as far as it has been applied
 	status atomic.Pointer[status]
-	// lost is set from when the file is found missing or damaged at the start until the guard is passed.
+	// lost is true if the file was missing or damaged at the start, until the guard has replaced it.
 	lost atomic.Bool
 
 	readNoteOnce func() (handover.Note, error) // of its own clean stop; read once, at the guard
-	tokens       handover.Keeper               // for the others' clean stops
+	tokens       handover.Keeper               // the tokens given to peers when they stopped
 
 	proposals chan *proposal
 	reads     chan *read
-	inbox     chan *raftpb.Message
-	voting    chan struct{} // closed once the guard has been passed
-	stopped   chan struct{} // closed when Run returns
+	inbox     chan *raftpb.Message // Raft messages from peers
+	voting    chan struct{}        // closed once the guard has been passed
+	stopped   chan struct{}        // closed when Run returns
 }
 
+// A status is what Err and IsLeader report.
 type status struct {
 	err    error
 	leader bool
 }
 
-// New returns a member that does nothing until it is registered and run.
+// New returns a store that does nothing until it is registered and run.
 func New(self *node.Self) *Store {
 	cluster := self.Accord().ID()
 	m := &Store{
@@ -114,24 +104,24 @@ func New(self *node.Self) *Store {
 	return m
 }
 
-// idOf returns 0 for a name that is no member's.
+// idOf returns a replica's id in Raft, or 0 if the name is not a replica's.
 func (m *Store) idOf(name string) uint64 { return uint64(slices.Index(m.names, name) + 1) }
 
-// Register adds the service that members call on each other. It must be served while Run
-// waits at the guard, since the others may be waiting there too.
+// Register adds the service that peers call on each other. The service must be
+// running while Run waits at the guard, since the peers may be waiting there too.
 func (m *Store) Register(s grpc.ServiceRegistrar) {
 	raftkvpb.RegisterPeerServer(s, service{m: m})
 }
 
-// Run passes the guard and then takes part in the ledger, until ctx ends. It repairs a damaged
-// file and outwaits a disk that is full or failing. It fails only on a file that a person should
-// look at: one that belongs to another cluster or a later version.
+// Run passes the start-up guard and then takes part in Raft, until ctx ends. It repairs a damaged file, and
+// waits for a disk that is full or failing. It fails only on a file that a person should look at,
+// which is one that belongs to another accord or to a later version of Tapseal.
 func (m *Store) Run(ctx context.Context) error {
 	defer close(m.stopped)
 	defer m.setStatus(status{err: errStopped})
 	defer m.disk.close()
 	if m.id == 0 {
-		return fmt.Errorf("%s is not a member of the ledger", m.self.Name)
+		return fmt.Errorf("%s is not one of the accord's replicas", m.self.Name)
 	}
 	if err := m.load(ctx); err != nil || ctx.Err() != nil {
 		return err
@@ -142,13 +132,14 @@ func (m *Store) Run(ctx context.Context) error {
 	return m.runRaft(ctx)
 }
 
-// Err is nil while the member is serving. Otherwise it says what the member is waiting for.
+// Err is nil while the store is serving. Otherwise it says what the store is waiting for.
 func (m *Store) Err() error { return m.status.Load().err }
 
-// IsLeader reports whether this member believes that it leads. It is for people and tests:
-// a deposed leader goes on believing so for up to a second.
+// IsLeader reports whether this store believes that it is Raft's leader. Nothing may depend on
+// that for safety, because a deposed leader goes on believing it for up to a second.
 func (m *Store) IsLeader() bool { return m.status.Load().leader }
 
+// setStatus publishes and logs a status, if it has changed.
 func (m *Store) setStatus(s status) {
 	old := m.status.Load()
 	if old.leader == s.leader && fmt.Sprint(old.err) == fmt.Sprint(s.err) {
@@ -162,13 +153,13 @@ func (m *Store) setStatus(s status) {
 	}
 }
 
-// Local returns the ledger as this member last saw it, without asking anyone. All of it was
-// committed, but it may be old, and it is empty until the guard has been passed. It includes
-// whatever this member's Commit and Read have returned.
+// Local returns the ledger as this store last saw it, without asking anyone. Everything in the view is committed,
+// but the view may be old, and it is empty until the guard has been passed. It reflects every
+// call of this store's Commit and Read that has returned successfully.
 func (m *Store) Local() *View { return m.view.Load() }
 
-// Read returns a view that includes every transaction committed, through any member, before the
-// call. It costs one round trip to a majority, shared among concurrent callers.
+// Read returns a view that includes every transaction that was committed before the call, through any
+// replica. It costs one round trip to a majority, which concurrent callers share.
 func (m *Store) Read(ctx context.Context) (*View, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -179,12 +170,11 @@ func (m *Store) Read(ctx context.Context) (*View, error) {
 	return m.Local(), nil
 }
 
-// Commit applies the transactions in order, each at most once and atomically by itself, and
-// returns their results once a majority has synced them. After an error, any number of the
-// leading transactions may have been applied.
+// Commit applies the transactions in order, and returns their results once a majority has synced them. Each is
+// atomic by itself, and is applied at most once. After an error, any prefix of the transactions may have been applied.
 func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 	var batches [][]*raftkvpb.Txn
-	room := -1
+	room := -1 // bytes left in the last batch
 	for _, t := range txns {
 		if slices.Contains(t.DeletePrefix, "") {
 			return nil, errors.New("a transaction may not delete the whole ledger")
@@ -211,7 +201,7 @@ func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 	return results, nil
 }
 
-// propose commits one log entry, which may hold no transactions, and waits until this member has applied it.
+// propose commits one log entry, which may hold no transactions, and waits until this store has applied it.
 func (m *Store) propose(ctx context.Context, txns []*raftkvpb.Txn) ([]Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -222,7 +212,7 @@ func (m *Store) propose(ctx context.Context, txns []*raftkvpb.Txn) ([]Result, er
 	return p.results, p.err
 }
 
-// isVoting reports whether the member has passed the guard.
+// isVoting reports whether the store has passed the guard.
 func (m *Store) isVoting() bool {
 	select {
 	case <-m.voting:
@@ -232,8 +222,8 @@ func (m *Store) isVoting() bool {
 	}
 }
 
-// request hands req to the Raft loop and waits for done. It waits out an election, which is
-// brief, but not the guard or a full disk.
+// request hands req to the Raft loop and waits for done. It waits for an election, which is
+// brief, but fails at once while the store is at the guard or is waiting for its disk.
 func request[T any](ctx context.Context, m *Store, queue chan<- T, req T, done <-chan struct{}) error {
 	if err := m.Err(); err != nil && err != errNoLeader && err != errCatchingUp {
 		return err
@@ -241,7 +231,7 @@ func request[T any](ctx context.Context, m *Store, queue chan<- T, req T, done <
 	for {
 		select {
 		case queue <- req:
-			queue = nil
+			queue = nil // so that it is sent only once
 		case <-done:
 			return nil
 		case <-m.stopped:

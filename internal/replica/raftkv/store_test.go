@@ -66,7 +66,7 @@ func TestTensOfThousandsOfFactsInOneCall(t *testing.T) {
 	}
 }
 
-func TestCutOffLeaderNeitherReadsNorCommits(t *testing.T) {
+func TestAPartitionedLeaderNeitherReadsNorCommits(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	leader, followers := c.roles()
@@ -104,7 +104,7 @@ func TestCommitOutlivesItsLeaderAndIsAppliedOnce(t *testing.T) {
 	}
 }
 
-func TestLaggardCatchesUpFromASnapshot(t *testing.T) {
+func TestALaggingPeerCatchesUpFromASnapshot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	leader, followers := c.roles()
@@ -123,7 +123,7 @@ func TestLaggardCatchesUpFromASnapshot(t *testing.T) {
 	}
 }
 
-func TestFullDiskIsOutwaited(t *testing.T) {
+func TestAStoreWaitsForAFullDisk(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	full, others := c.roles()
@@ -131,7 +131,7 @@ func TestFullDiskIsOutwaited(t *testing.T) {
 	c.commit(others[0], create("a", "1"))
 	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 
-	c.kill(others[1]) // a member with a full disk still answers the guard
+	c.kill(others[1]) // a store with a full disk still answers the guard
 	c.start(others[1])
 	c.expect("a", "1", others...)
 
@@ -156,8 +156,8 @@ func TestFullDiskIsOutwaited(t *testing.T) {
 	c.expect("b", "2", c.hosts...)
 }
 
-// The guard would wait for the dead member. A process that has kept running does not need it.
-func TestAFailedWriteIsRepairedFromMemoryWithOneMemberDead(t *testing.T) {
+// The guard would wait for the dead store. A process that has kept running does not need it.
+func TestAFailedWriteIsRepairedFromMemoryWithOnePeerDead(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	full, others := c.roles()
@@ -172,7 +172,7 @@ func TestAFailedWriteIsRepairedFromMemoryWithOneMemberDead(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
 	if _, err := full.store.Load().Commit(ctx, create("unknown", "3")); !errors.Is(err, ErrUnavailable) {
-		t.Fatalf("with one member dead and one full: %v", err)
+		t.Fatalf("with one replica dead and one full: %v", err)
 	}
 	c.eventually("it says that its disk is full", func() bool { return errors.Is(full.store.Load().Err(), syscall.ENOSPC) })
 	c.must(os.WriteFile(full.path(), old, 0o600)) // nothing in the file may be relied on
@@ -187,7 +187,7 @@ func TestAFailedWriteIsRepairedFromMemoryWithOneMemberDead(t *testing.T) {
 	}
 }
 
-func TestScrubRepairsARunningMembersFile(t *testing.T) {
+func TestScrubRepairsARunningStoresFile(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3)
 	c.start(c.hosts...)

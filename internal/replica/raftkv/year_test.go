@@ -36,7 +36,7 @@ func TestAYearOfHourlyEpochsStaysSmall(t *testing.T) {
 	var mem runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&mem)
-	t.Logf("%d keys, %d MB live, %d MB on disk, %d MB of heap a member", v.Count(""), v.Bytes()>>20, size>>20, mem.HeapAlloc/3>>20)
+	t.Logf("%d keys, %d MB live, %d MB on disk, %d MB of heap a replica", v.Count(""), v.Bytes()>>20, size>>20, mem.HeapAlloc/3>>20)
 
 	for _, wiped := range []bool{false, true} {
 		c.kill(followers[0])
@@ -100,7 +100,7 @@ func BenchmarkOutage(b *testing.B) {
 			"leader restarts":   func(c *cluster, leader *host, _ []*host) { c.kill(leader); c.start(leader) },
 			"all restart":       func(c *cluster, _ *host, _ []*host) { c.kill(c.hosts...); c.start(c.hosts...) },
 		} {
-			b.Run(fmt.Sprint(n, " members/", name), func(b *testing.B) {
+			b.Run(fmt.Sprint(n, " replicas/", name), func(b *testing.B) {
 				c := newCluster(b, n)
 				c.quiet = true
 				c.start(c.hosts...)

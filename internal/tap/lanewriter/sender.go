@@ -50,7 +50,7 @@ type Sender struct {
 	records   []byte
 	committed uint64        // how many records a majority has synced
 	batches   []batch       // the last committed batch (at first an empty one), then every later batch
-	gathering time.Duration // when the first record after the last batch came
+	gathering time.Duration // when the first record that is in no batch yet was added
 	fenced    bool
 
 	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
@@ -73,10 +73,10 @@ type follower struct {
 	held, incarnation uint64 // the highest size that it has acknowledged, and its incarnation at the time
 
 	next         uint64        // the first record not sent to it
-	probing      bool          // next is unknown, so probe with an empty batch once nothing is in flight
+	probing      bool          // next is unknown, so ask with an empty batch once nothing is in flight
 	inFlight     int           // batches not yet answered
-	waitingSince time.Duration // since when an answer has been due
-	retryAt      time.Duration // until when to send nothing
+	waitingSince time.Duration // since when an answer has been outstanding
+	retryAt      time.Duration // nothing is sent before this time
 }
 
 // NewSender returns the sender of an empty lane. It signs heads by calling sign.
@@ -149,8 +149,12 @@ func (s *Sender) window() int {
 // maySign reports whether to start a new batch. It spaces a window's batches evenly over the round trip,
 // because batches that were sent together would save no more waiting than a single one.
 func (s *Sender) maySign(now time.Duration) bool {
-	open := len(s.batches) - 1
-	return s.tree.Size > s.signed() && (open == 0 || open < s.window() && now-s.batches[open].signed >= s.fastest/maxWindow)
+	if s.tree.Size == s.signed() {
+		return false
+	}
+	uncommitted := len(s.batches) - 1
+	spaced := now-s.batches[uncommitted].signed >= s.fastest/maxWindow
+	return uncommitted == 0 || uncommitted < s.window() && spaced
 }
 
 // Next returns what to send to replica i now, if anything. One signature serves every replica,
@@ -171,6 +175,7 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	if f.probing {
 		return &pb.Batch{Head: s.batches[last].head, From: s.signed()}
 	}
+	// Stop at an earlier head if the latest one would make the message too large.
 	for last > 0 && s.batches[last-1].size > f.next && s.batches[last].size > f.next+s.limits.Batch {
 		last--
 	}
@@ -179,14 +184,16 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*audit.RecordSize : (b.size-s.base)*audit.RecordSize]}
 }
 
-// Ack takes replica i's answer to the oldest batch in flight to it.
+// Ack processes replica i's answer to the oldest batch in flight to it.
 func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	f, status := &s.replicas[i], ack.Status
 	f.inFlight, f.waitingSince = max(f.inFlight-1, 0), now
+	current := false // whether the ack comes from the replica's latest known incarnation
 	if len(ack.Incarnations) == len(s.incarnations) {
 		s.mergeIncarnations(ack.Incarnations)
+		current = ack.Incarnations[i] == s.incarnations[i]
 	}
-	if status == pb.Ack_HELD && (len(ack.Incarnations) != len(s.incarnations) || ack.Incarnations[i] < s.incarnations[i]) {
+	if status == pb.Ack_HELD && !current {
 		status = pb.Ack_LATER
 	}
 	if status == pb.Ack_FENCED || ack.Size > s.signed() { // a longer lane means that another process is writing with our key
@@ -194,6 +201,7 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 		return
 	}
 
+	// If the replica is being probed, next is where sending can go on, provided that the ack makes that known.
 	next, known := ack.Size, false
 	switch status {
 	case pb.Ack_HELD:
@@ -227,7 +235,8 @@ func (s *Sender) mergeIncarnations(incarnations []uint64) {
 	}
 }
 
-// commit advances the committed size to what a majority holds, and frees the records that are no longer needed.
+// commit advances the committed size to what a majority holds, updates the
+// measured commit times, and frees the records that are no longer needed.
 func (s *Sender) commit(now time.Duration) {
 	held := make([]uint64, 0, 5)
 	for i := range s.replicas {
@@ -260,7 +269,7 @@ func (s *Sender) Stalled(i int, now time.Duration) bool {
 // Disconnected notes that the stream to replica i has ended, with whatever was in flight on it.
 func (s *Sender) Disconnected(i int) { s.replicas[i].inFlight, s.replicas[i].probing = 0, true }
 
-// Err says why the tap must refuse, if it must.
+// Err returns ErrFenced or ErrNoMajority if the tap must refuse new requests, and otherwise nil.
 func (s *Sender) Err(now time.Duration) error {
 	oldest := s.gathering
 	if len(s.batches) > 1 {

@@ -37,7 +37,7 @@ type Writer struct {
 
 	mu      sync.Mutex
 	sender  *Sender
-	ended   error
+	ended   error         // the context's error, once it has ended
 	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
 	streams []stream
 }
@@ -64,10 +64,10 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 	return w
 }
 
-// Append adds records, with the tally that holds after them, and returns the index of the first.
-// It copies them and never waits for the network. No head is signed in the middle of them, so they all fall in one epoch.
+// Append adds records, with the lane's counters as they are after those records, and returns the index of the first.
+// It copies the records and never waits for the network. No head is signed in the middle of them, so they all fall in one epoch.
 //
-// They are kept until they are committed, so the caller must stop admitting work when Err says so.
+// Records stay in memory until they are committed, so the caller must stop admitting work while Err is not nil.
 func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -121,7 +121,7 @@ func (w *Writer) Kept() (records, batches int) {
 	return len(w.sender.records) / audit.RecordSize, len(w.sender.batches)
 }
 
-// InStep returns how many replicas are acknowledging promptly. Any beyond a majority are slack.
+// InStep returns how many replicas are acknowledging promptly. Any beyond a majority could fail without harm.
 func (w *Writer) InStep() (n int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -186,7 +186,7 @@ func (w *Writer) watch(ctx context.Context) {
 	}
 }
 
-// follow keeps a stream open to replica i, and takes its acks.
+// follow keeps a stream open to replica i, and passes the replica's acknowledgements to the sender.
 func (w *Writer) follow(ctx context.Context, self *node.Self, i int, name string) {
 	for ctx.Err() == nil {
 		call, hangUp := context.WithCancel(ctx)

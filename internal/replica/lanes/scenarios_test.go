@@ -17,8 +17,8 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
-// A script drives the simulated cluster by hand, through one execution that a simpler design gets wrong.
-// Replicas do not copy from each other in the background unless the script says so.
+// A script drives the simulated cluster by hand, through one execution that a simpler design would get wrong.
+// Replicas run no anti-entropy unless the script turns it on.
 type script struct {
 	*cluster
 	*simLane
@@ -72,14 +72,16 @@ func (s script) on(i int, do func(*incarnation) error) error {
 	return err
 }
 
+// sealAt has replica i seal an epoch, and close the lane if closing is set.
 func (s script) sealAt(i int, closing bool) error {
 	return s.on(i, func(*incarnation) error {
 		return s.seal(s.replica(i), func(*simLane, time.Duration) bool { return closing })
 	})
 }
 
+// holds returns how many of the lane's records replica i has.
 func (s script) holds(i int) uint64 {
-	state, _ := s.replica(i).inc.logs.Lane(s.Lane())
+	state, _ := s.replica(i).inc.logStore.Lane(s.Lane())
 	return state.Head.Size
 }
 
@@ -94,9 +96,9 @@ func (s script) want(ok bool, otherwise string) {
 func (s script) readAll(i int) {
 	s.t.Helper()
 	head := s.last()
-	must(s.t, s.on(i, func(b *incarnation) error {
+	must(s.t, s.on(i, func(inc *incarnation) error {
 		for index := range head.Size {
-			proof, err := b.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
+			proof, err := inc.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
 			if err != nil {
 				return err
 			}
@@ -156,7 +158,7 @@ func TestADeadTapsLastBatchCannotTurnUpAfterTheClose(t *testing.T) {
 	s := newScript(t, 3)
 	s.append(300, A, B, C)
 	s.append(4, C)
-	late, _ := s.replica(C).inc.logs.Lane(s.Lane())
+	late, _ := s.replica(C).inc.logStore.Lane(s.Lane())
 	s.simLane.kill()
 	s.reach(C)
 	must(t, s.sealAt(A, true))
@@ -167,8 +169,8 @@ func TestADeadTapsLastBatchCannotTurnUpAfterTheClose(t *testing.T) {
 	s.wait()
 	for i := range 3 {
 		s.want(s.holds(i) == 300, "a replica kept or took the batch beyond the close")
-		err := s.on(i, func(b *incarnation) error {
-			_, err := b.prove(context.Background(), query{&late.Head, pb.Prove_INDEX, 302})
+		err := s.on(i, func(inc *incarnation) error {
+			_, err := inc.prove(context.Background(), query{&late.Head, pb.Prove_INDEX, 302})
 			return err
 		})
 		s.want(errors.Is(err, ErrFenced), "a record beyond the close was served")
@@ -181,8 +183,8 @@ func TestAFencedTapCommitsNothingMore(t *testing.T) {
 	s.append(3, A, B, C)
 	s.reach(C)
 	s.reach(s.node)
-	s.on(A, func(b *incarnation) error {
-		_, err := b.cut(context.Background(), []Edge{{s.last(), true}})
+	s.on(A, func(inc *incarnation) error {
+		_, err := inc.cut(context.Background(), []Edge{{s.last(), true}})
 		return err
 	})
 	for _, i := range []int{A, B, C} {
@@ -192,18 +194,18 @@ func TestAFencedTapCommitsNothingMore(t *testing.T) {
 	s.reach(C, A, B)
 	s.wait()
 	s.append(1, A, B, C)
-	s.want(s.Committed() == 3 && s.Err(s.cluster.now) == lanewriter.ErrFenced, "the fence did not survive a power cut")
+	s.want(s.Committed() == 3 && s.Err(s.cluster.now) == lanewriter.ErrFenced, "the fence did not survive a power loss")
 }
 
-func TestOneCutOffReplicaDoesNotFindALaneSilent(t *testing.T) {
+func TestOnePartitionedReplicaDoesNotFindALaneSilent(t *testing.T) {
 	s := newScript(t, 3)
 	s.reach(s.node, A, B)
 	var heartbeat func()
 	heartbeat = func() { s.write(s.simLane, 1); s.simLane.in(250*time.Millisecond, heartbeat) }
 	heartbeat()
 	silence := func() (silent time.Duration) {
-		must(t, s.on(C, func(b *incarnation) error {
-			all, err := b.silences(context.Background(), []audit.LaneID{s.Lane()})
+		must(t, s.on(C, func(inc *incarnation) error {
+			all, err := inc.silences(context.Background(), []audit.LaneID{s.Lane()})
 			silent = slices.Max(append(all, 0))
 			return err
 		}))
@@ -267,7 +269,7 @@ func TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp(t *testing.T
 	must(t, s.on(A, func(*incarnation) error { return s.putBlobs(s.replica(A), Permanent) }))
 	r := s.replica(A)
 	for range 20 { // a power loss spares some unsynced writes
-		must(t, r.inc.logs.Snapshot())
+		must(t, r.inc.logStore.Snapshot())
 		restored := disktest.New()
 		files, _ := r.disk.List()
 		for _, file := range files {
@@ -282,8 +284,8 @@ func TestWhatWasRestoredSurvivesAPowerLossOnceTheReplicaHasCaughtUp(t *testing.T
 		s.crash(r)
 		r.disk.LosePower(s.cluster.rand)
 		s.start(r) // and has yet to hear from anyone
-		for _, b := range s.cluster.blobs {
-			_, whole := r.inc.blobs.Get(b.epoch, b.hash)
+		for _, stored := range s.cluster.blobs {
+			_, whole := r.inc.blobs.Get(stored.epoch, stored.hash)
 			s.want(whole, "a blob that it vouched for is gone")
 		}
 		s.want(len(r.inc.damagedTiles()) == 0, "records that it vouched for are gone")
@@ -300,8 +302,8 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 	for name, flip := range map[string]func(script, *replica){
 		"on the disk": func(_ script, r *replica) { r.disk.Flip(tiles(r), 8*(tile.Bytes+5000)) },
 		"in memory, under a good checksum": func(s script, r *replica) {
-			// Blind to the next tile, Mend takes any copy.
-			_, tree := r.inc.logs.Lane(s.Lane())
+			// While the next tile is unreadable, RepairTile cannot check a copy against it, and accepts a wrong one.
+			_, tree := r.inc.logStore.Lane(s.Lane())
 			data, _ := tree.Tile(1)
 			data[5000] ^= 1
 			r.disk.Flip(tiles(r), 8*2*tile.Bytes)
@@ -314,7 +316,7 @@ func TestAFlippedBitIsNeverServedAndIsRepaired(t *testing.T) {
 			s.append(1000, A, B, C)
 			must(t, s.sealAt(A, false))
 			r := s.replica(A)
-			must(t, r.inc.logs.Snapshot())
+			must(t, r.inc.logStore.Snapshot())
 			flip(s, r)
 			s.want(s.fsck(r) != nil, "fsck missed the flipped bit")
 			s.readAll(A)
@@ -334,7 +336,7 @@ func TestDamageInRecordsThatNobodyElseHasDoesNotStopSealing(t *testing.T) {
 	s.append(190, A)
 	s.simLane.kill()
 	r := s.replica(A)
-	must(t, r.inc.logs.Snapshot())
+	must(t, r.inc.logStore.Snapshot())
 	files, _ := r.disk.List()
 	r.disk.Flip(files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, tile.Suffix) })], 0)
 	s.antiEntropy = true
@@ -357,11 +359,11 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	s.wait()
 	s.append(600, A, B, C)
 	s.want(s.Committed() == 900 && s.Err(s.cluster.now) == lanewriter.ErrNoMajority, "with two full disks the tap should refuse")
-	s.want(s.on(C, func(b *incarnation) error { return b.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
+	s.want(s.on(C, func(inc *incarnation) error { return inc.putBlobs(context.Background(), 2, nil) }) != nil, "a majority claims that it could store a later epoch's blob")
 	free, _, _ := s.replica(B).disk.Space()
 	s.want(free == left, "lanes ate into the ledger's reserve")
 	s.replica(B).disk.SetFree(1) // too little even for the epoch that the reserve is kept for
-	s.want(s.on(C, func(b *incarnation) error { return b.putBlobs(context.Background(), 1, nil) }) != nil, "a majority claims that it could store the oldest epoch's blob")
+	s.want(s.on(C, func(inc *incarnation) error { return inc.putBlobs(context.Background(), 1, nil) }) != nil, "a majority claims that it could store the oldest epoch's blob")
 
 	s.replica(A).disk.SetFree(1 << 30)
 	s.replica(B).disk.SetFree(1 << 30)
@@ -441,8 +443,8 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	head := s.last()
 	s.reach(C)
 	for index, want := range map[uint64]error{0: ErrPruned, old.Size - 1: ErrPruned, old.Size: nil, head.Size - 1: nil} {
-		err := s.on(C, func(b *incarnation) error {
-			_, err := b.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
+		err := s.on(C, func(inc *incarnation) error {
+			_, err := inc.prove(context.Background(), query{&head, pb.Prove_INDEX, index})
 			return err
 		})
 		s.want(err == want, "a record on the wrong side of the pruning")
@@ -455,7 +457,7 @@ func TestExpiredLanesLeaveNothingBehind(t *testing.T) {
 	s.wipe(C)
 	s.append(1, A, B, C)
 	for i := range 3 {
-		s.want(files(i) == 0 && len(s.replica(i).inc.logs.Lanes()) == 0, "an expired lane is still kept")
+		s.want(files(i) == 0 && len(s.replica(i).inc.logStore.Lanes()) == 0, "an expired lane is still kept")
 	}
 	s.want(s.Fenced(), "a forgotten lane took a batch")
 }
@@ -477,10 +479,10 @@ func TestAWipedReplicaServesBeforeItHasBundlesThatAreSafeWithoutIt(t *testing.T)
 
 func TestATapCannotFillMemoryWithMadeUpLanes(t *testing.T) {
 	s := newScript(t, 3)
-	b := s.replica(A).inc
-	before := len(b.lastHeard)
+	inc := s.replica(A).inc
+	before := len(inc.lastHeard)
 	for n := range uint64(100) {
-		b.appendBatch("tap-0", &pb.Batch{Head: audit.Marshal(&audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 10 + n}})})
+		inc.appendBatch("tap-0", &pb.Batch{Head: audit.Marshal(&audit.Head{Lane: audit.LaneID{Tap: "tap-0", Number: 10 + n}})})
 	}
-	s.want(b.ready() && len(b.lastHeard) == before, "the replica remembers them")
+	s.want(inc.ready() && len(inc.lastHeard) == before, "the replica remembers them")
 }

@@ -15,7 +15,7 @@ func TestReadErrorsAtAStartCostOnlyTime(t *testing.T) {
 			t.Run(fmt.Sprint(files, "/", errno), func(t *testing.T) {
 				s := newScript(t, 3)
 				s.append(tile.Records+10, A, B)
-				must(t, s.replica(A).inc.logs.Snapshot())
+				must(t, s.replica(A).inc.logStore.Snapshot())
 				s.append(10, A, B)
 				s.simLane.kill()
 				s.replica(A).disk.FailReads(files, errno)

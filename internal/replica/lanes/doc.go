@@ -1,0 +1,71 @@
+// Package lanes keeps each tap's lane, and the ledger's blobs, on a majority of replicas, with no leader.
+//
+// A tap appends to its lane through package lanewriter, and each replica runs a [Store]. Records that a writer
+// reports as committed, heads that [Store.Cut] returns and blobs that [Store.PutBlobs] has stored are called
+// confirmed here. They survive any crashes, pauses and partitions, provided that a majority of disks are never
+// old, empty or damaged at the same time, and that two processes never run as the same replica.
+//
+// Read store.go first, for the interface, and then answer.go and join.go. The protocol itself touches no
+// clock, socket or goroutine. Those are all in run.go, store.go and service.go, so the tests can run everything
+// else unchanged in a seeded simulation. Packages logstore, tile and blob have the formats on disk.
+//
+// # The four rules
+//
+// A lane has a single writer that signs its heads, so replicas have no order to agree on. Quorums are enough:
+//
+//  1. No reply leaves a replica before everything that it reports is synced (answer.go).
+//  2. A replica takes part in no quorum until it is sure to hold what it has ever acknowledged and
+//     others rely on. The next section has the ways in which it becomes sure.
+//  3. Every reply lists the highest incarnation number that its sender knows for each replica. A reply does
+//     not count towards a quorum if another reply shows that its sender has since begun a later incarnation
+//     (quorum.go, and lanewriter.Sender). So an acknowledgement cannot outlive the disk that it was about.
+//  4. A lane is closed at the highest head of a majority that has stopped taking its batches (cut.go).
+//
+// Rule 3 covers writes that are still in flight. Suppose that B acknowledges a batch, loses its disk, and
+// catches up from A and C before either has the batch. When C later acknowledges the batch, the tap has two
+// acknowledgements for a single copy. But C's acknowledgement carries B's new number, so the tap discards B's.
+//
+// # How a replica comes back
+//
+// A disk that was restored from a backup looks exactly like a good one, so a disk alone is never trusted.
+// A replica that has been out of service returns in one of these ways:
+//
+//   - After a pause or a partition, it simply goes on. Its memory shows that it has forgotten nothing.
+//
+//   - After a failed write, it answers nobody until it has written its recent state again from memory and
+//     checked that the older files are intact (incarnation.repairFromMemory). Only memory and checksums are
+//     trusted, so to the others this is a pause. If a file is missing or damaged, the replica starts afresh.
+//
+//   - At a start, it catches up (join.go). Its sources are a majority of the cluster that has itself caught up,
+//     or else all the other replicas. It registers a higher incarnation number with the sources, and then copies
+//     what they hold. Every quorum that included this replica also includes a source that kept the write. If that
+//     source stored the write before the registration, the write is copied. If it stored it afterwards, its
+//     acknowledgement carries the new number, and by rule 3 the writer discards this replica's old one.
+//
+//   - At a start that finds too few sources, it may resume from a clean stop (handover.go). Tokens in other
+//     replicas' memory prove that the disk holds the very last state of the previous incarnation. The replica
+//     keeps its incarnation number, so to the others this too is a pause.
+//
+// Otherwise the replica waits, and [Store.Err] says for what. In particular it refuses to catch up, with
+// [ErrDisksLost], while a majority of disks are empty or damaged, because a confirmed write may have been
+// on those alone. A disk counts as lost until its replica has caught up in full.
+//
+// These ways do not undermine each other:
+//
+//   - A replica cannot catch up and later resume from an older stop. Its sources always include a holder of
+//     that stop's tokens, and the holder reports the higher incarnation number when the token is redeemed.
+//   - A replica cannot resume twice from one stop, because a holder redeems a token only for the next run.
+//   - A replica cannot resume on a disk that is lost, because such a disk fails the stop's digest. Nor can it resume
+//     once a majority are lost: the holders have run without a break since the stop, and the rest are no majority.
+//   - A replica that is waiting to repair from memory is neither a source nor a holder, as it answers nobody.
+//     If it is stopped in that state it hands nothing over, and its next start must catch up.
+//
+// An attempt to catch up that has chosen a new incarnation number gives up the right to resume. If a source dies
+// just then, and too few are left, the replica waits as it would after a crash.
+//
+// # What is not detected
+//
+// A majority of old copies looks like a healthy cluster. Only the office can notice that, by a seal that
+// the ledger lacks. A blob that is damaged on one replica while its other copies are lost is
+// also gone without ErrDisksLost. Reading it then fails with [ErrNoBlob].
+package lanes

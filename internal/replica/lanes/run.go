@@ -1,0 +1,169 @@
+package lanes
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/internal/sleep"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+const (
+	// tick is how often a store does its periodic work.
+	tick             = 50 * time.Millisecond
+	antiEntropyEvery = time.Second
+	// repairEvery is the pause before each attempt to repair from memory. It keeps
+	// a replica whose disk fails again and again out of most quorums.
+	repairEvery = time.Second
+
+	scrubRate  = 16 << 20         // bytes a second, which covers the receipt window at full load in a quarter of an hour
+	scrubStep  = 256 << 10        // bytes read at once, few enough that no batch has to wait for them
+	scrubEvery = 10 * time.Second // the pause between passes
+)
+
+// Run checks the disk, catches up and serves, until ctx ends. After a failure of the disk that
+// it cannot repair from memory, it starts a new incarnation, just as a new process would.
+func (s *Store) Run(ctx context.Context) error {
+	defer s.connect()()
+	for ctx.Err() == nil {
+		if err := s.runIncarnation(ctx); ctx.Err() == nil {
+			s.report(err)
+			sleep.For(ctx, time.Second)
+		}
+	}
+	return nil
+}
+
+// connect gives the store new connections to the other replicas, and returns the function that closes them.
+func (s *Store) connect() (disconnect func()) {
+	net := make(peers, s.replicas)
+	var conns []*grpc.ClientConn
+	for i, name := range s.accord().Names(audit.Replica) {
+		if i == s.me {
+			net[i] = service{store: s}.Ask
+			continue
+		}
+		conn := s.self.RPC.DialNew(name) // so that copying never holds up the ledger's heartbeats
+		conns = append(conns, conn)
+		client := pb.NewLanesClient(conn)
+		net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) { return client.Ask(ctx, q) }
+	}
+	s.net = net
+	return func() {
+		for _, conn := range conns {
+			conn.Close()
+		}
+	}
+}
+
+// report records why the store is not ready, and logs the reason if it has changed.
+func (s *Store) report(err error) {
+	if was := *s.notReady.Swap(&err); was.Error() != err.Error() {
+		s.log.Warn("lanes are not being served", "reason", err)
+	}
+}
+
+// runIncarnation opens the disk and runs one incarnation's background tasks. It
+// returns when running is cancelled, or with the error that ended the incarnation.
+func (s *Store) runIncarnation(running context.Context) error {
+	if err := folder(s.self.Dir).Make(); err != nil {
+		return err
+	}
+	inc, err := s.open(rand.Uint64())
+	if err != nil {
+		return err
+	}
+	s.current.Store(inc)
+	ctx, cancel := context.WithCancelCause(running)
+	var workers sync.WaitGroup
+	repeat := func(pause time.Duration, work func() error) {
+		workers.Go(func() {
+			for ; ctx.Err() == nil; sleep.For(ctx, pause) {
+				if err := work(); err != nil {
+					cancel(err)
+				}
+			}
+		})
+	}
+	last := time.Now()
+	repeat(tick, func() error {
+		now := time.Now()
+		// A longer interval means that this process was paused, which must not count as a tap's silence.
+		inc.addUptime(min(now.Sub(last), 4*tick))
+		last = now
+		return inc.measureSpace()
+	})
+	repeat(tick, func() error { return s.maintain(ctx, inc) })
+	repeat(tick, func() error {
+		s.keepUp(ctx, inc)
+		return nil
+	})
+	repeat(scrubEvery, func() error {
+		inc.scrub(ctx, rate.NewLimiter(scrubRate, scrubStep))
+		return nil
+	})
+	workers.Wait()
+	s.current.Store(nil)
+	if running.Err() != nil && inc.logStore.Err() == nil {
+		s.stopped = inc
+	}
+	return inc.end(context.Cause(ctx))
+}
+
+// maintain makes a snapshot if one is due. If a write has failed, it retries the repair
+// from memory until that succeeds or proves impossible. An error ends the incarnation.
+func (s *Store) maintain(ctx context.Context, inc *incarnation) error {
+	err := inc.snapshotIfDue()
+	if err == nil {
+		return nil
+	}
+	for err != nil {
+		s.report(err)
+		if errors.Is(err, logstore.ErrBeyondRepair) || !sleep.For(ctx, repairEvery) {
+			return err
+		}
+		err = inc.repairFromMemory()
+	}
+	s.log.Info("lanes were written again from memory, and are served as before")
+	s.notReady.Store(&errCheckingDisk)
+	return nil
+}
+
+// keepUp makes one attempt to join the other replicas. Once that has succeeded,
+// each call waits until a round of anti-entropy is due, and runs it.
+func (s *Store) keepUp(ctx context.Context, inc *incarnation) {
+	if !inc.ready() {
+		if err := inc.join(ctx); err == nil {
+			s.log.Info("lanes have caught up", "incarnation", inc.number.Load())
+			s.notReady.Store(&errCheckingDisk)
+		} else if ctx.Err() == nil {
+			s.report(err)
+		}
+		return
+	}
+	select {
+	case <-ctx.Done():
+		return
+	case <-s.behind:
+	case <-time.After(antiEntropyEvery):
+	}
+	if err := inc.antiEntropy(ctx); err != nil {
+		s.log.Debug("could not copy from another replica", "err", err)
+	}
+}
+
+// signal wakes whoever waits on c, unless a signal is already pending.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
