@@ -38,14 +38,14 @@ func (c *clock) run(d time.Duration) {
 	c.now = end
 }
 
-// paced gives a sender a record every millisecond for ten seconds. Replicas are a round trip away, and
-// take work for each batch, from the second second on. It returns the mean wait, and the batches sent.
-func paced(roundTrip, work time.Duration) (wait time.Duration, batches int) {
-	return pacedSince(roundTrip, 0, roundTrip, work)
+// streamRecords gives a sender a record every millisecond for ten seconds. Replicas are a round trip away, and
+// take work for each batch, after the first second. It returns the mean wait, and the batches sent.
+func streamRecords(roundTrip, work time.Duration) (wait time.Duration, batches int) {
+	return streamAfter(roundTrip, 0, roundTrip, work)
 }
 
-// pacedSince is paced, on a lane that had one commit after another round trip, some time before.
-func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration, batches int) {
+// streamAfter is streamRecords, on a lane that had one commit after another round trip, some time before.
+func streamAfter(before, ago, roundTrip, work time.Duration) (wait time.Duration, batches int) {
 	const records = 10_000
 	w := new(clock)
 	s := NewSender(audit.LaneID{Tap: "tap-0", Number: 1}, 3, func(audit.Statement) {}, DefaultLimits)
@@ -80,7 +80,7 @@ func pacedSince(before, ago, roundTrip, work time.Duration) (wait time.Duration,
 }
 
 func TestBatchesOverlapAcrossADistance(t *testing.T) {
-	wait, batches := paced(40*time.Millisecond, 0)
+	wait, batches := streamRecords(40*time.Millisecond, 0)
 	t.Logf("a mean wait of %v, in %d batches", wait, batches)
 	if wait > 47*time.Millisecond {
 		t.Error("one batch at a time would wait a round trip and a half")
@@ -88,13 +88,13 @@ func TestBatchesOverlapAcrossADistance(t *testing.T) {
 }
 
 func TestBatchesOverlapAgainOnceTheMajorityHasMovedAway(t *testing.T) {
-	if wait, _ := pacedSince(time.Millisecond, time.Minute, 40*time.Millisecond, 0); wait > 47*time.Millisecond {
+	if wait, _ := streamAfter(time.Millisecond, time.Minute, 40*time.Millisecond, 0); wait > 47*time.Millisecond {
 		t.Errorf("a mean wait of %v: the writer still takes distance for a queue", wait)
 	}
 }
 
 func TestBatchesDoNotQueueAtBusyReplicas(t *testing.T) {
-	wait, batches := paced(time.Millisecond, 20*time.Millisecond)
+	wait, batches := streamRecords(time.Millisecond, 20*time.Millisecond)
 	t.Logf("a mean wait of %v, in %d batches", wait, batches)
 	if wait > 33*time.Millisecond {
 		t.Error("a record should wait for the batch before it and its own, and no others")
