@@ -47,12 +47,12 @@ func serveEtcd(ctx context.Context, s Settings, index int, dir string) error {
 // etcdWriters returns writers that put a batch under one key, and which member leads.
 // They write to the leader, and to the next member whenever a put fails or takes too long.
 func etcdWriters(ctx context.Context, s Settings, hasty bool) (writers []writer, leader int, err error) {
-	patience := 10 * time.Second
+	timeout := 10 * time.Second
 	if hasty {
-		patience = 150 * time.Millisecond
+		timeout = 150 * time.Millisecond
 	}
 	for i := range s.Writers {
-		w := &etcdWriter{name: fmt.Sprint("lane/", i), patience: patience, wake: make(chan struct{}, 1)}
+		w := &etcdWriter{name: fmt.Sprint("lane/", i), timeout: timeout, wake: make(chan struct{}, 1)}
 		for _, addr := range s.Replicas {
 			c, err := client.New(client.Config{Context: ctx, Endpoints: []string{addr}, Logger: zap.NewNop()})
 			if err != nil {
@@ -87,10 +87,10 @@ func findLeader(ctx context.Context, members []*client.Client) (int, error) {
 }
 
 type etcdWriter struct {
-	name     string
-	members  []*client.Client
-	patience time.Duration
-	wake     chan struct{}
+	name    string
+	members []*client.Client
+	timeout time.Duration
+	wake    chan struct{}
 
 	mu      sync.Mutex
 	batches int
@@ -131,7 +131,7 @@ func (w *etcdWriter) run(ctx context.Context, member int) {
 		w.batches, w.pending, w.done = w.batches+1, w.pending[:0], nil
 		w.mu.Unlock()
 		for ; ctx.Err() == nil; member = (member + 1) % len(w.members) {
-			attempt, cancel := context.WithTimeout(ctx, w.patience)
+			attempt, cancel := context.WithTimeout(ctx, w.timeout)
 			_, err := w.members[member].Put(attempt, key, value)
 			cancel()
 			if err == nil {

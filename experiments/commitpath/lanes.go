@@ -111,13 +111,13 @@ func laneWriters(ctx context.Context, s Settings, first, count int) (writers []w
 	for i, self := range selves {
 		context.AfterFunc(ctx, self.Close)
 		w := lanewriter.New(ctx, self, ids[i])
-		var tally audit.Counters
+		var counters audit.Counters
 		writers = append(writers, func(records []audit.Record) func() error {
 			for i := range records {
-				tally.Totals = tally.Totals.After(&records[i])
-				records[i].Totals = tally.Totals
+				counters.Totals = counters.Totals.After(&records[i])
+				records[i].Totals = counters.Totals
 			}
-			size := w.Append(records, tally) + uint64(len(records))
+			size := w.Append(records, counters) + uint64(len(records))
 			return func() error {
 				err := w.Wait(ctx, size)
 				// A tap would refuse now. Here the stall is to show in the latency.
