@@ -123,7 +123,7 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 	c = serve(t, func(r *release) { r.receipt, r.finish = nil, audit.Aborted })
 	c.EveryRelease, c.Unstreamed = true, 0
 	if n := run(t, c).Counts(); n.Wrong != n.Sent {
-		t.Errorf("with such a release, and then a cut: %+v", n)
+		t.Errorf("with such a release, and then an abort: %+v", n)
 	}
 
 	elsewhere := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

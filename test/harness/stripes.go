@@ -14,8 +14,8 @@ import (
 func WantWholeStripes(t testing.TB, when string, folders ...string) {
 	t.Helper()
 	type name struct {
-		track shard.Stream
-		block uint64
+		stream shard.Stream
+		block  uint64
 	}
 	type stripe struct {
 		width   int
