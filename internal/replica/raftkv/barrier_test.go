@@ -48,8 +48,8 @@ func (p *puppet) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb
 }
 
 func (p *puppet) send(to *host, msg *raftpb.Message) {
-	m := to.store.Load()
-	msg.From, msg.To = new(m.idOf(p.self.Name)), &m.id
+	s := to.store.Load()
+	msg.From, msg.To = new(s.idOf(p.self.Name)), &s.id
 	b, _ := proto.Marshal(msg)
 	if stream, err := raftkvpb.NewPeerClient(p.self.RPC.Dial(to.name)).Step(p.c.t.Context()); err == nil {
 		stream.Send(&raftkvpb.Chunk{Data: b})

@@ -42,13 +42,13 @@ func (h *history) won(what string) {
 }
 
 // step reads, then races other clients to create a key and to raise a counter.
-func (h *history) step(ctx context.Context, m *Store, rng *rand.Rand) error {
+func (h *history) step(ctx context.Context, s *Store, rng *rand.Rand) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	h.mu.Lock()
 	floor, key := h.revision, fmt.Sprintf("fact/%07d", max(0, len(h.values)+rng.IntN(8)-2))
 	h.mu.Unlock()
-	v, err := m.Read(ctx)
+	v, err := s.Read(ctx)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (h *history) step(ctx context.Context, m *Store, rng *rand.Rand) error {
 	counter.Key = "counter"
 	n, _ := strconv.Atoi(string(counter.Value))
 	fact := Entry{Key: key, Value: fmt.Append(nil, rng.Uint64())}
-	results, err := m.Commit(ctx, Txn{Create: []Entry{fact}}, Txn{
+	results, err := s.Commit(ctx, Txn{Create: []Entry{fact}}, Txn{
 		Unchanged: []Entry{counter},
 		Put:       []Entry{{Key: "counter", Value: fmt.Append(nil, n+1)}, {Key: "churn", Value: make([]byte, 8<<10)}},
 	})

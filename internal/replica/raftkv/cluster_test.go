@@ -75,15 +75,15 @@ func (c *cluster) start(hosts ...*host) {
 
 // startUnguarded starts a store as plain Raft would, to show that a scenario needs the guard.
 func (c *cluster) startUnguarded(h *host) {
-	c.run(h, func(m *Store, ctx context.Context) error {
-		defer close(m.stopped)
-		defer m.disk.close()
-		if err := m.load(ctx); err != nil {
+	c.run(h, func(s *Store, ctx context.Context) error {
+		defer close(s.stopped)
+		defer s.disk.close()
+		if err := s.load(ctx); err != nil {
 			return err
 		}
-		state := m.state.Load()
-		m.state.Store(new(state.applyTo(state.commit, nil)))
-		return m.runRaft(ctx)
+		state := s.state.Load()
+		s.state.Store(new(state.applyTo(state.commit, nil)))
+		return s.runRaft(ctx)
 	})
 }
 
@@ -92,10 +92,10 @@ func (c *cluster) run(h *host, run func(*Store, context.Context) error) {
 	if c.quiet {
 		self.Log = slog.New(slog.DiscardHandler)
 	}
-	m := New(self)
-	m.disk.folder = faultyDisk{m.disk.folder, h}
-	h.store.Store(m)
-	stop := c.serve(self, faultyService{service{m: m}, h}, func(ctx context.Context) error { return run(m, ctx) })
+	s := New(self)
+	s.disk.folder = faultyDisk{s.disk.folder, h}
+	h.store.Store(s)
+	stop := c.serve(self, faultyService{service{store: s}, h}, func(ctx context.Context) error { return run(s, ctx) })
 	h.stop = stop
 }
 

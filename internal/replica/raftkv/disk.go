@@ -54,46 +54,46 @@ func Check(dir string) (*View, error) {
 
 // load reads the sound part of the file. The start-up guard treats that like any other old copy.
 // A read that fails without proving a loss may be failing on every replica, so load retries it until ctx ends.
-func (m *Store) load(ctx context.Context) error {
-	state, err := m.disk.read()
+func (s *Store) load(ctx context.Context) error {
+	state, err := s.disk.read()
 	loss, proven := disk.ProvenLoss(err)
 	for err != nil && !proven {
 		if errors.Is(err, disk.ErrVersion) {
 			return err
 		}
-		m.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
+		s.setStatus(status{err: fmt.Errorf("%w: starting: %w (if that lasts, and the other replicas are sound, empty the data folder)", ErrUnavailable, err)})
 		if !sleep.For(ctx, diskRetry) {
 			return nil
 		}
-		state, err = m.disk.read()
+		state, err = s.disk.read()
 		loss, proven = disk.ProvenLoss(err)
 	}
 	damaged := errors.Is(err, errDamaged) // as opposed to absent, or torn by a crash
 	if damaged {
-		m.foundDamage(loss)
+		s.foundDamage(loss)
 	}
-	if state.view != nil && !bytes.Equal(state.cluster, m.cluster) {
-		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", filepath.Join(m.disk.dir, fileName))
+	if state.view != nil && !bytes.Equal(state.cluster, s.cluster) {
+		return fmt.Errorf("%s belongs to another accord: check the data folder, or empty it", filepath.Join(s.disk.dir, fileName))
 	}
-	m.lost.Store(state.view == nil || damaged && !errors.Is(err, errUnwritten))
-	m.state.Store(&state)
+	s.lost.Store(state.view == nil || damaged && !errors.Is(err, errUnwritten))
+	s.state.Store(&state)
 	return nil
 }
 
 // foundDamage reports a loss, and keeps the file under a second name if it can. The caller then rewrites the file.
-func (m *Store) foundDamage(loss disk.Loss) {
-	m.self.Log.Warn("ledger file is damaged; repairing it", "err", loss)
-	m.metrics.repairs.Inc()
-	_ = disk.KeepDamaged(m.disk.folder, loss)
+func (s *Store) foundDamage(loss disk.Loss) {
+	s.self.Log.Warn("ledger file is damaged; repairing it", "err", loss)
+	s.metrics.repairs.Inc()
+	_ = disk.KeepDamaged(s.disk.folder, loss)
 }
 
 // needsRewrite reports the result of a scrub, and returns whether the file should be rewritten from memory.
 // That is harmless even after an I/O error, since memory holds everything that the file does.
-func (m *Store) needsRewrite(scrubErr error) bool {
+func (s *Store) needsRewrite(scrubErr error) bool {
 	if loss, proven := disk.ProvenLoss(scrubErr); proven {
-		m.foundDamage(loss)
+		s.foundDamage(loss)
 	} else if scrubErr != nil {
-		m.self.Log.Warn("ledger file could not be read", "err", scrubErr)
+		s.self.Log.Warn("ledger file could not be read", "err", scrubErr)
 	}
 	return disk.Classify(scrubErr).NeedsRepair()
 }

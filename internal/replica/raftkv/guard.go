@@ -31,16 +31,16 @@ const (
 var ErrDisksLost = errors.New("a majority of the replicas' disks have an empty or damaged ledger")
 
 // guard returns true once the store's file and memory hold all that it may have promised, and false if ctx ends first.
-func (m *Store) guard(ctx context.Context) bool {
+func (s *Store) guard(ctx context.Context) bool {
 	began := time.Now()
 	for {
-		err := m.recoverPromises(ctx)
+		err := s.recoverPromises(ctx)
 		if err == nil {
-			handover.Discard(m.folder())
-			m.metrics.guardSeconds.Set(time.Since(began).Seconds())
+			handover.Discard(s.folder())
+			s.metrics.guardSeconds.Set(time.Since(began).Seconds())
 			return true
 		}
-		m.setStatus(status{err: fmt.Errorf("%w: starting: %w", ErrUnavailable, err)})
+		s.setStatus(status{err: fmt.Errorf("%w: starting: %w", ErrUnavailable, err)})
 		if !sleep.For(ctx, guardRetry) {
 			return false
 		}
@@ -48,22 +48,22 @@ func (m *Store) guard(ctx context.Context) bool {
 }
 
 // recoverPromises makes one attempt to pass the guard.
-func (m *Store) recoverPromises(ctx context.Context) error {
-	first, absent := m.survey(ctx)
-	if lost := m.namesOf(first, (*raftkvpb.PositionReply).GetLost); m.isMajority(len(lost)) {
+func (s *Store) recoverPromises(ctx context.Context) error {
+	first, absent := s.survey(ctx)
+	if lost := s.namesOf(first, (*raftkvpb.PositionReply).GetLost); s.isMajority(len(lost)) {
 		return fmt.Errorf("%w (%s)", ErrDisksLost, strings.Join(lost, ", "))
 	}
 	if absent == nil {
-		return m.fromAllOthers(ctx, first)
+		return s.fromAllOthers(ctx, first)
 	}
-	running := m.namesOf(first, (*raftkvpb.PositionReply).GetVoting)
-	if !m.isMajority(len(running)) {
-		if err := m.fromCleanStop(ctx); err != nil {
+	running := s.namesOf(first, (*raftkvpb.PositionReply).GetVoting)
+	if !s.isMajority(len(running)) {
+		if err := s.fromCleanStop(ctx); err != nil {
 			return handover.Explain(absent, err)
 		}
 		return nil
 	}
-	return m.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be partitioned from the leader
+	return s.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be partitioned from the leader
 }
 
 // fromAllOthers recovers from the most advanced log that any store holds. first is a survey that all peers answered.
@@ -75,15 +75,15 @@ func (m *Store) recoverPromises(ctx context.Context) error {
 // It needs every peer's answer, since the only other holder of an entry may be the one left out. It also
 // surveys them a second time, and gives up if any has restarted since the first survey. Otherwise an entry
 // could be missed, by being copied to a peer that has been asked and then wiped from one that has not.
-func (m *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionReply) error {
-	second, err := m.survey(ctx)
+func (s *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionReply) error {
+	second, err := s.survey(ctx)
 	if err != nil {
 		return err
 	}
-	state := *m.state.Load()
-	donor, best, term := m.self.Name, state.last(), state.term
+	state := *s.state.Load()
+	donor, best, term := s.self.Name, state.last(), state.term
 	for i, p := range second {
-		name := m.names[i]
+		name := s.names[i]
 		if p.RunId != first[i].RunId {
 			return fmt.Errorf("%s restarted", name)
 		}
@@ -92,15 +92,15 @@ func (m *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionRep
 			donor, best = name, last
 		}
 	}
-	if donor != m.self.Name {
-		if state, err = m.fetchState(ctx, donor, &raftkvpb.StateRequest{}); err != nil {
+	if donor != s.self.Name {
+		if state, err = s.fetchState(ctx, donor, &raftkvpb.StateRequest{}); err != nil {
 			return fmt.Errorf("copying from %s: %w", donor, err)
 		}
 		if state.last().compare(best) < 0 {
 			return fmt.Errorf("%s went backwards", donor)
 		}
 	}
-	return m.adopt(ctx, donor, state, term)
+	return s.adopt(ctx, donor, state, term)
 }
 
 // fromBarrier asks a running peer to commit a barrier, which is an empty entry, and copies that peer's state.
@@ -114,38 +114,38 @@ func (m *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionRep
 //
 // Copying from a majority without the barrier would not do. The absent peer may be a leader or a
 // candidate that holds this store's forgotten promise, and needs only one more to complete a majority.
-func (m *Store) fromBarrier(ctx context.Context, donor string) error {
-	state, err := m.fetchState(ctx, donor, &raftkvpb.StateRequest{Barrier: true})
+func (s *Store) fromBarrier(ctx context.Context, donor string) error {
+	state, err := s.fetchState(ctx, donor, &raftkvpb.StateRequest{Barrier: true})
 	if err != nil {
 		return fmt.Errorf("copying from %s, once it has committed a barrier: %w", donor, err)
 	}
-	return m.adopt(ctx, donor, state, m.state.Load().term)
+	return s.adopt(ctx, donor, state, s.state.Load().term)
 }
 
 // adopt makes state this store's own, in the given term or in the state's, whichever is later. It records a vote for
 // this store in that term, in place of any vote that was forgotten.
 //
 // The commit point is the rename of the new file. A crash before that leaves the old file, and if that counted as lost it still does.
-func (m *Store) adopt(ctx context.Context, donor string, state persistentState, term uint64) error {
+func (s *Store) adopt(ctx context.Context, donor string, state persistentState, term uint64) error {
 	state = state.applyTo(state.commit, nil)
-	state.term, state.vote = max(term, state.term), m.id
-	if err := m.disk.rewrite(state); err != nil {
+	state.term, state.vote = max(term, state.term), s.id
+	if err := s.disk.rewrite(state); err != nil {
 		sleep.For(ctx, diskRetry) // do not copy the ledger twenty times a second onto a full disk
 		return err
 	}
-	m.state.Store(&state)
-	m.lost.Store(false)
-	m.self.Log.Info("ledger guard passed", "from", donor, "term", state.term, "index", state.last().index)
+	s.state.Store(&state)
+	s.lost.Store(false)
+	s.self.Log.Info("ledger guard passed", "from", donor, "term", state.term, "index", state.last().index)
 	return nil
 }
 
-func (m *Store) isMajority(n int) bool { return n > len(m.names)/2 }
+func (s *Store) isMajority(n int) bool { return n > len(s.names)/2 }
 
 // namesOf returns the names of the replicas whose replies to a survey satisfy is. For an absent peer, is gets nil.
-func (m *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.PositionReply) bool) (names []string) {
+func (s *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.PositionReply) bool) (names []string) {
 	for i, p := range replies {
 		if is(p) {
-			names = append(names, m.names[i])
+			names = append(names, s.names[i])
 		}
 	}
 	return names
@@ -153,15 +153,15 @@ func (m *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.Pos
 
 // survey returns every store's position, this one's included, in the order of their names.
 // The position of a peer that did not answer is nil, and the error names that peer.
-func (m *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
+func (s *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	replies := make([]*raftkvpb.PositionReply, len(m.names))
-	errs := make([]error, len(m.names))
+	replies := make([]*raftkvpb.PositionReply, len(s.names))
+	errs := make([]error, len(s.names))
 	var group sync.WaitGroup
-	for i, name := range m.names {
+	for i, name := range s.names {
 		group.Go(func() {
-			replies[i], errs[i] = m.askPosition(ctx, name)
+			replies[i], errs[i] = s.askPosition(ctx, name)
 			if errs[i] != nil {
 				errs[i] = fmt.Errorf("waiting for %s (start it, with an empty folder if need be): %w", name, errs[i])
 			}
@@ -172,28 +172,28 @@ func (m *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
 }
 
 // askPosition asks one store for its position. The two sides also learn each other's run ids, for their token keepers.
-func (m *Store) askPosition(ctx context.Context, name string) (*raftkvpb.PositionReply, error) {
-	if name == m.self.Name {
-		return service{m: m}.Position(ctx, nil)
+func (s *Store) askPosition(ctx context.Context, name string) (*raftkvpb.PositionReply, error) {
+	if name == s.self.Name {
+		return service{store: s}.Position(ctx, nil)
 	}
-	p, err := m.peer(name).Position(ctx, &raftkvpb.PositionRequest{RunId: m.runID})
+	p, err := s.peer(name).Position(ctx, &raftkvpb.PositionRequest{RunId: s.runID})
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(p.Cluster, m.cluster) {
+	if !bytes.Equal(p.Cluster, s.cluster) {
 		return nil, errors.New("it serves another accord")
 	}
-	m.tokens.Hear(int(m.idOf(name)), p.RunId)
+	s.tokens.Hear(int(s.idOf(name)), p.RunId)
 	return p, nil
 }
 
 // fetchState copies a peer's persistent state.
-func (m *Store) fetchState(ctx context.Context, name string, req *raftkvpb.StateRequest) (persistentState, error) {
+func (s *Store) fetchState(ctx context.Context, name string, req *raftkvpb.StateRequest) (persistentState, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(stallTimeout, cancel)
 	defer stalled.Stop()
-	stream, err := m.peer(name).State(ctx, req)
+	stream, err := s.peer(name).State(ctx, req)
 	if err != nil {
 		return persistentState{}, err
 	}

@@ -167,9 +167,9 @@ func (a *scriptedPeer) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, ra
 // campaign stands for election in a term, and returns whether the voter granted its vote.
 func (a *scriptedPeer) campaign(c *cluster, voter *host, term uint64) (granted bool) {
 	a.term.Store(term)
-	m := voter.store.Load()
+	s := voter.store.Load()
 	b, _ := proto.Marshal(&raftpb.Message{
-		Type: raftpb.MsgVote.Enum(), From: new(m.idOf(a.self.Name)), To: &m.id, Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(1)),
+		Type: raftpb.MsgVote.Enum(), From: new(s.idOf(a.self.Name)), To: &s.id, Term: &term, LogTerm: new(uint64(1)), Index: new(uint64(1)),
 	})
 	c.eventually(voter.name+" answers a candidate", func() bool {
 		if stream, err := raftkvpb.NewPeerClient(a.self.RPC.Dial(voter.name)).Step(c.t.Context()); err == nil {

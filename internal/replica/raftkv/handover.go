@@ -20,58 +20,58 @@ import (
 // In the ledger, that trace is the run id in the survey with which every attempt begins.
 
 // HandOver lets the next start pass the guard without a majority of the peers. Call it after Run has returned.
-func (m *Store) HandOver(ctx context.Context) error {
-	defer m.disk.close()
-	if m.state.Load() == nil {
+func (s *Store) HandOver(ctx context.Context) error {
+	defer s.disk.close()
+	if s.state.Load() == nil {
 		return errors.New("the ledger's file had not been read")
 	}
-	if !m.isVoting() {
+	if !s.isVoting() {
 		// The store was stopped at the guard. Its survey has made the last stop's tokens useless to any
 		// later run. So it redeems them now, and then gets tokens of its own.
-		if err := m.fromCleanStop(ctx); err != nil {
+		if err := s.fromCleanStop(ctx); err != nil {
 			return fmt.Errorf("the ledger had not caught up: %w", err)
 		}
 	}
-	tokens, err := m.collectTokens(ctx)
+	tokens, err := s.collectTokens(ctx)
 	if err != nil {
 		return err
 	}
 	// The file is written again because its last records may not be synced, and it may have damage that no scrub has found yet.
-	state := *m.state.Load()
-	if err := m.disk.rewrite(state); err != nil {
+	state := *s.state.Load()
+	if err := s.disk.rewrite(state); err != nil {
 		return err
 	}
-	return handover.Write(m.folder(), state.digest(), tokens)
+	return handover.Write(s.folder(), state.digest(), tokens)
 }
 
-func (m *Store) folder() disk.Disk { return m.disk.folder }
+func (s *Store) folder() disk.Disk { return s.disk.folder }
 
 // collectTokens asks all peers for a token, and returns the first handover.Holders that it gets, by the index of each holder's name.
-func (m *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
+func (s *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
 	type issued struct {
 		holder int
 		token  uint64
 	}
-	replies := make(chan issued, len(m.names))
-	for i, name := range m.names {
-		if name == m.self.Name {
+	replies := make(chan issued, len(s.names))
+	for i, name := range s.names {
+		if name == s.self.Name {
 			continue
 		}
-		conn := m.self.RPC.DialNew(name) // the shared one may be waiting to redial a store that has just restarted
+		conn := s.self.RPC.DialNew(name) // the shared one may be waiting to redial a store that has just restarted
 		defer conn.Close()
 		go func() {
-			reply, _ := raftkvpb.NewPeerClient(conn).Handover(ctx, &raftkvpb.HandoverRequest{RunId: m.runID})
+			reply, _ := raftkvpb.NewPeerClient(conn).Handover(ctx, &raftkvpb.HandoverRequest{RunId: s.runID})
 			replies <- issued{i, reply.GetToken()}
 		}()
 	}
 	tokens := map[int]uint64{}
-	for range len(m.names) - 1 {
+	for range len(s.names) - 1 {
 		if r := <-replies; r.token != 0 {
 			tokens[r.holder] = r.token
 		}
-		if len(tokens) == handover.Holders(len(m.names)) {
+		if len(tokens) == handover.Holders(len(s.names)) {
 			return tokens, nil
 		}
 	}
@@ -92,23 +92,23 @@ func (state persistentState) digest() (sum audit.Hash) {
 }
 
 // readNote returns the note of a clean stop, if it is for the state that was loaded.
-func (m *Store) readNote() (handover.Note, error) {
-	return handover.Read(m.folder(), len(m.names), m.state.Load().digest)
+func (s *Store) readNote() (handover.Note, error) {
+	return handover.Read(s.folder(), len(s.names), s.state.Load().digest)
 }
 
 // fromCleanStop makes one attempt to pass the guard on the store's own file, by redeeming the tokens of a clean stop.
-func (m *Store) fromCleanStop(ctx context.Context) error {
-	note, err := m.readNoteOnce()
+func (s *Store) fromCleanStop(ctx context.Context) error {
+	note, err := s.readNoteOnce()
 	if err != nil {
 		return err
 	}
-	if m.lost.Load() {
+	if s.lost.Load() {
 		return handover.ErrChanged
 	}
 	asking, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
 	for holder, token := range note.Tokens {
-		reply, err := m.peer(m.names[holder]).Handover(asking, &raftkvpb.HandoverRequest{RunId: m.runID, Token: token})
+		reply, err := s.peer(s.names[holder]).Handover(asking, &raftkvpb.HandoverRequest{RunId: s.runID, Token: token})
 		if err != nil {
 			return handover.ErrSilent
 		}
@@ -116,23 +116,23 @@ func (m *Store) fromCleanStop(ctx context.Context) error {
 			return handover.ErrVoid
 		}
 	}
-	state := *m.state.Load()
+	state := *s.state.Load()
 	state = state.applyTo(state.commit, nil)
-	if err := m.disk.rewrite(state); err != nil { // which also opens it for appending
+	if err := s.disk.rewrite(state); err != nil { // which also opens it for appending
 		sleep.For(ctx, diskRetry)
 		return err
 	}
-	m.state.Store(&state)
-	m.self.Log.Info("ledger guard passed", "from", "a clean stop", "term", state.term, "index", state.last().index)
+	s.state.Store(&state)
+	s.self.Log.Info("ledger guard passed", "from", "a clean stop", "term", state.term, "index", state.last().index)
 	return nil
 }
 
 // Handover issues a token to a peer that has stopped, or redeems one for a peer that is starting. A store may hold tokens
 // before it has passed the guard, since all that a holder must do is to remember which of the peer's runs it has heard from.
-func (s service) Handover(ctx context.Context, req *raftkvpb.HandoverRequest) (*raftkvpb.HandoverReply, error) {
-	caller := int(s.m.idOf(rpc.Caller(ctx).Name))
+func (svc service) Handover(ctx context.Context, req *raftkvpb.HandoverRequest) (*raftkvpb.HandoverReply, error) {
+	caller := int(svc.store.idOf(rpc.Caller(ctx).Name))
 	if req.Token == 0 {
-		return &raftkvpb.HandoverReply{Token: s.m.tokens.Issue(caller, req.RunId)}, nil
+		return &raftkvpb.HandoverReply{Token: svc.store.tokens.Issue(caller, req.RunId)}, nil
 	}
-	return &raftkvpb.HandoverReply{Redeemed: s.m.tokens.Redeem(caller, req.RunId, req.Token)}, nil
+	return &raftkvpb.HandoverReply{Redeemed: svc.store.tokens.Redeem(caller, req.RunId, req.Token)}, nil
 }

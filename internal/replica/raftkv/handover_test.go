@@ -23,9 +23,9 @@ import (
 func (c *cluster) stopCleanly(h *host) (holders []*host) {
 	c.t.Helper()
 	c.kill(h)
-	m := h.store.Load()
-	c.must(m.HandOver(c.t.Context()))
-	note, err := m.readNote()
+	s := h.store.Load()
+	c.must(s.HandOver(c.t.Context()))
+	note, err := s.readNote()
 	c.must(err)
 	for _, i := range slices.Sorted(maps.Keys(note.Tokens)) {
 		holders = append(holders, c.hosts[i])
@@ -176,10 +176,10 @@ func TestAStoreThatIsStoppedAgainAtTheGuardStillResumes(t *testing.T) {
 	c.stopCleanly(h)
 	for range 2 {
 		// This start gets as far as its survey, which voids the tokens for every later one.
-		m := New(c.nodes.Self(h.name))
-		c.must(m.load(t.Context()))
-		m.survey(t.Context())
-		c.must(m.HandOver(t.Context()))
+		s := New(c.nodes.Self(h.name))
+		c.must(s.load(t.Context()))
+		s.survey(t.Context())
+		c.must(s.HandOver(t.Context()))
 	}
 	c.start(h)
 	c.expect("k", "v", h)
@@ -189,11 +189,11 @@ func TestAStopThatNobodyWitnessesLeavesNoNote(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	c.kill(c.hosts...)
-	m := c.hosts[0].store.Load()
-	if err := m.HandOver(t.Context()); err != handover.ErrTooFew {
+	s := c.hosts[0].store.Load()
+	if err := s.HandOver(t.Context()); err != handover.ErrTooFew {
 		t.Errorf("handing over gave %v", err)
 	}
-	if _, err := m.readNote(); err != handover.ErrNoNote {
+	if _, err := s.readNote(); err != handover.ErrNoNote {
 		t.Errorf("reading the note gave %v", err)
 	}
 }

@@ -10,13 +10,13 @@ type metrics struct {
 	repairs                 prometheus.Counter
 }
 
-func newMetrics(m *Store) metrics {
-	with := promauto.With(m.self.Metrics)
+func newMetrics(s *Store) metrics {
+	with := promauto.With(s.self.Metrics)
 	opts := func(name, help string) prometheus.GaugeOpts {
 		return prometheus.GaugeOpts{Name: "tapseal_raft_" + name, Help: help}
 	}
 	flag := func(name, help string, is func() bool) {
-		m.self.Gauge("raft_"+name, help, func() float64 {
+		s.self.Gauge("raft_"+name, help, func() float64 {
 			if is() {
 				return 1
 			}
@@ -24,15 +24,15 @@ func newMetrics(m *Store) metrics {
 		})
 	}
 	ofState := func(name, help string, of func(*persistentState) int) {
-		m.self.Gauge("raft_"+name, help, func() float64 {
-			if state := m.state.Load(); state != nil && state.view != nil {
+		s.self.Gauge("raft_"+name, help, func() float64 {
+			if state := s.state.Load(); state != nil && state.view != nil {
 				return float64(of(state))
 			}
 			return 0
 		})
 	}
-	flag("serving", "Whether this replica serves the ledger. Its log says why not.", func() bool { return m.Err() == nil })
-	flag("leader", "Whether this replica leads the ledger.", m.IsLeader)
+	flag("serving", "Whether this replica serves the ledger. Its log says why not.", func() bool { return s.Err() == nil })
+	flag("leader", "Whether this replica leads the ledger.", s.IsLeader)
 	ofState("term", "The Raft term, which rises with each election.", func(state *persistentState) int { return int(state.term) })
 	ofState("revision", "Writes and deletions applied since the genesis.", func(state *persistentState) int { return int(state.view.Revision()) })
 	ofState("entries", "Keys in the ledger.", func(state *persistentState) int { return state.view.Len() })

@@ -29,36 +29,36 @@ var errNotReady = grpcstatus.Error(codes.Unavailable, "this replica is starting 
 // service answers the peers.
 type service struct {
 	raftkvpb.UnimplementedPeerServer
-	m *Store
+	store *Store
 }
 
 // Position reports how far this store's log reaches, and notes the caller's run. The store's own survey passes a nil request.
-func (s service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
+func (svc service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
 	if req.GetRunId() != 0 {
-		s.m.tokens.Hear(int(s.m.idOf(rpc.Caller(ctx).Name)), req.RunId)
+		svc.store.tokens.Hear(int(svc.store.idOf(rpc.Caller(ctx).Name)), req.RunId)
 	}
-	if s.m.state.Load() == nil {
+	if svc.store.state.Load() == nil {
 		return nil, errNotReady
 	}
 	// The flag is read before the state. If the guard were passed in between the other way
 	// round, an empty state could be reported as a sound disk's.
-	lost := s.m.lost.Load()
-	state := s.m.state.Load()
+	lost := svc.store.lost.Load()
+	state := svc.store.state.Load()
 	last := state.last()
 	return &raftkvpb.PositionReply{
-		Cluster: s.m.cluster, RunId: s.m.runID, Term: state.term, LastTerm: last.term, LastIndex: last.index,
-		Lost: lost, Voting: s.m.isVoting(),
+		Cluster: svc.store.cluster, RunId: svc.store.runID, Term: state.term, LastTerm: last.term, LastIndex: last.index,
+		Lost: lost, Voting: svc.store.isVoting(),
 	}, nil
 }
 
 // State streams this store's persistent state, after committing a barrier if the caller asks for one.
-func (s service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
+func (svc service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
 	if req.Barrier {
-		if _, err := s.m.propose(stream.Context(), nil); err != nil {
+		if _, err := svc.store.propose(stream.Context(), nil); err != nil {
 			return grpcstatus.Error(codes.Unavailable, err.Error())
 		}
 	}
-	state := s.m.state.Load()
+	state := svc.store.state.Load()
 	if state == nil || state.view == nil {
 		return errNotReady
 	}
@@ -67,13 +67,13 @@ func (s service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingSe
 }
 
 // Step passes a peer's Raft messages to the loop. It refuses them until the guard has been passed.
-func (s service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
-	m, ctx := s.m, stream.Context()
-	from := m.idOf(rpc.Caller(ctx).Name)
-	if from == 0 || from == m.id {
+func (svc service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb.StepReply]) error {
+	s, ctx := svc.store, stream.Context()
+	from := s.idOf(rpc.Caller(ctx).Name)
+	if from == 0 || from == s.id {
 		return grpcstatus.Error(codes.PermissionDenied, "only the other replicas may take part in the ledger")
 	}
-	if !m.isVoting() {
+	if !s.isVoting() {
 		return errNotReady
 	}
 	var whole []byte
@@ -96,12 +96,12 @@ func (s service) Step(stream grpc.ClientStreamingServer[raftkvpb.Chunk, raftkvpb
 			return grpcstatus.Error(codes.InvalidArgument, err.Error())
 		}
 		whole = nil
-		if msg.GetFrom() != from || msg.GetTo() != m.id {
+		if msg.GetFrom() != from || msg.GetTo() != s.id {
 			continue // a proposal or read that a former leader forwarded; its origin will retry
 		}
 		select {
-		case m.inbox <- msg:
-		case <-m.stopped:
+		case s.inbox <- msg:
+		case <-s.stopped:
 			return errNotReady
 		case <-ctx.Done():
 			return ctx.Err()
@@ -151,8 +151,8 @@ func (send chunkWriter) Write(p []byte) (int, error) {
 }
 
 // peer returns a client for another replica's store, on the node's shared connection.
-func (m *Store) peer(name string) raftkvpb.PeerClient {
-	return raftkvpb.NewPeerClient(m.self.RPC.Dial(name))
+func (s *Store) peer(name string) raftkvpb.PeerClient {
+	return raftkvpb.NewPeerClient(s.self.RPC.Dial(name))
 }
 
 // A sendReport tells Raft that a message to a peer was lost, or what became of a snapshot.
@@ -162,7 +162,7 @@ type sendReport struct {
 }
 
 // sendLoop sends a queue of messages to one peer, until ctx ends. It drops what it cannot send, and reports that to Raft.
-func (m *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- sendReport) {
+func (s *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.Message, report chan<- sendReport) {
 	var stream raftkvpb.Peer_StepClient
 	send := func(msg *raftpb.Message) error {
 		b, err := proto.Marshal(msg)
@@ -170,7 +170,7 @@ func (m *Store) sendLoop(ctx context.Context, name string, queue <-chan *raftpb.
 			return err
 		}
 		if stream == nil {
-			if stream, err = m.peer(name).Step(ctx); err != nil {
+			if stream, err = s.peer(name).Step(ctx); err != nil {
 				return err
 			}
 		}

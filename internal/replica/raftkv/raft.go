@@ -49,32 +49,32 @@ type loop struct {
 // storage is the library's view of the log. It makes a snapshot only when a lagging peer needs one.
 type storage struct {
 	*raft.MemoryStorage
-	m *Store
+	store *Store
 }
 
 // Snapshot encodes the applied part of the state, in the format of the file.
-func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	state := *s.m.state.Load()
+func (st storage) Snapshot() (*raftpb.Snapshot, error) {
+	state := *st.store.state.Load()
 	state.log, state.commit = nil, state.applied.index
 	var data bytes.Buffer
 	w := recordWriter{w: &data}
 	err := w.writeImage(state)
-	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: s.metadata(state.applied)}, err
+	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: st.metadata(state.applied)}, err
 }
 
 // metadata describes a snapshot at a position. The voters are always all the replicas.
-func (s storage) metadata(at position) *raftpb.SnapshotMetadata {
+func (st storage) metadata(at position) *raftpb.SnapshotMetadata {
 	conf := new(raftpb.ConfState)
-	for _, name := range s.m.names {
-		conf.Voters = append(conf.Voters, s.m.idOf(name))
+	for _, name := range st.store.names {
+		conf.Voters = append(conf.Voters, st.store.idOf(name))
 	}
 	return &raftpb.SnapshotMetadata{Term: &at.term, Index: &at.index, ConfState: conf}
 }
 
 // newLoop starts the library from the state with which the store passed the guard.
-func newLoop(m *Store) (*loop, error) {
-	state := *m.state.Load()
-	l := &loop{Store: m, latest: state, storage: storage{raft.NewMemoryStorage(), m}, queues: map[uint64]chan *raftpb.Message{}}
+func newLoop(s *Store) (*loop, error) {
+	state := *s.state.Load()
+	l := &loop{Store: s, latest: state, storage: storage{raft.NewMemoryStorage(), s}, queues: map[uint64]chan *raftpb.Message{}}
 	if err := l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: l.storage.metadata(state.applied)}); err != nil {
 		return nil, err
 	}
@@ -86,19 +86,19 @@ func newLoop(m *Store) (*loop, error) {
 	}
 	var err error
 	l.node, err = raft.NewRawNode(&raft.Config{
-		ID: m.id, Storage: l.storage, Applied: state.applied.index,
+		ID: s.id, Storage: l.storage, Applied: state.applied.index,
 		HeartbeatTick: 1, ElectionTick: electionTicks, CheckQuorum: true, PreVote: true,
 		MaxSizePerMsg: chunkBytes, MaxInflightMsgs: 128, MaxInflightBytes: 16 << 20, MaxUncommittedEntriesSize: 64 << 20,
-		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(m.self.Log.Handler(), slog.LevelDebug)},
+		Logger: &raft.DefaultLogger{Logger: slog.NewLogLogger(s.self.Log.Handler(), slog.LevelDebug)},
 	})
 	l.candidateRuns = map[uint64]uint64{}
-	l.pending = pending{node: l.node, runID: m.runID}
+	l.pending = pending{node: l.node, runID: s.runID}
 	return l, err
 }
 
 // runRaft takes part in Raft until ctx ends.
-func (m *Store) runRaft(ctx context.Context) error {
-	l, err := newLoop(m)
+func (s *Store) runRaft(ctx context.Context) error {
+	l, err := newLoop(s)
 	if err != nil {
 		return err
 	}
@@ -107,11 +107,11 @@ func (m *Store) runRaft(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deliveries := make(chan sendReport)
-	for _, name := range m.names {
-		if name != m.self.Name {
+	for _, name := range s.names {
+		if name != s.self.Name {
 			queue := make(chan *raftpb.Message, 512)
-			l.queues[m.idOf(name)] = queue
-			helpers.Go(func() { m.sendLoop(ctx, name, queue, deliveries) })
+			l.queues[s.idOf(name)] = queue
+			helpers.Go(func() { s.sendLoop(ctx, name, queue, deliveries) })
 		}
 	}
 	// The store reports that it is catching up until one linearizable read has completed.
@@ -119,7 +119,7 @@ func (m *Store) runRaft(ctx context.Context) error {
 	l.pending.addRead(first)
 	caughtUp := first.done
 	l.publish()
-	close(m.voting)
+	close(s.voting)
 
 	tick := time.NewTicker(heartbeat)
 	defer tick.Stop()
@@ -136,22 +136,22 @@ func (m *Store) runRaft(ctx context.Context) error {
 		case <-tick.C:
 			l.node.Tick()
 			l.pending.tick()
-		case msg := <-m.inbox:
+		case msg := <-s.inbox:
 			l.step(msg)
-		case p := <-m.proposals:
+		case p := <-s.proposals:
 			l.pending.addProposal(p)
-		case r := <-m.reads:
+		case r := <-s.reads:
 			l.pending.addRead(r)
 		case d := <-deliveries:
 			l.report(d)
 		case <-caughtUp:
 			l.caughtUp, caughtUp = true, nil
 		case <-scrubDue:
-			generation, want := m.disk.generation, m.disk.w.mark
-			helpers.Go(func() { scrubs <- scrubbed{generation, m.disk.scrub(want)} })
-		case s := <-scrubs:
-			scrubDue = time.After(scrubEvery + time.Duration(m.disk.w.size)*scrubPerByte)
-			if s.generation == m.disk.generation && m.needsRewrite(s.err) {
+			generation, want := s.disk.generation, s.disk.w.mark
+			helpers.Go(func() { scrubs <- scrubbed{generation, s.disk.scrub(want)} })
+		case result := <-scrubs:
+			scrubDue = time.After(scrubEvery + time.Duration(s.disk.w.size)*scrubPerByte)
+			if result.generation == s.disk.generation && s.needsRewrite(result.err) {
 				l.repair(ctx)
 			}
 		}

@@ -84,7 +84,7 @@ type status struct {
 // New returns a store that does nothing until it is registered and run.
 func New(self *node.Self) *Store {
 	cluster := self.Accord().ID()
-	m := &Store{
+	s := &Store{
 		self:      self,
 		cluster:   cluster[:],
 		names:     slices.Sorted(slices.Values(self.Accord().Names(audit.Replica))),
@@ -96,83 +96,83 @@ func New(self *node.Self) *Store {
 		voting:    make(chan struct{}),
 		stopped:   make(chan struct{}),
 	}
-	m.id = m.idOf(self.Name)
-	m.readNoteOnce = sync.OnceValues(m.readNote)
-	m.view.Store(kv.Empty())
-	m.status.Store(&status{err: errStarting})
-	m.metrics = newMetrics(m)
-	return m
+	s.id = s.idOf(self.Name)
+	s.readNoteOnce = sync.OnceValues(s.readNote)
+	s.view.Store(kv.Empty())
+	s.status.Store(&status{err: errStarting})
+	s.metrics = newMetrics(s)
+	return s
 }
 
 // idOf returns a replica's id in Raft, or 0 if the name is not a replica's.
-func (m *Store) idOf(name string) uint64 { return uint64(slices.Index(m.names, name) + 1) }
+func (s *Store) idOf(name string) uint64 { return uint64(slices.Index(s.names, name) + 1) }
 
 // Register adds the service that peers call on each other. The service must be
 // running while Run waits at the guard, since the peers may be waiting there too.
-func (m *Store) Register(s grpc.ServiceRegistrar) {
-	raftkvpb.RegisterPeerServer(s, service{m: m})
+func (s *Store) Register(srv grpc.ServiceRegistrar) {
+	raftkvpb.RegisterPeerServer(srv, service{store: s})
 }
 
 // Run passes the start-up guard and then takes part in Raft, until ctx ends. It repairs a damaged file, and
 // waits for a disk that is full or failing. It fails only on a file that a person should look at,
 // which is one that belongs to another accord or to a later version of Tapseal.
-func (m *Store) Run(ctx context.Context) error {
-	defer close(m.stopped)
-	defer m.setStatus(status{err: errStopped})
-	defer m.disk.close()
-	if m.id == 0 {
-		return fmt.Errorf("%s is not one of the accord's replicas", m.self.Name)
+func (s *Store) Run(ctx context.Context) error {
+	defer close(s.stopped)
+	defer s.setStatus(status{err: errStopped})
+	defer s.disk.close()
+	if s.id == 0 {
+		return fmt.Errorf("%s is not one of the accord's replicas", s.self.Name)
 	}
-	if err := m.load(ctx); err != nil || ctx.Err() != nil {
+	if err := s.load(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	if !m.guard(ctx) {
+	if !s.guard(ctx) {
 		return nil
 	}
-	return m.runRaft(ctx)
+	return s.runRaft(ctx)
 }
 
 // Err is nil while the store is serving. Otherwise it says what the store is waiting for.
-func (m *Store) Err() error { return m.status.Load().err }
+func (s *Store) Err() error { return s.status.Load().err }
 
 // IsLeader reports whether this store believes that it is Raft's leader. Nothing may depend on
 // that for safety, because a deposed leader goes on believing it for up to a second.
-func (m *Store) IsLeader() bool { return m.status.Load().leader }
+func (s *Store) IsLeader() bool { return s.status.Load().leader }
 
 // setStatus publishes and logs a status, if it has changed.
-func (m *Store) setStatus(s status) {
-	old := m.status.Load()
-	if old.leader == s.leader && fmt.Sprint(old.err) == fmt.Sprint(s.err) {
+func (s *Store) setStatus(next status) {
+	old := s.status.Load()
+	if old.leader == next.leader && fmt.Sprint(old.err) == fmt.Sprint(next.err) {
 		return
 	}
-	m.status.Store(&s)
-	if s.err != nil {
-		m.self.Log.Info("ledger not serving", "reason", s.err)
+	s.status.Store(&next)
+	if next.err != nil {
+		s.self.Log.Info("ledger not serving", "reason", next.err)
 	} else {
-		m.self.Log.Info("ledger serving", "leader", s.leader)
+		s.self.Log.Info("ledger serving", "leader", next.leader)
 	}
 }
 
 // Local returns the ledger as this store last saw it, without asking anyone. Everything in the view is committed,
 // but the view may be old, and it is empty until the guard has been passed. It reflects every
 // call of this store's Commit and Read that has returned successfully.
-func (m *Store) Local() *View { return m.view.Load() }
+func (s *Store) Local() *View { return s.view.Load() }
 
 // Read returns a view that includes every transaction that was committed before the call, through any
 // replica. It costs one round trip to a majority, which concurrent callers share.
-func (m *Store) Read(ctx context.Context) (*View, error) {
+func (s *Store) Read(ctx context.Context) (*View, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	r := &read{ctx: ctx, done: make(chan struct{})}
-	if err := request(ctx, m, m.reads, r, r.done); err != nil {
+	if err := request(ctx, s, s.reads, r, r.done); err != nil {
 		return nil, err
 	}
-	return m.Local(), nil
+	return s.Local(), nil
 }
 
 // Commit applies the transactions in order, and returns their results once a majority has synced them. Each is
 // atomic by itself, and is applied at most once. After an error, any prefix of the transactions may have been applied.
-func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
+func (s *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 	var batches [][]*raftkvpb.Txn
 	room := -1 // bytes left in the last batch
 	for _, t := range txns {
@@ -192,7 +192,7 @@ func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 	}
 	var results []Result
 	for _, batch := range batches {
-		some, err := m.propose(ctx, batch)
+		some, err := s.propose(ctx, batch)
 		if err != nil {
 			return nil, err
 		}
@@ -202,20 +202,20 @@ func (m *Store) Commit(ctx context.Context, txns ...Txn) ([]Result, error) {
 }
 
 // propose commits one log entry, which may hold no transactions, and waits until this store has applied it.
-func (m *Store) propose(ctx context.Context, txns []*raftkvpb.Txn) ([]Result, error) {
+func (s *Store) propose(ctx context.Context, txns []*raftkvpb.Txn) ([]Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	p := &proposal{ctx: ctx, txns: txns, done: make(chan struct{})}
-	if err := request(ctx, m, m.proposals, p, p.done); err != nil {
+	if err := request(ctx, s, s.proposals, p, p.done); err != nil {
 		return nil, err
 	}
 	return p.results, p.err
 }
 
 // isVoting reports whether the store has passed the guard.
-func (m *Store) isVoting() bool {
+func (s *Store) isVoting() bool {
 	select {
-	case <-m.voting:
+	case <-s.voting:
 		return true
 	default:
 		return false
@@ -224,8 +224,8 @@ func (m *Store) isVoting() bool {
 
 // request hands req to the Raft loop and waits for done. It waits for an election, which is
 // brief, but fails at once while the store is at the guard or is waiting for its disk.
-func request[T any](ctx context.Context, m *Store, queue chan<- T, req T, done <-chan struct{}) error {
-	if err := m.Err(); err != nil && err != errNoLeader && err != errCatchingUp {
+func request[T any](ctx context.Context, s *Store, queue chan<- T, req T, done <-chan struct{}) error {
+	if err := s.Err(); err != nil && err != errNoLeader && err != errCatchingUp {
 		return err
 	}
 	for {
@@ -234,7 +234,7 @@ func request[T any](ctx context.Context, m *Store, queue chan<- T, req T, done <
 			queue = nil // so that it is sent only once
 		case <-done:
 			return nil
-		case <-m.stopped:
+		case <-s.stopped:
 			return errStopped
 		case <-ctx.Done():
 			return fmt.Errorf("%w: no majority answered: %w", ErrUnavailable, ctx.Err())
