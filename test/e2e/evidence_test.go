@@ -76,7 +76,7 @@ func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	for want, tampered := range map[string][]byte{
 		"but the bundle has":                 audit.Marshal(&dropped),
 		"the bundle lacks a valid signature": flipped,
-		"cut short":                          data[:len(data)/2],
+		"truncated":                          data[:len(data)/2],
 	} {
 		if err := os.WriteFile(file("tampered"), tampered, 0o644); err != nil {
 			t.Fatal(err)
