@@ -14,8 +14,9 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
-// An inspection makes the evidence of two links, with a gap budget of 30 s and a probe every 2 s.
-// Each step of it is one epoch. Nothing here is signed, because AssessCoverage checks no signatures.
+// An inspection builds the coverage evidence for two links, with a gap budget of 30 s and a probe every
+// 2 s. Each call that lets time pass adds one epoch. Nothing is signed, because AssessCoverage checks
+// no signatures.
 type inspection struct {
 	audit.CoverageEvidence
 	accord *audit.Accord

@@ -56,7 +56,7 @@ and a checker can probe with a customer's requests. These remain.
 What came later, up to `9ef9749`, was read in the same way: the pipes and their three users, the vault's sectioned index, its zeros ahead and
 its pruning in steps, and the tap's reuse of commits. There were two faults. Pipes were not counted against a tap's ration
 (`TestATapsSeventeenthStreamEndsItsFirst`). And whoever held a checker's key could crash that checker, by asking for a replayer's slot over a pipe
-(`TestAskingForASlotOverAPipeDoesNotCrashTheChecker`).
+(`TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker`).
 
 Eight fuzzers ran for 120 s each with two workers, on a busy machine, and none failed. At `b774482`: `FuzzReadMessage` (622,353 inputs),
 `FuzzChunksReadTheSameAloneAndInAStream` (222,863), `FuzzOpeningsFindingsAndAmendments` (1,510,619) and `FuzzFindings` (469,234).

@@ -164,7 +164,7 @@ func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
 	}
 }
 
-func TestAskingForASlotOverAPipeDoesNotCrashTheChecker(t *testing.T) {
+func TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker(t *testing.T) {
 	b := newBench(t)
 	self := b.Self("checker-0")
 	go self.RPC.Serve(t.Context(), newPool(self).server())

@@ -182,7 +182,7 @@ func TestProbesDoNotPileUpWhileTheReplicasAreOutOfReach(t *testing.T) {
 	}
 }
 
-func TestADisguisedProbeCatchesABypassThatServesOnlyCustomers(t *testing.T) {
+func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) {
 	const body = `{"model":"nano", "messages":[{"role":"user","content":"` + marker + `"}]}`
 	b := newBench(t)
 	bypass := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

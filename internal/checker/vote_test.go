@@ -97,7 +97,7 @@ func (b bench) want(want audit.Reason, sample audit.Sample, record *audit.Record
 	}
 }
 
-// lies change an exchange before the tap commits to it.
+// Each of these lies changes an exchange before the tap commits to it.
 var lies = map[string]struct {
 	want audit.Reason
 	edit func(*link.Opening)
@@ -170,7 +170,7 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 	}
 }
 
-// Were this taken for the checker's own fault, it would be retried for ever.
+// If the checker took this for its own fault, it would retry for ever and never vote.
 func TestMetadataMeantToExhaustAReplayerIsAMismatch(t *testing.T) {
 	for name, size := range map[string]struct{ tokens, batch int }{"a million tokens": {1 << 20, 1}, "the largest batch": {200, 1<<16 - 1}} {
 		t.Run(name, func(t *testing.T) {

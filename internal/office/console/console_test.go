@@ -22,7 +22,8 @@ import (
 	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
-// A world is a ledger of hourly epochs on 64 links, as the console would have read it. All is well in a new one.
+// A world is a ledger of hourly epochs on 64 links, as the console would have read it. A new world has
+// no faults or findings.
 type world struct {
 	epochs   []audit.Summary
 	findings []audit.Finding
