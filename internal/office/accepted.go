@@ -10,14 +10,15 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// The file of the last accepted seal holds a header, the seal, and the SHA-256 of both.
-// The header names the format's version and the accord.
+// acceptedFile holds the last seal that the office accepted: a header, the seal, and the SHA-256 of
+// both. The header names the format's version and the accord.
 const acceptedFile = "accepted"
 
 func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accepted") }
 
-// LastAccepted returns the last accepted seal, or nil if there is none. A damaged file
-// is set aside, and costs what an empty disk does: the chain of roots is checked from its start.
+// LastAccepted returns the last accepted seal, or nil if there is none. It renames a damaged file and
+// returns nil. The office then checks the chain of roots from the first epoch, as it does with an empty
+// disk.
 func LastAccepted(self *node.Self) (*audit.Seal, error) {
 	folder := disk.Folder(self.Dir)
 	content, err := disk.Load(folder, acceptedFile)
@@ -37,7 +38,8 @@ func LastAccepted(self *node.Self) (*audit.Seal, error) {
 	return nil, disk.SetAside(folder, content.Corrupt("it is damaged or of another accord"))
 }
 
-// saveAccepted commits at its rename. A crash before that leaves the previous seal.
+// saveAccepted durably replaces the last accepted seal. The file's rename is the commit point: a crash
+// before it leaves the previous seal.
 func saveAccepted(self *node.Self, seal *audit.Seal) error {
 	data := append(acceptedHeader(self), audit.Marshal(seal)...)
 	sum := sha256.Sum256(data)
