@@ -14,7 +14,11 @@ A replica stops counting as lost only when it has caught up in full. In the ledg
 after the last copy, and cleared on disk when a start finds the snapshot or the journal damaged. So replicas that come back one after another, or restart halfway
 through a copy, cannot make each other into witnesses. The refusal itself is not stored: if the real disks turn up, the cluster resumes.
 
-This has two costs. A new cluster needs a genesis on a majority, where one used to be enough, because one genesis beside two empty disks looks exactly like
+A damaged tile does not clear that flag, since another replica nearly always has a copy. At first, a starting replica dropped a damaged tile that no other replica listed,
+taking it for unconfirmed. With one tile damaged and the tile's other holder wiped, that silently lost confirmed records (`TestADamagedTileCountsTowardsALostMajority`).
+The replica now counts its own disk as lost before it drops a tile, and refuses if that makes a majority.
+
+The refusal has two costs. A new cluster needs a genesis on a majority, where one used to be enough, because one genesis beside two empty disks looks exactly like
 the review's case. And damage must be told from a power loss, which can strike all replicas at once. Some file systems leave zeros where an unsynced record
 was, so a ledger record that touches a blank sector counts as torn and not as damaged. etcd's write-ahead log uses the same rule.
 
@@ -50,4 +54,5 @@ or for two seconds. We considered waiting without a limit. That would make every
 - Old copies are caught only if the office is running, has its own disk, and accepted an epoch that the copies lack. If it is away, the replicas can publish a second root,
   and stop when it returns. Until the office is heard, which takes a fraction of a second, restored replicas answer from their old state, and taps may serve.
 - A file that is cut short, or has a blank sector, or damage in the lanes' very last frame, counts as an old copy. So does a second genesis.
+- A damaged blob does not make a disk count as lost. If its other copies are lost too, reading it fails, but the replicas go on.
 - A receipt of the old accord reads as `invalid` under the successor.

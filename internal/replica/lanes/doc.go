@@ -48,7 +48,8 @@
 //
 // Otherwise the replica waits, and [Store.Err] says for what. In particular it refuses to catch up, with
 // [ErrDisksLost], while a majority of disks are empty or damaged, because a confirmed write may have been
-// on those alone. A disk counts as lost until its replica has caught up in full.
+// on those alone. A disk counts as lost until its replica has caught up in full. A damaged tile, which can
+// usually be repaired, makes a disk count as lost only if its replica starts and finds that no source has the tile.
 //
 // These ways do not undermine each other:
 //

@@ -110,10 +110,16 @@ func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 // lostDisks counts the disks that were found empty or damaged, among this replica's and those that the inventories describe.
 // Such a disk has no Genesis flag, and regains it only at the very end of a successful join. So replicas that
 // have copied part of the data, and have perhaps restarted since, cannot vouch for each other.
-func (inc *incarnation) lostDisks(inventories []reply) (lost int) {
+func (inc *incarnation) lostDisks(inventories []reply) int {
+	lost := countLost(inventories)
 	if !inc.logStore.Metadata().Genesis {
 		lost++
 	}
+	return lost
+}
+
+// countLost counts the inventories whose disks were found empty or damaged.
+func countLost(inventories []reply) (lost int) {
 	for _, r := range inventories {
 		if !r.Genesis {
 			lost++
@@ -140,7 +146,7 @@ func (inc *incarnation) askAgain(ctx context.Context, sources []reply, q *pb.Que
 	return again, nil
 }
 
-// copyAll copies everything that the sources' inventories list, and repairs this replica's damaged tiles.
+// copyAll copies everything that the sources' inventories list, and deals with this replica's damaged tiles.
 // It leaves out permanent blobs that a majority holds anyway.
 func (inc *incarnation) copyAll(ctx context.Context, sources []reply) error {
 	lists := make([][]logstore.State, len(sources))
@@ -151,33 +157,49 @@ func (inc *incarnation) copyAll(ctx context.Context, sources []reply) error {
 		}
 	}
 	for _, damage := range inc.damagedTiles() {
-		held := func(s logstore.State) bool {
+		repaired, _ := inc.repairTile(ctx, damage)
+		listed := slices.ContainsFunc(slices.Concat(lists...), func(s logstore.State) bool {
 			return s.Head.Lane == damage.Lane && s.Head.Size/tile.Records > damage.Tile
+		})
+		if repaired || listed { // anti-entropy goes on trying to repair a tile that a source lists
+			continue
 		}
-		if repaired, _ := inc.repairTile(ctx, damage); !repaired && !slices.ContainsFunc(slices.Concat(lists...), held) {
-			_, tree := inc.logStore.Lane(damage.Lane)
-			loss, proven := disk.ProvenLoss(tree.Verify(damage.Tile))
-			if !proven {
-				return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
-			}
-			// The sources have all that was ever confirmed, and the tile is not part of that.
-			inc.logStore.Forget(damage.Lane, loss)
+		if err := inc.forgetUnconfirmed(damage, sources); err != nil {
+			return err
 		}
 	}
-	scarce, err := inc.pickUnderReplicated(ctx, sources)
+	underReplicated, err := inc.pickUnderReplicated(ctx, sources)
 	if err != nil {
 		return err
 	}
-	// A source with a damaged tile cannot give all that it lists, but another can fill in.
+	// There are two passes, because a source with a damaged tile cannot give all that it lists until another has filled in.
 	var errs []error
 	for range 2 {
 		errs = nil
 		for i, r := range sources {
-			errs = append(errs, inc.copyMissing(ctx, r, lists[i], scarce))
+			errs = append(errs, inc.copyMissing(ctx, r, lists[i], underReplicated))
 		}
 		if errors.Join(errs...) == nil {
 			break
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// forgetUnconfirmed drops this replica's copy of a lane that has a damaged tile which no source lists. The lane is then
+// copied afresh. That is safe if the sources hold all that was ever confirmed, since the tile is then no part of it.
+//
+// But the damage makes this disk a bad one too. If it and the sources' lost disks are
+// a majority, the tile may have been confirmed by just those, and it must not be dropped.
+func (inc *incarnation) forgetUnconfirmed(damage tile.Damage, sources []reply) error {
+	_, tree := inc.logStore.Lane(damage.Lane)
+	loss, proven := disk.ProvenLoss(tree.Verify(damage.Tile))
+	if !proven {
+		return fmt.Errorf("tile %d of lane %s could not be read, and no other replica has it", damage.Tile, damage.Lane)
+	}
+	if inc.isMajority(countLost(sources) + 1) {
+		return fmt.Errorf("%w: no other replica has tile %d of lane %s", ErrDisksLost, damage.Tile, damage.Lane)
+	}
+	inc.logStore.Forget(damage.Lane, loss)
+	return nil
 }

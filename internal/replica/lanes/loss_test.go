@@ -1,10 +1,15 @@
 package lanes
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
 // loseDisks ends a schedule with more faults than can be survived. A minority falls behind, and the others lose their
@@ -49,4 +54,40 @@ func (s *schedule) damageJournal(r *replica) bool {
 	r.disk.Flip("journal.1", 8*10)
 	err := s.fsck(r)
 	return err != nil && strings.Contains(err.Error(), "is damaged after")
+}
+
+// Two of three disks are bad: one is empty, and the other has a damaged tile. The third replica never had the
+// tile, but that does not show that its records were unconfirmed, so they must not be dropped.
+func TestADamagedTileCountsTowardsALostMajority(t *testing.T) {
+	s := newScript(t, 3)
+	s.append(tile.Records+10, A, B)
+	s.simLane.kill()
+	a, b := s.replica(A), s.replica(B)
+	must(t, a.inc.logStore.Snapshot())
+	files, _ := a.disk.List()
+	a.disk.Flip(files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, tile.Suffix) })], 0)
+	original := b.disk
+	s.wipe(B)
+	s.start(a)
+	s.wait()
+	s.want(!a.ready() && !b.ready(), "a replica caught up without the confirmed records")
+	s.want(errors.Is(s.on(A, joinAgain), ErrDisksLost), "A should report the loss")
+
+	b.disk = original // it turns up after all
+	s.start(b)
+	s.wait()
+	must(t, s.sealAt(C, true))
+	s.want(s.last().Size == tile.Records+10, "the lane was rewound")
+	s.readAll(A)
+}
+
+// joinAgain returns why an incarnation cannot catch up. It retries when it loses a race with the incarnation's own attempts.
+func joinAgain(inc *incarnation) (err error) {
+	for range 20 {
+		err = inc.join(context.Background())
+		if err == nil || errors.Is(err, ErrDisksLost) {
+			break
+		}
+	}
+	return err
 }
