@@ -30,7 +30,8 @@ Four details matter.
   and make an old note good again. It also lets a replica ask everybody and keep the first answers, so a dead peer costs the stop nothing.
 - **The digest comes from memory.** One taken by reading the disk back would certify whatever had rotted there while the replica ran.
 - **Catching up is tried first.** A replica that has caught up can acknowledge at once, and one that resumed must first be sent what it
-  missed. A healthy cluster therefore restarts as it did before, and that code is never cold.
+  missed. A healthy cluster therefore restarts as it did before, and that code is never cold. The ledger also resumes if a running majority
+  fails to commit its barrier. At first it did not, and with one of five replicas dead and one full, a clean restart of a third stopped the ledger.
 - **A start that is stopped hands over too.** Its first question voids the tokens for every later start. Our first version was therefore stuck after two
   quick restarts, although nothing had crashed. Such a start now redeems its tokens on the way out, and gets new ones.
 

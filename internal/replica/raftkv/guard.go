@@ -47,7 +47,7 @@ func (s *Store) guard(ctx context.Context) bool {
 	}
 }
 
-// recoverPromises makes one attempt to pass the guard.
+// recoverPromises makes one attempt to pass the guard, by the first way that is open.
 func (s *Store) recoverPromises(ctx context.Context) error {
 	first, absent := s.survey(ctx)
 	if lost := s.namesOf(first, (*raftkvpb.PositionReply).GetLost); s.isMajority(len(lost)) {
@@ -56,14 +56,19 @@ func (s *Store) recoverPromises(ctx context.Context) error {
 	if absent == nil {
 		return s.fromAllOthers(ctx, first)
 	}
-	running := s.namesOf(first, (*raftkvpb.PositionReply).GetVoting)
-	if !s.isMajority(len(running)) {
-		if err := s.fromCleanStop(ctx); err != nil {
-			return handover.Explain(absent, err)
+	cannotCopy := absent
+	if running := s.namesOf(first, (*raftkvpb.PositionReply).GetVoting); s.isMajority(len(running)) {
+		// The donor is chosen at random, since any one peer may be partitioned from the leader.
+		cannotCopy = s.fromBarrier(ctx, running[rand.IntN(len(running))])
+		if cannotCopy == nil {
+			return nil
 		}
-		return nil
+		// A running majority may be unable to commit without this store, for example if one of its disks is full.
 	}
-	return s.fromBarrier(ctx, running[rand.IntN(len(running))]) // at random, since one may be partitioned from the leader
+	if err := s.fromCleanStop(ctx); err != nil {
+		return handover.Explain(cannotCopy, err)
+	}
+	return nil
 }
 
 // fromAllOthers recovers from the most advanced log that any store holds. first is a survey that all peers answered.

@@ -221,3 +221,17 @@ func TestPlantedFaultsInResumingAreCaught(t *testing.T) {
 		})
 	}
 }
+
+// Three peers have passed the guard, which is a majority. But one of them has a full disk, so they
+// cannot commit a barrier, or anything else, until the store that stopped is back.
+func TestACleanStopResumesWhenTheRunningPeersCannotCommitWithoutIt(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 5)
+	dead, full, h := c.hosts[0], c.hosts[1], c.hosts[2]
+	c.kill(dead)
+	full.full.Store(true)
+	c.commit(h, create("k", "v"))
+	c.stopCleanly(h)
+	c.start(h)
+	c.expect("k", "v", h)
+}
