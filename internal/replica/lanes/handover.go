@@ -77,18 +77,28 @@ func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
 
 // A predecessor is what an incarnation found on the disk about the one before it.
 type predecessor struct {
-	handover.Note
-	number uint64 // its incarnation number
-	err    error  // why it cannot be resumed, if that is so
+	number  uint64     // its incarnation number
+	digest  audit.Hash // of the state that the disk held
+	damaged bool       // some tile, which the digest does not cover, was damaged
 }
 
 // readPredecessor must be called after the disk has been checked, and before the incarnation answers anybody.
 func (inc *incarnation) readPredecessor() predecessor {
-	note, err := handover.Read(inc.disk, inc.replicas, func() audit.Hash { return inc.digest(inc.logStore.OpenedAs()) })
-	if err == nil && len(inc.damagedTiles()) > 0 {
+	return predecessor{
+		number:  inc.logStore.Metadata().Incarnations[inc.me],
+		digest:  inc.digest(inc.logStore.OpenedAs()),
+		damaged: len(inc.damagedTiles()) > 0,
+	}
+}
+
+// readNote returns the note of the predecessor's clean stop, if the disk was found as that stop left it.
+// It reads the file on every call, so that a read which fails once does not rule out resuming.
+func (inc *incarnation) readNote() (handover.Note, error) {
+	note, err := handover.Read(inc.disk, inc.replicas, func() audit.Hash { return inc.predecessor.digest })
+	if err == nil && inc.predecessor.damaged {
 		err = handover.ErrChanged
 	}
-	return predecessor{note, inc.logStore.Metadata().Incarnations[inc.me], err}
+	return note, err
 }
 
 // resume makes one attempt to take over from the predecessor, and the incarnation is ready if it succeeds. It copies
@@ -109,12 +119,12 @@ func (inc *incarnation) resume(ctx context.Context) error {
 // redeem returns nil if the token holders confirm that no other run has served since the predecessor stopped.
 // A run that resumed has voided the tokens. A run that caught up has registered a higher number with a holder.
 func (inc *incarnation) redeem(ctx context.Context) error {
-	p := inc.predecessor
-	if p.err != nil {
-		return p.err
+	note, err := inc.readNote()
+	if err != nil {
+		return err
 	}
-	for _, holder := range slices.Sorted(maps.Keys(p.Tokens)) {
-		redeem := &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID, Token: p.Tokens[holder]}
+	for _, holder := range slices.Sorted(maps.Keys(note.Tokens)) {
+		redeem := &pb.Handover{Replica: uint32(inc.me), RunId: inc.runID, Token: note.Tokens[holder]}
 		r, err := inc.askOne(ctx, holder, &pb.Question{Kind: &pb.Question_Handover{Handover: redeem}}, handover.Timeout)
 		if err != nil {
 			return handover.ErrSilent
@@ -124,7 +134,7 @@ func (inc *incarnation) redeem(ctx context.Context) error {
 		}
 		inc.mergeIncarnations(r.Incarnations)
 	}
-	if inc.logStore.Metadata().Incarnations[inc.me] != p.number {
+	if inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number {
 		return handover.ErrVoid
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -59,7 +60,7 @@ func TestCleanStopsCatchPlantedFaults(t *testing.T) {
 		{"redeem a token twice", shared, "h.token = 0 //", "//"},
 		{"one holder of five", shared, "return (n - 1) / 2", "return 1"},
 		{"ignore the digest", shared, "note.Digest != digest()", "false"},
-		{"ignore a later incarnation number", "handover.go", "inc.logStore.Metadata().Incarnations[inc.me] != p.number", "false"},
+		{"ignore a later incarnation number", "handover.go", "inc.logStore.Metadata().Incarnations[inc.me] != inc.predecessor.number", "false"},
 		{"ignore damaged tiles", "handover.go", "len(inc.damagedTiles()) > 0", "false"},
 		{"leave the blobs out of the digest", "handover.go", "sha256.Sum256(data)", "sha256.Sum256(data[:len(lanes)])"},
 	} {
@@ -193,7 +194,8 @@ func (s *stopSchedule) restartSurvivorsInTurn() {
 		}
 		s.run(300 * time.Millisecond)
 		if !r.ready() {
-			s.fatalf("replica %d did not resume from a clean stop: %v", r.index, r.inc.predecessor.err)
+			_, err := r.inc.readNote()
+			s.fatalf("replica %d did not resume from a clean stop; reading its note gives %v", r.index, err)
 		}
 	}
 	for _, r := range dead {
@@ -293,4 +295,20 @@ func (s *stopSchedule) spoilStopped(r *replica, killed bool) {
 		s.log("replica %d has a bit flipped in %s", r.index, file)
 		r.disk.Flip(file, s.rand.IntN(pick(s.world, 1<<8, 1<<14, 1<<20)))
 	}
+}
+
+func TestAFailedReadOfTheNoteIsRetried(t *testing.T) {
+	s := newScript(t, 3)
+	s.append(300, A, B, C)
+	s.crash(s.replica(C))
+	r := s.replica(A)
+	stops := &stopSchedule{schedule: &schedule{cluster: s.cluster, backups: make([][]*disktest.Disk, 3)}, stops: map[*replica]stop{}}
+	stops.stopCleanly(r)
+	r.disk.FailReads(handover.File, syscall.EMFILE)
+	s.start(r)
+	s.wait()
+	s.want(!r.ready(), "it resumed without its note")
+	r.disk.FailReads("", nil)
+	s.wait()
+	s.want(r.ready(), "it should resume once it can read its note")
 }

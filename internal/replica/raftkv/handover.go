@@ -91,14 +91,9 @@ func (state persistentState) digest() (sum audit.Hash) {
 	return sum
 }
 
-// readNote returns the note of a clean stop, if it is for the state that was loaded.
-func (s *Store) readNote() (handover.Note, error) {
-	return handover.Read(s.folder(), len(s.names), s.state.Load().digest)
-}
-
 // fromCleanStop makes one attempt to pass the guard on the store's own file, by redeeming the tokens of a clean stop.
 func (s *Store) fromCleanStop(ctx context.Context) error {
-	note, err := s.readNoteOnce()
+	note, err := handover.Read(s.folder(), len(s.names), s.loadedDigest) // on every attempt, since a read may fail
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -31,6 +32,11 @@ func (c *cluster) stopCleanly(h *host) (holders []*host) {
 		holders = append(holders, c.hosts[i])
 	}
 	return holders
+}
+
+// readNote returns the note of a clean stop, if it is for the store's present state.
+func (s *Store) readNote() (handover.Note, error) {
+	return handover.Read(s.folder(), len(s.names), s.state.Load().digest)
 }
 
 // copyFolder returns a function that puts a stopped store's whole folder back as it is now.
@@ -233,5 +239,21 @@ func TestACleanStopResumesWhenTheRunningPeersCannotCommitWithoutIt(t *testing.T)
 	c.commit(h, create("k", "v"))
 	c.stopCleanly(h)
 	c.start(h)
+	c.expect("k", "v", h)
+}
+
+func TestAFailedReadOfTheNoteIsRetried(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	h := c.hosts[1]
+	c.kill(c.hosts[0])
+	c.commit(h, create("k", "v"))
+	c.stopCleanly(h)
+	note, aside := filepath.Join(h.dir, handover.File), filepath.Join(h.dir, "aside")
+	c.must(os.Rename(note, aside))
+	c.must(os.Symlink(note, note)) // which makes every read fail
+	c.start(h)
+	c.waitsAtGuard(h, syscall.ELOOP.Error())
+	c.must(os.Rename(aside, note))
 	c.expect("k", "v", h)
 }

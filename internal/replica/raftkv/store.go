@@ -65,8 +65,8 @@ type Store struct {
 	// lost is true if the file was missing or damaged at the start, until the guard has replaced it.
 	lost atomic.Bool
 
-	readNoteOnce func() (handover.Note, error) // of its own clean stop; read once, at the guard
-	tokens       handover.Keeper               // the tokens given to peers when they stopped
+	loadedDigest func() audit.Hash // of the state that was loaded from the file; only the guard may call it
+	tokens       handover.Keeper   // the tokens given to peers when they stopped
 
 	proposals chan *proposal
 	reads     chan *read
@@ -97,7 +97,7 @@ func New(self *node.Self) *Store {
 		stopped:   make(chan struct{}),
 	}
 	s.id = s.idOf(self.Name)
-	s.readNoteOnce = sync.OnceValues(s.readNote)
+	s.loadedDigest = sync.OnceValue(func() audit.Hash { return s.state.Load().digest() })
 	s.view.Store(kv.Empty())
 	s.status.Store(&status{err: errStarting})
 	s.metrics = newMetrics(s)
