@@ -11,23 +11,23 @@ import (
 )
 
 const (
-	// A file is finished at an eighth of the store's size, within these bounds.
-	// Pruning then wastes little of a small store, and a large one has few files.
+	// A file is finished when it reaches an eighth of the store's size, within these bounds. Then a small
+	// store keeps little expired data waiting for its file to go, and a large store has few files.
 	minFileSize = 256 << 10
 	maxFileSize = 64 << 20
 	// maxFileShards bounds a file's index when shards are tiny.
 	maxFileShards = 1 << 16
-	// maxGroup is the size at which a sync takes no further appends.
+	// maxGroup is the size at which a group commit takes no further appends.
 	maxGroup = 4 << 20
-	// gather is how long an append waits for the rest of its round, when several gateways are busy.
-	gather = time.Millisecond
+	// gatherDelay is how long an append waits for others to share its fsync, when several gateways are busy.
+	gatherDelay = time.Millisecond
 )
 
-// zeros are written ahead of a busy file's shards. A sync that only overwrites has no size or
-// blocks to record, and so waits for the disk twice, not four times.
+// zeros are written ahead of the shards in a busy file. An fdatasync after overwriting them has
+// no new size or blocks to record, so it waits for the disk twice instead of four times.
 var zeros [512 << 10]byte
 
-// appendRequest with a nil done only asks that the active file be finished.
+// An appendRequest is one call to Append. One whose done is nil only asks that the active file be finished.
 type appendRequest struct {
 	encoded [][]byte
 	shards  []shard.Shard
@@ -51,8 +51,8 @@ func (s *Store) Append(encoded [][]byte, done func(error)) error {
 }
 
 func (s *Store) submit(r appendRequest) error {
-	s.gate.RLock()
-	defer s.gate.RUnlock()
+	s.closeMu.RLock()
+	defer s.closeMu.RUnlock()
 	if s.closed {
 		return fs.ErrClosed
 	}
@@ -60,7 +60,7 @@ func (s *Store) submit(r appendRequest) error {
 	return nil
 }
 
-// Put is Append, and waits for the outcome.
+// Put is like Append, but waits for the outcome.
 func (s *Store) Put(encoded ...[]byte) error {
 	outcome := make(chan error, 1)
 	if err := s.Append(encoded, func(err error) { outcome <- err }); err != nil {
@@ -69,24 +69,25 @@ func (s *Store) Put(encoded ...[]byte) error {
 	return <-outcome
 }
 
-// finishActive returns once the file that was being written no longer is.
+// finishActive finishes the active file, and returns once that is done. The next append starts a new file.
 func (s *Store) finishActive() {
 	_ = s.submit(appendRequest{}) // if the store is closed, the file is finished already
-	_ = s.Put()
+	_ = s.Put()                   // requests are handled in order, so this waits for the one above
 }
 
-// commit writes whatever arrived during one sync with the next. Gateways do the batching, and
-// cut their frames at the same instants. So if the last append had company, the next will too.
-func (s *Store) commit() {
+// commitLoop does group commit: all the appends that arrived during one fsync share the next.
+// Gateways flush their frames at the same instants, so if the last group had several appends, the next
+// one probably will too, and it is worth waiting briefly for the rest of them.
+func (s *Store) commitLoop() {
 	defer close(s.stopped)
-	out := output{Store: s}
+	out := appender{Store: s}
 	defer out.finish()
 	var group []appendRequest
 	var buf []byte
-	var company bool
+	var concurrent bool
 	for first := range s.appends {
-		if company && len(s.appends) == 0 {
-			sleep.Precisely(gather)
+		if concurrent && len(s.appends) == 0 {
+			sleep.Precisely(gatherDelay)
 		}
 		group, buf, out.sizes = append(group[:0], first), buf[:0], out.sizes[:0]
 		for i := 0; i < len(group); i++ {
@@ -96,7 +97,7 @@ func (s *Store) commit() {
 			}
 		}
 		err := out.write(group, buf)
-		company = len(group)+len(s.appends) > 1
+		concurrent = len(group)+len(s.appends) > 1
 		for _, r := range group {
 			if r.done == nil {
 				out.finish()
@@ -111,118 +112,123 @@ func (s *Store) commit() {
 	}
 }
 
-// output is the commit goroutine's handle on the active file.
-type output struct {
+// An appender writes the active file. Only commitLoop uses it.
+type appender struct {
 	*Store
-	handle disk.File
-	size   int64
-	length int64 // of the file, with its zeros
-	limit  int64 // the size at which it is full
-	full   bool
-	rooted bool // the folder's own name is durable
+	handle       disk.File
+	size         int64
+	length       int64 // of the file, with its zeros
+	limit        int64 // the size at which it is full
+	full         bool
+	parentSynced bool // the folder's own name is durable
 
-	abridger shard.HeaderCompressor
-	sizes    []int // of the group's shards, as written
+	compressor shard.HeaderCompressor
+	sizes      []int // of the group's shards, as written
 }
 
-// append appends a request's shards in the form that they take in the active file.
-func (o *output) append(buf []byte, r appendRequest) []byte {
+// append adds a request's shards to buf, with their headers compressed as they will be in the active file.
+func (a *appender) append(buf []byte, r appendRequest) []byte {
 	for i, b := range r.encoded {
 		at := len(buf)
-		buf = o.abridger.Append(buf, &r.shards[i], b)
-		o.sizes = append(o.sizes, len(buf)-at)
+		buf = a.compressor.Append(buf, &r.shards[i], b)
+		a.sizes = append(a.sizes, len(buf)-at)
 	}
 	return buf
 }
 
-func (o *output) write(group []appendRequest, buf []byte) error {
+// write makes a group's shards durable, and then adds them to the index. buf holds the shards as append encoded them.
+func (a *appender) write(group []appendRequest, buf []byte) error {
 	if len(buf) == 0 {
 		return nil
 	}
-	if o.handle == nil {
-		if err := o.create(); err != nil {
-			o.finish()
+	if a.handle == nil {
+		if err := a.create(); err != nil {
+			a.finish()
 			return err
 		}
 	}
-	_, err := o.handle.WriteAt(buf, o.size)
+	_, err := a.handle.WriteAt(buf, a.size)
 	if err == nil {
-		o.extend(o.size + int64(len(buf)))
-		err = o.handle.SyncData()
+		a.preallocate(a.size + int64(len(buf)))
+		err = a.handle.SyncData()
 	}
 	if err != nil {
-		// After a failed sync the kernel may call a later one good: leave this file.
-		_ = o.handle.Truncate(o.size)
-		o.finish()
+		// After a failed sync, the kernel may report success for a later one although it has
+		// dropped the data. So nothing more is written to this file.
+		_ = a.handle.Truncate(a.size)
+		a.finish()
 		return err
 	}
 
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	f, sizes := o.active, o.sizes
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f, sizes := a.active, a.sizes
 	for _, r := range group {
 		for i := range r.shards {
-			o.note(&r.shards[i], o.size, sizes[0])
-			o.size, sizes = o.size+int64(sizes[0]), sizes[1:]
+			a.indexShard(&r.shards[i], a.size, sizes[0])
+			a.size, sizes = a.size+int64(sizes[0]), sizes[1:]
 		}
 	}
-	f.size = o.size
-	o.bytes += int64(len(buf))
-	o.syncs++
-	o.limit = min(max(o.bytes/8, minFileSize), maxFileSize)
-	o.full = f.size >= o.limit || f.index.shards >= maxFileShards
+	f.size = a.size
+	a.bytes += int64(len(buf))
+	a.syncs++
+	a.limit = min(max(a.bytes/8, minFileSize), maxFileSize)
+	a.full = f.size >= a.limit || f.index.shards >= maxFileShards
 	return nil
 }
 
-// extend writes more zeros once the shards have passed the last. If that fails, syncs are only slower.
-func (o *output) extend(end int64) {
-	if ahead := min(int64(len(zeros)), end/2, o.limit-end); end > o.length && end > minFileSize && ahead > 0 {
-		_, _ = o.handle.WriteAt(zeros[:ahead], end)
-		o.length = end + ahead
+// preallocate writes more zeros once the shards, which now stop at end, have passed the last ones.
+// If that fails, syncs are only slower.
+func (a *appender) preallocate(end int64) {
+	ahead := min(int64(len(zeros)), end/2, a.limit-end)
+	if end > a.length && end > minFileSize && ahead > 0 {
+		_, _ = a.handle.WriteAt(zeros[:ahead], end)
+		a.length = end + ahead
 	}
 }
 
 // create starts a file, and makes its name durable before anything in it is acknowledged.
-func (o *output) create() error {
-	o.mu.Lock()
-	f := &file{number: o.next, spans: spans{}, index: newIndex()}
-	o.next++
-	o.mu.Unlock()
+func (a *appender) create() error {
+	a.mu.Lock()
+	f := &file{number: a.next, spans: spans{}, index: newIndex()}
+	a.next++
+	a.mu.Unlock()
 
-	if err := o.disk.Mkdir(); err != nil {
+	if err := a.disk.Mkdir(); err != nil {
 		return err
 	}
-	_ = o.removeIndex(f) // an old copy of the disk may have left one
-	handle, err := o.disk.Open(f.name(shardsSuffix), disk.CreateNew)
+	_ = a.removeIndex(f) // an old copy of the disk may have left one
+	handle, err := a.disk.Open(f.name(shardsSuffix), disk.CreateNew)
 	if err != nil {
 		return err
 	}
-	err = o.disk.SyncNames()
-	if err == nil && !o.rooted {
-		err = o.disk.SyncParent()
+	err = a.disk.SyncNames()
+	if err == nil && !a.parentSynced {
+		err = a.disk.SyncParent()
 	}
 	if err != nil {
-		return errors.Join(err, handle.Close(), o.disk.Remove(f.name(shardsSuffix)))
+		return errors.Join(err, handle.Close(), a.disk.Remove(f.name(shardsSuffix)))
 	}
-	o.handle, o.size, o.length, o.rooted = handle, 0, 0, true
+	a.handle, a.size, a.length, a.parentSynced = handle, 0, 0, true
 
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.files, o.active = append(o.files, f), f
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.files, a.active = append(a.files, f), f
 	return nil
 }
 
-func (o *output) finish() {
-	o.abridger = shard.HeaderCompressor{} // no shard leans on another file, or on a write that failed
-	if o.handle == nil {
+// finish closes the active file, if there is one.
+func (a *appender) finish() {
+	a.compressor = shard.HeaderCompressor{} // no header may refer to another file, or to a write that failed
+	if a.handle == nil {
 		return
 	}
-	if o.length > o.size {
-		_ = o.handle.Truncate(o.size) // zeros that stay do no harm
+	if a.length > a.size {
+		_ = a.handle.Truncate(a.size) // zeros that stay do no harm
 	}
-	_ = o.handle.Close() // all that was acknowledged is synced
-	o.handle, o.full = nil, false
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.active = nil
+	_ = a.handle.Close() // all that was acknowledged is synced
+	a.handle, a.full = nil, false
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.active = nil
 }

@@ -18,7 +18,7 @@ func TestZerosAheadOfTheShardsAreNeitherDamageNorKept(t *testing.T) {
 		if last == 2000 {
 			t.Fatal("no zeros are written")
 		}
-		f = s.filter(func(*file) bool { return true })[s.Stats().Files-1]
+		f = s.selectFiles(func(*file) bool { return true })[s.Stats().Files-1]
 		data, _ = os.ReadFile(s.path(f, shardsSuffix))
 	}
 	s.Close()

@@ -14,55 +14,57 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// An index says where each shard of one file lies. It is divided into sections of a few
-// kilobytes, so that finding a segment takes one small read, whatever the size of the store.
+// An index says where each shard of one file lies. It has one entry for each segment and shard index.
+// The entries are grouped into sections of a few kilobytes, so that finding a
+// segment in a saved index takes one small read, whatever the size of the store.
 type index struct {
 	size     int64 // of the file, or of as much as could be read
 	shards   int   // end marks included
-	holes    int64 // bytes before its last shard that a scan had to step over, but for a torn end
+	holes    int64 // damaged bytes that a scan found between shards, not counting a torn end
 	sections map[sectionName]*section
-	saved    bool // the holdings are on disk, and not in memory
+	saved    bool // the entries are on disk, and not in memory
 }
 
-// A last write that is torn, or under way, leaves holes among the zeros that it should have
-// replaced: within tornEnd of the file's end, and with more zeros in a row than any shard has.
+// A last write that is torn or still under way leaves holes of preallocated zeros, which are not damage. Such a hole
+// is within tornEnd bytes of the file's end, and has unwrittenZeros zeros in a row, which no encrypted shard has.
 const (
-	tornEnd   = maxGroup + 3*int64(len(zeros))
-	unwritten = 16
+	tornEnd        = maxGroup + 3*int64(len(zeros))
+	unwrittenZeros = 16
 )
 
-// sectionBlocks is the range of starts that a section covers.
+// sectionBlocks is how many block numbers a section covers. A segment belongs to the section of its first block.
 const sectionBlocks = 1 << 10
 
-// sectionName follows from a segment's name, so that a section is found with no search.
+// A sectionName can be computed from a segment's name, so a section is found without a search.
 type sectionName struct {
-	track  shard.Stream
+	stream shard.Stream
 	number uint64
 }
 
 func sectionOf(s shard.Segment) sectionName { return sectionName{s.Stream, s.Start / sectionBlocks} }
 
+// A section holds the index entries of one stream's segments that start in one range of blocks.
 type section struct {
-	holdings     []*vaultpb.IndexEntry // until the index is saved
+	entries      []*vaultpb.IndexEntry // until the index is saved
 	offset, size int                   // in the saved index
-	newest       uint32                // of its holdings' Newest
+	newest       uint32                // the offset in the file of the section's last shard
 }
 
 func newIndex() *index { return &index{sections: map[sectionName]*section{}} }
 
-// add notes a shard. It returns the holding that it joined, and whether it began a section.
+// add indexes a shard. It returns the entry that the shard joined, and whether that began a new section.
 func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.IndexEntry, began bool) {
 	name := sectionOf(s.Segment)
-	in := x.sections[name]
-	began = in == nil
+	sec := x.sections[name]
+	began = sec == nil
 	if began {
-		in = new(section)
-		x.sections[name] = in
+		sec = new(section)
+		x.sections[name] = sec
 	}
-	h = in.holding(s)
+	h = sec.entryFor(s)
 	h.Limit = min(h.Limit, s.Limit)
-	h.Newest, in.newest = uint32(offset), uint32(offset)
-	if len(s.Data) == 0 {
+	h.Newest, sec.newest = uint32(offset), uint32(offset)
+	if len(s.Data) == 0 { // an end mark
 		h.End = s.Block + 1
 	} else {
 		h.Promised = s.Limit
@@ -75,9 +77,9 @@ func (x *index) add(s *shard.Shard, offset int64, size int) (h *vaultpb.IndexEnt
 	return h, began
 }
 
-// holding returns the holding that a shard belongs to, which is most likely the last, or else is new.
-func (in *section) holding(s *shard.Shard) *vaultpb.IndexEntry {
-	for _, h := range slices.Backward(in.holdings) {
+// entryFor returns the entry that a shard belongs to, and creates it if need be. It is usually the last one.
+func (sec *section) entryFor(s *shard.Shard) *vaultpb.IndexEntry {
+	for _, h := range slices.Backward(sec.entries) {
 		if h.Start == s.Segment.Start && int(h.Index) == s.Index {
 			return h
 		}
@@ -87,26 +89,28 @@ func (in *section) holding(s *shard.Shard) *vaultpb.IndexEntry {
 		Data: uint32(s.Shape.Data), Parity: uint32(s.Shape.Parity), Index: uint32(s.Index),
 		Ring: s.Placement.Ring, First: s.Placement.First,
 	}
-	in.holdings = append(in.holdings, h)
+	sec.entries = append(sec.entries, h)
 	return h
 }
 
-// unload lets go of what has been saved.
+// unload frees the entries of an index that has been saved.
 func (x *index) unload() {
-	for _, in := range x.sections {
-		in.holdings = nil
+	for _, sec := range x.sections {
+		sec.entries = nil
 	}
 	x.saved = true
 }
 
-// scan indexes every intact shard in a file's bytes, stepping over whatever lies between them.
+// scan indexes every intact shard in a file's bytes. Where no shard parses, it moves on by one byte.
 func scan(b []byte) *index {
 	x := newIndex()
 	var file shard.HeaderCompressor
 	for at := 0; at < len(b); {
 		s, size, err := file.Parse(b[at:])
 		if err == nil {
-			if hole := b[x.size:at]; int64(len(b))-x.size > tornEnd || !bytes.Contains(hole, zeros[:unwritten]) {
+			hole := b[x.size:at]
+			torn := int64(len(b))-x.size <= tornEnd && bytes.Contains(hole, zeros[:unwrittenZeros])
+			if !torn {
 				x.holes += int64(len(hole))
 			}
 			x.add(&s, int64(at), size)
@@ -117,8 +121,8 @@ func scan(b []byte) *index {
 	return x
 }
 
-// A saved index is this line and then fields: a vaultpb.IndexHead, and each vaultpb.Section. A field
-// is a length, a message and its CRC-32. Blocks and offsets are written as differences, to be short.
+// A saved index is this line, a vaultpb.IndexHead, and then each vaultpb.Section. Each message has its length
+// before it and its CRC-32 after it. Block numbers and offsets are delta-encoded, to keep them short.
 const indexMagic = "tapseal vault index 4\n"
 
 var errBadIndex = errors.New("damaged index")
@@ -126,22 +130,22 @@ var errBadIndex = errors.New("damaged index")
 // encode returns the saved form of a finished file's index, and notes where in it each section lies.
 func (x *index) encode() []byte {
 	b := appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Size: x.size, Shards: uint32(x.shards), Sections: uint32(len(x.sections))})
-	for name, in := range x.sections {
-		m := &vaultpb.Section{Stream: name.track.Append(nil)}
-		for _, h := range in.holdings {
-			h = snapshot(h)
+	for name, sec := range x.sections {
+		m := &vaultpb.Section{Stream: name.stream.Append(nil)}
+		for _, h := range sec.entries {
+			h = cloneEntry(h)
 			h.Blocks, h.Offsets = differences(h.Blocks), differences(h.Offsets)
 			m.Entries = append(m.Entries, h)
 		}
-		in.offset = len(b)
+		sec.offset = len(b)
 		b = appendMessage(b, m)
-		in.size = len(b) - in.offset
+		sec.size = len(b) - sec.offset
 	}
 	return b
 }
 
-// snapshot returns a copy that later shards do not change. It shares the lists, which only grow.
-func snapshot(h *vaultpb.IndexEntry) *vaultpb.IndexEntry {
+// cloneEntry returns a copy that later shards do not change. It shares the entry's slices, which are only appended to.
+func cloneEntry(h *vaultpb.IndexEntry) *vaultpb.IndexEntry {
 	return &vaultpb.IndexEntry{
 		Start: h.Start, Data: h.Data, Parity: h.Parity, Index: h.Index, Limit: h.Limit, Promised: h.Promised,
 		End: h.End, Newest: h.Newest, Blocks: h.Blocks, Offsets: h.Offsets, Sizes: h.Sizes, Ring: h.Ring, First: h.First,
@@ -157,25 +161,26 @@ func appendChecked(b, message []byte) []byte {
 	return binary.BigEndian.AppendUint32(shard.AppendField(b, message), crc32.ChecksumIEEE(message))
 }
 
+// takeMessage decodes the next message into m, and reports whether its checksum and encoding were right.
 func takeMessage(c *shard.Cursor, m proto.Message) bool {
 	message, sum := c.Field(), c.Take(crc32.Size)
 	return !c.Failed && binary.BigEndian.Uint32(sum) == crc32.ChecksumIEEE(message) && proto.Unmarshal(message, m) == nil
 }
 
 // takeSection decodes a section, which is never empty.
-func takeSection(c *shard.Cursor) (name sectionName, holdings []*vaultpb.IndexEntry, err error) {
+func takeSection(c *shard.Cursor) (name sectionName, entries []*vaultpb.IndexEntry, err error) {
 	var m vaultpb.Section
 	if !takeMessage(c, &m) || len(m.Entries) == 0 {
 		return name, nil, errBadIndex
 	}
-	track, err := shard.ParseStream(m.Stream)
-	name = sectionOf(shard.Segment{Stream: track, Start: m.Entries[0].Start})
+	stream, err := shard.ParseStream(m.Stream)
+	name = sectionOf(shard.Segment{Stream: stream, Start: m.Entries[0].Start})
 	for _, h := range m.Entries {
 		if err != nil || len(h.Offsets) != len(h.Blocks) || len(h.Sizes) != len(h.Blocks) {
 			return name, nil, errBadIndex
 		}
-		sums(h.Blocks)
-		sums(h.Offsets)
+		prefixSums(h.Blocks)
+		prefixSums(h.Offsets)
 	}
 	return name, m.Entries, nil
 }
@@ -191,19 +196,20 @@ func decodeIndex(b []byte) (*index, error) {
 	x.size, x.shards = head.Size, int(head.Shards)
 	for range head.Sections {
 		offset := len(b) - len(c.Rest)
-		name, holdings, err := takeSection(c)
+		name, entries, err := takeSection(c)
 		if err != nil {
 			return nil, err
 		}
-		in := &section{holdings: holdings, offset: offset, size: len(b) - len(c.Rest) - offset}
-		for _, h := range holdings {
-			in.newest = max(in.newest, h.Newest)
+		sec := &section{entries: entries, offset: offset, size: len(b) - len(c.Rest) - offset}
+		for _, h := range entries {
+			sec.newest = max(sec.newest, h.Newest)
 		}
-		x.sections[name] = in
+		x.sections[name] = sec
 	}
 	return x, nil
 }
 
+// differences returns v delta-encoded.
 func differences(v []uint32) []uint32 {
 	v = slices.Clone(v)
 	for i := len(v) - 1; i > 0; i-- {
@@ -212,7 +218,8 @@ func differences(v []uint32) []uint32 {
 	return v
 }
 
-func sums(v []uint32) {
+// prefixSums undoes differences, in place.
+func prefixSums(v []uint32) {
 	for i := 1; i < len(v); i++ {
 		v[i] += v[i-1]
 	}
@@ -228,19 +235,19 @@ func readIndex(d disk.Disk, f *file) (*index, error) {
 }
 
 // readSection reads one section of a saved index.
-func readSection(d disk.Disk, f *file, name sectionName, in section) ([]*vaultpb.IndexEntry, error) {
+func readSection(d disk.Disk, f *file, name sectionName, sec section) ([]*vaultpb.IndexEntry, error) {
 	handle, err := d.Open(f.name(indexSuffix), disk.ReadRandom)
 	if err != nil {
 		return nil, err
 	}
 	defer handle.Close()
-	b := make([]byte, in.size)
-	if _, err := handle.ReadAt(b, int64(in.offset)); err != nil {
+	b := make([]byte, sec.size)
+	if _, err := handle.ReadAt(b, int64(sec.offset)); err != nil {
 		return nil, err
 	}
-	found, holdings, err := takeSection(&shard.Cursor{Rest: b})
+	found, entries, err := takeSection(&shard.Cursor{Rest: b})
 	if err != nil || found != name {
 		return nil, errBadIndex
 	}
-	return holdings, nil
+	return entries, nil
 }

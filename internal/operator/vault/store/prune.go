@@ -12,35 +12,35 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// Syncs wait while a file system frees space, and an epoch's files come due at the same instant on every
-// vault. So a file is freed a step at a time, with rests, and one Prune stops after about a second's worth.
+// An fsync waits while the file system frees space, and an epoch's files expire at the same instant on every
+// vault. So a file is truncated a step at a time, with pauses, and one call to Prune stops after about a second.
 const (
-	freeStep  = 4 << 20 // at most
-	pruneStep = 2 * maxFileSize
+	freeStep  = 4 << 20         // the most bytes that one truncation frees
+	pruneStep = 2 * maxFileSize // one Prune starts on no further file after this many bytes
 )
 
-// freeRate is the bytes to free in a second. It follows the store's size, so that pruning which falls behind speeds up.
+// freeRate returns how many bytes to free in a second. It grows with the store, so that pruning speeds up if it falls behind.
 func (s *Store) freeRate() int64 { return min(max(s.Stats().Bytes/2, 10<<20), 512<<20) }
 
-// Prune removes the oldest files in which every segment is dead, and reports whether that was all of them.
+// Prune removes the oldest files in which every segment has expired, and reports whether it has removed all such files.
 // For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if it does not know.
 func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
-	s.upkeep.Lock()
-	defer s.upkeep.Unlock()
-	if s.judge(oldest) {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
+	if s.updateDropped(oldest) {
 		s.finishActive()
 	}
 	var removed int64
-	for _, f := range s.filter(func(f *file) bool { return f != s.active }) {
-		if !s.dead(f) {
+	for _, f := range s.selectFiles(func(f *file) bool { return f != s.active }) {
+		if !s.expired(f) {
 			continue
 		}
 		if removed >= min(s.freeRate(), pruneStep) {
 			return false, err
 		}
 		failpoint.At("drop")
-		if stuck := s.remove(f); stuck != nil {
-			err = stuck // one such file must not keep the rest, and fill the disk
+		if removeErr := s.remove(f); removeErr != nil {
+			err = removeErr // go on, or one file that cannot be removed would let the disk fill up
 		} else {
 			removed += f.size
 		}
@@ -48,8 +48,8 @@ func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 	return err == nil, err
 }
 
-// remove deletes a finished file. The caller holds upkeep. The index goes first,
-// so that a crash cannot leave one behind for a later file of the same number.
+// remove deletes a finished file that has expired. The caller holds maintenance. The index goes first,
+// so that a crash cannot leave an index behind for a later file of the same number.
 func (s *Store) remove(f *file) error {
 	// An open handle keeps the file's blocks allocated after its name has gone, so that they can be freed
 	// in steps. If there is no handle, they are all freed at once.
@@ -81,76 +81,79 @@ func (s *Store) remove(f *file) error {
 	return nil
 }
 
-// judged is how far Store.dropped is up to date. What a finished file says changes
-// only with a lane's oldest exchange, which is once an epoch.
-type judged struct {
+// expiryProgress records how far Store.dropped is up to date. What a finished file contributes changes only
+// when a lane's oldest exchange does, which is once an epoch, so most calls to Prune look only at new files.
+type expiryProgress struct {
 	oldest map[audit.LaneID]uint64 // for every lane that has been asked about
 	below  uint64                  // the files numbered below this have been taken into account
 }
 
-// judge brings dropped up to date, and reports whether the active file is stale. The caller holds upkeep.
-func (s *Store) judge(oldest func(audit.LaneID) uint64) (stale bool) {
-	j, moved := &s.judged, s.judged.oldest == nil
-	for lane, was := range j.oldest {
+// updateDropped brings Store.dropped up to date, and reports whether the active file should be finished.
+// The caller holds maintenance.
+func (s *Store) updateDropped(oldest func(audit.LaneID) uint64) (finishActive bool) {
+	progress := &s.expiry
+	moved := progress.oldest == nil // whether any lane's oldest exchange has changed
+	for lane, was := range progress.oldest {
 		moved = moved || oldest(lane) != was
 	}
-	ask := func(lane audit.LaneID) uint64 {
-		if _, ok := j.oldest[lane]; !ok {
-			j.oldest[lane] = oldest(lane)
+	oldestOf := func(lane audit.LaneID) uint64 {
+		if _, ok := progress.oldest[lane]; !ok {
+			progress.oldest[lane] = oldest(lane)
 		}
-		return j.oldest[lane]
+		return progress.oldest[lane]
 	}
 	dropped := maps.Clone(s.dropped)
-	if moved { // start again, and so forget the tracks that have no files left
-		*j, dropped = judged{oldest: map[audit.LaneID]uint64{}}, map[shard.Stream]uint64{}
-		for track, below := range s.dropped {
-			// Only this says that a dead writer's last segment need not be repaired, until its lane closes.
-			if below > shard.AfterAll && ask(track.Conn.Lane) < math.MaxUint64 {
-				dropped[track] = below
+	if moved { // start again, which also forgets the streams that have no files left
+		*progress, dropped = expiryProgress{oldest: map[audit.LaneID]uint64{}}, map[shard.Stream]uint64{}
+		for stream, below := range s.dropped {
+			// Keep the streams that have expired in full while their lane is still open. If the gateway
+			// died, nothing else says that the stream's last segment needs no repair.
+			if below > shard.AfterAll && oldestOf(stream.Conn.Lane) < math.MaxUint64 {
+				dropped[stream] = below
 			}
 		}
 	}
-	takeIn := func(f *file) {
-		for track, span := range f.spans {
-			dropped[track] = max(dropped[track], s.dropped[track], span.deadBelow(ask(track.Conn.Lane)))
+	include := func(f *file) {
+		for stream, span := range f.spans {
+			dropped[stream] = max(dropped[stream], s.dropped[stream], span.expiredBelow(oldestOf(stream.Conn.Lane)))
 		}
 	}
-	for _, f := range s.filter(func(f *file) bool { return f.number >= j.below && f != s.active }) {
-		takeIn(f)
-		j.below = f.number + 1
+	for _, f := range s.selectFiles(func(f *file) bool { return f.number >= progress.below && f != s.active }) {
+		include(f)
+		progress.below = f.number + 1
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.active != nil {
-		takeIn(s.active)
+		include(s.active)
 	}
 	s.dropped = dropped
-	return s.active != nil && s.stale(s.active)
+	return s.active != nil && s.shouldFinish(s.active)
 }
 
-// Dropped reports whether the store has found a segment to be dead. It may forget that.
+// Dropped reports whether the store knows that a segment has expired. It may forget that once the stream's files are gone.
 func (s *Store) Dropped(segment shard.Segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return segment.Start < s.dropped[segment.Stream]
 }
 
-// stale reports whether the active file should be finished so that it can go, now or in an epoch
-// or two. A trickle of probes would otherwise keep what came before them. It is called under mu.
-func (s *Store) stale(f *file) bool {
-	for track, span := range f.spans {
-		if f.size >= minFileSize/8 && span.first < s.dropped[track] {
+// shouldFinish reports whether the active file should be finished early, so that it can be pruned now or in an epoch
+// or two. Otherwise a trickle of probes would keep the file active, and its expired shards with it. The caller holds mu.
+func (s *Store) shouldFinish(f *file) bool {
+	for stream, span := range f.spans {
+		if f.size >= minFileSize/8 && span.first < s.dropped[stream] {
 			return true
 		}
 	}
-	return f.size > 0 && s.dead(f)
+	return f.size > 0 && s.expired(f)
 }
 
-// dead is called under mu, or under upkeep for a finished file.
-func (s *Store) dead(f *file) bool {
-	for track, span := range f.spans {
-		if span.last >= s.dropped[track] {
+// expired reports whether every segment in a file has expired. The caller holds mu, or maintenance if the file is finished.
+func (s *Store) expired(f *file) bool {
+	for stream, span := range f.spans {
+		if span.last >= s.dropped[stream] {
 			return false
 		}
 	}
@@ -160,10 +163,10 @@ func (s *Store) dead(f *file) bool {
 // Lanes returns the lanes of which the store holds anything.
 func (s *Store) Lanes() map[audit.LaneID]bool {
 	lanes := map[audit.LaneID]bool{}
-	for _, f := range s.filter(func(*file) bool { return true }) {
+	for _, f := range s.selectFiles(func(*file) bool { return true }) {
 		s.mu.Lock()
-		for track := range f.spans {
-			lanes[track.Conn.Lane] = true
+		for stream := range f.spans {
+			lanes[stream.Conn.Lane] = true
 		}
 		s.mu.Unlock()
 	}

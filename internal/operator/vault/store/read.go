@@ -11,22 +11,23 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// holdings returns those of a file's section that have grown at or after an offset in the file.
-// They are the caller's own, but not their lists.
-func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.IndexEntry, error) {
+// entriesSince returns the entries in a section of a file that have a shard at or after the offset from.
+// The caller may change the entries, but not the contents of their slices. If the saved
+// index cannot be read, entriesSince scans the file and tries again.
+func (s *Store) entriesSince(f *file, name sectionName, from uint32) ([]*vaultpb.IndexEntry, error) {
 	for {
 		s.mu.Lock()
 		x := f.index
-		in := x.sections[name]
-		if in == nil || in.newest < from {
+		sec := x.sections[name]
+		if sec == nil || sec.newest < from {
 			s.mu.Unlock()
 			return nil, nil
 		}
 		if !x.saved {
 			var found []*vaultpb.IndexEntry
-			for _, h := range in.holdings {
+			for _, h := range sec.entries {
 				if h.Newest >= from {
-					found = append(found, snapshot(h))
+					found = append(found, cloneEntry(h))
 				}
 			}
 			s.mu.Unlock()
@@ -34,7 +35,7 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Ind
 		}
 		s.mu.Unlock()
 
-		if found, err := readSection(s.disk, f, name, *in); err == nil {
+		if found, err := readSection(s.disk, f, name, *sec); err == nil {
 			return slices.DeleteFunc(found, func(h *vaultpb.IndexEntry) bool { return h.Newest < from }), nil
 		}
 		if err := s.replaceIndex(f, x); err != nil {
@@ -43,16 +44,16 @@ func (s *Store) holdings(f *file, name sectionName, from uint32) ([]*vaultpb.Ind
 	}
 }
 
-// A held is what one file holds of one segment.
-type held struct {
+// A fileEntry is an index entry together with the file that it describes.
+type fileEntry struct {
 	*vaultpb.IndexEntry
 	file *file
 }
 
-// latest returns what all files hold of the last segment in a section that starts at or before a block.
-func (s *Store) latest(name sectionName, block uint64) (found []held) {
+// latestSegment returns the entries, from all files, of the last segment in a section that starts at or before block.
+func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry) {
 	s.mu.Lock()
-	files := slices.Clone(s.holders[name])
+	files := slices.Clone(s.filesBySection[name])
 	s.mu.Unlock()
 	for _, f := range files {
 		s.mu.Lock()
@@ -63,58 +64,59 @@ func (s *Store) latest(name sectionName, block uint64) (found []held) {
 			if len(found) > 0 && h.Start > found[0].Start {
 				found = found[:0]
 			}
-			found = append(found, held{snapshot(h), f})
+			found = append(found, fileEntry{cloneEntry(h), f})
 		}
 		s.mu.Unlock()
 	}
 	return found
 }
 
-// section returns a file's holdings in a section, for use under mu. The caller
-// holds mu, which is let go if they must be read. What cannot be read is not offered.
+// section returns the entries in a section of a file, or none if they cannot be read. The caller holds mu, and may
+// use the entries only while it does. section releases mu while it reads from the disk.
 func (s *Store) section(f *file, name sectionName) []*vaultpb.IndexEntry {
-	in := f.index.sections[name]
-	if in == nil {
+	sec := f.index.sections[name]
+	if sec == nil {
 		return nil
 	} else if !f.index.saved {
-		return in.holdings
+		return sec.entries
 	}
-	found, ok := s.recent.sections[in]
+	found, ok := s.cache.sections[sec]
 	if !ok {
 		s.mu.Unlock()
-		found, _ = s.holdings(f, name, 0)
+		found, _ = s.entriesSince(f, name, 0)
 		s.mu.Lock()
 		if len(found) > 0 {
-			s.recent.add(in, found)
+			s.cache.add(sec, found)
 		}
 	}
 	return found
 }
 
-// recent holds saved sections that were read lately. Repair asks for each many times in a row, and the samples of a
-// small epoch for the same few thousands of times. Those of a large one share none, so it is simply emptied when it is full.
-type recent struct {
+// A sectionCache holds saved sections that were read recently. Repair asks for each section many times in a row,
+// and the samples of a small epoch ask for the same few thousands of times. The samples of a large epoch
+// rarely share a section, so no eviction policy would help them, and the cache is simply emptied when it is full.
+type sectionCache struct {
 	sections map[*section][]*vaultpb.IndexEntry
-	holdings int
+	entries  int
 }
 
-const recentHoldings = 8192
+const maxCachedEntries = 8192
 
-func (r *recent) add(in *section, holdings []*vaultpb.IndexEntry) {
-	if r.sections == nil || r.holdings > recentHoldings {
-		*r = recent{sections: map[*section][]*vaultpb.IndexEntry{}}
+func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
+	if r.sections == nil || r.entries > maxCachedEntries {
+		*r = sectionCache{sections: map[*section][]*vaultpb.IndexEntry{}}
 	}
-	r.sections[in], r.holdings = holdings, r.holdings+len(holdings)
+	r.sections[sec], r.entries = entries, r.entries+len(entries)
 }
 
-// Read yields, for each block, the encoded shards that the store has of the segment that holds
-// it, from its start through that block. They are as the disk gave them: the reader
-// checks them. A store that has none of that segment may yield an earlier one.
-func (s *Store) Read(track shard.Stream, blocks ...uint64) iter.Seq[[]byte] {
+// Read yields, for each of the blocks, the encoded shards that the store has of that block's segment, from the
+// segment's start through the block. It does not verify them: the caller must.
+// If the store has nothing of that segment, it may yield the shards of an earlier one.
+func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for _, block := range blocks {
-			for _, h := range s.locate(track, block) {
-				if !s.readShards(track, h, block, yield) {
+			for _, h := range s.locate(stream, block) {
+				if !s.readShards(stream, h, block, yield) {
 					return
 				}
 			}
@@ -122,35 +124,36 @@ func (s *Store) Read(track shard.Stream, blocks ...uint64) iter.Seq[[]byte] {
 	}
 }
 
-// locate returns what is held of the last segment that starts at or before a block, unless
-// that is known to end before the block.
-func (s *Store) locate(track shard.Stream, block uint64) (found []held) {
-	name := sectionOf(shard.Segment{Stream: track, Start: block})
-	if track.Kind == shard.Copies { // an earlier segment would be another exchange's, and has no end mark to say so
-		return slices.DeleteFunc(s.latest(name, block), func(h held) bool { return block-h.Start >= shard.CopyBlocks })
+// locate returns the entries of the last segment that starts at or before block, unless that segment is known
+// to end before the block. A long segment may start several sections earlier.
+func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry) {
+	name := sectionOf(shard.Segment{Stream: stream, Start: block})
+	if stream.Kind == shard.Copies { // an earlier segment would be another exchange's, and has no end mark to say so
+		return slices.DeleteFunc(s.latestSegment(name, block), func(h fileEntry) bool { return block-h.Start >= shard.CopyBlocks })
 	}
 	for back := 0; back <= shard.MaxBlocks/sectionBlocks && len(found) == 0; back, name.number = back+1, name.number-1 {
-		found = s.latest(name, block)
+		found = s.latestSegment(name, block)
 	}
-	if slices.ContainsFunc(found, func(h held) bool { return h.End != 0 && h.End <= block }) {
+	if slices.ContainsFunc(found, func(h fileEntry) bool { return h.End != 0 && h.End <= block }) {
 		return nil
 	}
 	return found
 }
 
-// readShards yields a holding's shards through a block, and reports whether to go on.
-func (s *Store) readShards(track shard.Stream, h held, through uint64, yield func([]byte) bool) bool {
+// readShards yields an entry's shards up to and including the block through. It returns false if yield did.
+func (s *Store) readShards(stream shard.Stream, h fileEntry, through uint64, yield func([]byte) bool) bool {
 	handle, err := s.disk.Open(h.file.name(shardsSuffix), disk.ReadRandom)
 	if err != nil {
 		return true // pruned just now, or lost, which Scrub will notice
 	}
 	defer handle.Close()
-	return h.read(handle, track, through, yield)
+	return h.read(handle, stream, through, yield)
 }
 
-func (h held) read(file io.ReaderAt, track shard.Stream, through uint64, yield func([]byte) bool) bool {
+// read is readShards on an open file. It skips any shard that the disk fails to return.
+func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, through uint64, yield func([]byte) bool) bool {
 	header := shard.Shard{
-		Segment: shard.Segment{Stream: track, Start: h.Start}, Limit: h.Promised,
+		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Promised,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
 		Placement: shard.Placement{Ring: h.Ring, First: h.First},
 	}
@@ -160,7 +163,7 @@ func (h held) read(file io.ReaderAt, track shard.Stream, through uint64, yield f
 			last = h.end(i)
 		}
 	}
-	var run []byte // of the file, from runAt
+	var run []byte // the bytes of the last read, which began at runAt
 	var runAt int64
 	for i, block := range h.Blocks {
 		header.Block = h.Start + uint64(block)
@@ -170,7 +173,7 @@ func (h held) read(file io.ReaderAt, track shard.Stream, through uint64, yield f
 		at, end := int64(h.Offsets[i]), h.end(i)
 		if at < runAt || end > runAt+int64(len(run)) {
 			run, runAt = make([]byte, max(min(h.runEnd(i), last), end)-at), at
-			n, _ := file.ReadAt(run, at) // a bad sector cuts it short, and the next shard starts another
+			n, _ := file.ReadAt(run, at) // a bad sector shortens the run, and the next shard starts a new one
 			run = run[:n]
 		}
 		if end <= runAt+int64(len(run)) && !yield(shard.RestoreHeader(run[at-runAt:end-runAt:end-runAt], header)) {
@@ -180,18 +183,21 @@ func (h held) read(file io.ReaderAt, track shard.Stream, through uint64, yield f
 	return true
 }
 
-// A quiet link's segment is hundreds of tiny shards. With a call for each, a slow disk took longer over one
-// opening than a short deadline allows. So shards that lie close are read together, with whatever is between them.
+// A quiet link's segment is hundreds of tiny shards. With one read for each, a slow disk would take longer over
+// one opening than a short deadline allows. So shards that are at most maxRunGap bytes apart
+// are fetched with one read of at most maxRun bytes, together with whatever lies between them.
 const (
 	maxRunGap = 8 << 10
 	maxRun    = 1 << 20
 )
 
-// end returns the offset that follows a shard.
-func (h held) end(i int) int64 { return int64(h.Offsets[i]) + int64(min(h.Sizes[i], shard.MaxSize)) }
+// end returns the offset just after the entry's i-th shard.
+func (h fileEntry) end(i int) int64 {
+	return int64(h.Offsets[i]) + int64(min(h.Sizes[i], shard.MaxSize))
+}
 
-// runEnd returns the offset that follows the shards which are worth reading with one.
-func (h held) runEnd(i int) int64 {
+// runEnd returns the offset just after the last shard that is worth fetching in one read with the i-th.
+func (h fileEntry) runEnd(i int) int64 {
 	limit := int64(h.Offsets[i]) + maxRun
 	for i+1 < len(h.Offsets) && int64(h.Offsets[i+1]) <= h.end(i)+maxRunGap && h.end(i+1) <= limit {
 		i++
@@ -199,10 +205,10 @@ func (h held) runEnd(i int) int64 {
 	return h.end(i)
 }
 
-// Held returns which of a segment's blocks the store has the shard with that index of, less
-// the segment's start and in order, and whether it has the end mark.
+// Held returns the blocks of a segment for which the store has the shard with the given index. They are in order, and
+// relative to the segment's start. It also reports whether the store has the segment's end mark.
 func (s *Store) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
-	for _, h := range s.latest(sectionOf(segment), segment.Start) {
+	for _, h := range s.latestSegment(sectionOf(segment), segment.Start) {
 		if h.Start != segment.Start {
 			continue
 		}
@@ -221,10 +227,10 @@ type Position struct {
 	Offset uint32
 }
 
-// Inventory lists the live shards from a position to the end of one file. To see
-// everything ever stored, call it again with next: at once if more, else later.
-// Its cost follows what it lists, so that peers can ask often.
-func (s *Store) Inventory(from Position) (holdings []*vaultpb.IndexEntry, next Position, more bool, err error) {
+// Inventory lists the unexpired shards from a position to the end of one file. To see everything that is
+// ever stored, call it again with next: at once if more is true, and otherwise later.
+// Its cost is proportional to what it lists, so peers can ask often.
+func (s *Store) Inventory(from Position) (entries []*vaultpb.IndexEntry, next Position, more bool, err error) {
 	s.mu.Lock()
 	i, same := s.find(from.File)
 	if i == len(s.files) {
@@ -244,21 +250,21 @@ func (s *Store) Inventory(from Position) (holdings []*vaultpb.IndexEntry, next P
 	s.mu.Unlock()
 
 	for _, name := range names {
-		track, below := name.track.Append(nil), dropped[name.track]
+		stream, below := name.stream.Append(nil), dropped[name.stream]
 		if name.number < below/sectionBlocks {
 			continue
 		}
-		found, err := s.holdings(f, name, from.Offset)
+		found, err := s.entriesSince(f, name, from.Offset)
 		if err != nil {
 			return nil, from, false, err
 		}
 		for _, h := range found {
 			if h.Start >= below {
 				first, _ := slices.BinarySearch(h.Offsets, from.Offset)
-				h.Stream, h.Blocks, h.Offsets, h.Sizes = track, h.Blocks[first:], nil, nil
-				holdings = append(holdings, h)
+				h.Stream, h.Blocks, h.Offsets, h.Sizes = stream, h.Blocks[first:], nil, nil
+				entries = append(entries, h)
 			}
 		}
 	}
-	return holdings, next, more, nil
+	return entries, next, more, nil
 }

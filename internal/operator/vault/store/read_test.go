@@ -36,7 +36,7 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 		"a bad sector": {between: 100, bad: 2, calls: 3, want: []uint64{0, 1, 3, 4, 5}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h, disk := held{IndexEntry: new(vaultpb.IndexEntry)}, new(countingReader)
+			h, disk := fileEntry{IndexEntry: new(vaultpb.IndexEntry)}, new(countingReader)
 			for block := range 9 {
 				b := sample(uint64(block), 200)
 				if block == c.bad {
@@ -46,7 +46,7 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 				disk.file = slices.Concat(disk.file, b, make([]byte, c.between))
 			}
 			var got []uint64
-			h.read(disk, track, 5, func(b []byte) bool {
+			h.read(disk, stream, 5, func(b []byte) bool {
 				s, _, err := shard.Parse(b)
 				if err != nil {
 					t.Fatal(err)

@@ -14,12 +14,13 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// ScrubStep is the most that Scrub reads at a time from a sound file, and the least burst of its limiter.
+// ScrubStep is the most that Scrub reads at a time from a sound file. The burst of its rate limiter must be at least this.
 const ScrubStep = 256 << 10
 
-// Scrub reads the first file numbered from or higher, at the limiter's rate in bytes, and forgets any shard in
-// it that is damaged or gone, so that repair replaces it. It returns where to go on, which is 0 after the last file.
-func (s *Store) Scrub(ctx context.Context, from uint64, pace *rate.Limiter) (next uint64, err error) {
+// Scrub verifies the first file whose number is at least from, at the limiter's rate in bytes a second. It takes
+// any shard that is damaged or gone out of the index, so that repair replaces it. It returns the
+// number to pass to the next call, which is 0 after the last file.
+func (s *Store) Scrub(ctx context.Context, from uint64, limiter *rate.Limiter) (next uint64, err error) {
 	s.mu.Lock()
 	i, _ := s.find(from)
 	if i == len(s.files) {
@@ -31,43 +32,46 @@ func (s *Store) Scrub(ctx context.Context, from uint64, pace *rate.Limiter) (nex
 	s.mu.Unlock()
 
 	if handle, err := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom); err == nil {
-		shards -= leadingShards(pacedReader{ctx, pace, io.NewSectionReader(handle, 0, size)})
+		shards -= leadingShards(rateLimitedReader{ctx, limiter, io.NewSectionReader(handle, 0, size)})
 		handle.Close()
 	}
 	if shards != 0 && ctx.Err() == nil {
-		err = s.recheck(f)
+		err = s.rescan(f)
 	}
 	return f.number + 1, err
 }
 
-// Reread takes back the files that were missing or unreadable, if the disk now gives the byte at which
-// it failed. Until then their shards are not offered, and Scrub may take an hour to come round.
+// Reread retries the files that were missing or unreadable. It reads the one byte at which each failed, and scans
+// the file again if that works. Call it often: until then the file's shards are not
+// served, and Scrub may take an hour to reach it.
 func (s *Store) Reread() (err error) {
-	for _, f := range s.filter(func(f *file) bool { return f.unread }) {
+	for _, f := range s.selectFiles(func(f *file) bool { return f.unreadable }) {
 		s.mu.Lock()
 		failed := f.index.size
 		s.mu.Unlock()
-		if handle, missing := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom); missing == nil {
-			_, still := handle.ReadAt(make([]byte, 1), failed)
-			handle.Close()
-			if still == nil || still == io.EOF {
-				err = errors.Join(err, s.recheck(f))
-			}
+		handle, openErr := s.disk.Open(f.name(shardsSuffix), disk.ReadRandom)
+		if openErr != nil {
+			continue
+		}
+		_, readErr := handle.ReadAt(make([]byte, 1), failed)
+		handle.Close()
+		if readErr == nil || readErr == io.EOF {
+			err = errors.Join(err, s.rescan(f))
 		}
 	}
 	return err
 }
 
-type pacedReader struct {
-	ctx  context.Context
-	pace *rate.Limiter
-	from io.Reader
+type rateLimitedReader struct {
+	ctx     context.Context
+	limiter *rate.Limiter
+	from    io.Reader
 }
 
-func (r pacedReader) Read(b []byte) (int, error) {
+func (r rateLimitedReader) Read(b []byte) (int, error) {
 	n, err := r.from.Read(b[:min(len(b), ScrubStep)])
 	if err == nil {
-		err = r.pace.WaitN(r.ctx, n)
+		err = r.limiter.WaitN(r.ctx, n)
 	}
 	return n, err
 }
@@ -89,10 +93,11 @@ func leadingShards(r io.Reader) (n int) {
 	return n
 }
 
-// recheck indexes a file afresh, unless it gives just what it gave before, as one that is damaged may.
-func (s *Store) recheck(f *file) error {
-	s.upkeep.Lock()
-	defer s.upkeep.Unlock()
+// rescan scans a file, and replaces its index if the result differs. A file with known damage
+// fails every scrub, but must be counted as a loss only once.
+func (s *Store) rescan(f *file) error {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
 	s.mu.Lock()
 	_, kept := s.find(f.number)
 	active := f == s.active
@@ -103,8 +108,8 @@ func (s *Store) recheck(f *file) error {
 	if active {
 		s.finishActive()
 	}
-	x, err := s.salvage(f)
-	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unread) {
+	x, err := s.scanFile(f)
+	if disk.Classify(err) != disk.Unknown && (x.shards != f.index.shards || f.unreadable) {
 		s.reindex(f, x, err)
 	}
 	if disk.Classify(err) == disk.Absent {
@@ -120,8 +125,8 @@ type Report struct {
 	Damage        []string // a line for each damaged file
 }
 
-// Check reads every shard in a store's folder, and changes nothing. The end of a
-// file that has no index yet is not held against it: a crash may have torn it.
+// Check reads every shard in a store's folder, and changes nothing. It may run beside a vault.
+// It does not report a torn end in a file that has no index yet, since a crash may leave that.
 func Check(dir string) (Report, error) {
 	var r Report
 	d := disk.Folder(dir)
@@ -133,10 +138,10 @@ func Check(dir string) (Report, error) {
 		f := &file{number: number}
 		name := f.name(shardsSuffix)
 		path := filepath.Join(dir, name)
-		saved, noIndex := readIndex(d, f) // first, as a running vault writes it last
+		saved, indexErr := readIndex(d, f) // before the shards, since a running vault writes the index after them
 		b, err := disk.ReadFile(d, name)
 		if err == nil {
-			_, err = d.Size(name) // a file shrinks only after its name has gone
+			_, err = d.Size(name) // Prune truncates a file only after removing its name, so this shows that b is complete
 		}
 		if disk.Classify(err) == disk.Absent {
 			continue // a running vault pruned it
@@ -145,9 +150,9 @@ func Check(dir string) (Report, error) {
 		}
 		found := scan(b)
 		r.Files, r.Shards, r.Bytes = r.Files+1, r.Shards+found.shards, r.Bytes+int64(len(b))
-		if noIndex == nil && found.shards < saved.shards {
+		if indexErr == nil && found.shards < saved.shards {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d of %d shards are damaged or gone", path, saved.shards-found.shards, saved.shards))
-		} else if noIndex != nil && found.holes > 0 {
+		} else if indexErr != nil && found.holes > 0 {
 			r.Damage = append(r.Damage, fmt.Sprintf("%s: %d bytes between its shards are damaged", path, found.holes))
 		}
 	}

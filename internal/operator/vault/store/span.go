@@ -5,21 +5,24 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// span is what pruning needs to know of one track in one file.
+// A span is what pruning needs to know about one stream in one file.
+//
+// Every shard has a limit: all exchanges in its segment, and in the stream's earlier segments, have lower numbers.
+// A segment has expired once its limit is at or below the oldest exchange that may still be drawn.
 type span struct {
-	first, last uint64 // the starts of its first and last segments there
-	limit       uint64 // of the last
-	// The first and last end marks there. Their limits are exact, while a segment's promise is
-	// far ahead. The first is often of a segment that began in earlier files, and frees those.
-	firstEnd, lastEnd end
+	first, last uint64 // the first blocks of the stream's first and last segments in the file
+	limit       uint64 // of the last segment
+	// The first and last end marks in the file. An end mark's limit is exact, while that of an ordinary shard is
+	// a generous promise. The first mark often belongs to a segment that began in earlier files, and lets those go.
+	firstEnd, lastEnd endMark
 }
 
-// end says that segments which start below some block have only exchanges below limit.
-type end struct{ below, limit uint64 }
+// An endMark says that the segments which start before the block below hold only exchanges under limit.
+type endMark struct{ below, limit uint64 }
 
-// deadBelow returns the start below which the track's segments are dead, as far
-// as this file can tell. A segment's limit covers the earlier ones too.
-func (s span) deadBelow(oldest uint64) uint64 {
+// expiredBelow returns a block number such that, as far as this file can tell, all of the stream's
+// segments that start below it have expired. oldest is the lowest exchange number that may still be drawn.
+func (s span) expiredBelow(oldest uint64) uint64 {
 	switch {
 	case s.limit <= oldest:
 		return s.last + 1
@@ -31,10 +34,12 @@ func (s span) deadBelow(oldest uint64) uint64 {
 	return 0
 }
 
+// spans has a span for each stream in a file.
 type spans map[shard.Stream]span
 
-func (m spans) add(track shard.Stream, h *vaultpb.IndexEntry) {
-	s, ok := m[track]
+// add widens a stream's span to cover an index entry.
+func (m spans) add(stream shard.Stream, h *vaultpb.IndexEntry) {
+	s, ok := m[stream]
 	switch {
 	case !ok:
 		s = span{first: h.Start, last: h.Start, limit: h.Limit}
@@ -43,7 +48,7 @@ func (m spans) add(track shard.Stream, h *vaultpb.IndexEntry) {
 	case h.Start == s.last:
 		s.limit = min(s.limit, h.Limit)
 	}
-	if e := (end{h.Start + 1, h.Limit}); h.End != 0 {
+	if e := (endMark{h.Start + 1, h.Limit}); h.End != 0 {
 		if e.below > s.lastEnd.below {
 			s.lastEnd = e
 		}
@@ -52,14 +57,14 @@ func (m spans) add(track shard.Stream, h *vaultpb.IndexEntry) {
 		}
 	}
 	s.first = min(s.first, h.Start)
-	m[track] = s
+	m[stream] = s
 }
 
 // addTo adds what the index lists to m, and returns m.
 func (x *index) addTo(m spans) spans {
 	for name, section := range x.sections {
-		for _, h := range section.holdings {
-			m.add(name.track, h)
+		for _, h := range section.entries {
+			m.add(name.stream, h)
 		}
 	}
 	return m

@@ -1,16 +1,17 @@
-// Package store keeps one vault's shards on its disk.
+// Package store keeps one vault's shards on its disk. Read store.go first, then append.go and read.go.
 //
-// Shards from all gateways are appended to one file, many to a sync. That sync
-// is the commit point: before it a shard may or may not survive a crash, after
-// it the shard is acknowledged and readable. A finished file never changes, and
-// is removed whole once nothing in it can be drawn any more.
+// Shards from all gateways are appended to one active file, with group commit. The fsync is the commit
+// point: before it a shard may or may not survive a crash, and after it the shard is acknowledged and readable.
+// When the active file is large enough it is finished, and never changes again. It is deleted whole once
+// all of its segments have expired, which means that none of their exchanges can be drawn any more.
 //
-// Files hold nothing but shards, so what is intact in a torn or damaged file is
-// found again by scanning it, except tiny shards that lean on a damaged header
-// (see [shard.HeaderCompressor]); the index beside each file only saves that scan.
-// Of a finished file, memory holds a few numbers for each track and each thousand
-// blocks, and nothing for a segment or exchange. The store never claims that a shard does not
-// exist, only that it has one, so an old or empty disk cannot mislead anyone.
+// A file holds nothing but shards, and each shard has its own checksum. So a scan finds whatever is intact in
+// a torn or damaged file, except tiny shards whose compressed header refers to a damaged one (see
+// [shard.HeaderCompressor]). The index beside each finished file is only a cache of that scan. Once an index is
+// saved, memory holds a few numbers for each stream and each thousand blocks, and nothing for a single segment.
+//
+// The store only ever claims that it has a shard, never that a shard does not exist.
+// So an old or empty disk cannot mislead anyone.
 package store
 
 import (
@@ -28,48 +29,50 @@ import (
 )
 
 const (
-	shardsSuffix = ".v2.shards" // a new shard.Version needs a new suffix, or older code would take it for damage
+	shardsSuffix = ".v2.shards" // a new shard.Version needs a new suffix, or an older release would take the files for damaged
 	v1Suffix     = ".shards"
 	indexSuffix  = ".index"
 )
 
-// Store is safe for concurrent use.
+// A Store holds the shards of one vault. It is safe for concurrent use.
+// One goroutine, commitLoop, does all appending. Locks are taken in the order maintenance, closeMu, mu.
 type Store struct {
 	disk    disk.Disk
 	appends chan appendRequest
 	stopped chan struct{}
-	gate    sync.RWMutex // held to send on appends, or exclusively to close it
+	closeMu sync.RWMutex // held to send on appends, or exclusively to close it
 	closed  bool
 
-	// upkeep is held while files are scanned, indexed or removed, which must not hold up appends.
-	upkeep sync.Mutex
-	judged judged // guarded by upkeep
+	// maintenance is held while files are scanned, indexed or deleted. Appends never wait for it.
+	maintenance sync.Mutex
+	expiry      expiryProgress // guarded by upkeep
 
-	// mu is taken by every sync. Nothing done under it may grow with the bytes stored.
-	mu      sync.Mutex
-	files   []*file                 // in order of number
-	holders map[sectionName][]*file // the files whose indexes have each section
-	recent  recent
-	active  *file  // the one being written, or nil
-	next    uint64 // the next file's number
-	bytes   int64
-	syncs   uint64
-	losses  uint64
-	returns uint64
-	dropped map[shard.Stream]uint64 // segments that start below this are dead; replaced, never changed
+	// mu guards the fields below. Every commit takes it, so no work under it may grow with the bytes stored.
+	mu             sync.Mutex
+	files          []*file                 // in order of number
+	filesBySection map[sectionName][]*file // the files whose indexes have each section
+	cache          sectionCache
+	active         *file  // the one being written, or nil
+	next           uint64 // the next file's number
+	bytes          int64
+	syncs          uint64
+	losses         uint64
+	returns        uint64
+	dropped        map[shard.Stream]uint64 // a stream's segments that start below this have expired; replaced, never changed in place
 }
 
-// file is guarded by Store.mu. Once it is finished, only holders of Store.upkeep change it.
+// A file describes one file of shards. It is guarded by Store.mu. A finished file
+// is changed only with Store.maintenance held too, so either lock is enough to read one.
 type file struct {
 	number uint64
 	size   int64
-	// spans never shrink, so what the disk fails to give cannot make a file look dead.
-	// They are nil, and the file is kept, until it or its index has been read whole.
+	// spans say when the file expires. They never shrink, so a read that returns too little cannot make the
+	// file look expired. They are nil, and the file is never pruned, until it or its index has been read in full.
 	spans spans
 	index *index
-	// unread means that the file is missing, or that the disk would not give all of it. Either may
-	// pass. Its index ends where the reading did, so that repair replaces the rest, but is not saved.
-	unread bool
+	// unreadable means that the file is missing or gave an I/O error, either of which may pass. Its index then
+	// ends where the reading did, so that repair replaces the rest. Such an index is never saved.
+	unreadable bool
 }
 
 // name returns the name of the file of shards, or of its index.
@@ -93,7 +96,7 @@ func openOn(d disk.Disk) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{disk: d, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), holders: map[sectionName][]*file{}}
+	s := &Store{disk: d, appends: make(chan appendRequest, 1024), stopped: make(chan struct{}), filesBySection: map[sectionName][]*file{}}
 	for _, number := range numbers {
 		if err := s.adopt(&file{number: number, index: newIndex()}); err != nil {
 			return nil, err
@@ -102,12 +105,13 @@ func openOn(d disk.Disk) (*Store, error) {
 	if err := errors.Join(d.SyncNames(), d.SyncParent()); err != nil {
 		return nil, err
 	}
-	go s.commit()
+	go s.commitLoop()
 	return s, nil
 }
 
-// adopt takes in a file that a start has found. It syncs it first: the file is about to count
-// as held, though a killed process or a restore may have left it only in the kernel's memory.
+// adopt adds a file that Open has found. It trusts the saved index if that is for a file of the same length, and
+// otherwise scans the file. Either way it syncs the file first: the shards are about to count as held,
+// and a killed process or a restore from backup may have left them only in the page cache.
 func (s *Store) adopt(f *file) error {
 	s.files, s.next = append(s.files, f), f.number+1
 	saved, err := readIndex(s.disk, f)
@@ -119,11 +123,13 @@ func (s *Store) adopt(f *file) error {
 		s.setIndex(f, saved)
 		return nil
 	}
-	x, err := s.salvage(f)
+	x, err := s.scanFile(f)
 	if disk.Classify(err) == disk.Unknown {
 		return fmt.Errorf("%w; if the disk has lost this file for good, move it away, and repair will replace it", err)
 	}
-	if err != nil || x.shards < saved.shards || saved.shards == 0 && x.holes > 0 {
+	fewerThanIndexed := x.shards < saved.shards
+	holesWithoutIndex := saved.shards == 0 && x.holes > 0
+	if err != nil || fewerThanIndexed || holesWithoutIndex {
 		s.losses++
 	}
 	if saved.shards > 0 {
@@ -133,31 +139,32 @@ func (s *Store) adopt(f *file) error {
 	return nil
 }
 
-// note adds a shard that has been synced to the active file's index. The caller holds mu.
-func (s *Store) note(written *shard.Shard, offset int64, size int) {
+// indexShard adds a shard that has been synced to the active file's index. The caller holds mu.
+func (s *Store) indexShard(written *shard.Shard, offset int64, size int) {
 	f := s.active
 	h, began := f.index.add(written, offset, size)
 	f.spans.add(written.Segment.Stream, h)
 	if began {
 		name := sectionOf(written.Segment)
-		s.holders[name] = append(s.holders[name], f)
+		s.filesBySection[name] = append(s.filesBySection[name], f)
 	}
 }
 
 // setIndex gives a finished file another index. The caller holds mu.
 func (s *Store) setIndex(f *file, x *index) {
 	for name := range f.index.sections {
-		s.holders[name] = slices.DeleteFunc(s.holders[name], func(g *file) bool { return g == f })
-		if len(s.holders[name]) == 0 {
-			delete(s.holders, name)
+		s.filesBySection[name] = slices.DeleteFunc(s.filesBySection[name], func(g *file) bool { return g == f })
+		if len(s.filesBySection[name]) == 0 {
+			delete(s.filesBySection, name)
 		}
 	}
 	for name := range x.sections {
-		s.holders[name] = append(s.holders[name], f)
+		s.filesBySection[name] = append(s.filesBySection[name], f)
 	}
 	f.index = x
 }
 
+// listFiles returns the numbers of the files of shards, in order.
 func listFiles(d disk.Disk) ([]uint64, error) {
 	names, err := d.List()
 	var numbers []uint64
@@ -176,18 +183,18 @@ func listFiles(d disk.Disk) ([]uint64, error) {
 
 // Close finishes the appends that were accepted, and refuses later ones.
 func (s *Store) Close() {
-	s.gate.Lock()
+	s.closeMu.Lock()
 	s.closed = true
 	close(s.appends)
-	s.gate.Unlock()
+	s.closeMu.Unlock()
 	<-s.stopped
-	_ = s.SaveIndexes() // without them the next start scans
+	_ = s.SaveIndexes() // if this fails, the next start scans the files
 }
 
-// salvage indexes what is left of a file, and syncs it. An error means that nothing is known of the rest:
-// a wrong owner, a lack of descriptors or a disk that is out of reach must not pass for lost shards,
-// or the file would be removed as empty, perhaps on every vault at once.
-func (s *Store) salvage(f *file) (*index, error) {
+// scanFile indexes the intact shards of a file, and syncs it. With an error, the index covers only what was read,
+// and nothing is known of the rest. The caller must not take such an index for the file's content:
+// the file would be pruned as empty, perhaps on every vault at once.
+func (s *Store) scanFile(f *file) (*index, error) {
 	b, err := disk.ReadPrefix(s.disk, f.name(shardsSuffix))
 	if err == nil {
 		err = s.syncFile(f)
@@ -195,16 +202,16 @@ func (s *Store) salvage(f *file) (*index, error) {
 	return scan(b), err
 }
 
-// reindex gives a finished file the index that salvage made, with an error that is nil or unread.
-// The caller holds upkeep.
+// reindex gives a finished file the index and the error that scanFile returned. The error's outcome
+// must not be disk.Unknown. Only a complete scan can extend the file's spans. The caller holds maintenance.
 func (s *Store) reindex(f *file, x *index, err error) {
 	size, known := x.size, f.spans
 	if err == nil {
-		_ = s.removeIndex(f) // if it stays, the next start finds the damage again
+		_ = s.removeIndex(f) // if this fails, a later scrub finds the damage again
 		known = spans{}
 		maps.Copy(known, f.spans)
 		x.addTo(known)
-		s.judged = judged{}
+		s.expiry = expiryProgress{} // the spans have changed, so the next Prune must look at every file again
 	} else if disk.Classify(err) == disk.Unreadable {
 		size = max(size, f.size)
 	}
@@ -216,19 +223,19 @@ func (s *Store) reindex(f *file, x *index, err error) {
 		s.returns++
 	}
 	s.bytes += size - f.size
-	f.size, f.spans, f.unread = size, known, err != nil
+	f.size, f.spans, f.unreadable = size, known, err != nil
 	s.setIndex(f, x)
 }
 
-// replaceIndex scans a file whose saved index cannot be read, unless somebody else has just done so.
+// replaceIndex scans a file whose saved index cannot be read, unless another goroutine has just replaced that index.
 func (s *Store) replaceIndex(f *file, unreadable *index) error {
-	s.upkeep.Lock()
-	defer s.upkeep.Unlock()
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
 	if f.index != unreadable {
 		return nil
 	}
-	x, err := s.salvage(f)
-	if err == nil { // otherwise the saved one may yet come back, and Scrub tells repair
+	x, err := s.scanFile(f)
+	if err == nil { // otherwise the saved index may become readable again; if not, Scrub will report the loss
 		s.reindex(f, x, nil)
 	}
 	return err
@@ -247,12 +254,13 @@ func (s *Store) syncFile(f *file) error {
 // removeIndex deletes a file's saved index. That loses nothing, since a scan of the file rebuilds it.
 func (s *Store) removeIndex(f *file) error { return s.disk.Remove(f.name(indexSuffix)) }
 
-// SaveIndexes writes the indexes of newly finished files, so that they can leave
-// memory. They are not synced: one that a crash tears fails its checksum.
+// SaveIndexes writes the indexes of newly finished files, so that their entries can leave memory.
+// The indexes are not synced. One that a crash tears fails its checksum, and the file is scanned instead.
 func (s *Store) SaveIndexes() error {
-	s.upkeep.Lock()
-	defer s.upkeep.Unlock()
-	for _, f := range s.filter(func(f *file) bool { return !f.index.saved && !f.unread && f != s.active }) {
+	s.maintenance.Lock()
+	defer s.maintenance.Unlock()
+	needsSaving := func(f *file) bool { return !f.index.saved && !f.unreadable && f != s.active }
+	for _, f := range s.selectFiles(needsSaving) {
 		if err := disk.WriteUnsynced(s.disk, f.name(indexSuffix), f.index.encode()); err != nil {
 			return err
 		}
@@ -263,8 +271,8 @@ func (s *Store) SaveIndexes() error {
 	return nil
 }
 
-// filter returns the files for which keep, called under mu, is true.
-func (s *Store) filter(keep func(*file) bool) []*file {
+// selectFiles returns the files for which keep is true. It calls keep with mu held.
+func (s *Store) selectFiles(keep func(*file) bool) []*file {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var kept []*file
@@ -276,7 +284,7 @@ func (s *Store) filter(keep func(*file) bool) []*file {
 	return kept
 }
 
-// find returns the place of the first file with at least that number. The caller holds mu.
+// find returns the position in s.files of the first file with at least the given number. The caller holds mu.
 func (s *Store) find(number uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.files, number, func(f *file, n uint64) int { return cmp.Compare(f.number, n) })
 }
@@ -286,9 +294,10 @@ type Stats struct {
 	Files int
 	Bytes int64
 	Syncs uint64
-	// Losses counts the times that shards once held were found damaged or gone.
+	// Losses counts the times that shards which the store once held were found damaged, missing or unreadable.
 	Losses uint64
-	// Returns counts the times that a file gave more shards than before. Inventories have missed those.
+	// Returns counts the times that a scan found more shards in a file than it was known to have.
+	// An earlier inventory has missed those shards.
 	Returns uint64
 }
 

@@ -20,13 +20,13 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-var track = shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
+var stream = shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1}}
 
-// sample returns a shard of a track with ten blocks, and ten exchanges, in each segment.
+// sample returns a shard of a stream with ten blocks, and ten exchanges, in each segment.
 func sample(block uint64, size int) []byte {
 	start := block / 10 * 10
 	s := shard.Shard{
-		Segment: shard.Segment{Stream: track, Start: start}, Block: block, Limit: start + 10,
+		Segment: shard.Segment{Stream: stream, Start: start}, Block: block, Limit: start + 10,
 		Shape: shard.ShapeFor(9), Data: bytes.Repeat([]byte{shard.Version}, size),
 	}
 	return s.Append(nil)
@@ -78,7 +78,7 @@ func fileOf(t testing.TB, shards ...[]byte) (file []byte, ends []int) {
 
 // blocks returns the intact blocks that a read gives.
 func blocks(s *Store, through uint64) (found []uint64) {
-	for b := range s.Read(track, through) {
+	for b := range s.Read(stream, through) {
 		if parsed, _, err := shard.Parse(b); err == nil {
 			found = append(found, parsed.Block)
 		}
@@ -119,8 +119,8 @@ func TestMemoryKeepsNoSavedIndexAndPruningFreesWholeFiles(t *testing.T) {
 			t.Fatalf("reading through %d gave %v", block, got)
 		}
 	}
-	for name, files := range s.holders {
-		if slices.ContainsFunc(files, func(f *file) bool { return f.index.sections[name].holdings != nil }) {
+	for name, files := range s.filesBySection {
+		if slices.ContainsFunc(files, func(f *file) bool { return f.index.sections[name].entries != nil }) {
 			t.Error("an index is in memory")
 		}
 	}
@@ -135,17 +135,17 @@ func TestMemoryKeepsNoSavedIndexAndPruningFreesWholeFiles(t *testing.T) {
 			t.Errorf("at %d, %d bytes are left", oldest, s.Stats().Bytes)
 		}
 	}
-	if left, _ := os.ReadDir(dir); len(left)+len(s.holders) > 0 {
-		t.Errorf("%d files are left, and %d sections in memory", len(left), len(s.holders))
+	if left, _ := os.ReadDir(dir); len(left)+len(s.filesBySection) > 0 {
+		t.Errorf("%d files are left, and %d sections in memory", len(left), len(s.filesBySection))
 	}
 }
 
 // A segment's end mark is in the next file, with later segments' marks. That file is still being written.
-func TestLaterWritesDoNotKeepWhatIsDead(t *testing.T) {
+func TestLaterWritesDoNotKeepWhatHasExpired(t *testing.T) {
 	s := open(t, t.TempDir())
 	defer s.Close()
 	write := func(start, limit uint64, size int) {
-		piece := shard.Shard{Segment: shard.Segment{Stream: track, Start: start}, Block: start, Limit: limit, Shape: shard.ShapeFor(9), Data: make([]byte, size)}
+		piece := shard.Shard{Segment: shard.Segment{Stream: stream, Start: start}, Block: start, Limit: limit, Shape: shard.ShapeFor(9), Data: make([]byte, size)}
 		if err := s.Put(piece.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
@@ -185,7 +185,7 @@ func TestAFlippedBitCostsOneShard(t *testing.T) {
 	if _, err := s.Scrub(t.Context(), 0, rate.NewLimiter(rate.Inf, 0)); err != nil {
 		t.Fatal(err)
 	}
-	if held, _ := s.Held(shard.Segment{Stream: track}, 0); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
+	if held, _ := s.Held(shard.Segment{Stream: stream}, 0); !slices.Equal(held, []uint32{0, 1, 3, 4}) || s.Stats().Losses != 1 {
 		t.Errorf("it holds %v after %d losses", held, s.Stats().Losses)
 	}
 }
@@ -219,7 +219,7 @@ func TestAStartCountsDamageAndTrustsNoIndexOfAnotherLength(t *testing.T) {
 			t.Fatal(err)
 		}
 		s := open(t, dir)
-		if held, _ := s.Held(shard.Segment{Stream: track}, 0); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
+		if held, _ := s.Held(shard.Segment{Stream: stream}, 0); len(held) != c.held || s.Stats().Losses != uint64(c.damaged) {
 			t.Errorf("%s: it holds %v after %d losses", name, held, s.Stats().Losses)
 		}
 		s.Close()
@@ -276,7 +276,7 @@ func TestAFailedWriteIsNotAcknowledgedAndTheNextGoesOn(t *testing.T) {
 	}
 }
 
-// Tiny shards lean on an earlier header, which must be in the same file, and outlive an end mark's lower limit.
+// Tiny shards depend on an earlier header, which must be in the same file, and outlive an end mark's lower limit.
 func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir)
@@ -286,15 +286,15 @@ func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
 	put(t, s, 0, 5, 5)
 	s.finishActive()
 	put(t, s, 5, 10, 5)
-	mark := shard.Shard{Segment: shard.Segment{Stream: track}, Block: 9, Limit: 3, Shape: shard.ShapeFor(9)}
+	mark := shard.Shard{Segment: shard.Segment{Stream: stream}, Block: 9, Limit: 3, Shape: shard.ShapeFor(9)}
 	if err := errors.Join(s.Put(mark.Append(nil)), os.Remove(filepath.Join(dir, "000000000000.v2.shards"))); err != nil {
 		t.Fatal(err)
 	}
-	if got, unabridged := s.Stats().Bytes, int64(10*len(sample(0, 5))); got >= unabridged*3/4 {
-		t.Errorf("%d bytes of shards take %d", unabridged, got)
+	if got, uncompressed := s.Stats().Bytes, int64(10*len(sample(0, 5))); got >= uncompressed*3/4 {
+		t.Errorf("%d bytes of shards take %d", uncompressed, got)
 	}
 	for _, from := range []string{"memory", "the indexes", "a scan"} {
-		got := slices.Collect(s.Read(track, 9))
+		got := slices.Collect(s.Read(stream, 9))
 		for block := range uint64(10) {
 			if !slices.ContainsFunc(got, func(b []byte) bool { return bytes.Equal(b, sample(block, 5)) }) {
 				t.Errorf("by way of %s, block %d is lost", from, block)
@@ -343,7 +343,7 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 	var stored []shard.Shard
 	for start := uint64(0); start < 20*sectionBlocks; {
 		blocks := 1 + r.Uint64N([]uint64{10, 300, 3 * sectionBlocks}[r.IntN(3)])
-		s := shard.Shard{Segment: shard.Segment{Stream: track, Start: start}, Limit: 1, Shape: shard.ShapeFor(9), Data: make([]byte, 60)}
+		s := shard.Shard{Segment: shard.Segment{Stream: stream, Start: start}, Limit: 1, Shape: shard.ShapeFor(9), Data: make([]byte, 60)}
 		start += blocks
 		if r.IntN(3) == 0 {
 			continue // it went to other vaults
@@ -376,9 +376,9 @@ func TestReadsAndInventoriesAgreeWithAListOfAllThatWasStored(t *testing.T) {
 			_ = s.SaveIndexes()
 		}
 		for more := true; more; {
-			var holdings []*vaultpb.IndexEntry
-			holdings, at, more, _ = s.Inventory(at)
-			for _, h := range holdings {
+			var entries []*vaultpb.IndexEntry
+			entries, at, more, _ = s.Inventory(at)
+			for _, h := range entries {
 				for _, b := range h.Blocks {
 					got = append(got, h.Start+uint64(b))
 				}
@@ -442,7 +442,7 @@ func FuzzFiles(f *testing.F) {
 	saved := x.encode()
 	f.Add(file)
 	f.Add(saved)
-	f.Add((&shard.Cursor{Rest: saved[x.sections[sectionName{track: track}].offset:]}).Field())
+	f.Add((&shard.Cursor{Rest: saved[x.sections[sectionName{stream: stream}].offset:]}).Field())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		withSection := appendChecked(appendMessage([]byte(indexMagic), &vaultpb.IndexHead{Sections: 1}), b)
 		for _, saved := range [][]byte{b, withSection} {

@@ -40,7 +40,7 @@ func TestADiskThatFailsToReadForAWhileLosesNothing(t *testing.T) {
 		"a read": func(_ *testing.T, s *Store) { blocks(s, 2) },
 		"a scrub": func(t *testing.T, s *Store) {
 			scrub(s)
-			if held, _ := s.Held(shard.Segment{Stream: track}, 0); len(held) > 0 || s.Stats().Losses != 1 {
+			if held, _ := s.Held(shard.Segment{Stream: stream}, 0); len(held) > 0 || s.Stats().Losses != 1 {
 				t.Errorf("repair is not told: it holds %v after %d losses", held, s.Stats().Losses)
 			}
 		},

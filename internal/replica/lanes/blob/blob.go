@@ -1,9 +1,12 @@
 // Package blob is one replica's durable copy of the blobs. It knows nothing of other replicas.
+// Read blob.go first. pack.go has the file format, and scrub.go deals with damage.
 //
-// A blob is named by its SHA-256 and belongs to an epoch, with which it is deleted. The blobs of
-// one Put share an immutable file, a pack, so thousands cost one sync. Every read is checked
-// against the name; a blob that fails is forgotten, so that it will be copied again.
-// An I/O error may pass, and may be striking every replica, so it never costs the file.
+// A blob is named by its SHA-256, and belongs to an epoch, with which it is deleted. The blobs of one Put
+// share an immutable file, called a pack, so that thousands of them cost one fsync. Memory holds an index
+// of all blobs, which Open rebuilds from the packs.
+//
+// Every read is checked against the blob's name. A blob that cannot be read is taken out of the index,
+// so that anti-entropy will copy it from another replica. Its file is deleted only if it is proven corrupt.
 package blob
 
 import (
@@ -26,23 +29,27 @@ const Permanent = 0
 // ErrDropped reports a blob for an epoch whose blobs are deleted.
 var ErrDropped = errors.New("the epoch is finished, and its blobs are deleted")
 
-// A Store is safe for concurrent use.
+// A Store holds the blobs of one replica. It is safe for concurrent use.
+// A blob is listed in the index only after its pack is durable.
 type Store struct {
 	disk disk.Disk
 
-	changing sync.Mutex // held while files are made or removed, and so for any change to what they list
+	// changing is held while packs are written or deleted. It is taken before mu. The maps below
+	// are changed with both held, so either is enough to read them, and readers never wait for the disk.
+	changing sync.Mutex
 
 	mu      sync.Mutex
 	epochs  map[uint64]*epochBlobs
-	dropped uint64
+	dropped uint64 // the epoch up to which blobs have been deleted
 }
 
+// epochBlobs is the index of one epoch's blobs.
 type epochBlobs struct {
-	packs  map[string][]item
-	unread map[string]bool // the packs that gave an I/O error
-	byHash map[audit.Hash]item
-	freed  map[audit.Hash]bool // see Free
-	sum    audit.Hash          // of the names in order, or zero if they have changed since
+	packs      map[string][]item   // by file name
+	unreadable map[string]bool     // the packs that gave an I/O error
+	byHash     map[audit.Hash]item // the blobs that the store lists
+	freed      map[audit.Hash]bool // see Free
+	sum        audit.Hash          // the hash of the listed names in order, or zero if it must be computed again
 }
 
 // A Summary tells cheaply whether two replicas hold the same blobs of an epoch.
@@ -51,7 +58,8 @@ type Summary struct {
 	Sum   audit.Hash
 }
 
-// Open reads the index of every pack, deletes the packs that have none, and says what it found wrong.
+// Open reads the index of every pack. The problems name packs whose blobs must be copied from other
+// replicas. If a read fails in a way that says nothing about the file, Open returns an error and should be retried.
 func Open(d disk.Disk) (s *Store, problems []error, err error) {
 	files, err := d.List()
 	if err != nil {
@@ -85,11 +93,11 @@ func (s *Store) openPack(file string) (problem, err error) {
 	}
 	switch disk.Classify(err) {
 	case disk.OK:
-		s.index(epoch, file, items)
+		s.addPack(epoch, file, items)
 		return nil, nil
 	case disk.Unreadable:
 		fmt.Sscanf(file, "%d.", &epoch) // so that the file is deleted with its epoch
-		s.index(epoch, file, nil)
+		s.addPack(epoch, file, nil)
 		return err, nil
 	}
 	return nil, err
@@ -99,20 +107,20 @@ func (s *Store) openPack(file string) (problem, err error) {
 // were never acknowledged, or are in other packs. A damaged file goes through disk.Discard instead.
 func (s *Store) removeUnneeded(file string) error { return s.disk.Remove(file) }
 
-// index lists the items of a pack. Nil items mean that the pack is unreadable, and is kept for a scrub to retry.
-func (s *Store) index(epoch uint64, pack string, items []item) {
+// addPack lists the items of a pack. Nil items mean that the pack is unreadable, and is kept for a scrub to retry.
+func (s *Store) addPack(epoch uint64, pack string, items []item) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]
 	if e == nil {
-		e = &epochBlobs{packs: map[string][]item{}, unread: map[string]bool{}, byHash: map[audit.Hash]item{}, freed: map[audit.Hash]bool{}}
+		e = &epochBlobs{packs: map[string][]item{}, unreadable: map[string]bool{}, byHash: map[audit.Hash]item{}, freed: map[audit.Hash]bool{}}
 		s.epochs[epoch] = e
 	}
 	e.packs[pack] = items
 	if items == nil {
-		e.unread[pack] = true
+		e.unreadable[pack] = true
 	} else {
-		delete(e.unread, pack)
+		delete(e.unreadable, pack)
 	}
 	for _, it := range items {
 		e.byHash[it.hash], e.sum = it, audit.Hash{}
@@ -140,7 +148,8 @@ func (s *Store) Size(epoch uint64, hash audit.Hash) int {
 	return int(it.size)
 }
 
-// Put returns once the blobs are durable.
+// Put returns once the blobs are durable. The commit point is the rename of their pack,
+// so a crash leaves all of them or none. Blobs that the store already has are not stored again.
 func (s *Store) Put(epoch uint64, blobs [][]byte) error {
 	hashes := make([]audit.Hash, len(blobs))
 	for i, b := range blobs {
@@ -157,42 +166,47 @@ func (s *Store) Put(epoch uint64, blobs [][]byte) error {
 			p.add(hash, blobs[i])
 		}
 	}
-	return s.store(epoch, &p)
+	return s.writePack(epoch, &p)
 }
 
-func (s *Store) store(epoch uint64, p *pack) error {
+// writePack makes a pack durable and lists its blobs. The caller holds changing.
+func (s *Store) writePack(epoch uint64, p *pack) error {
 	if len(p.items) == 0 {
 		return nil
 	}
 	file, err := p.write(s.disk, epoch)
 	if err == nil {
-		s.index(epoch, file, p.items)
+		s.addPack(epoch, file, p.items)
 	}
 	return err
 }
 
-// Get returns a blob, if the store has it whole.
+// Get returns a blob, if the store has an intact copy of it.
 func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
-	for range 2 { // a scrub may move it to another pack, or take it back
-		if it, ok := s.find(epoch, hash); !ok {
-			for _, file := range s.unread(epoch) {
+	// If the first attempt fails, a scrub may move the blob to a new pack, or find that an unreadable
+	// pack can be read again. If the scrub itself fails, the periodic one will retry.
+	for range 2 {
+		it, listed := s.find(epoch, hash)
+		if !listed {
+			for _, file := range s.unreadablePacks(epoch) {
 				s.Scrub(Pack{epoch, file})
 			}
-		} else if data, err := it.read(s.disk); err == nil {
-			return data, true
-		} else {
-			s.Scrub(Pack{epoch, it.pack}) // if this fails, the next scrub tries again
+			continue
 		}
+		if data, err := it.read(s.disk); err == nil {
+			return data, true
+		}
+		s.Scrub(Pack{epoch, it.pack})
 	}
 	return nil, false
 }
 
-// unread lists an epoch's packs that are kept only in case they read again.
-func (s *Store) unread(epoch uint64) []string {
+// unreadablePacks lists an epoch's packs that gave an I/O error, and are kept in case they can be read again.
+func (s *Store) unreadablePacks(epoch uint64) []string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.epochs[epoch]; e != nil {
-		return slices.Sorted(maps.Keys(e.unread))
+		return slices.Sorted(maps.Keys(e.unreadable))
 	}
 	return nil
 }
@@ -282,7 +296,7 @@ func (s *Store) CheckPresent() error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	for _, p := range s.Packs() {
-		if slices.Contains(s.unread(p.Epoch), p.File) {
+		if slices.Contains(s.unreadablePacks(p.Epoch), p.File) {
 			continue
 		}
 		if _, _, err := readIndex(s.disk, p.File); err != nil {

@@ -7,20 +7,20 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Free forgets some blobs ahead of the rest of their epoch, and deletes each pack that has no other.
-// It is not durable: after the next Open, whatever is still on the disk is listed again.
+// Free unlists some blobs before the rest of their epoch is dropped, and deletes each pack that then has no
+// listed blob. Free is not durable: the next Open lists whatever is still on the disk.
 func (s *Store) Free(epoch uint64, hashes []audit.Hash) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()
 	var errs []error
-	for _, file := range s.forget(epoch, hashes) {
+	for _, file := range s.unlist(epoch, hashes) {
 		errs = append(errs, s.removeUnneeded(file))
 	}
 	return errors.Join(errs...)
 }
 
-// forget takes blobs out of the index, and with them the packs that it returns.
-func (s *Store) forget(epoch uint64, hashes []audit.Hash) (emptied []string) {
+// unlist takes blobs out of the index. It returns the packs that this has emptied, which it also takes out.
+func (s *Store) unlist(epoch uint64, hashes []audit.Hash) (emptied []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.epochs[epoch]
@@ -33,7 +33,7 @@ func (s *Store) forget(epoch uint64, hashes []audit.Hash) (emptied []string) {
 	}
 	listed := func(it item) bool { _, ok := e.byHash[it.hash]; return ok }
 	for file, items := range e.packs {
-		if !e.unread[file] && !slices.ContainsFunc(items, listed) {
+		if !e.unreadable[file] && !slices.ContainsFunc(items, listed) {
 			emptied = append(emptied, file)
 			delete(e.packs, file)
 		}

@@ -12,13 +12,15 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
-// A pack's file is the length of its index, the index's checksum, the index, and the blobs in its order.
+// A pack's file holds the length of its index (4 bytes), the index's checksum (4), the index, and then
+// the blobs in the order of the index.
 const (
-	suffix  = ".pack"
-	version = 1
-	header  = 8
+	suffix      = ".pack"
+	version     = 1
+	headerBytes = 8
 )
 
+// A pack is a file of blobs while it is being built or decoded.
 type pack struct {
 	version uint8
 	epoch   uint64
@@ -26,7 +28,7 @@ type pack struct {
 	blobs   [][]byte
 }
 
-// An item is where one blob is.
+// An item says where one blob is. Only its hash and size are stored in the pack's index.
 type item struct {
 	hash   audit.Hash
 	size   uint32
@@ -47,9 +49,9 @@ func (p *pack) add(hash audit.Hash, blob []byte) {
 	p.items, p.blobs = append(p.items, item{hash: hash, size: uint32(len(blob))}), append(p.blobs, blob)
 }
 
-// place fills in where the items are, and returns the size of the file.
-func (p *pack) place(file string, index []byte) (size int64) {
-	size = int64(header + len(index))
+// assignOffsets fills in where each item is, and returns the size of the file.
+func (p *pack) assignOffsets(file string, index []byte) (size int64) {
+	size = int64(headerBytes + len(index))
 	for i := range p.items {
 		p.items[i].pack, p.items[i].offset = file, size
 		size += int64(p.items[i].size)
@@ -57,13 +59,13 @@ func (p *pack) place(file string, index []byte) (size int64) {
 	return size
 }
 
-// write stores the pack under a name made from its index, so a file is only ever rewritten identically.
+// write stores the pack under a name made from the hash of its index, so a file is only ever rewritten identically.
 func (p *pack) write(d disk.Disk, epoch uint64) (file string, err error) {
 	p.version, p.epoch = version, epoch
 	index := canon.Encode(p.codeIndex)
 	name := sha256.Sum256(index)
 	file = fmt.Sprintf("%010d.%x%s", epoch, name[:16], suffix)
-	p.place(file, index)
+	p.assignOffsets(file, index)
 	front := binary.BigEndian.AppendUint32(nil, uint32(len(index)))
 	front = binary.BigEndian.AppendUint32(front, disk.Checksum(0, index))
 	return file, disk.Replace(d, file, slices.Concat(append([][]byte{front, index}, p.blobs...)...))
@@ -71,7 +73,7 @@ func (p *pack) write(d disk.Disk, epoch uint64) (file string, err error) {
 
 // readIndex returns the epoch and the items of a pack. It checks that the file is as long as they require.
 func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error) {
-	front, err := disk.LoadRange(d, file, 0, header)
+	front, err := disk.LoadRange(d, file, 0, headerBytes)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -83,7 +85,7 @@ func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error)
 	if length == 0 || int64(length) > size {
 		return 0, nil, front.Corrupt("the length of its index is impossible")
 	}
-	index, err := disk.LoadRange(d, file, header, int(length))
+	index, err := disk.LoadRange(d, file, headerBytes, int(length))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -94,7 +96,7 @@ func readIndex(d disk.Disk, file string) (epoch uint64, items []item, err error)
 		return 0, nil, fmt.Errorf("%s was %w", file, disk.ErrVersion)
 	}
 	var p pack
-	if canon.Decode(index.Bytes, p.codeIndex) != nil || len(p.items) == 0 || p.place(file, index.Bytes) != size {
+	if canon.Decode(index.Bytes, p.codeIndex) != nil || len(p.items) == 0 || p.assignOffsets(file, index.Bytes) != size {
 		return 0, nil, index.Corrupt("its index does not describe it")
 	}
 	return p.epoch, p.items, nil
@@ -112,8 +114,9 @@ func (it item) read(d disk.Disk) ([]byte, error) {
 	return content.Bytes, nil
 }
 
-// check rehashes a pack. It returns its items, if the index is sound, and the bytes that it read.
-func check(d disk.Disk, file string) (items []item, read int64, err error) {
+// checkPack rehashes a pack, up to the first blob that fails. It returns the pack's
+// items if its index is sound, and how many bytes it has verified.
+func checkPack(d disk.Disk, file string) (items []item, read int64, err error) {
 	_, items, err = readIndex(d, file)
 	for _, it := range items {
 		if _, err := it.read(d); err != nil {
@@ -129,7 +132,7 @@ func Check(d disk.Disk) (bytes int64, problems []error, err error) {
 	files, err := d.List()
 	for _, file := range files {
 		if strings.HasSuffix(file, suffix) {
-			_, read, err := check(d, file)
+			_, read, err := checkPack(d, file)
 			bytes += read
 			if disk.Classify(err).NeedsRepair() {
 				problems = append(problems, err)

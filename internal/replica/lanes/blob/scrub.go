@@ -15,9 +15,9 @@ import (
 // copies them from another replica. The file itself is deleted only if each of those is proven to be lost.
 // After an I/O error the file is kept, and a later scrub that can read it lists its blobs again.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
-	items, read, checkErr := check(s.disk, p.File)
+	items, read, checkErr := checkPack(s.disk, p.File)
 	outcome := disk.Classify(checkErr)
-	wasUnreadable := slices.Contains(s.unread(p.Epoch), p.File)
+	wasUnreadable := slices.Contains(s.unreadablePacks(p.Epoch), p.File)
 	if outcome == disk.Unknown || outcome == disk.OK && !wasUnreadable {
 		return read, false, checkErr
 	}
@@ -33,7 +33,7 @@ func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 		return 0, false, nil
 	}
 	if outcome == disk.OK {
-		s.index(p.Epoch, p.File, items)
+		s.addPack(p.Epoch, p.File, items)
 		return read, false, nil
 	}
 	if items == nil {
@@ -64,7 +64,7 @@ func (s *Store) salvage(e *epochBlobs, p Pack, items []item) error {
 			missing, failures = append(missing, it.hash), append(failures, err)
 		}
 	}
-	if err := s.store(p.Epoch, &intact); err != nil {
+	if err := s.writePack(p.Epoch, &intact); err != nil {
 		return fmt.Errorf("saving what is left of %s: %w", p.File, err)
 	}
 	if len(intact.items) > 0 && intact.items[0].pack == p.File {
@@ -86,9 +86,9 @@ func (s *Store) retirePack(e *epochBlobs, file string, missing []audit.Hash, rea
 		delete(e.byHash, hash)
 	}
 	if mayReadAgain {
-		e.unread[file] = true
+		e.unreadable[file] = true
 	} else {
-		delete(e.unread, file)
+		delete(e.unreadable, file)
 		delete(e.packs, file)
 	}
 	s.mu.Unlock()

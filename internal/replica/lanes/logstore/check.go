@@ -9,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
-// Scan reads every tile, and returns those whose checksums are wrong.
+// Scan reads every tile, and returns those that must be fetched from another replica.
 func (s *Store) Scan() (damaged []tile.Damage) {
 	for _, id := range s.Lanes() {
 		_, tree := s.Lane(id)
@@ -29,10 +29,10 @@ type Report struct {
 	Problems []error
 }
 
-// Check rehashes every record on a disk that is not in use, up to a head that its tap signed.
-// It changes nothing.
+// Check verifies a disk that is not in use, and changes nothing. It rehashes every record, and
+// checks that each lane's records lead to a head that its tap has signed.
 func Check(d disk.Disk, a *audit.Accord) (Report, error) {
-	s, problems, err := load(&scratch{d, map[place][]byte{}})
+	s, problems, err := load(&overlayDisk{d, map[tileLocation][]byte{}})
 	if err != nil {
 		return Report{}, err
 	}
@@ -57,27 +57,27 @@ func Check(d disk.Disk, a *audit.Accord) (Report, error) {
 	return r, nil
 }
 
-// scratch keeps in memory the tiles that a replay writes.
-type scratch struct {
+// An overlayDisk keeps in memory the tiles that a replay writes, so that Check leaves the real disk untouched.
+type overlayDisk struct {
 	disk.Disk
-	written map[place][]byte
+	written map[tileLocation][]byte
 }
 
-type place struct {
+type tileLocation struct {
 	file   string
 	offset int64
 }
 
-func (s *scratch) Write(name string, offset int64, data []byte) error {
+func (s *overlayDisk) Write(name string, offset int64, data []byte) error {
 	if len(data) != tile.Bytes {
 		return errors.New("a check writes only tiles")
 	}
-	s.written[place{name, offset}] = data
+	s.written[tileLocation{name, offset}] = data
 	return nil
 }
 
-func (s *scratch) Read(name string, offset int64, buf []byte) error {
-	if data, ok := s.written[place{name, offset}]; ok {
+func (s *overlayDisk) Read(name string, offset int64, buf []byte) error {
+	if data, ok := s.written[tileLocation{name, offset}]; ok {
 		copy(buf, data)
 		return nil
 	}

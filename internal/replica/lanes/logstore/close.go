@@ -6,9 +6,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Close writes all that a stopped shelf has in memory as a snapshot, with no journal after it, and returns
-// that snapshot's digest. A crash meanwhile leaves the previous snapshot, and its journal is still whole.
-// The shelf stays stopped. Nothing else may be using it.
+// Close is for a clean stop. It writes all that a stopped store has in memory as a snapshot with no journal
+// after it, and returns that snapshot's digest. A crash meanwhile leaves the previous snapshot and its journal.
+// The store stays stopped, and nothing else may be using it.
 func (s *Store) Close() (audit.Hash, error) {
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
@@ -16,9 +16,9 @@ func (s *Store) Close() (audit.Hash, error) {
 	return s.written, err
 }
 
-// OpenedAs returns the digest of the snapshot that Open found. It is zero
-// if a journal followed that snapshot, or if anything was wrong.
+// OpenedAs returns the digest of the snapshot that Open found, for comparison with the one that Close
+// returned. It is zero if a journal followed that snapshot, or if Open found any problem.
 func (s *Store) OpenedAs() audit.Hash { return s.openedAs }
 
-// digest covers everything but the full tiles, which the heads in it commit to.
+// digest covers everything but the full tiles. The heads in the snapshot commit to those.
 func (s *snapshot) digest() audit.Hash { return sha256.Sum256(s.entries) }

@@ -5,34 +5,35 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// An entry is one change to the shelf. The journal and the snapshot are both lists of entries,
-// and a running shelf changes by the same entries that a start replays.
+// An entry is one change to the store. The journal and the snapshot are both lists of entries,
+// and a running store changes by the same entries that a start replays.
 type entry struct {
-	kind  kind
-	lane  audit.LaneID
-	at    uint64      // of records: the first one's index; of a tail: its tile number
-	data  []byte      // the records, or the tail
-	head  *audit.Head // of records or a tail: the lane's head from now on, if it changes
-	marks Flags
-	notes Metadata
+	kind     kind
+	lane     audit.LaneID
+	at       uint64      // in a recordsEntry, the first record's index; in a tailEntry, the tile's number
+	data     []byte      // the records, or the last partial tile
+	head     *audit.Head // in a recordsEntry or tailEntry, the lane's new head, or nil if it is unchanged
+	flags    Flags
+	metadata Metadata
 }
 
 type kind uint8
 
 const (
-	recordsEntry kind = iota // the lane grows
-	tailEntry                // the lane's tree is the one with this tail
-	marksEntry               // the lane has these marks
-	retireEntry              // this lane and all its tap's earlier ones are forgotten
-	notesEntry               // the shelf has these notes
+	recordsEntry  kind = iota // the lane grows
+	tailEntry                 // the lane's tree is replaced by the one that ends with this partial tile
+	flagsEntry                // the lane has these flags
+	retireEntry               // this lane and all its tap's earlier ones are forgotten
+	metadataEntry             // the store has this metadata
 )
 
+// code encodes or decodes an entry.
 func (e *entry) code(c *canon.Coder) {
-	canon.Enum(c, &e.kind, notesEntry)
-	if e.kind == notesEntry {
-		c.Bool(&e.notes.Genesis)
-		c.U64(&e.notes.Dropped)
-		canon.List(c, &e.notes.Incarnations, func(id *uint64, c *canon.Coder) { c.U64(id) })
+	canon.Enum(c, &e.kind, metadataEntry)
+	if e.kind == metadataEntry {
+		c.Bool(&e.metadata.Genesis)
+		c.U64(&e.metadata.Dropped)
+		canon.List(c, &e.metadata.Incarnations, func(id *uint64, c *canon.Coder) { c.U64(id) })
 		return
 	}
 	c.Name(&e.lane.Tap)
@@ -43,14 +44,14 @@ func (e *entry) code(c *canon.Coder) {
 		c.Bytes(&e.data)
 		c.Require(e.kind == tailEntry || len(e.data)%audit.RecordSize == 0, "a partial record")
 		canon.Optional(c, &e.head, CodeHead)
-	case marksEntry:
-		c.Bool(&e.marks.Fenced)
-		c.U64(&e.marks.Pruned)
-		canon.Optional(c, &e.marks.End, CodeHead)
+	case flagsEntry:
+		c.Bool(&e.flags.Fenced)
+		c.U64(&e.flags.Pruned)
+		canon.Optional(c, &e.flags.End, CodeHead)
 	}
 }
 
-// CodeHead codes a head within a stored format.
+// CodeHead encodes or decodes a head as part of a stored format.
 func CodeHead(h *audit.Head, c *canon.Coder) {
 	c.Nested(func() []byte { return audit.Marshal(h) }, func(data []byte) error { return audit.Unmarshal(data, h) })
 }

@@ -12,43 +12,44 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
-// A journal makes entries of all lanes durable together: whoever needs a sync while none is
-// under way writes everything that is pending, as one frame, and syncs once.
+// A journal is the write-ahead log that all lanes share. It does group commit: a caller that needs a sync while
+// none is under way writes all pending entries as one group, and syncs once for everybody who is waiting.
 //
-// Its generations take turns in two files, which are overwritten in place, because that makes a
-// sync much cheaper than growing a file does. Each frame names its generation, so what an
-// earlier one left behind is never taken for an entry.
+// Each snapshot starts a new generation of the journal. Generations alternate between two preallocated files,
+// which are overwritten in place, because syncing an overwrite is much cheaper than syncing a file that grows.
+// Each group carries its generation, so the remains of an earlier generation are never taken for entries.
 type journal struct {
 	disk disk.Disk
 	size int64 // reserved for each file
 
 	mu             sync.Mutex
 	idle           sync.Cond // signalled when writing ends
-	pending, spare []byte    // a frame: room for its header, then entries
+	pending, spare []byte    // two buffers for a group: room for its header, then entries
 	added, synced  uint64    // counts of entries
-	writing        bool
+	writing        bool      // a group is being written, with mu released
 	at             position
 	err            error // while it is set, what is on disk is unknown, and every sync fails
 	stopped        error // once it is set, err is never cleared
 }
 
-// A position is where the next frame goes.
+// A position is where the next group will be written.
 type position struct {
 	generation uint64
 	offset     int64
 }
 
-const frameHeader = 16 // the generation, the checksum of the rest, and the length of the entries
+// A group's header is its generation (8 bytes), the checksum of all that follows (4), and the length of its entries (4).
+const groupHeader = 16
 
 func journalFile(generation uint64) string { return fmt.Sprintf("journal.%d", generation%2) }
 
 func newJournal(d disk.Disk, size int64, generation uint64) *journal {
-	j := &journal{disk: d, size: size, at: position{generation: generation}, pending: make([]byte, frameHeader), spare: make([]byte, frameHeader)}
+	j := &journal{disk: d, size: size, at: position{generation: generation}, pending: make([]byte, groupHeader), spare: make([]byte, groupHeader)}
 	j.idle.L = &j.mu
 	return j
 }
 
-// reserve fills both files with zeros up to their size.
+// reserve preallocates both files, by filling them with zeros up to their size.
 func (j *journal) reserve() error {
 	for generation := range uint64(2) {
 		file := journalFile(generation)
@@ -65,6 +66,7 @@ func (j *journal) reserve() error {
 	return nil
 }
 
+// add queues an entry for the next sync.
 func (j *journal) add(e *entry) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -81,12 +83,12 @@ func (j *journal) sync() error {
 			j.idle.Wait()
 			continue
 		}
-		frame, at, added := j.pending, j.at, j.added
-		j.pending, j.writing = j.spare[:frameHeader], true
+		group, at, added := j.pending, j.at, j.added
+		j.pending, j.writing = j.spare[:groupHeader], true
 		j.mu.Unlock()
-		err := at.write(j.disk, frame)
+		err := at.write(j.disk, group)
 		j.mu.Lock()
-		j.spare, j.at, j.synced, j.writing = frame, at, added, false
+		j.spare, j.at, j.synced, j.writing = group, at, added, false
 		if j.err == nil {
 			j.err = err
 		}
@@ -95,19 +97,21 @@ func (j *journal) sync() error {
 	return j.err
 }
 
-func (p *position) write(d disk.Disk, frame []byte) error {
+// write fills in the group's header, makes the group durable at p, and advances p.
+func (p *position) write(d disk.Disk, group []byte) error {
 	file, offset := journalFile(p.generation), p.offset
-	p.offset += int64(len(frame))
-	binary.BigEndian.PutUint64(frame, p.generation)
-	binary.BigEndian.PutUint32(frame[12:], uint32(len(frame)-frameHeader))
-	binary.BigEndian.PutUint32(frame[8:], disk.Checksum(0, frame[12:]))
-	if err := d.Write(file, offset, frame); err != nil {
+	p.offset += int64(len(group))
+	binary.BigEndian.PutUint64(group, p.generation)
+	binary.BigEndian.PutUint32(group[12:], uint32(len(group)-groupHeader))
+	binary.BigEndian.PutUint32(group[8:], disk.Checksum(0, group[12:]))
+	if err := d.Write(file, offset, group); err != nil {
 		return err
 	}
 	return d.Sync(file)
 }
 
-// rotate starts the next generation. It overwrites the one before the current.
+// rotate waits for any write in progress, and starts the next generation. That generation
+// will overwrite the one before the current, so the current one's snapshot must be in place.
 func (j *journal) rotate() (generation uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -125,7 +129,8 @@ func (j *journal) length() int64 {
 	return j.at.offset
 }
 
-// fail makes every sync fail unless err is nil, and returns the error with which they do.
+// fail makes every later sync fail with err, and returns the first error with which the journal has failed.
+// With a nil err it only returns that error.
 func (j *journal) fail(err error) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -135,21 +140,21 @@ func (j *journal) fail(err error) error {
 	return j.err
 }
 
-// stop is fail for good.
+// stop is like fail, but resume cannot undo it.
 func (j *journal) stop(why error) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.err, j.stopped = cmp.Or(j.err, why), cmp.Or(j.stopped, why)
 }
 
-// abandon gives up all that a failed journal holds, and starts a new generation. The caller must
+// abandon drops the pending entries of a failed journal, and starts a new generation. The caller must
 // put a snapshot for that generation in place before it calls resume.
 func (j *journal) abandon() (generation uint64, err error) {
 	generation = j.rotate()
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.pending, j.synced = j.pending[:frameHeader], j.added
-	return generation, j.beyondRepair()
+	j.pending, j.synced = j.pending[:groupHeader], j.added
+	return generation, j.stoppedError()
 }
 
 // resume lets syncs succeed again.
@@ -159,28 +164,31 @@ func (j *journal) resume() error {
 	if j.stopped == nil {
 		j.err = nil
 	}
-	return j.beyondRepair()
+	return j.stoppedError()
 }
 
-// beyondRepair returns an error if the journal is stopped. The caller holds mu.
-func (j *journal) beyondRepair() error {
+// stoppedError returns ErrBeyondRepair if the journal is stopped. The caller holds mu.
+func (j *journal) stoppedError() error {
 	if j.stopped == nil {
 		return nil
 	}
 	return fmt.Errorf("%w: %w", ErrBeyondRepair, j.stopped)
 }
 
-// parseJournal returns the entries of a generation's frames, up to the first that is torn, stale or damaged.
-// Damage thus looks like an old disk, which every start assumes anyway. It is reported if a later frame
-// follows, since that is written only once the one before is synced.
-func parseJournal(data []byte, generation uint64) (frames [][]byte, damaged bool) {
+// parseJournal returns the entries of a generation's groups, up to the first group that is torn, stale or corrupt.
+//
+// A bad last group is what a crash leaves, so it is not reported. If it was in fact corrupted after its sync, the disk
+// looks like an old copy, which the start-up guard assumes anyway. A bad group with a later one after it is
+// reported as damaged, because a group is written only once the one before it has been synced.
+func parseJournal(data []byte, generation uint64) (groups [][]byte, damaged bool) {
 	tag := binary.BigEndian.AppendUint64(nil, generation)
-	for len(data) > frameHeader {
-		end := frameHeader + int(binary.BigEndian.Uint32(data[12:]))
-		if !bytes.HasPrefix(data, tag) || end > len(data) || disk.Checksum(0, data[12:end]) != binary.BigEndian.Uint32(data[8:]) {
-			return frames, bytes.Contains(data[1:], tag)
+	for len(data) > groupHeader {
+		end := groupHeader + int(binary.BigEndian.Uint32(data[12:]))
+		complete := bytes.HasPrefix(data, tag) && end <= len(data)
+		if !complete || disk.Checksum(0, data[12:end]) != binary.BigEndian.Uint32(data[8:]) {
+			return groups, bytes.Contains(data[1:], tag)
 		}
-		frames, data = append(frames, data[frameHeader:end]), data[end:]
+		groups, data = append(groups, data[groupHeader:end]), data[end:]
 	}
-	return frames, false
+	return groups, false
 }

@@ -12,27 +12,28 @@ import (
 var (
 	// ErrFenced reports a batch for a fenced lane, or a head beyond its close.
 	ErrFenced = errors.New("the lane is fenced")
-	// ErrBadRecords reports records that cannot belong to the head that they came with, or that count falsely.
+	// ErrBadRecords reports records that cannot belong to the head that they came with, or whose running totals are wrong.
 	ErrBadRecords = errors.New("the records do not fit their head")
 )
 
-// An RecordRange is a run of records on the way to some head. The zero Excerpt is empty.
+// A RecordRange is a run of consecutive records, with what a receiver needs to check them against a head.
+// The zero RecordRange is empty.
 type RecordRange struct {
-	From    uint64
-	Records []byte
+	From    uint64       // the index of the first record
+	Records []byte       // encoded
 	Start   []byte       // the compact range at From, if the sender has pruned what the receiver lacks
-	Proof   []audit.Hash // from the end of Records to the head, if they stop short of it
+	Proof   []audit.Hash // a consistency proof from the end of Records to the head, if they stop short of it
 }
 
-// An Outcome says what became of a head.
+// An Outcome says what a store made of a head that it was given.
 type Outcome struct {
-	Held     bool        // the shelf has its records, and reports no lower head from now on
-	Have     uint64      // the lane's size here
-	Diverged bool        // the head is not of the history here
+	Held     bool        // the store has the head's records, and will report no lower head from now on
+	Have     uint64      // how many records the store has, which is where the sender should go on
+	Diverged bool        // the head contradicts the records in the store
 	Fork     *audit.Fork // the proof of that, if there is enough to make one
 }
 
-// Append takes a batch from the lane's writer, whose signature the caller has checked.
+// Append takes a batch from the lane's writer. The caller has checked the head's signature.
 func (s *Store) Append(head *audit.Head, from uint64, records []byte) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
@@ -42,19 +43,21 @@ func (s *Store) Append(head *audit.Head, from uint64, records []byte) (Outcome, 
 	return s.put(l, head, RecordRange{From: from, Records: records})
 }
 
-// Offer takes a head from another replica, with an excerpt of its records or none. A fence does
-// not stop it: that is how a majority comes to hold the head at which a lane will close.
-func (s *Store) Offer(head *audit.Head, p RecordRange) (Outcome, error) {
+// Offer takes a head from another replica, with a range of its records or with none. Unlike Append, it works
+// on a fenced lane. That is how a majority comes to hold the head at which the lane will close.
+func (s *Store) Offer(head *audit.Head, run RecordRange) (Outcome, error) {
 	l := s.lock(head.Lane)
 	defer l.mu.Unlock()
-	return s.put(l, head, p)
+	return s.put(l, head, run)
 }
 
-// put keeps those records of p that are new, if they provably lead to head.
-func (s *Store) put(l *lane, head *audit.Head, p RecordRange) (Outcome, error) {
-	count := uint64(len(p.Records) / audit.RecordSize)
+// put keeps the new records in run, if they provably lead to head. It extends a copy of the
+// lane's tree, and installs the copy only after every check has passed. The caller holds l.mu.
+func (s *Store) put(l *lane, head *audit.Head, run RecordRange) (Outcome, error) {
+	count := uint64(len(run.Records) / audit.RecordSize)
+	withinHead := run.From <= head.Size && count <= head.Size-run.From
 	switch {
-	case head.Size > tile.MaxSize || len(p.Records)%audit.RecordSize != 0 || p.From > head.Size || count > head.Size-p.From:
+	case head.Size > tile.MaxSize || len(run.Records)%audit.RecordSize != 0 || !withinHead:
 		return Outcome{}, ErrBadRecords
 	case head.Size == 0 || *head == l.Head:
 		return Outcome{Held: true, Have: l.tree.Size()}, nil
@@ -68,20 +71,23 @@ func (s *Store) put(l *lane, head *audit.Head, p RecordRange) (Outcome, error) {
 		return Outcome{Have: l.tree.Size()}, err // so that records do not pile up in memory until the repair
 	}
 
-	tree, skip := l.tree, len(p.Start) > 0 && p.From > l.tree.Size()
+	// If the sender has pruned the records that this store lacks, the lane skips ahead to the sender's first tile.
+	skip := len(run.Start) > 0 && run.From > l.tree.Size()
+	tree := l.tree
 	if skip {
 		var err error
-		if tree, err = tree.Resume(p.From/tile.Records, p.Start); err != nil {
+		if tree, err = tree.Resume(run.From/tile.Records, run.Start); err != nil {
 			return Outcome{}, err
 		}
-		tree.Base = p.From / tile.Records * tile.Records
+		tree.Base = run.From / tile.Records * tile.Records
 	}
 	grow := entry{kind: recordsEntry, lane: l.id, at: tree.Size()}
-	if p.From <= grow.at && grow.at < p.From+count {
-		grow.data = p.Records[(grow.at-p.From)*audit.RecordSize:]
+	if run.From <= grow.at && grow.at < run.From+count {
+		grow.data = run.Records[(grow.at-run.From)*audit.RecordSize:]
 		tree.Extend(grow.data)
 	}
 
+	// If the tree reaches the head, their roots must be equal. Otherwise the proof must link them.
 	held, fits := tree.Size() >= head.Size, false
 	switch {
 	case held:
@@ -91,12 +97,12 @@ func (s *Store) put(l *lane, head *audit.Head, p RecordRange) (Outcome, error) {
 		}
 		fits = root == head.Root
 	case len(grow.data) > 0:
-		fits = audit.CheckPrefix(tree.Size(), tree.Root(), head, p.Proof) == nil
+		fits = audit.CheckPrefix(tree.Size(), tree.Root(), head, run.Proof) == nil
 	default:
 		return Outcome{Have: l.tree.Size()}, nil
 	}
 	if !fits {
-		out := Outcome{Have: l.tree.Size(), Diverged: true, Fork: l.fork(head, p)}
+		out := Outcome{Have: l.tree.Size(), Diverged: true, Fork: l.fork(head, run)}
 		if l.End != nil && *l.End == *head {
 			s.forget(l) // the seal chose the other history
 		}
@@ -108,17 +114,17 @@ func (s *Store) put(l *lane, head *audit.Head, p RecordRange) (Outcome, error) {
 	}
 
 	if skip {
-		marks := l.Flags
-		marks.Pruned = max(marks.Pruned, p.From)
-		s.change(l, &entry{kind: marksEntry, marks: marks})
-		s.change(l, &entry{kind: tailEntry, at: p.From / tile.Records, data: p.Start})
+		flags := l.Flags
+		flags.Pruned = max(flags.Pruned, run.From)
+		s.change(l, &entry{kind: flagsEntry, flags: flags})
+		s.change(l, &entry{kind: tailEntry, at: run.From / tile.Records, data: run.Start})
 	}
 	if held && head.Size > l.Head.Size {
 		grow.head = head
 	}
 	if len(grow.data) > 0 || grow.head != nil {
-		// This is change, without hashing the records a second time.
-		if err := s.keep(l, tree, grow.head); err != nil {
+		// This does what s.change would, without hashing the records a second time.
+		if err := s.setTree(l, tree, grow.head); err != nil {
 			return Outcome{}, s.journal.fail(err)
 		}
 		s.journal.add(&grow)
@@ -126,11 +132,12 @@ func (s *Store) put(l *lane, head *audit.Head, p RecordRange) (Outcome, error) {
 	return Outcome{Held: held, Have: l.tree.Size()}, nil
 }
 
-// maxOutput bounds what one record may count, so that an epoch's totals cannot overflow. No frame is larger.
+// maxOutput bounds the bytes that one record may count, so that an epoch's totals cannot overflow. No frame is larger.
 const maxOutput = 64 << 20
 
-// checkTotals requires that the new records of a tree, and head if it has been reached, count truly.
-// One false total under a tap's key would otherwise stop every later seal, or every later draw.
+// checkTotals checks that each new record's running totals follow from those of the record before it, and
+// that head has the right totals if the tree has reached it. Without this check, one false total
+// that a tap had signed would stop every later seal or draw.
 func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error {
 	totals, known, err := l.totalsAt(tree, grow.at)
 	if err != nil {
@@ -155,8 +162,8 @@ func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error
 	return err
 }
 
-// totalsAt returns the totals at a size. They are unknown only where another replica has pruned,
-// after it checked them.
+// totalsAt returns the running totals after the first size records. They are unknown only if the record
+// that has them is pruned, and then the replica that pruned it has checked them.
 func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known bool, err error) {
 	switch size {
 	case 0:
@@ -174,19 +181,19 @@ func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known boo
 	return r.Totals, err == nil, err
 }
 
-// fork tries to prove that head contradicts the lane's own. That takes the longer one's records
-// back to where the two part.
-func (l *lane) fork(head *audit.Head, p RecordRange) *audit.Fork {
+// fork tries to prove that head contradicts the lane's own head. The proof needs the records of the longer
+// history back to where the two diverge. If they are not at hand, fork returns nil.
+func (l *lane) fork(head *audit.Head, run RecordRange) *audit.Fork {
 	f, tree := &audit.Fork{Short: *head, Long: l.Head}, l.tree
 	var err error
 	if head.Size > l.Head.Size {
-		if p.From > tree.Size() {
+		if run.From > tree.Size() {
 			return nil
 		}
-		if tree, err = tree.Prefix(p.From); err != nil {
+		if tree, err = tree.Prefix(run.From); err != nil {
 			return nil
 		}
-		tree.Extend(p.Records)
+		tree.Extend(run.Records)
 		f.Short, f.Long = f.Long, f.Short
 	}
 	if f.Root, err = tree.RootAt(f.Short.Size); err != nil || f.Root == f.Short.Root {
@@ -210,33 +217,35 @@ func (s *Store) Forget(id audit.LaneID, proof disk.Loss) {
 func (s *Store) forget(l *lane) {
 	empty := tile.New(s.disk, l.id)
 	s.change(l, &entry{kind: tailEntry, data: empty.Tail(), head: &audit.Head{Lane: l.id}})
-	s.Sync() // before other records can overwrite its tiles; after a failure, none are taken until the repair
+	// This must be durable before other records overwrite the lane's tiles.
+	// If the sync fails, put takes no records until Repair has succeeded.
+	s.Sync()
 }
 
-// ReadRange returns at most limit records towards head, for a replica that has those below from.
-// It returns an empty excerpt unless the shelf holds that head.
-func (s *Store) ReadRange(head *audit.Head, from, limit uint64) (p RecordRange, err error) {
+// ReadRange returns at most limit records towards head, for a replica that already has the records below from.
+// The range is empty unless the store holds that head.
+func (s *Store) ReadRange(head *audit.Head, from, limit uint64) (run RecordRange, err error) {
 	state, tree := s.Lane(head.Lane)
 	if from >= head.Size || head.Size > min(state.Head.Size, tree.Size()) || head.Size < tree.Base {
 		return RecordRange{}, nil
 	}
-	p.From = max(from, tree.Base)
-	if p.From > from {
-		if p.Start, err = tree.Start(); err != nil {
+	run.From = max(from, tree.Base)
+	if run.From > from {
+		if run.Start, err = tree.Start(); err != nil {
 			return RecordRange{}, err
 		}
 	}
-	to := min(head.Size, p.From+limit)
-	if p.Records, err = tree.Range(p.From, to); err == nil && to < head.Size {
-		p.Proof, err = tree.Consistency(to, head.Size)
+	to := min(head.Size, run.From+limit)
+	if run.Records, err = tree.Range(run.From, to); err == nil && to < head.Size {
+		run.Proof, err = tree.Consistency(to, head.Size)
 	}
 	if err != nil {
 		return RecordRange{}, err
 	}
-	return p, nil
+	return run, nil
 }
 
-// RepairTile replaces a damaged tile by another replica's copy, and reports whether the copy fitted.
+// RepairTile replaces a damaged tile by another replica's copy, and reports whether it took the copy.
 func (s *Store) RepairTile(d tile.Damage, data []byte) (bool, error) {
 	l := s.lock(d.Lane)
 	defer l.mu.Unlock()

@@ -16,15 +16,15 @@ var ErrBeyondRepair = errors.New("the disk cannot be repaired from memory")
 // Fail makes Sync fail until the next Repair. It is for a failed write elsewhere on the same disk.
 func (s *Store) Fail(why error) { s.journal.fail(why) }
 
-// Repair makes a failed shelf usable again, with everything that it held. After any error the shelf
-// stays failed, and unless that is ErrBeyondRepair it is worth trying again.
+// Repair makes a failed store usable again, with everything that it held. After any error the store
+// stays failed, and the caller should retry unless the error is ErrBeyondRepair.
 //
 // A failed write or fsync leaves it unknown what the disk holds. The kernel may go on showing data
 // that it has given up writing, and report success for the next fsync. So Repair relies on nothing
 // that was written since the last snapshot. It writes those tiles again from memory, and replaces
 // the snapshot and the journal with a new snapshot of memory. The older tiles are not in memory,
 // so it checks that they are all still there: the failure may have been somebody changing the disk.
-// checkRest must do the same for whatever else the caller keeps on it.
+// checkRest must do the same for whatever else the caller keeps on the disk.
 //
 // The commit point is the rename of the snapshot. A crash before that leaves the old snapshot and its journal.
 func (s *Store) Repair(checkRest func() error) error {
@@ -61,6 +61,7 @@ func (s *Store) rewrite(generation uint64, checkRest func() error) error {
 	return s.writeSnapshot(generation, func() error { return errors.Join(s.checkTiles(), checkRest()) })
 }
 
+// rewriteTiles writes again the tiles of a lane that no snapshot has synced yet.
 func (s *Store) rewriteTiles(id audit.LaneID) error {
 	l := s.lock(id)
 	defer l.mu.Unlock()

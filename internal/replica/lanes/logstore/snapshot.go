@@ -19,7 +19,7 @@ const (
 	format       = "tapseal lanes 1" // of the snapshot, the journal and the tiles
 )
 
-// A snapshot is the shelf less its full tiles, and names the journal generation that follows it.
+// A snapshot holds all of a store except its full tiles, and names the generation of the journal that follows it.
 type snapshot struct {
 	format     string
 	accord     audit.Hash
@@ -35,22 +35,26 @@ func (s *snapshot) code(c *canon.Coder) {
 	c.Bytes(&s.entries)
 }
 
-// Create writes the genesis on a disk that holds nothing.
+// Create writes the genesis on an empty disk. Only Create makes a store that is trusted without catching up.
 func Create(d disk.Disk, accord audit.Hash) error {
 	if names, err := d.List(); err != nil || len(names) > 0 {
 		return errors.Join(err, errors.New("the folder for lanes must be empty: a cluster is created only once"))
 	}
-	s := &Store{disk: d, accord: accord, notes: Metadata{Genesis: true}, journal: newJournal(d, 1, 0)}
+	s := &Store{disk: d, accord: accord, metadata: Metadata{Genesis: true}, journal: newJournal(d, 1, 0)}
 	if err := s.journal.reserve(); err != nil {
 		return err
 	}
-	return s.writeSnapshot(math.MaxUint64/3, s.Sync) // a generation that no frame has
+	return s.writeSnapshot(math.MaxUint64/3, s.Sync) // a generation that no group has
 }
 
-// Open recovers what it can from a disk, and says what it found wrong. A disk that is empty or beyond
-// repair gives an empty shelf. A shelf that is empty or has any problem has no genesis, which is recorded on
-// the disk, since it may lack what it acknowledged. Open does not read the tiles: see Scan.
-// It reserves journalSize bytes for each of the journal's two files.
+// Open recovers what it can from a disk, and returns the losses that it has proven as problems. If a read fails
+// without proving a loss, Open returns an error and gives nothing up, and the caller should try again later.
+//
+// A disk whose snapshot is absent or corrupt gives an empty store. A store with any problem may lack what it
+// once acknowledged, so Open durably clears its Metadata.Genesis. Open does not check the tiles: see Scan.
+//
+// It preallocates journalSize bytes for each of the journal's two files. The journal's first
+// generation is derived from random, which must be a fresh random number.
 func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *Store, problems []error, err error) {
 	if s, problems, err = load(d); err != nil {
 		return nil, nil, err
@@ -59,9 +63,10 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 		return nil, nil, fmt.Errorf("these lanes belong to accord %s: move them away", s.accord)
 	}
 	if len(problems) > 0 {
-		s.notes.Genesis = false
+		s.metadata.Genesis = false
 	}
-	// A random generation keeps apart the frames of every start, even on a disk pieced together from backups.
+	// With a random generation, no group from an earlier start can pass for one of this start,
+	// even on a disk that was pieced together from several backups.
 	generation := random >> 1
 	s.accord, s.journal = accord, newJournal(d, journalSize, generation)
 	if err = s.journal.reserve(); err == nil {
@@ -89,8 +94,8 @@ func load(d disk.Disk) (s *Store, problems []error, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, batch := range append([][]byte{snap.entries}, journalled...) {
-		entries, err := parseEntries(batch)
+	for _, group := range append([][]byte{snap.entries}, journalled...) {
+		entries, err := parseEntries(group)
 		if err != nil {
 			problems = append(problems, fmt.Errorf("the lanes' journal: %w", err))
 			break
@@ -134,9 +139,9 @@ func readSnapshot(d disk.Disk) (*snapshot, error) {
 	return snap, nil
 }
 
-// readJournal returns the batches that follow a snapshot. They are those of the snapshot's generation,
+// readJournal returns the groups that follow a snapshot. They are those of the snapshot's generation,
 // and then those of the next, which exists if a crash interrupted the writing of a later snapshot.
-func readJournal(d disk.Disk, first uint64) (batches [][]byte, losses []error, err error) {
+func readJournal(d disk.Disk, first uint64) (groups [][]byte, losses []error, err error) {
 	for _, generation := range []uint64{first, first + 1} {
 		content, err := disk.Load(d, journalFile(generation))
 		if loss, proven := disk.ProvenLoss(err); proven {
@@ -147,12 +152,12 @@ func readJournal(d disk.Disk, first uint64) (batches [][]byte, losses []error, e
 			return nil, nil, withRemedy(err)
 		}
 		sound, damaged := parseJournal(content.Bytes, generation)
-		batches = append(batches, sound...)
+		groups = append(groups, sound...)
 		if damaged {
-			losses = append(losses, content.Corrupt(fmt.Sprintf("it is damaged after %d batches", len(sound))))
+			losses = append(losses, content.Corrupt(fmt.Sprintf("it is damaged after %d groups", len(sound))))
 		}
 	}
-	return batches, losses, nil
+	return groups, losses, nil
 }
 
 // withRemedy tells the person on call what to do about a read that failed and proves nothing.
@@ -179,10 +184,11 @@ func (l *lane) contradictsHead() (bool, error) {
 	return err == nil && root != l.Head.Root, err
 }
 
+// replay applies an entry that was read from the snapshot or the journal.
 func (s *Store) replay(e *entry) error {
 	switch e.kind {
-	case notesEntry:
-		s.notes = e.notes
+	case metadataEntry:
+		s.metadata = e.metadata
 	case retireEntry:
 		s.Retire(e.lane)
 	default:
@@ -193,15 +199,17 @@ func (s *Store) replay(e *entry) error {
 	return nil
 }
 
-// Journalled returns the bytes written since the last snapshot, and how many lanes the next must visit.
+// Journalled returns the bytes journalled since the last snapshot, and the number of
+// lanes, which is what the next snapshot will cost. The caller decides from these when to take one.
 func (s *Store) Journalled() (bytes int64, lanes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.journal.length(), len(s.lanes)
 }
 
-// Snapshot frees the journal for reuse. Appends go on meanwhile, into its other file.
-// A crash before the new snapshot is in place leaves the old one, which replays both files.
+// Snapshot syncs the tiles and replaces the snapshot, which frees a file of the journal for reuse. Appends go on
+// meanwhile, into the journal's other file. A crash before the new snapshot is in place leaves the old one,
+// and the next start replays both files.
 func (s *Store) Snapshot() error {
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
@@ -211,27 +219,28 @@ func (s *Store) Snapshot() error {
 	return s.journal.fail(s.writeSnapshot(s.journal.rotate(), s.Sync))
 }
 
-// writeSnapshot stores everything that came before a generation, and perhaps some of what came in it.
-// It calls beforeCommit once the tiles are synced, and stores nothing if that fails.
+// writeSnapshot stores every change that was made before the given generation began. It locks one lane at a time,
+// so it may also include some later changes, which replay then skips. It calls beforeCommit once the tiles
+// are synced, and leaves the old snapshot in place if that fails. The commit point is the snapshot's rename.
 func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) error {
 	snap := snapshot{format: format, accord: s.accord, generation: generation}
 	add := func(e entry) { snap.entries = canon.Append(snap.entries, e.code) }
-	dirty, covered := map[string]bool{}, map[*lane]int{}
+	dirty, savedTiles := map[string]bool{}, map[*lane]int{}
 	for _, id := range s.Lanes() {
 		l := s.lock(id)
 		state, tree, unsynced := l.State, l.tree, l.unsynced
 		l.mu.Unlock()
-		covered[l] = len(unsynced)
+		savedTiles[l] = len(unsynced)
 		for _, t := range unsynced {
 			dirty[t.File] = true
 		}
-		add(entry{kind: marksEntry, lane: id, marks: state.Flags})
+		add(entry{kind: flagsEntry, lane: id, flags: state.Flags})
 		add(entry{kind: tailEntry, lane: id, at: tree.Size() / tile.Records, data: tree.Tail(), head: &state.Head})
 	}
 	for _, last := range s.Retired() {
 		add(entry{kind: retireEntry, lane: last})
 	}
-	add(entry{kind: notesEntry, notes: s.Metadata()})
+	add(entry{kind: metadataEntry, metadata: s.Metadata()})
 
 	for _, file := range slices.Sorted(maps.Keys(dirty)) {
 		if err := s.disk.Sync(file); err != nil && disk.Classify(err) != disk.Absent { // Sweep may have deleted it
@@ -246,40 +255,42 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 		return err
 	}
 	s.written = snap.digest()
-	for l, n := range covered {
+	for l, n := range savedTiles {
 		l.mu.Lock()
-		l.unsynced = append([]tile.Saved(nil), l.unsynced[n:]...) // a copy, so that the others are freed
+		l.unsynced = append([]tile.Saved(nil), l.unsynced[n:]...) // a copy, so that the synced tiles' memory is freed
 		l.mu.Unlock()
 	}
 	return nil
 }
 
-// Sweep retires the lanes that it can, and deletes the files that hold only expired records.
-// It goes by the mark, which only rises, and so spares every file that an append may yet write to.
+// Sweep retires the lanes that it can, and deletes the files of tiles that hold only expired records.
+// It compares the last record that a file could ever hold with Flags.Pruned, which only rises.
+// So it never deletes a file that a concurrent append may still write to.
 func (s *Store) Sweep() error {
-	files, err := s.disk.List() // first, so that a file made from now on is not taken for a stray
+	files, err := s.disk.List() // before the lanes are listed, so that a new lane's file is not taken for a retired lane's
 	if err != nil {
 		return s.journal.fail(err)
 	}
-	next := map[string]uint64{}
+	lastRetired := map[string]uint64{}
 	for _, last := range s.Retired() {
-		next[last.Tap] = last.Number
+		lastRetired[last.Tap] = last.Number
 	}
 	pruned := map[audit.LaneID]uint64{} // of the lanes that are not gone
 	for _, id := range s.Lanes() {
 		if state, _ := s.Lane(id); !state.Gone() {
 			pruned[id] = state.Pruned
-		} else if id.Number == next[id.Tap]+1 {
-			next[id.Tap]++
+		} else if id.Number == lastRetired[id.Tap]+1 {
+			lastRetired[id.Tap]++
 			s.Retire(id)
 		}
 	}
-	if err := s.Sync(); err != nil {
+	if err := s.Sync(); err != nil { // the flags must be durable before the files go
 		return err
 	}
 	for _, file := range files {
 		id, end, isTiles := tile.Span(file)
-		if below, kept := pruned[id]; isTiles && (!kept || end <= below) {
+		prunedBelow, live := pruned[id]
+		if isTiles && (!live || end <= prunedBelow) {
 			if err := s.disk.Remove(file); err != nil {
 				return s.journal.fail(err)
 			}

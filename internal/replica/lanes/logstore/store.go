@@ -1,11 +1,20 @@
 // Package logstore is one replica's durable copy of the lanes. It knows nothing of other replicas.
+// Read store.go first, then put.go for how records are checked and snapshot.go for recovery.
 //
-// A change takes effect in memory at once, and is durable when Sync returns: that is the commit
-// point, and nothing read from a shelf may be told to another node before it. A change goes to
-// one journal that all lanes share, and later into each lane's tiles and a
-// snapshot of the rest. Memory holds each lane's last tile, and the tiles filled since the last snapshot.
+// A change takes effect in memory at once, and becomes durable when [Store.Sync] returns. That is the
+// commit point: nothing that was read from a store may be told to another node until a later Sync has succeeded.
 //
-// After any failed write, Sync fails until Repair has made the disk match memory again.
+// The disk holds three kinds of file:
+//
+//   - The journal is a write-ahead log that all lanes share, so that one fsync commits them all.
+//   - Tiles hold each lane's records, 256 at a time (see package tile). A tile is written when it is full,
+//     but synced only by the next snapshot. Until then, the journal can recreate it.
+//   - The snapshot holds everything else: each lane's head, flags and last partial tile, and the metadata.
+//     Once it is in place, the journal before it is no longer needed.
+//
+// Memory holds each lane's last tile, and the tiles that were filled since the last snapshot.
+//
+// After any failed write, Sync fails until [Store.Repair] has made the disk match memory again.
 package logstore
 
 import (
@@ -18,30 +27,36 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
-// Metadata are what a shelf remembers apart from lanes. Each only ever rises while the shelf is open.
+// Metadata is what a store remembers apart from the lanes. While the store is open, each field only ever rises.
 type Metadata struct {
-	Genesis      bool     // the shelf descends from the cluster's creation, and has not been found damaged since it last caught up
-	Incarnations []uint64 // the highest boot id known of each replica; never changed in place
-	Dropped      uint64   // the epoch up to which blobs are deleted
+	// Genesis means that the store can vouch for what the replica has acknowledged: it was
+	// made by Create or has caught up from other replicas, and no damage has been found since.
+	Genesis bool
+	// Incarnations has the highest incarnation number known of each replica. It is replaced, never changed in place.
+	Incarnations []uint64
+	// Dropped is the epoch up to which blobs have been deleted.
+	Dropped uint64
 }
 
-// Flags are what has been decided about a lane. Each only ever rises.
+// Flags are what has been decided about a lane. Each field only ever rises, so flags from different
+// replicas can be merged in any order.
 type Flags struct {
-	Fenced bool        // the writer is refused
-	End    *audit.Head // where a seal closed the lane; never changed in place
+	Fenced bool        // no more batches are taken from the lane's writer
+	End    *audit.Head // the head at which a seal closed the lane, or nil; never changed in place
 	Pruned uint64      // the records below this have expired
 }
 
-// Gone reports whether the lane is closed and wholly expired.
+// Gone reports whether the lane is closed and all of its records have expired.
 func (m Flags) Gone() bool { return m.End != nil && m.Pruned >= m.End.Size }
 
-// A State is what a shelf has of one lane.
+// A State is what a store has of one lane.
 type State struct {
-	Head audit.Head // the highest whose records it holds; never beyond End
+	Head audit.Head // the highest head whose records the store holds; never beyond End
 	Flags
 }
 
-// A Store is safe for concurrent use. Locks are taken in the order lane, shelf, journal.
+// A Store holds the lanes of one replica. It is safe for concurrent use.
+// Locks are taken in the order snapshotting, lane.mu, Store.mu, journal.mu.
 type Store struct {
 	disk    disk.Disk
 	accord  audit.Hash
@@ -52,20 +67,24 @@ type Store struct {
 	snapshotting sync.Mutex
 	written      audit.Hash // the digest of the last snapshot; guarded by snapshotting
 
-	mu      sync.Mutex
-	lanes   map[audit.LaneID]*lane
-	retired map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
-	notes   Metadata
+	mu       sync.Mutex
+	lanes    map[audit.LaneID]*lane
+	retired  map[string]uint64 // for each tap, the number up to which its lanes are gone and forgotten
+	metadata Metadata
 }
 
+// A lane is the store's copy of one lane. Its mutex guards every field but id.
 type lane struct {
 	id audit.LaneID
 
 	mu sync.Mutex
 	State
-	tree tile.Tree // may run past Head: in the middle of a copy, or beyond End, where it is never served
+	// tree may have more records than Head covers. That happens in the middle of a copy from
+	// another replica, and when the lane was closed below its size. Such records are never served.
+	tree tile.Tree
 
-	unsynced []tile.Saved // written since the last snapshot, in order, and kept in case their sync fails
+	// unsynced holds the tiles written since the last snapshot, in order. If their sync fails, Repair writes them again.
+	unsynced []tile.Saved
 }
 
 // Sync returns once every change made so far is durable.
@@ -74,15 +93,16 @@ func (s *Store) Sync() error { return s.journal.sync() }
 // Err returns the error with which Sync now fails, if any.
 func (s *Store) Err() error { return s.journal.fail(nil) }
 
-// Stop fails the shelf for good, and returns when no sync or snapshot is under way.
+// Stop makes the store fail permanently, and returns once no sync or snapshot is under way.
 func (s *Store) Stop(why error) {
 	s.journal.stop(why)
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()
-	s.journal.rotate()
+	s.journal.rotate() // which waits for a write in progress
 }
 
-// lock returns a lane, locked. A retired one comes back as closed and empty, and is not kept.
+// lock returns a lane with its mutex held, and creates the lane if it is new.
+// For a retired lane it returns a temporary one that is closed and empty.
 func (s *Store) lock(id audit.LaneID) *lane {
 	s.mu.Lock()
 	l := s.lanes[id]
@@ -113,7 +133,8 @@ func (s *Store) Lanes() []audit.LaneID {
 	return slices.SortedFunc(maps.Keys(s.lanes), audit.LaneID.Compare)
 }
 
-// Retired returns, in order, the last retired lane of each tap. Call it after Lanes to miss none.
+// Retired returns, in order, the last retired lane of each tap. A caller that
+// also calls Lanes must call that first, or it may miss a lane that is retired in between.
 func (s *Store) Retired() (last []audit.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,27 +144,31 @@ func (s *Store) Retired() (last []audit.LaneID) {
 	return last
 }
 
-// Metadata returns the shelf's notes.
+// Metadata returns the store's metadata.
 func (s *Store) Metadata() Metadata {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.notes
+	return s.metadata
 }
 
-// RaiseMetadata merges n into the notes by maximum, and returns them as they were.
+// RaiseMetadata raises each field of the metadata to at least that of n, and returns the metadata as it was before.
 func (s *Store) RaiseMetadata(n Metadata) (was Metadata) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	was = s.notes
-	n = Metadata{was.Genesis || n.Genesis, MergeIncarnations(was.Incarnations, n.Incarnations), max(was.Dropped, n.Dropped)}
+	was = s.metadata
+	n = Metadata{
+		Genesis:      was.Genesis || n.Genesis,
+		Incarnations: MergeIncarnations(was.Incarnations, n.Incarnations),
+		Dropped:      max(was.Dropped, n.Dropped),
+	}
 	if n.Genesis != was.Genesis || n.Dropped != was.Dropped || !slices.Equal(n.Incarnations, was.Incarnations) {
-		s.notes = n
-		s.journal.add(&entry{kind: notesEntry, notes: n})
+		s.metadata = n
+		s.journal.add(&entry{kind: metadataEntry, metadata: n})
 	}
 	return was
 }
 
-// MergeIncarnations merges two lists of boot ids by maximum, into a new one.
+// MergeIncarnations returns a new list with the higher of the two incarnation numbers for each replica.
 func MergeIncarnations(a, b []uint64) []uint64 {
 	if len(a) < len(b) {
 		a, b = b, a
@@ -155,14 +180,15 @@ func MergeIncarnations(a, b []uint64) []uint64 {
 	return merged
 }
 
-// Touch makes the next Sync write to the disk, to show that it can.
+// Touch journals an entry that changes nothing, so that the next Sync tests whether the disk can still be written.
 func (s *Store) Touch() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.journal.add(&entry{kind: notesEntry, notes: s.notes})
+	s.journal.add(&entry{kind: metadataEntry, metadata: s.metadata})
 }
 
-// Retire forgets a lane and all the earlier ones of its tap, which must be gone.
+// Retire forgets a lane and all earlier lanes of its tap, which must all be gone (see [Flags.Gone]).
+// Only the last lane's number is kept, so the store does not grow with the number of times that a tap has started.
 func (s *Store) Retire(last audit.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -176,18 +202,21 @@ func (s *Store) Retire(last audit.LaneID) {
 	}
 }
 
-// RaiseFlags merges m into a lane's marks, and returns its state from the same step.
+// RaiseFlags merges m into a lane's flags, and returns the lane's state as of the same instant.
+// So when m fences the lane, no batch from the writer can have been taken after the head that is returned.
 func (s *Store) RaiseFlags(id audit.LaneID, m Flags) State {
 	l := s.lock(id)
 	defer l.mu.Unlock()
 	if l.End != nil {
 		m.End = l.End
 	}
-	m.Fenced, m.Pruned = m.Fenced || l.Fenced || m.End != nil, max(m.Pruned, l.Pruned)
+	m.Fenced = m.Fenced || l.Fenced || m.End != nil
+	m.Pruned = max(m.Pruned, l.Pruned)
 	if m != l.Flags {
-		s.change(l, &entry{kind: marksEntry, marks: m})
+		s.change(l, &entry{kind: flagsEntry, flags: m})
 		if m.End != nil && !m.Gone() {
-			s.put(l, m.End, RecordRange{}) // if this fails, the next offer of the end will say so
+			// If the store has the records up to End, End becomes the head. A failure here recurs at the next Offer of End.
+			s.put(l, m.End, RecordRange{})
 		}
 	}
 	return l.State
@@ -202,17 +231,17 @@ func (s *Store) change(l *lane, e *entry) {
 	s.journal.add(e)
 }
 
-// apply makes an entry's change in memory and in the tiles. A snapshot may be ahead of the start of
-// its journal, so records that do not go on from the lane's size are skipped: it has them already.
+// apply makes an entry's change in memory and in the tiles. A snapshot may already include the first entries
+// of the journal that follows it, so apply skips records that do not start exactly at the end of the lane.
 func (s *Store) apply(l *lane, e *entry) error {
 	tree := l.tree
 	switch e.kind {
-	case marksEntry:
-		l.Flags = e.marks
+	case flagsEntry:
+		l.Flags = e.flags
 		if l.Gone() {
 			l.Head, tree = *l.End, tile.New(s.disk, l.id)
 		} else if l.End != nil && l.Head.Size >= l.End.Size && l.Head != *l.End {
-			l.Head = audit.Head{Lane: l.id}
+			l.Head = audit.Head{Lane: l.id} // no head may pass End, and End has yet to be checked against the records
 		}
 	case tailEntry:
 		var err error
@@ -225,11 +254,12 @@ func (s *Store) apply(l *lane, e *entry) error {
 		}
 		tree.Extend(e.data)
 	}
-	return s.keep(l, tree, e.head)
+	return s.setTree(l, tree, e.head)
 }
 
-// keep makes tree the lane's tree, and head, if there is one, its head.
-func (s *Store) keep(l *lane, tree tile.Tree, head *audit.Head) error {
+// setTree writes the newly filled tiles of tree, and makes it the lane's tree. If head is not nil,
+// it becomes the lane's head. If a write fails, the lane is left as it was.
+func (s *Store) setTree(l *lane, tree tile.Tree, head *audit.Head) error {
 	tree.Base = min(l.Pruned, tree.Size()) / tile.Records * tile.Records
 	saved, err := tree.Save()
 	if err != nil {

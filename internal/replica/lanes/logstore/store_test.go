@@ -21,7 +21,7 @@ import (
 
 var accord = audit.Hash{1}
 
-// A writer makes batches. The shelf leaves signatures to its caller, so they have none.
+// A writer makes batches. The store leaves signatures to its caller, so they have none.
 type writer struct {
 	lane   audit.LaneID
 	hashes merkle.CompactRange
@@ -52,7 +52,7 @@ func open(t *testing.T, d disk.Disk) *Store {
 	return s
 }
 
-// TestAFailureAtEveryWrite fails each change to the disk in turn, both lost and stored, and then cuts the power.
+// TestAFailureAtEveryWrite fails each change to the disk in turn, both lost and stored, and then loses power.
 func TestAFailureAtEveryWrite(t *testing.T) {
 	for run, finished := 0, false; !finished; run++ {
 		d, w := disktest.New(), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
@@ -124,8 +124,8 @@ func TestAppendsGoOnThroughSnapshots(t *testing.T) {
 
 func TestMemoryDoesNotGrowWithALane(t *testing.T) {
 	s, w := open(t, disk.Folder(t.TempDir())), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
-	heapAfter := func(batches int) int64 {
-		for range batches {
+	heapAfter := func(groups int) int64 {
+		for range groups {
 			if err := w.commit(s, 10000); err != nil {
 				t.Fatal(err)
 			}
@@ -164,9 +164,9 @@ func FuzzEntries(f *testing.F) {
 	for _, e := range []entry{
 		{kind: recordsEntry, lane: id, data: make([]byte, audit.RecordSize), head: &audit.Head{Lane: id, Size: 1}},
 		{kind: tailEntry, lane: id, at: 3, data: empty.Tail()},
-		{kind: marksEntry, lane: id, marks: Flags{true, &audit.Head{Lane: id}, 9}},
+		{kind: flagsEntry, lane: id, flags: Flags{true, &audit.Head{Lane: id}, 9}},
 		{kind: retireEntry, lane: id},
-		{kind: notesEntry, notes: Metadata{true, []uint64{1, 2, 3}, 4}},
+		{kind: metadataEntry, metadata: Metadata{true, []uint64{1, 2, 3}, 4}},
 	} {
 		f.Add(canon.Encode(e.code))
 	}
@@ -189,12 +189,12 @@ func FuzzEntries(f *testing.F) {
 }
 
 // FuzzBatches is a writer that has its tap's key, and so can give any records a root that fits.
-// Whatever the shelf keeps of them, every sample of its head must have a record.
+// Whatever the store keeps of them, every sample of its head must have a record.
 func FuzzBatches(f *testing.F) {
-	frame := audit.Record{Kind: audit.FrameRecord, Size: 5, Totals: audit.Totals{Bytes: 5}}
+	group := audit.Record{Kind: audit.FrameRecord, Size: 5, Totals: audit.Totals{Bytes: 5}}
 	exchange := audit.Record{Kind: audit.ExchangeRecord, Size: 5, Totals: audit.Totals{Exchanges: 1, Bytes: 5}}
-	f.Add(exchange.Append(frame.Append(nil)), uint64(0), uint64(1), uint64(5))
-	f.Add(exchange.Append(frame.Append(nil)), uint64(2), uint64(1), uint64(6))
+	f.Add(exchange.Append(group.Append(nil)), uint64(0), uint64(1), uint64(5))
+	f.Add(exchange.Append(group.Append(nil)), uint64(2), uint64(1), uint64(6))
 	f.Fuzz(func(t *testing.T, records []byte, from, exchanges, bytes uint64) {
 		s, w := open(t, disktest.New()), writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
 		if err := w.commit(s, int(from%4)); err != nil {
@@ -215,32 +215,32 @@ func FuzzBatches(f *testing.F) {
 			}
 		}
 		if totals != state.Head.Counters.Totals || s.Sync() != nil {
-			t.Fatal("the head counts falsely, or the shelf is spent")
+			t.Fatal("the head counts falsely, or the store has failed")
 		}
 	})
 }
 
-// A meddler is a disk that lets a test step in before each read and removal.
-type meddler struct {
+// A hookedDisk is a disk that lets a test step in before each read and removal.
+type hookedDisk struct {
 	disk.Disk
 	before func(file string) error
 }
 
-func (m meddler) Read(file string, offset int64, buf []byte) error {
+func (m hookedDisk) Read(file string, offset int64, buf []byte) error {
 	return cmp.Or(m.before(file), m.Disk.Read(file, offset, buf))
 }
 
-func (m meddler) Open(file string, mode disk.Mode) (disk.File, error) {
+func (m hookedDisk) Open(file string, mode disk.Mode) (disk.File, error) {
 	if err := m.before(file); err != nil {
 		return nil, err
 	}
 	return m.Disk.Open(file, mode)
 }
 
-func (m meddler) Remove(file string) error { return cmp.Or(m.before(file), m.Disk.Remove(file)) }
+func (m hookedDisk) Remove(file string) error { return cmp.Or(m.before(file), m.Disk.Remove(file)) }
 
 func TestASweepSparesATileThatIsFilledMeanwhile(t *testing.T) {
-	d, w := &meddler{disktest.New(), func(string) error { return nil }}, writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
+	d, w := &hookedDisk{disktest.New(), func(string) error { return nil }}, writer{lane: audit.LaneID{Tap: "tap-0", Number: 1}}
 	s := open(t, d)
 	if err := w.commit(s, tile.Records+1); err != nil {
 		t.Fatal(err)
@@ -259,7 +259,7 @@ func TestRunningOutOfDescriptorsIsNotTakenForDamage(t *testing.T) {
 		if err := w.commit(open(t, d), 2*tile.Records); err != nil {
 			t.Fatal(err)
 		}
-		_, _, err := Open(meddler{d, func(file string) error {
+		_, _, err := Open(hookedDisk{d, func(file string) error {
 			if strings.HasPrefix(file, unopened) && !strings.HasSuffix(file, disk.Draft) {
 				return syscall.EMFILE
 			}

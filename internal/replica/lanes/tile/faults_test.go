@@ -63,7 +63,7 @@ func TestAFailureAtEveryWriteLeavesEachTileRightOrDamaged(t *testing.T) {
 			tree.unsaved = nil // as after a restart
 		} else {
 			if err == nil {
-				file, _ := tree.place(1)
+				file, _ := tree.locate(1)
 				good := must(tree.Tile(1))
 				d.Flip(file, 8*Bytes)
 				_, err = tree.RepairTile(1, good)

@@ -10,22 +10,22 @@ import (
 	"github.com/tapseal/tapseal/internal/merkle"
 )
 
-// hashes serves tlog from a tree, reading each tile once.
-type hashes struct {
+// A hashReader implements tlog.HashReader for a tree. It reads each tile at most once.
+type hashReader struct {
 	*Tree
 	tiles map[uint64][]byte
 }
 
-func (t *Tree) hashes() hashes { return hashes{t, map[uint64][]byte{}} }
+func (t *Tree) hashReader() hashReader { return hashReader{t, map[uint64][]byte{}} }
 
-func (h hashes) tile(n uint64) (tile []byte, err error) {
+func (h hashReader) tile(n uint64) (tile []byte, err error) {
 	if h.tiles[n] == nil {
 		h.tiles[n], err = h.read(n)
 	}
 	return h.tiles[n], err
 }
 
-func (h hashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+func (h hashReader) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	out := make([]tlog.Hash, len(indexes))
 	for i, index := range indexes {
 		level, n := tlog.SplitStoredHashIndex(index)
@@ -39,14 +39,16 @@ func (h hashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 }
 
 // subtree returns the hash of the n-th complete subtree at a level.
-func (h hashes) subtree(level int, n uint64) (audit.Hash, error) {
+func (h hashReader) subtree(level int, n uint64) (audit.Hash, error) {
 	start, end := n<<level, (n+1)<<level
 	switch {
 	case end > h.Size():
 		return audit.Hash{}, fmt.Errorf("lane %s has only %d records", h.lane, h.Size())
 	case h.Size()>>level == n+1 && (level >= height || start/Records == h.Size()/Records):
+		// It is the last complete subtree at its level, so the compact range in memory has it.
 		return h.compact.Last[level], nil
 	case level < height:
+		// It lies within one tile, so it is computed from that tile's records.
 		tile, err := h.tile(start / Records)
 		if err != nil {
 			return audit.Hash{}, err
@@ -55,7 +57,8 @@ func (h hashes) subtree(level int, n uint64) (audit.Hash, error) {
 		s.Add(tile[headerBytes:][start%Records*audit.RecordSize:][:audit.RecordSize<<level])
 		return s.Root(), nil
 	}
-	// It is in every compact range from its own end until the next subtree at its level is complete.
+	// It spans whole tiles. Its hash is in the header of every tile from its own end until the
+	// next subtree at its level is complete, so the first such tile that is not pruned will do.
 	at := max(end, h.Base)
 	if at>>level != n+1 {
 		return audit.Hash{}, ErrPruned
@@ -75,21 +78,21 @@ func (t *Tree) RootAt(size uint64) (audit.Hash, error) {
 	case t.Size():
 		return t.Root(), nil
 	}
-	root, err := tlog.TreeHash(int64(size), t.hashes())
+	root, err := tlog.TreeHash(int64(size), t.hashReader())
 	return audit.Hash(root), err
 }
 
 // Path returns the inclusion path of a record at a size, which is at most Size.
 func (t *Tree) Path(index, size uint64) ([]audit.Hash, error) {
-	return converted(tlog.ProveRecord(int64(size), int64(index), t.hashes()))
+	return convertProof(tlog.ProveRecord(int64(size), int64(index), t.hashReader()))
 }
 
 // Consistency proves that the tree at one size is a prefix of that at another, at most Size.
 func (t *Tree) Consistency(short, long uint64) ([]audit.Hash, error) {
-	return converted(tlog.ProveTree(int64(long), int64(short), t.hashes()))
+	return convertProof(tlog.ProveTree(int64(long), int64(short), t.hashReader()))
 }
 
-func converted[Proof ~[]tlog.Hash](proof Proof, err error) ([]audit.Hash, error) {
+func convertProof[Proof ~[]tlog.Hash](proof Proof, err error) ([]audit.Hash, error) {
 	out := make([]audit.Hash, len(proof))
 	for i, hash := range proof {
 		out[i] = audit.Hash(hash)
@@ -97,10 +100,10 @@ func converted[Proof ~[]tlog.Hash](proof Proof, err error) ([]audit.Hash, error)
 	return out, err
 }
 
-// Search returns the first record from Base up to size of which past is true, or size if there is none.
-// Once true, past must stay true for the rest of the lane.
+// Search returns the index of the first record in [Base, size) for which past is true, or size if there is none.
+// It is a binary search, so once past is true for a record, it must be true for all later ones.
 func (t *Tree) Search(size uint64, past func(*audit.Record) bool) (index uint64, err error) {
-	h := t.hashes()
+	h := t.hashReader()
 	found := sort.Search(int(size-t.Base), func(i int) bool {
 		at := t.Base + uint64(i)
 		var tile []byte

@@ -1,9 +1,9 @@
-// Package tile keeps one lane's RFC 6962 tree on disk, in constant memory.
+// Package tile keeps one lane's RFC 6962 Merkle tree on disk, in constant memory. Read tree.go first.
 //
 // Records are stored 256 to a tile. A tile has a header, then its records, then a checksum. The header
-// is the tree's compact range just before the tile's first record. That has three uses: any hash that a
-// proof needs is one read away, each tile can be checked against the next one's header, and everything
-// before a tile can be deleted with no further work.
+// is the tree's compact range just before the tile's first record: for each level, the hash of the last
+// complete subtree. That has three uses. Any hash that a proof needs is one read away, each tile can be
+// checked against the next one's header, and everything before a tile can be deleted with no further work.
 package tile
 
 import (
@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	height = 8
+	height = 8 // of the subtree that one tile holds
 	levels = merkle.Levels
 
 	// Records is how many records make a tile.

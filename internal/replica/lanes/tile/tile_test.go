@@ -82,6 +82,6 @@ func TestEveryByteOfATileIsChecked(t *testing.T) {
 	bad := slices.Clone(good)
 	bad[len(bad)-1] ^= 1
 	if must(tree.RepairTile(0, bad)) || !must(tree.RepairTile(0, good)) {
-		t.Fatal("Mend should take the right copy, and only that")
+		t.Fatal("RepairTile should take the right copy, and only that")
 	}
 }

@@ -48,8 +48,8 @@ func (e damageError) Error() string      { return fmt.Sprintf("%v: %v", e.damage
 func (e damageError) Unwrap() error      { return e.cause }
 func (e damageError) As(target any) bool { return errors.As(e.damage, target) }
 
-// A Tree is a lane's records from Base up to Size. It is a value: a copy stays readable, with no
-// lock, while the original grows. Only one copy may be extended.
+// A Tree is a lane's records from Base up to Size. It is a value: a copy stays readable without a lock
+// while the original grows. Copies share their last tile's memory, so only one of them may be extended.
 type Tree struct {
 	Base uint64 // the first record kept, at the start of a tile
 
@@ -69,10 +69,10 @@ func (t *Tree) Size() uint64 { return t.compact.Size }
 // Root returns the root at Size.
 func (t *Tree) Root() audit.Hash { return t.compact.Root() }
 
-// Full returns the numbers of the full tiles: from first up to, and without, end.
+// Full returns the numbers of the full tiles, as the half-open range [first, end).
 func (t *Tree) Full() (first, end uint64) { return t.Base / Records, t.Size() / Records }
 
-// Tail returns the last tile, from which Resume makes the same tree again.
+// Tail returns the last, partial tile. Resume makes the same tree again from it.
 func (t *Tree) Tail() []byte {
 	if t.tail == nil {
 		return newTile(new(merkle.CompactRange))
@@ -80,7 +80,7 @@ func (t *Tree) Tail() []byte {
 	return t.tail
 }
 
-// Resume returns the tree that ends with tail, a partial tile, as its tile number n.
+// Resume returns the tree of the same lane whose last tile is tail, a partial tile with the number n.
 func (t *Tree) Resume(n uint64, tail []byte) (Tree, error) {
 	records := len(tail) - headerBytes
 	if n > MaxSize/Records || records < 0 || len(tail) >= fullBytes || records%audit.RecordSize != 0 {
@@ -118,7 +118,7 @@ type Saved struct {
 	Data   []byte
 }
 
-// Save writes the tiles that Extend filled, and returns them. Their files now need a sync.
+// Save writes the tiles that Extend has filled, and returns them. The caller must sync their files.
 func (t *Tree) Save() (saved []Saved, err error) {
 	first, end := t.Full()
 	for n := max(first, end-uint64(len(t.unsaved))); n < end; n++ {
@@ -139,28 +139,30 @@ func Span(file string) (lane audit.LaneID, end uint64, ok bool) {
 		return lane, 0, false
 	}
 	number, _ := strconv.ParseUint(m[2], 10, 64)
-	place, _ := strconv.ParseUint(m[3], 10, 64)
-	return audit.LaneID{Tap: m[1], Number: number}, (place + 1) * PerFile * Records, true
+	fileNumber, _ := strconv.ParseUint(m[3], 10, 64)
+	return audit.LaneID{Tap: m[1], Number: number}, (fileNumber + 1) * PerFile * Records, true
 }
 
+// A file of tiles is named after its tap, its lane's number and its own number, as in tap-0.1.00000000.tiles.
 var fileName = regexp.MustCompile(`^(.+)\.(\d+)\.(\d+)\` + Suffix + `$`)
 
-func (t *Tree) place(n uint64) (file string, offset int64) {
+// locate returns where tile n is stored.
+func (t *Tree) locate(n uint64) (file string, offset int64) {
 	return fmt.Sprintf("%s.%d.%08d%s", t.lane.Tap, t.lane.Number, n/PerFile, Suffix), int64(n%PerFile) * int64(Bytes)
 }
 
-// checksum covers the tile's place too, so that a misdirected write is noticed.
+// checksum covers the tile's file and number too, so that a tile which was written to the wrong place is noticed.
 func checksum(file string, n uint64, tile []byte) uint32 {
 	return disk.Checksum(disk.Checksum(uint32(n), []byte(file)), tile)
 }
 
 func (t *Tree) write(n uint64, tile []byte) (Saved, error) {
-	file, offset := t.place(n)
+	file, offset := t.locate(n)
 	data := binary.BigEndian.AppendUint32(tile, checksum(file, n, tile))
 	return Saved{n, file, offset, data}, t.disk.Write(file, offset, data)
 }
 
-// read returns tile n, less its checksum. The caller must not change it.
+// read returns tile n without its checksum, from memory or from the disk. The caller must not change it.
 func (t *Tree) read(n uint64) ([]byte, error) {
 	first, end := t.Full()
 	switch {
@@ -182,7 +184,7 @@ func (t *Tree) read(n uint64) ([]byte, error) {
 
 // load reads tile n from the disk and verifies its checksum.
 func (t *Tree) load(n uint64) (*disk.Content, error) {
-	file, offset := t.place(n)
+	file, offset := t.locate(n)
 	content, err := disk.LoadRange(t.disk, file, offset, Bytes)
 	if err == nil && binary.BigEndian.Uint32(content.Bytes[fullBytes:]) != checksum(file, n, content.Bytes[:fullBytes]) {
 		err = content.Corrupt("wrong checksum")
@@ -201,7 +203,7 @@ func (t *Tree) Tile(n uint64) ([]byte, error) {
 	return t.read(n)
 }
 
-// Start returns the compact range at Base, as an empty tile for Resume.
+// Start returns the compact range at Base, in the form of a tile with no records, which Resume accepts.
 func (t *Tree) Start() ([]byte, error) {
 	tile, err := t.read(t.Base / Records)
 	if err != nil {
@@ -210,7 +212,7 @@ func (t *Tree) Start() ([]byte, error) {
 	return tile[:headerBytes], nil
 }
 
-// Range returns the encoded records from one index up to another, at most Size.
+// Range returns the encoded records in [from, to). The caller must not pass a to above Size.
 func (t *Tree) Range(from, to uint64) ([]byte, error) {
 	records := make([]byte, 0, (to-from)*audit.RecordSize)
 	for from < to {
