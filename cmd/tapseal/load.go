@@ -107,6 +107,10 @@ func (c *loadCmd) target(config *load.Config) (err error) {
 		if config.Links == nil {
 			config.Links = manifest.Links
 		}
+		config.TLS, err = cluster.ClientTLS(dir)
+		if err != nil {
+			return err
+		}
 		if c.Accord == "" && !manifest.Bare() {
 			c.Accord = dir.Accord()
 		}

@@ -21,7 +21,7 @@ type planFlags struct {
 	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
 	Models        []string      `default:"nano,small" help:"The models to declare: each is NAME=DIGEST, or the name of a built-in stand-in model."`
-	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. The taps and the office then need --tls-cert and --tls-key."`
+	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
 }
 
 func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {

@@ -54,6 +54,11 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 		return err
 	}
 	if _, err := os.Stat(layoutFile(d)); errors.Is(err, fs.ErrNotExist) {
+		if plan.HTTPS && !opts.givesCertificate() {
+			if err := writeCertificate(d, plan.Hosts); err != nil {
+				return err
+			}
+		}
 		if err := create(plan, func(string) site.Dir { return d }); err != nil {
 			return err
 		}
@@ -108,6 +113,9 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 	for i, threads := range shareThreads(m.Nodes, runtime.GOMAXPROCS(0)) {
 		n := &m.Nodes[i]
 		n.Argv = slices.Insert(n.Argv, slices.Index(n.Argv, "--key"), fmt.Sprint("--threads=", threads))
+	}
+	if !opts.givesCertificate() {
+		useCertificate(d, m.Nodes)
 	}
 	return m, nil
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -143,5 +144,27 @@ func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(dir, "accord.toml")); err == nil {
 			t.Errorf("%v made a cluster all the same", args)
 		}
+	}
+}
+
+func TestUpServesHTTPSWithACertificateOfItsOwn(t *testing.T) {
+	t.Parallel()
+	for _, flags := range [][]string{{"--https"}, {"--https", "--bare"}} {
+		c := harness.Start(t, flags...)
+		if !strings.HasPrefix(c.Links[0], "https://") {
+			t.Fatalf("with %v, the link is %s", flags, c.Links[0])
+		}
+		// curl has another TLS library, so this also shows that the chain is well formed.
+		curl := exec.Command(harness.Tool(t, "curl"), "-sSf", "--cacert", filepath.Join(c.Dir, "ca.pem"), c.Links[0]+"/v1/models")
+		if out, err := curl.CombinedOutput(); err != nil {
+			t.Errorf("with %v, curl: %v\n%s", flags, err, out)
+		}
+		if counts := c.Load("--rate=50", "--duration=1s").Counts(); counts.Answered == 0 || counts.Failed > 0 {
+			t.Errorf("with %v, the load had %+v", flags, counts)
+		}
+		if !slices.Contains(flags, "--bare") {
+			harness.Eventually(t, "the checkers' probes to confirm coverage", func() bool { return c.Standing().Claims.Coverage.State == "holds" })
+		}
+		c.Down()
 	}
 }
