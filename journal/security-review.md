@@ -82,7 +82,7 @@ a fuzzer that cannot sign never gets past the first check.
 | `internal/replica/lanes/blob` | `FuzzPack` 5,438,653 |
 | `internal/replica/lanes/logstore` | **`FuzzBatches`** 1,735,678; `FuzzEntries` 4,451,898 |
 | `internal/ledger` | `FuzzParseProofs` 691,087 |
-| `internal/replica/raftkv` | `FuzzImage` 422,345; `FuzzMessage` 784,184; `FuzzView` 251,363 |
+| `internal/replica/raftkv` | `FuzzState` 422,345; `FuzzMessage` 784,184; `FuzzView` 251,363 |
 | `lab/load` | `FuzzReadResponse` 540,865 |
 | `internal/model` | `FuzzReplay` 2,290,171 |
 | `internal/office/console` | **`FuzzAddresses`** 403,717; `FuzzComplaint` 499,814 |

@@ -123,7 +123,7 @@ func (f *stateFile) close() {
 // the damage amount to. After any other error it is the zero state, since part of a file must not pass for all of it.
 func (f *stateFile) read() (state persistentState, err error) {
 	err = disk.Decode(f.folder, fileName, func(r io.Reader) (err error) {
-		state, err = readImage(r)
+		state, err = readState(r)
 		return err
 	})
 	if _, proven := disk.ProvenLoss(err); err != nil && !proven {
@@ -159,7 +159,7 @@ func (f *stateFile) rewrite(state persistentState) error {
 		return err
 	}
 	w := recordWriter{w: io.NewOffsetWriter(draft, 0)}
-	if err = w.writeImage(state); err == nil {
+	if err = w.writeState(state); err == nil {
 		err = draft.Sync()
 	}
 	if err == nil {
@@ -184,7 +184,7 @@ func (f *stateFile) rewrite(state persistentState) error {
 }
 
 // scrub checks that the file still begins with the records that were written up to want.
-func (f *stateFile) scrub(want mark) error {
+func (f *stateFile) scrub(want recordBoundary) error {
 	return disk.Decode(f.folder, fileName, func(file io.Reader) (err error) {
 		r := newRecordReader(io.LimitReader(file, want.size))
 		for err == nil {
@@ -193,7 +193,7 @@ func (f *stateFile) scrub(want mark) error {
 		if err != io.EOF {
 			return err
 		}
-		if r.mark != want {
+		if r.recordBoundary != want {
 			return r.damaged("not what was written")
 		}
 		return nil

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestReadErrorsAtEveryMembersStartCostOnlyTime(t *testing.T) {
+func TestReadErrorsAtEveryReplicasStartCostOnlyTime(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
 	leader, _ := c.roles()

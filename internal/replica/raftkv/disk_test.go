@@ -63,7 +63,7 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 		if got := m.state.Load(); m.lost.Load() || got.last() != want.last() {
 			return fmt.Errorf("data was lost: the start took the log to end at %v", got.last())
 		}
-		rewrite := m.needsRewrite(m.disk.scrub(written.w.mark))
+		rewrite := m.needsRewrite(m.disk.scrub(written.w.recordBoundary))
 		endFault()
 		if names, _ := d.List(); !slices.Equal(names, []string{fileName}) || rewrite && fault != syscall.EIO {
 			return fmt.Errorf("intact data was reported as damaged: the files are %v", names)

@@ -202,7 +202,7 @@ func (s *Store) fetchState(ctx context.Context, name string, req *raftkvpb.State
 	if err != nil {
 		return persistentState{}, err
 	}
-	return readImage(&chunkReader{next: func() (*raftkvpb.Chunk, error) {
+	return readState(&chunkReader{next: func() (*raftkvpb.Chunk, error) {
 		stalled.Reset(stallTimeout)
 		return stream.Recv()
 	}})

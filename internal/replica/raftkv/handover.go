@@ -85,7 +85,7 @@ func (state persistentState) digest() (sum audit.Hash) {
 	}
 	h := sha256.New()
 	w := recordWriter{w: h}
-	if w.writeImage(state) == nil {
+	if w.writeState(state) == nil {
 		h.Sum(sum[:0])
 	}
 	return sum

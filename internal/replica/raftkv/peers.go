@@ -63,7 +63,7 @@ func (svc service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreaming
 		return errNotReady
 	}
 	w := recordWriter{w: chunkWriter(stream.Send)}
-	return w.writeImage(*state)
+	return w.writeState(*state)
 }
 
 // Step passes a peer's Raft messages to the loop. It refuses them until the guard has been passed.
@@ -124,7 +124,7 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 		}
 	}
 	if msg.GetType() == raftpb.MsgSnap {
-		state, err := readImage(bytes.NewReader(msg.Snapshot.GetData()))
+		state, err := readState(bytes.NewReader(msg.Snapshot.GetData()))
 		if err != nil {
 			return nil, err
 		}

@@ -58,7 +58,7 @@ func (st storage) Snapshot() (*raftpb.Snapshot, error) {
 	state.log, state.commit = nil, state.applied.index
 	var data bytes.Buffer
 	w := recordWriter{w: &data}
-	err := w.writeImage(state)
+	err := w.writeState(state)
 	return &raftpb.Snapshot{Data: data.Bytes(), Metadata: st.metadata(state.applied)}, err
 }
 
@@ -147,7 +147,7 @@ func (s *Store) runRaft(ctx context.Context) error {
 		case <-caughtUp:
 			l.caughtUp, caughtUp = true, nil
 		case <-scrubDue:
-			generation, want := s.disk.generation, s.disk.w.mark
+			generation, want := s.disk.generation, s.disk.w.recordBoundary
 			helpers.Go(func() { scrubs <- scrubbed{generation, s.disk.scrub(want)} })
 		case result := <-scrubs:
 			scrubDue = time.After(scrubEvery + time.Duration(s.disk.w.size)*scrubPerByte)
@@ -215,7 +215,7 @@ func (l *loop) persist(ctx context.Context, rd raft.Ready) error {
 	before := l.latest
 	var err error
 	if hasSnapshot {
-		if before, err = readImage(bytes.NewReader(rd.Snapshot.Data)); err != nil {
+		if before, err = readState(bytes.NewReader(rd.Snapshot.Data)); err != nil {
 			return err
 		}
 		if err = l.storage.ApplySnapshot(&raftpb.Snapshot{Metadata: rd.Snapshot.Metadata}); err != nil {

@@ -228,6 +228,6 @@ func TestOnlyReplicasMayCall(t *testing.T) {
 	stream, err := peer.State(t.Context(), &raftkvpb.StateRequest{}, grpc.WaitForReady(true))
 	c.must(err)
 	if _, err := stream.Recv(); grpcstatus.Code(err) != codes.PermissionDenied {
-		t.Errorf("the office asked for an image: %v", err)
+		t.Errorf("the office asked for the state: %v", err)
 	}
 }

@@ -116,8 +116,8 @@ func (s *Store) commitLoop() {
 type appender struct {
 	*Store
 	handle       disk.File
-	size         int64
-	length       int64 // of the file, with its zeros
+	size         int64 // of the shards that have been synced
+	length       int64 // of the file, with its preallocated zeros
 	limit        int64 // the size at which it is full
 	full         bool
 	parentSynced bool // the folder's own name is durable

@@ -18,18 +18,18 @@ import (
 func encode(state persistentState) []byte {
 	var b bytes.Buffer
 	w := recordWriter{w: &b}
-	w.writeImage(state)
+	w.writeState(state)
 	return b.Bytes()
 }
 
-// sampleFile returns a file whose log is overwritten once, and its image at each record's end.
+// sampleFile returns a file whose log is overwritten once, and its state at each record's end.
 func sampleFile(t testing.TB) (file []byte, states map[int]persistentState) {
 	v := kv.Empty()
 	v.Apply(Txn{Create: []Entry{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}})
 	state := persistentState{cluster: []byte("c"), term: 1, commit: 1, applied: position{1, 1}, view: v}
 	var b bytes.Buffer
 	w := recordWriter{w: &b}
-	w.writeImage(state)
+	w.writeState(state)
 	states = map[int]persistentState{b.Len(): state}
 	command, _ := proto.Marshal(&raftkvpb.Command{Term: 3, Txns: []*raftkvpb.Txn{txnToProto(create("c", "3"))}})
 	for _, a := range []*raftkvpb.Append{
@@ -61,7 +61,7 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	for bit := range 8 * len(file) {
 		bad := bytes.Clone(file)
 		bad[bit/8] ^= 1 << (bit % 8)
-		state, err := readImage(bytes.NewReader(bad))
+		state, err := readState(bytes.NewReader(bad))
 		if !errors.Is(err, errDamaged) && !errors.Is(err, errTorn) || !isEarlierState(state, states) {
 			t.Fatalf("bit %d: %v", bit, err)
 		}
@@ -72,7 +72,7 @@ func TestEveryTornTailLeavesAnEarlierState(t *testing.T) {
 	file, states := sampleFile(t)
 	var want persistentState
 	for size := range len(file) + 1 {
-		state, err := readImage(bytes.NewReader(file[:size]))
+		state, err := readState(bytes.NewReader(file[:size]))
 		s, whole := states[size]
 		if whole {
 			want = s
@@ -91,14 +91,14 @@ func TestLongLogIsSplitIntoRecords(t *testing.T) {
 	for i := range uint64(10) {
 		state.log = append(state.log, &raftpb.Entry{Term: new(uint64(2)), Index: new(i + 2), Data: make([]byte, kv.MaxTxnBytes)})
 	}
-	got, err := readImage(bytes.NewReader(encode(state)))
+	got, err := readState(bytes.NewReader(encode(state)))
 	if err != nil || got.last() != state.last() || got.commit != 9 {
 		t.Fatalf("last %v, commit %d: %v", got.last(), got.commit, err)
 	}
 }
 
-// FuzzImage frames its input as records, so that the fuzzer gets past the checksums.
-func FuzzImage(f *testing.F) {
+// FuzzState frames its input as records, so that the fuzzer gets past the checksums.
+func FuzzState(f *testing.F) {
 	const separator = "\xfe\xfe"
 	file, _ := sampleFile(f)
 	var seed []byte
@@ -112,7 +112,7 @@ func FuzzImage(f *testing.F) {
 	f.Add(seed)
 	f.Add(file)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		readImage(bytes.NewReader(data))
+		readState(bytes.NewReader(data))
 		var framed bytes.Buffer
 		w := recordWriter{w: &framed}
 		for record := range bytes.SplitSeq(data, []byte(separator)) {
@@ -120,13 +120,13 @@ func FuzzImage(f *testing.F) {
 			raw.ProtoReflect().SetUnknown(record)
 			w.write(raw)
 		}
-		state, _ := readImage(&framed)
+		state, _ := readState(&framed)
 		if state.view == nil {
 			return
 		}
-		again, err := readImage(bytes.NewReader(encode(state)))
+		again, err := readState(bytes.NewReader(encode(state)))
 		if err != nil || !bytes.Equal(encode(again), encode(state)) {
-			t.Fatalf("the image did not survive a round trip: %v", err)
+			t.Fatalf("the state did not survive a round trip: %v", err)
 		}
 		state.applyTo(state.commit, nil)
 	})

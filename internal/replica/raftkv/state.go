@@ -18,11 +18,17 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// An persistentState is all that a member holds. It has one encoding, whether it is the member's file, the
-// guard's copy from a peer, or a Raft snapshot. Images are immutable.
+// A persistentState is everything that one replica holds of the ledger: Raft's hard state, the keys and values
+// as of some log entry, and the log after that entry. It has one encoding, which serves as the replica's file,
+// as the copy that the start-up guard fetches from a peer, and as a Raft snapshot.
 //
-// Invariants: log continues from applied without a gap, its terms never fall or pass term, and
-// applied.index <= commit <= last().index. The zero image is an empty disk.
+// It is a value that is never changed in place, so it can be shared between goroutines.
+// The zero persistentState, whose view is nil, stands for an empty disk.
+//
+// Invariants:
+//   - log continues from applied without a gap.
+//   - The terms in log never fall, and none is above term.
+//   - applied.index <= commit <= last().index.
 type persistentState struct {
 	cluster            []byte
 	term, vote, commit uint64   // Raft's hard state
@@ -34,14 +40,16 @@ type persistentState struct {
 // A position names a log entry.
 type position struct{ term, index uint64 }
 
-// compare orders logs as Raft's elections do: the greater holds whatever the lesser has committed.
+// compare orders the last positions of two logs as Raft's elections do. The log that ends at the
+// greater position is the more up to date.
 func (p position) compare(q position) int {
 	return cmp.Or(cmp.Compare(p.term, q.term), cmp.Compare(p.index, q.index))
 }
 
+// last returns the position of the last log entry.
 func (state persistentState) last() position { return state.at(len(state.log)) }
 
-// at returns the position after n entries of the log.
+// at returns the position of the n-th entry of the log, counting from 1. With 0 it returns applied.
 func (state persistentState) at(n int) position {
 	if n == 0 {
 		return state.applied
@@ -49,7 +57,7 @@ func (state persistentState) at(n int) position {
 	return position{state.log[n-1].GetTerm(), state.log[n-1].GetIndex()}
 }
 
-// appendOf describes im's hard state, with entries for its log.
+// appendOf returns the record that sets the hard state to that of state, and appends the given entries.
 func (state persistentState) appendOf(entries []*raftpb.Entry) *raftkvpb.Append {
 	a := &raftkvpb.Append{Term: state.term, Vote: state.vote, Commit: state.commit}
 	for _, e := range entries {
@@ -58,14 +66,15 @@ func (state persistentState) appendOf(entries []*raftpb.Entry) *raftkvpb.Append 
 	return a
 }
 
-// extend returns im after a, or an error if that would break an invariant.
+// extend returns the state after the change a, or an error if that would break an invariant.
+// As in Raft, an entry replaces any uncommitted entries from its index on.
 func (state persistentState) extend(a *raftkvpb.Append) (persistentState, error) {
 	for _, e := range a.Log {
 		if e.Index <= state.commit || e.Index > state.last().index+1 {
 			return state, fmt.Errorf("log entry %d does not follow the log", e.Index)
 		}
 		if n := int(e.Index - state.applied.index - 1); n < len(state.log) {
-			state.log = slices.Clip(state.log[:n]) // earlier images still see what was there
+			state.log = slices.Clip(state.log[:n]) // clipped, so that the append below cannot change an earlier state's log
 		}
 		if e.Term < state.last().term {
 			return state, fmt.Errorf("log entry %d goes back a term", e.Index)
@@ -79,31 +88,35 @@ func (state persistentState) extend(a *raftkvpb.Append) (persistentState, error)
 	return state, nil
 }
 
-// A record is a 4-byte length, a protobuf message, and a CRC-32C of every length and message in
-// the file so far, so that a record out of place is as bad as a flipped bit.
+// An encoded state is a series of records: one raftkvpb.Header, as many raftkvpb.Entries as
+// the keys and values need, and then any number of raftkvpb.Append.
+//
+// A record is a 4-byte length, a protobuf message, and a CRC-32C. The checksum covers every length and message
+// in the file so far, so a record that is out of place is noticed just as a flipped bit is.
 const (
 	formatVersion = 1
-	recordTarget  = 256 << 10 // a record is closed once it is this big
-	recordLimit   = 4 << 20   // which one more entry cannot take it past
+	recordTarget  = 256 << 10 // a record takes no more entries once it is this big
+	recordLimit   = 4 << 20   // no record is larger, even with the biggest possible last entry
 )
 
 var (
 	errDamaged = errors.New("damaged")
 	errTorn    = errors.New("ends in the middle of a record") // as a crash may leave it
-	// errUnwritten marks damage that a power loss can cause, in a record that was never synced. A power
-	// loss can strike all members at once, so such a file counts as an old copy and not as a lost disk.
+	// errUnwritten accompanies errDamaged when the damage is of the kind that a power loss can leave in a record that
+	// was never synced. A power loss can strike all replicas at once, so such a file counts as an old copy, not as a lost disk.
 	errUnwritten = errors.New("part of a record is blank")
 )
 
-// A mark is a place between two records.
-type mark struct {
+// A recordBoundary is a position between two records: the bytes before it, and their running checksum.
+type recordBoundary struct {
 	size int64
 	sum  uint32
 }
 
+// A recordWriter encodes records. Its recordBoundary is the end of what it has written.
 type recordWriter struct {
 	w io.Writer
-	mark
+	recordBoundary
 }
 
 func (w *recordWriter) write(m proto.Message) error {
@@ -118,8 +131,8 @@ func (w *recordWriter) write(m proto.Message) error {
 	return err
 }
 
-// writeAppend splits a, if need be, so that any prefix of its records is a sound image too.
-// committed is the commit index before a.
+// writeAppend writes a as one record, or as several if it is large. All but the last carry the earlier commit index,
+// committed, so that a crash after any of them leaves a state whose commit index is within its log.
 func (w *recordWriter) writeAppend(a *raftkvpb.Append, committed uint64) error {
 	log, size := a.Log, 0
 	for n := 0; n < len(log)-1; {
@@ -135,7 +148,8 @@ func (w *recordWriter) writeAppend(a *raftkvpb.Append, committed uint64) error {
 	return w.write(&raftkvpb.Append{Term: a.Term, Vote: a.Vote, Commit: a.Commit, Log: log})
 }
 
-func (w *recordWriter) writeImage(state persistentState) error {
+// writeState writes a whole state: its header, its keys and values, and then its hard state and log.
+func (w *recordWriter) writeState(state persistentState) error {
 	left := state.view.Len()
 	err := w.write(&raftkvpb.Header{
 		Version: formatVersion, Cluster: state.cluster, Index: state.applied.index, Term: state.applied.term,
@@ -159,9 +173,10 @@ func (w *recordWriter) writeImage(state persistentState) error {
 	return w.writeAppend(state.appendOf(state.log), state.applied.index)
 }
 
+// A recordReader decodes records. Its recordBoundary is the end of the last sound one.
 type recordReader struct {
 	r *bufio.Reader
-	mark
+	recordBoundary
 	buf []byte
 }
 
@@ -169,7 +184,8 @@ func newRecordReader(r io.Reader) *recordReader {
 	return &recordReader{r: bufio.NewReaderSize(r, 64<<10)}
 }
 
-// next returns the next message, valid until the following call, or io.EOF between records.
+// next returns the next record's message, which is valid until the following call.
+// It returns io.EOF if the input ends between records, and errTorn if it ends within one.
 func (r *recordReader) next() ([]byte, error) {
 	head, err := r.r.Peek(4)
 	if err == io.EOF && len(head) > 0 {
@@ -196,7 +212,7 @@ func (r *recordReader) next() ([]byte, error) {
 		}
 		return nil, err
 	}
-	r.mark = mark{r.size + int64(len(r.buf)), sum}
+	r.recordBoundary = recordBoundary{r.size + int64(len(r.buf)), sum}
 	return r.buf[4:end], nil
 }
 
@@ -229,13 +245,13 @@ func (r *recordReader) read(m proto.Message) error {
 	return nil
 }
 
-// readImage decodes an image. With an error it returns what the sound records before the error
-// amount to, which is an earlier state of the same member, or the zero image.
-func readImage(from io.Reader) (persistentState, error) {
+// readState decodes a state and the changes appended to it. With an error, it returns what the sound records
+// before the error amount to. That is an earlier state of the same replica, or the zero state.
+func readState(from io.Reader) (persistentState, error) {
 	r := newRecordReader(from)
 	state, err := r.readHeader()
-	if err == io.EOF || err == errTorn { // no crash does this: an image is renamed into place
-		err = r.damaged("the image is cut short")
+	if err == io.EOF || err == errTorn { // no crash does this, since a file gets its name only after its header is synced
+		err = r.damaged("the keys and values are truncated")
 	}
 	if err != nil {
 		return persistentState{}, err
@@ -255,6 +271,7 @@ func readImage(from io.Reader) (persistentState, error) {
 	}
 }
 
+// readHeader reads the header and the keys and values, and returns them as a state with an empty log.
 func (r *recordReader) readHeader() (persistentState, error) {
 	var c raftkvpb.Header
 	if err := r.read(&c); err != nil {
