@@ -58,8 +58,8 @@
 //   - A replica cannot resume twice from one stop, because a holder redeems a token only for the next run.
 //   - A replica cannot resume on a disk that is lost, because such a disk fails the stop's digest. Nor can it resume
 //     once a majority are lost: the holders have run without a break since the stop, and the rest are no majority.
-//   - A replica that is waiting to repair from memory is neither a source nor a holder, as it answers nobody.
-//     If it is stopped in that state it hands nothing over, and its next start must catch up.
+//   - A replica that is waiting to repair from memory answers nobody, so no start can copy from it or redeem a token
+//     with it meanwhile. If it is stopped in that state it hands nothing over, and its next start must catch up.
 //
 // An attempt to catch up that has chosen a new incarnation number gives up the right to resume. If a source dies
 // just then, and too few are left, the replica waits as it would after a crash.

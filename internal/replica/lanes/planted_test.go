@@ -20,7 +20,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"catch up from any majority", "join.go", "if r.CaughtUp {", "if true {"},
 		{"count oneself when catching up", "join.go", "inc.isMajority(len(caughtUp))", "inc.isMajority(len(caughtUp) + 1)"},
 		{"refuse only if all disks are lost", "join.go", "inc.isMajority(inc.lostDisks(sources))", "inc.lostDisks(sources) == inc.replicas"},
-		{"count as sound before copying", "join.go", "number := incarnations[inc.me]", "number := incarnations[inc.me]\nb.shelf.RaiseMetadata(logstore.Metadata{Genesis: true})"},
+		{"count as sound before copying", "join.go", "number := incarnations[inc.me]", "number := incarnations[inc.me]\ninc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})"},
 		{"take a damaged journal for a sound one", "logstore/snapshot.go", "s.metadata.Genesis = false", "_ = s.metadata"},
 		{"register no incarnation number", "answer.go", "a.Prior = inc.mergeIncarnations(q.Hello.Incarnations)", "a.Prior = inc.mergeIncarnations(nil)"},
 		{"copy no blobs", "antientropy.go", "return inc.copyMissingBlobs(", "if !inc.ready() {\nreturn nil\n}\nreturn inc.copyMissingBlobs("},

@@ -59,7 +59,8 @@ func (inc *incarnation) askOne(ctx context.Context, to int, q *pb.Question, time
 // askMajority sends q to every replica, and returns as soon as it has a quorum of replies. Only replies from
 // ready replicas count, and only those that are not stale. If enough is not nil, it must also accept the replies.
 // If there is no such quorum, askMajority returns the replies that do count, with ErrNoMajority.
-func (inc *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) (valid []reply, err error) {
+func (inc *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) ([]reply, error) {
+	var valid []reply
 	for range 3 {
 		var all []reply
 		for r := range inc.ask(ctx, inc.everyone(), q, timeout) {

@@ -66,7 +66,8 @@ func (s *Store) connect() (disconnect func()) {
 
 // report records why the store is not ready, and logs the reason if it has changed.
 func (s *Store) report(err error) {
-	if was := *s.notReady.Swap(&err); was.Error() != err.Error() {
+	was := *s.notReady.Swap(&err)
+	if was.Error() != err.Error() {
 		s.log.Warn("lanes are not being served", "reason", err)
 	}
 }

@@ -8,7 +8,7 @@
 // number of replicas, cost time and nothing else.
 //
 // Read store.go first, for the interface. Then raft.go has the loop that drives the library, and guard.go has
-// what this package adds to Raft. The data model is in package kv.
+// what this package adds to Raft. The data model is in package kv, and the type persistentState describes the file.
 //
 // # How a store comes back
 //

@@ -134,8 +134,8 @@ type scriptedPeer struct {
 	votes              chan bool
 }
 
-func (c *cluster) scriptedPeer(h *host, image func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error) *scriptedPeer {
-	a := &scriptedPeer{self: c.nodes.Self(h.name), state: image, votes: make(chan bool, 1000)}
+func (c *cluster) scriptedPeer(h *host, state func(grpc.ServerStreamingServer[raftkvpb.Chunk]) error) *scriptedPeer {
+	a := &scriptedPeer{self: c.nodes.Self(h.name), state: state, votes: make(chan bool, 1000)}
 	c.serve(a.self, a, func(context.Context) error { return nil })
 	return a
 }
