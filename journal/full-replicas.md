@@ -40,7 +40,7 @@ Stopping ledger time was what protected an honest operator from a missed reveal.
 owed and refused, but then the oldest epoch's grace period waits for a later epoch's openings, which wait for the oldest to be archived.
 
 So time runs, and each tick notes, in the same commit, the epochs for which no majority has room. Their deadlines start again from the
-last note (`internal/replica/full.go`). So does the office's time for its draw. This does not let an operator serve unaudited: a replica that
+last note (`internal/replica/rules/full.go`). So does the office's time for its draw. This does not let an operator serve unaudited: a replica that
 refuses an epoch's openings refuses records too. The exception is one opening larger than 5/8 of the reserve, which needs a disk under 300 MB.
 
 ## An epoch that does not fit
@@ -55,7 +55,7 @@ challenges can share a blob, so a reveal that is still on its way may name a blo
 | Record deleted hashes in the ledger, and refuse reveals that name them | A vault offers the same bytes again after a refusal. If all nine had their blobs deleted, an honest operator would miss the reveal. |
 | **Store later openings under a new salt** | The same bytes become a different blob, so nothing deleted can be needed again. Vaults and checkers see no difference. |
 
-`internal/replica/sweep.go` has the argument. Nothing is salted or swept until the oldest epoch is refused.
+`internal/replica/rules/sweep.go` has the argument. Nothing is salted or swept until the oldest epoch is refused.
 
 ## A failed write is a pause
 

@@ -20,7 +20,7 @@ The last three are concealment. Each carries its signed statements, so it can be
 
 ## Choices made while writing the rules
 
-These came from thinking as the operator, not from failed runs. Each has a test in `internal/replica`.
+These came from thinking as the operator, not from failed runs. Each has a test in `internal/replica/rules`.
 
 - **Two probes need not name the same lane.** The first draft paired them within one gap. An operator who restarts the tap between
   probes would then never have two. They are paired by link, and each is used once.

@@ -5,7 +5,7 @@ agree on it, or a challenge never ends.
 
 ## The options
 
-The first two were dropped on paper. The executions that break them are tests in `internal/replica/rules_test.go`.
+The first two were dropped on paper. The executions that break them are tests in `internal/replica/rules/rules_test.go`.
 
 | Option | What goes wrong |
 |---|---|

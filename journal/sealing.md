@@ -73,4 +73,4 @@ what was released, that each released record is in one epoch, that no lane is fe
 
 It found no fault in 4,000 schedules. To show that it could, ten faults are planted one at a time, and it catches each: nine within 13 seeds, and one at seed 359.
 
-    TAPSEAL_LONG=1 go test ./internal/replica -v -run Simulation
+    TAPSEAL_LONG=1 go test ./internal/replica/rules -v -run Simulation

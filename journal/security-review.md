@@ -90,7 +90,7 @@ a fuzzer that cannot sign never gets past the first check.
 | `internal/operator/retention` | `FuzzSegment` 413,557 |
 | `internal/operator/shard` | `FuzzParse` 2,716,859 |
 | `internal/operator/vault/store` | `FuzzFiles` 926,642 |
-| `internal/replica` | `FuzzAdmit` 1,449,052; **`FuzzSignedOffers`** 372,501 |
+| `internal/replica/rules` | `FuzzAdmit` 1,449,052; **`FuzzSignedOffers`** 372,501 |
 | `test/formats` | `FuzzLink` 4,054,515; `FuzzProofsAndRecords` 1,912,529; `FuzzReceipts` 1,858,652; `FuzzStatements` 338,523 |
 | `test/promises/verify` | `FuzzOnlyTheSignedBundleIsAccepted` 177,827 |
 

@@ -13,10 +13,10 @@ import (
 type State uint8
 
 const (
-	Missing   = State(replicapb.Standing_MISSING)   // the lane does not have the record
-	Expired   = State(replicapb.Standing_EXPIRED)   // the record is older than the receipt window, so it cannot be checked
-	Committed = State(replicapb.Standing_COMMITTED) // a majority of replicas has the record, but its epoch is not published yet
-	Sealed    = State(replicapb.Standing_SEALED)    // the record is in a published epoch
+	Missing   = State(replicapb.ReleaseStatus_MISSING)   // the lane does not have the record
+	Expired   = State(replicapb.ReleaseStatus_EXPIRED)   // the record is older than the receipt window, so it cannot be checked
+	Committed = State(replicapb.ReleaseStatus_COMMITTED) // a majority of replicas has the record, but its epoch is not published yet
+	Sealed    = State(replicapb.ReleaseStatus_SEALED)    // the record is in a published epoch
 )
 
 func (s State) String() string {
@@ -63,8 +63,8 @@ func (c *Client) releases(ctx context.Context, releases []audit.Release, complai
 		if err != nil {
 			return nil, err
 		}
-		for _, s := range reply.Standings {
-			if s.State >= replicapb.Standing_MISSING && s.State <= replicapb.Standing_SEALED {
+		for _, s := range reply.Statuses {
+			if s.State >= replicapb.ReleaseStatus_MISSING && s.State <= replicapb.ReleaseStatus_SEALED {
 				statuses = append(statuses, ReleaseStatus{State(s.State), s.Epoch})
 			}
 		}

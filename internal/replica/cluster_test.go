@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
@@ -150,7 +152,7 @@ func (c *cluster) finding(cause audit.Cause, subject string) (found audit.Findin
 
 // A tap writes a script to a lane.
 type tap struct {
-	script
+	rulestest.Lane
 	c      *cluster
 	self   *node.Self
 	id     audit.LaneID
@@ -172,17 +174,17 @@ func (c *cluster) writer(id audit.LaneID) *tap {
 
 // try appends n exchanges, and says whether they were committed.
 func (t *tap) try(n int) error {
-	records := t.add(n)
-	t.writer.Append(records, t.tally)
-	return t.writer.Wait(t.c.ctx, uint64(len(t.records)))
+	records := t.Add(n)
+	t.writer.Append(records, t.Counters)
+	return t.writer.Wait(t.c.ctx, uint64(len(t.Records)))
 }
 
 // serve commits n exchanges, however long it takes, and returns the release of the last.
 func (t *tap) serve(n int) audit.Release {
 	t.try(n)
-	t.c.eventually("the records are committed", func() bool { return t.writer.Wait(t.c.ctx, uint64(len(t.records))) == nil })
-	index := len(t.records) - 2
-	return t.release(uint64(index), t.records[index].Digest)
+	t.c.eventually("the records are committed", func() bool { return t.writer.Wait(t.c.ctx, uint64(len(t.Records))) == nil })
+	index := len(t.Records) - 2
+	return t.release(uint64(index), t.Records[index].Digest)
 }
 
 func (t *tap) release(index uint64, root audit.Hash) audit.Release {
@@ -191,7 +193,7 @@ func (t *tap) release(index uint64, root audit.Hash) audit.Release {
 	return r
 }
 
-func (c *cluster) standing(r audit.Release) ledger.ReleaseStatus {
+func (c *cluster) releaseStatus(r audit.Release) ledger.ReleaseStatus {
 	standings, err := c.office.Releases(c.ctx, []audit.Release{r})
 	if err != nil {
 		c.t.Log(err)
@@ -205,7 +207,7 @@ func (c *cluster) sealed(r audit.Release) uint64 {
 	c.t.Helper()
 	var s ledger.ReleaseStatus
 	c.eventually("the release is sealed", func() bool {
-		s = c.standing(r)
+		s = c.releaseStatus(r)
 		if s.State == ledger.Missing {
 			c.t.Fatal("a committed release is missing")
 		}
@@ -292,4 +294,18 @@ func (c *cluster) checkAll(n int) {
 		})
 	}
 	wg.Wait()
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func want(t testing.TB, err, kind error) {
+	t.Helper()
+	if !errors.Is(err, kind) {
+		t.Fatalf("got %v, want %v", err, kind)
+	}
 }

@@ -1,32 +1,31 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
 
 // A sampler feeds a watcher with one tap's lane, four times a second.
 type sampler struct {
 	watcher
-	next sample
+	next snapshot
 	lane laneSize
 }
 
 func newSampler(t *testing.T) *sampler {
-	return &sampler{next: sample{wall: time.Unix(1e9, 0), epoch: 1, terms: newWorld(t, 1).Accord}, lane: laneSize{1, 1}}
+	return &sampler{next: snapshot{wall: time.Unix(1e9, 0), epoch: 1, terms: rulestest.New(t, 1).Accord}, lane: laneSize{1, 1}}
 }
 
 // run lets time pass, with the ledger advancing or not, and the tap appending or not.
 func (s *sampler) run(d time.Duration, ticking, appending bool) {
-	for range d / sampleEvery {
-		s.next.uptime, s.next.wall = s.next.uptime+sampleEvery, s.next.wall.Add(sampleEvery)
+	for range d / snapshotEvery {
+		s.next.uptime, s.next.wall = s.next.uptime+snapshotEvery, s.next.wall.Add(snapshotEvery)
 		if ticking {
-			s.next.ledger += sampleEvery
+			s.next.ledger += snapshotEvery
 		}
 		if appending {
 			s.lane.size++
@@ -69,7 +68,7 @@ func TestAWatchCoversOnlyWhatTheReplicaSaw(t *testing.T) {
 				silent += w.Length
 			}
 		}
-		if len(s.unsaved) != c.watches || (silent-c.silent).Abs() > sampleEvery || (covered-20*second-c.covered).Abs() > 2*sampleEvery {
+		if len(s.unsaved) != c.watches || (silent-c.silent).Abs() > snapshotEvery || (covered-20*second-c.covered).Abs() > 2*snapshotEvery {
 			t.Errorf("%s: %d watches cover %v, with the tap silent for %v", name, len(s.unsaved), covered, silent)
 		}
 	}
@@ -92,9 +91,9 @@ func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testi
 	early.run(10*time.Second, true, true)
 	early.run(time.Minute, false, true)
 	early.run(10*time.Second, true, true)
-	late.run(10*time.Second-sampleEvery, true, true)
+	late.run(10*time.Second-snapshotEvery, true, true)
 	late.run(time.Minute, false, true)
-	late.run(10*time.Second+sampleEvery, true, true)
+	late.run(10*time.Second+snapshotEvery, true, true)
 
 	end := early.next.wall
 	watches := []*audit.Watch{{
@@ -117,48 +116,5 @@ func TestATapThatNeverAppendsIsNeverRecording(t *testing.T) {
 	s.run(10*time.Second, true, false)
 	if len(s.unsaved) != 1 || !slices.Equal(s.unsaved[0].Silent, []string{"tap-0"}) {
 		t.Errorf("the watches are %+v", s.unsaved)
-	}
-}
-
-func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
-	w := newWorld(t, 1)
-	offer := func(epoch, run uint64, version uint32) error {
-		return w.offer(&audit.ProbeReport{Epoch: epoch, Run: run, Version: version, Links: make([]audit.LinkProbes, 1)}, "checker-0", nil)
-	}
-	must(t, errors.Join(offer(1, 7, 1), offer(1, 7, 3), offer(1, 7, 3)))
-	if err := offer(1, 7, 2); !errors.Is(err, ledger.ErrConflict) {
-		t.Errorf("an older version gives %v", err)
-	}
-	if offer(2, 7, 1) == nil {
-		t.Error("a report on an epoch that has not begun was taken")
-	}
-	for run := range uint64(2 * maxReports) {
-		offer(1, 100-run, 1)
-	}
-	if n := w.book().Count("probes/"); n != maxReports {
-		t.Errorf("the ledger holds %d reports", n)
-	}
-	must(t, offer(1, 90, 2))
-	if latest := parse[audit.ProbeReport](w.book().latestReports()[0]); latest.Run != 90 {
-		t.Errorf("the latest report is %+v", latest)
-	}
-}
-
-func TestAGapStaysUnexplainedWhileTwoCheckersGetNoReceipts(t *testing.T) {
-	w, _ := crashed(t)
-	report := func(checker string, version uint32, ongoing bool) {
-		failures := []audit.LinkFailure{{Tap: "tap-0", Length: time.Minute, Ongoing: ongoing}}
-		must(t, w.offer(&audit.ProbeReport{Epoch: 1, Version: version, Links: make([]audit.LinkProbes, 1), Failures: failures}, checker, nil))
-	}
-	report("checker-0", 1, true)
-	report("checker-1", 1, true)
-	w.pass(400 * time.Millisecond)
-	w.open("tap-0")
-	w.pass(10 * time.Second)
-	w.wantFindings(audit.TapSilent)
-	report("checker-1", 2, false)
-	w.pass(time.Second)
-	if f := w.wantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Count != 0 {
-		t.Error(f.Detail())
 	}
 }

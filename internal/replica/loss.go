@@ -8,20 +8,21 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/sleep"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Once a majority of the replicas' disks is lost, nobody knows which roots were published, and the accord
-// must never publish again. Replicas see for themselves that disks are empty or damaged. They cannot see
-// that a majority were restored from old copies, so the office keeps reminding each of them of the last seal
-// that it accepted. A replica whose ledger lacks that seal writes lostKey, which stops every replica for good.
+// Once a majority of the replicas' disks is lost, nobody knows which roots were published. The accord must
+// then never publish again, or an epoch could get a second root.
+//
+// Replicas can see for themselves that disks are empty or damaged. They cannot see that a majority were
+// restored from old copies, so the office keeps reminding each replica of the last seal that it accepted.
+// A replica whose ledger lacks that seal marks the ledger as rolled back, which stops every replica for good.
 
 const (
-	lostKey = "lost"
 	// reminderWait is how long a replica that has just caught up waits for the office's reminder before it
 	// cosigns without one. It cannot wait for ever, because epochs must be published while the office is down.
 	reminderWait = 2 * time.Second
@@ -30,11 +31,11 @@ const (
 		`never older copies, or have the office and the operator accept the loss with "tapseal loss" (see docs/runbook.md)`
 )
 
-// rolledBack returns an error if the ledger records that it was found to be an old copy.
-func (b book) rolledBack() error {
-	if e, ok := b.Get(lostKey); ok {
+// checkNotRolledBack returns an error if the ledger records that it was found to be an old copy.
+func checkNotRolledBack(state rules.State) error {
+	if why, marked := state.RolledBack(); marked {
 		return fmt.Errorf(`%w: a majority of the replicas' disks went back in time: %s; `+
-			`the office and the operator must accept the loss with "tapseal loss" (see docs/runbook.md)`, ledger.ErrHistoryLost, e.Value)
+			`the office and the operator must accept the loss with "tapseal loss" (see docs/runbook.md)`, ledger.ErrHistoryLost, why)
 	}
 	return nil
 }
@@ -46,34 +47,15 @@ func (r *replica) lost() error {
 			return fmt.Errorf("%w: a majority of the replicas' disks are empty or damaged: %s", ledger.ErrHistoryLost, lossRemedy)
 		}
 	}
-	return r.local().rolledBack()
-}
-
-// contradiction says how the book differs from a seal that was once published, or returns "" if it does not.
-// The book must have been read after that seal was published.
-func (b book) contradiction(accepted *audit.Seal) string {
-	epoch, root := accepted.Epoch, accepted.Root()
-	if epoch > b.published() {
-		return fmt.Sprintf("the office accepted epoch %d, and the ledger has published only %d", epoch, b.published())
-	}
-	held := root
-	if seal := b.seal(epoch); seal != nil {
-		held = seal.Root()
-	} else if summary := get[audit.Summary](b, epochKey("archive", epoch)); summary != nil {
-		held = summary.Root
-	}
-	if held != root {
-		return fmt.Sprintf("epoch %d had the root %s, and now has %s", epoch, root, held)
-	}
-	return ""
+	return checkNotRolledBack(r.local())
 }
 
 // Remind compares the ledger with the last seal that the office accepted, if there is one.
 // The office cannot stop the replicas on its own word: the seal must bear a replica's signature.
 func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
-	return answerNow(ctx, s, func(b book) (*pb.Empty, error) {
+	return answerNow(ctx, s, func(state rules.State) (*pb.Empty, error) {
 		if len(req.Data) > 0 {
-			if err := s.checkAccepted(ctx, b, req.Data); err != nil {
+			if err := s.checkAccepted(ctx, state, req.Data); err != nil {
 				return nil, err
 			}
 		}
@@ -82,23 +64,24 @@ func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
 	})
 }
 
-// checkAccepted stops the ledger, and returns why, if it contradicts an encoded seal.
-func (r *replica) checkAccepted(ctx context.Context, b book, data []byte) error {
+// checkAccepted compares the ledger with an encoded seal that the office accepted.
+// If they differ, it marks the ledger as rolled back, and returns an error that says so.
+func (r *replica) checkAccepted(ctx context.Context, state rules.State, data []byte) error {
 	accepted := new(audit.Seal)
 	if err := audit.Unmarshal(data, accepted); err != nil {
 		return rejected(err)
 	}
-	why := b.contradiction(accepted)
+	why := state.Contradiction(accepted)
 	if why == "" {
 		return nil
 	}
-	if err := accepted.Verify(b.accord); err != nil {
+	if err := accepted.Verify(state.Accord); err != nil {
 		return rejected(err)
 	}
-	if err := r.commit(ctx, create(kv.Entry{Key: lostKey, Value: []byte(why)})); err != nil {
+	if err := r.commit(ctx, rules.RecordRollback(why)); err != nil {
 		return err
 	}
-	return r.local().rolledBack()
+	return checkNotRolledBack(r.local())
 }
 
 // awaitReminder gives the office reminderWait from when this replica can first answer it, and then lets cosigning begin.
@@ -107,7 +90,7 @@ func (r *replica) awaitReminder(ctx context.Context) {
 		if _, err := r.read(ctx); err == nil {
 			break
 		}
-		if !sleep.For(ctx, tickEvery/2) {
+		if !sleep.For(ctx, rules.TickEvery/2) {
 			return
 		}
 	}
@@ -118,7 +101,7 @@ func (r *replica) awaitReminder(ctx context.Context) {
 
 // logLoss logs an error whenever this replica learns of a loss, until ctx ends.
 func (r *replica) logLoss(ctx context.Context) {
-	for logged := false; sleep.For(ctx, tickEvery); {
+	for logged := false; sleep.For(ctx, rules.TickEvery); {
 		err := r.lost()
 		if err != nil && !logged {
 			r.self.Log.Error("refusing to serve or publish", "reason", err)
@@ -127,17 +110,9 @@ func (r *replica) logLoss(ctx context.Context) {
 	}
 }
 
-// predecessorFinding returns the transaction that records that this accord follows a loss, if one is due.
-func (b book) predecessorFinding() []kv.Txn {
-	loss := b.accord.Loss()
-	if loss == nil {
-		return nil
-	}
-	return b.find(&audit.Finding{Cause: audit.HistoryLost, Subject: "replicas", Epoch: 1, Count: loss.Epoch})
-}
-
-func (r *replica) reportPredecessor(ctx context.Context, b book) error {
-	if txns := b.predecessorFinding(); len(txns) > 0 {
+// reportPredecessor is the task that makes a finding if this accord replaces one whose history was lost.
+func (r *replica) reportPredecessor(ctx context.Context, state rules.State) error {
+	if txns := state.ReportPredecessor(); len(txns) > 0 {
 		return r.commit(ctx, txns...)
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
 func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
@@ -36,7 +37,7 @@ func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
 			_, err := c.office.Pinned(name).Status(c.ctx)
 			return errors.Is(err, ledger.ErrHistoryLost)
 		})
-		if err := r.commit(c.ctx, r.local().nextTick(name, tickEvery)); !errors.Is(err, ledger.ErrHistoryLost) {
+		if err := r.commit(c.ctx, r.local().NextTick(name, rules.TickEvery)); !errors.Is(err, ledger.ErrHistoryLost) {
 			t.Errorf("%s still writes: %v", name, err)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 )
 
-func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
+func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
@@ -47,15 +48,15 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
 				}
 				return true
 			})
-			steward := c.replicas["replica-0"].local().tick().steward
-			c.stops[steward]()
+			coordinator := c.replicas["replica-0"].local().Coordinator()
+			c.stops[coordinator]()
 			c.checkAll(n)
 			c.drawThrough(epoch + 1)
-			c.eventually("the release expires", func() bool { return c.standing(release).State == ledger.Expired })
+			c.eventually("the release expires", func() bool { return c.releaseStatus(release).State == ledger.Expired })
 
-			must(t, os.RemoveAll(c.Self(steward).Dir))
-			c.start(steward)
-			c.eventually("the seal leaves the ledger", func() bool { return c.replicas[steward].local().forgotten() >= epoch })
+			must(t, os.RemoveAll(c.Self(coordinator).Dir))
+			c.start(coordinator)
+			c.eventually("the seal leaves the ledger", func() bool { return c.replicas[coordinator].local().LastForgotten() >= epoch })
 			for name := range c.replicas {
 				pinned := c.office.Pinned(name)
 				var summaries []audit.Summary
@@ -73,7 +74,7 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheStewardDies(t *testing.T) {
 			_, err = c.client("checker-0").Opening(c.ctx, reveal)
 			want(t, err, ledger.ErrFrozen)
 			c.eventually("the openings are deleted", func() bool {
-				_, err := c.replicas[steward].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
+				_, err := c.replicas[coordinator].lanes.Blob(c.ctx, epoch, sha256.Sum256(opening(epoch, 2)))
 				return errors.Is(err, lanes.ErrDropped)
 			})
 		})
@@ -191,7 +192,7 @@ func TestALaneThatWasNeverOpenedTakesNothing(t *testing.T) {
 	want(t, c.writer(audit.LaneID{Tap: "tap-0", Number: 2}).try(1), lanewriter.ErrNoMajority)
 }
 
-func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
+func TestACoordinatorCutOffFromTheTapsFencesNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Silence.Duration = 4 * time.Second })
 	c.deaf = "replica-0"
@@ -201,13 +202,13 @@ func TestAStewardCutOffFromTheTapsFencesNothing(t *testing.T) {
 	c.eventually("it is ready", func() bool { return deaf.self.Ready() == nil })
 	tap := c.tap("tap-0")
 	var release audit.Release
-	for from := c.status().Time; deaf.local().now() < from+6*time.Second; sleep.For(c.ctx, 100*time.Millisecond) {
-		if b := deaf.local(); !deaf.isSteward(b) {
-			deaf.commit(c.ctx, b.nextTick(c.deaf, time.Millisecond))
+	for from := c.status().Time; deaf.local().Now() < from+6*time.Second; sleep.For(c.ctx, 100*time.Millisecond) {
+		if b := deaf.local(); !deaf.isCoordinator(b) {
+			deaf.commit(c.ctx, b.NextTick(c.deaf, time.Millisecond))
 		}
 		release = tap.serve(1)
 	}
-	if findings := c.status().Findings; findings > 0 || deaf.local().Count("gap/") > 0 {
+	if findings := c.status().Findings; findings > 0 || deaf.local().View.Count("gap/") > 0 {
 		t.Fatal("a live lane was fenced")
 	}
 	c.sealed(release)
@@ -256,8 +257,54 @@ func TestReplicasThatAreAllWipedNeverPublishASecondEpochOne(t *testing.T) {
 	_, err := c.office.Status(ctx)
 	want(t, err, ledger.ErrUnavailable)
 	for name, r := range c.replicas {
-		if r.self.Ready() == nil || r.local().Revision() > 0 {
+		if r.self.Ready() == nil || r.local().View.Revision() > 0 {
 			t.Fatalf("%s started afresh", name)
 		}
 	}
+}
+
+// The replicas tick briskly, and answer the client's checks, but for a whole deadline
+// get to none of the vaults' calls, and for another cannot say what was drawn.
+func TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 6*time.Second })
+	epoch, vault := c.sealed(c.tap("tap-0").serve(5)), c.client("vault-0")
+	for _, r := range c.replicas {
+		must(t, r.queue.slots(audit.Node{Role: audit.Vault}).Acquire(c.ctx, slotsPerParty))
+	}
+	c.drawThrough(epoch)
+	var calls sync.WaitGroup
+	var results []error
+	calls.Go(func() {
+		for results == nil && c.ctx.Err() == nil {
+			results, _ = vault.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+		}
+	})
+	drawn, err := c.office.Challenges(c.ctx, epoch)
+	must(t, err)
+	c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+time.Second })
+	for _, r := range c.replicas {
+		r.queue.slots(audit.Node{Role: audit.Vault}).Release(slotsPerParty)
+	}
+	calls.Wait()
+	if len(results) != 1 || results[0] != nil {
+		t.Fatalf("the opening that waited got %v", results)
+	}
+
+	for _, r := range c.replicas {
+		must(t, r.lanes.DropBlobs(epoch))
+	}
+	ctx, hangUp := context.WithCancel(c.ctx)
+	calls.Go(func() {
+		for ctx.Err() == nil {
+			vault.Challenges(ctx, epoch)
+		}
+	})
+	c.pass(drawn.Draw.Due - drawn.Draw.At + time.Second)
+	if c.status().Settled >= epoch {
+		t.Error("reveals were missed that no vault could learn of")
+	}
+	hangUp()
+	calls.Wait()
+	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 }

@@ -14,31 +14,33 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
 func TestAYearOfEpochsLeavesASmallLedgerThatIsQuickToRejoin(t *testing.T) {
 	epochs, taps := longtest.Pick(50, 365*24), longtest.Pick(4, 64)
-	w := newWorld(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
+	w := rulestest.New(t, taps, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(time.Hour, 2, time.Minute) })
 	for _, tap := range w.Accord.Names(audit.Tap) {
-		w.lanes[w.open(tap)].add(1)
+		w.Lanes[w.Open(tap)].Add(1)
 	}
 	var seals int
 	for i := range epochs {
 		if i%24 == 23 { // a crash a day
-			w.open("tap-0")
-			w.pass(3 * time.Second)
+			w.Open("tap-0")
+			w.Pass(3 * time.Second)
 		}
-		w.skip(time.Hour)
-		epoch := w.drawn()
-		w.cosign("replica-2")
-		seals += len(audit.Marshal(w.book().seal(epoch)))
-		w.revealAll(epoch)
-		w.voteAll(epoch, audit.Replayed, 0, 1, 2)
-		w.archive(epoch)
-		w.commit(w.book().forget()...)
+		w.Skip(time.Hour)
+		epoch := w.DrawnEpoch()
+		w.Cosign("replica-2")
+		seals += len(audit.Marshal(w.State().Seal(epoch)))
+		w.RevealAll(epoch)
+		w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
+		w.Archive(epoch)
+		w.Commit(w.State().Forget()...)
 	}
-	entries, size := slices.Collect(w.view.Range("", "")), 0
+	entries, size := slices.Collect(w.View.Range("", "")), 0
 	for _, e := range entries {
 		size += len(e.Key) + len(e.Value)
 	}
@@ -109,15 +111,15 @@ func TestARootIsPublishedSoonAfterItIsDue(t *testing.T) {
 		tap := c.tap(name)
 		go func() {
 			for ; c.ctx.Err() == nil; sleep.For(c.ctx, 20*time.Millisecond) {
-				tap.writer.Append(tap.add(12), tap.tally)
+				tap.writer.Append(tap.Add(12), tap.Counters)
 			}
 		}()
 	}
 	var late []time.Duration
 	c.pass(time.Second)
-	steward := c.replicas[c.replicas["replica-0"].local().tick().steward]
+	coordinator := c.replicas[c.replicas["replica-0"].local().Coordinator()]
 	for epoch := c.status().Sealed + 1; len(late) < 20; epoch++ {
-		steward.await(c.ctx, steward.local(), func(b book) bool { return b.sealed() >= epoch })
+		coordinator.await(c.ctx, coordinator.local(), func(b rules.State) bool { return b.LastSealed() >= epoch })
 		due := time.Now().Add(time.Second)
 		c.await(func(s ledger.Status) bool { return s.Published > epoch })
 		late = append(late, time.Since(due))

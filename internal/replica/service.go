@@ -14,14 +14,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// access gives out hashes and counts to every role, and openings to checkers alone.
+// access says which roles may make each call. Every role may read hashes and counts, and only checkers may read openings.
 var access = rpc.Access{
 	pb.Replica_Status_FullMethodName:     audit.Roles,
 	pb.Replica_Links_FullMethodName:      audit.Roles,
@@ -44,33 +43,35 @@ var access = rpc.Access{
 	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 }
 
+// A service answers the calls in proto/replicapb/replica.proto, which documents them.
 type service struct {
 	pb.UnimplementedReplicaServer
 	*replica
 }
 
-// answer runs a call on a book that is current, in the caller's turn.
-func answer[T any](ctx context.Context, s service, do func(book) (*T, error)) (*T, error) {
-	return answerNow(ctx, s, func(b book) (*T, error) { return inTurn(ctx, &s.turns, b, do) })
+// answerQueued runs a call on an up-to-date state, once the fair queue has a slot for the caller.
+func answerQueued[T any](ctx context.Context, s service, do func(rules.State) (*T, error)) (*T, error) {
+	return answerNow(ctx, s, func(state rules.State) (*T, error) { return inQueue(ctx, &s.queue, state, do) })
 }
 
-// answerNow takes no turn, and is for calls that cost little or mostly wait. It says what kind their error is.
-func answerNow[T any](ctx context.Context, s service, do func(book) (*T, error)) (*T, error) {
+// answerNow runs a call on an up-to-date state, without queueing. It is for calls that cost little or mostly wait.
+func answerNow[T any](ctx context.Context, s service, do func(rules.State) (*T, error)) (*T, error) {
 	var reply *T
-	b, err := s.read(ctx)
+	state, err := s.read(ctx)
 	if err == nil {
-		reply, err = do(b)
+		reply, err = do(state)
 	}
-	return reply, coded(err)
+	return reply, toStatus(err)
 }
 
-// coded gives an error the code by which a ledger.Client knows whether to try another replica.
-func coded(err error) error {
+// toStatus gives an error its gRPC code, from which a ledger.Client recovers the kind of error.
+// An error of no known kind is Unavailable, which makes the client try another replica.
+func toStatus(err error) error {
 	if err == nil {
 		return nil
 	}
 	for kind, code := range map[error]codes.Code{
-		ledger.ErrNotYet: codes.FailedPrecondition, ledger.ErrFrozen: codes.OutOfRange, ledger.ErrRejected: codes.InvalidArgument,
+		rules.ErrNotYet: codes.FailedPrecondition, rules.ErrFrozen: codes.OutOfRange, rules.ErrRejected: codes.InvalidArgument,
 		ledger.ErrHistoryLost: codes.DataLoss,
 	} {
 		if errors.Is(err, kind) {
@@ -80,27 +81,29 @@ func coded(err error) error {
 	return status.Error(codes.Unavailable, err.Error())
 }
 
-func rejected(err error) error { return fmt.Errorf("%w: %w", ledger.ErrRejected, err) }
+func rejected(err error) error { return fmt.Errorf("%w: %w", rules.ErrRejected, err) }
 
 var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", ledger.MaxBatch))
 
-func (b book) reply(cursor uint64, facts ...[]byte) *pb.Facts {
-	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: b.last("amendment")}
+// factsReply wraps encoded facts. It adds the number of amendments, by which the caller sees whether its accord is behind.
+func factsReply(state rules.State, cursor uint64, facts ...[]byte) *pb.Facts {
+	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: state.AmendmentCount()}
 }
 
-// hold is await for a call that waits for news.
-func (s service) hold(ctx context.Context, b book, done func(book) bool) book {
+// longPoll holds a call until a state satisfies done, or for at most ledger.PollHold. It returns the last state that it saw.
+func (s service) longPoll(ctx context.Context, state rules.State, done func(rules.State) bool) rules.State {
 	ctx, cancel := context.WithTimeout(ctx, ledger.PollHold)
 	defer cancel()
-	b, _ = s.await(ctx, b, done)
-	return b
+	state, _ = s.await(ctx, state, done)
+	return state
 }
 
 func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progress, error) {
-	return answerNow(ctx, s, func(b book) (reply *pb.Progress, _ error) {
+	return answerNow(ctx, s, func(state rules.State) (reply *pb.Progress, _ error) {
 		var now time.Duration
-		s.hold(ctx, b, func(b book) bool {
-			p := s.progress(b)
+		s.longPoll(ctx, state, func(state rules.State) bool {
+			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
+			p := s.progress(state)
 			now, reply = p.Time, &pb.Progress{
 				Time: req.Known.GetTime(), Sealed: p.Sealed, Published: p.Published, Drawn: p.Drawn,
 				Settled: p.Settled, Frozen: p.Frozen, Amendments: p.Amendments, Findings: p.Findings,
@@ -113,9 +116,9 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 }
 
 func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
-	return answer(ctx, s, func(b book) (*pb.LinkList, error) {
+	return answerQueued(ctx, s, func(state rules.State) (*pb.LinkList, error) {
 		reply := new(pb.LinkList)
-		for _, l := range b.links(*s.hearing.Load()) {
+		for _, l := range state.Links(*s.lastHeard.Load()) {
 			reply.Links = append(reply.Links, &pb.Link{Tap: l.Tap, Lane: l.Lane, Gap: l.Gap, Silence: int64(l.Silence)})
 		}
 		return reply, nil
@@ -123,26 +126,26 @@ func (s service) Links(ctx context.Context, _ *pb.Empty) (*pb.LinkList, error) {
 }
 
 func (s service) Amendments(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answerNow(ctx, s, func(b book) (*pb.Facts, error) { return b.reply(0, b.values("amendment/")...), nil })
+	return answerNow(ctx, s, func(state rules.State) (*pb.Facts, error) { return factsReply(state, 0, state.Amendments()...), nil })
 }
 
 func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, error) {
-	return answer(ctx, s, func(b book) (*pb.Results, error) {
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Results, error) {
 		if len(req.Facts) > ledger.MaxBatch || len(req.Blobs) > len(req.Facts) {
 			return nil, errBatch
 		}
-		offers, blobs := make([]offer, len(req.Facts)), newBlobSet(req.Blobs...)
+		offers, blobs := make([]rules.Offer, len(req.Facts)), rules.NewBlobSet(req.Blobs...)
 		for i, data := range req.Facts {
-			offers[i] = offer{rpc.Caller(ctx).Name, data, blobs}
+			offers[i] = rules.Offer{Caller: rpc.Caller(ctx).Name, Data: data, Blobs: blobs}
 		}
-		results, err := s.submit(ctx, b, offers)
+		results, err := s.submit(ctx, state, offers)
 		reply := new(pb.Results)
 		for _, err := range results {
 			result := &pb.Result{Code: pb.Result_STORED}
 			switch {
-			case errors.Is(err, ledger.ErrConflict):
+			case errors.Is(err, rules.ErrConflict):
 				result.Code = pb.Result_CONFLICT
-			case errors.Is(err, ledger.ErrFrozen):
+			case errors.Is(err, rules.ErrFrozen):
 				result.Code = pb.Result_FROZEN
 			case err != nil:
 				result.Code, result.Reason = pb.Result_REJECTED, err.Error()
@@ -153,96 +156,23 @@ func (s service) Submit(ctx context.Context, req *pb.Submission) (*pb.Results, e
 	})
 }
 
-// seeThrough is how long a write goes on after its caller has left.
-const seeThrough = 5 * time.Second
-
-// submit writes the offers that the rules admit. A majority holds each blob before a fact names it.
-//
-// A blob that no fact names takes room and gets no verdict, so a vault must have no way to leave many.
-// A replica stores one at a time for each challenge, and goes on to the fact even if the vault hangs up.
-func (r *replica) submit(caller context.Context, b book, offers []offer) ([]error, error) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
-	defer cancel()
-	defer context.AfterFunc(caller, func() { time.AfterFunc(seeThrough, cancel) })()
-	var (
-		results = make([]error, len(offers))
-		facts   = make([]audit.Fact, len(offers))
-		writes  = make([]*kv.Txn, len(offers))
-		h       = *r.hearing.Load()
-	)
-	for i, o := range offers {
-		facts[i], writes[i], results[i] = b.admit(o, h)
-	}
-	var (
-		admitted []int // the offer behind each transaction
-		txns     []kv.Txn
-		blobs    = map[uint64]blobSet{} // by epoch
-	)
-	// The challenges are claimed all at once. Otherwise two vaults with rival blobs for one exchange could each get some.
-	r.uploads.claiming.Lock()
-	for i, t := range writes {
-		if t == nil {
-			continue
-		}
-		if reveal, ok := facts[i].(*audit.Reveal); ok {
-			if storing, taken := r.uploads.claims.LoadOrStore(reveal.Key(), reveal.Blob); !taken {
-				defer r.uploads.claims.Delete(reveal.Key())
-			} else if storing != reveal.Blob {
-				results[i] = errRival
-				continue
-			}
-			if held, ok := r.local().Get(reveal.Key()); ok { // b may be from before a rival finished
-				results[i] = collision(reveal, held)
-				continue
-			}
-			if blobs[reveal.Epoch] == nil {
-				blobs[reveal.Epoch] = blobSet{}
-			}
-			blobs[reveal.Epoch][reveal.Blob] = offers[i].blobs[reveal.Blob]
-		}
-		admitted, txns = append(admitted, i), append(txns, *t)
-	}
-	r.uploads.claiming.Unlock()
-	stored := map[uint64]map[audit.Hash]audit.Hash{} // by epoch, and then by the opening's own hash
-	for epoch, set := range blobs {
-		var salted blobSet
-		salted, stored[epoch] = b.salt(epoch, set)
-		if err := r.storeOpenings(ctx, epoch, salted); err != nil {
-			return nil, err
-		}
-	}
-	for j, i := range admitted {
-		if reveal, ok := facts[i].(*audit.Reveal); ok {
-			txns[j] = b.storedAs(txns[j], reveal, stored[reveal.Epoch][reveal.Blob])
-		}
-	}
-	failpoint.At("admit")
-	outcomes, err := r.apply(ctx, txns...)
-	for j, outcome := range outcomes {
-		if i := admitted[j]; !outcome.OK {
-			results[i] = collision(facts[i], outcome.Conflict)
-		}
-	}
-	return results, err
-}
-
 func (s service) Draw(ctx context.Context, req *pb.Data) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
 		d := new(audit.Draw)
 		if err := audit.Unmarshal(req.Data, d); err != nil {
 			return nil, rejected(err)
 		}
-		d, err := s.draw(ctx, b, d)
+		d, err := s.draw(ctx, state, d)
 		if err != nil {
 			return nil, err
 		}
-		return s.local().reply(0, audit.Marshal(d)), nil
+		return factsReply(s.local(), 0, audit.Marshal(d)), nil
 	})
 }
 
 func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		p, d, err := s.published(ctx, b, req.Epoch)
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		p, d, err := s.published(ctx, state, req.Epoch)
 		if err != nil {
 			return nil, err
 		}
@@ -253,25 +183,15 @@ func (s service) Seal(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
 		if d != nil {
 			facts = append(facts, audit.Marshal(d))
 		}
-		return b.reply(0, facts...), nil
+		return factsReply(state, 0, facts...), nil
 	})
 }
 
-// underReview checks that an epoch is drawn and not frozen.
-func (b book) underReview(epoch uint64) error {
-	if epoch == 0 || epoch > b.drawn() {
-		return fmt.Errorf("%w: epoch %d is not drawn", ledger.ErrNotYet, epoch)
-	}
-	if epoch <= b.frozen() {
-		return ledger.ErrFrozen
-	}
-	return nil
-}
-
-// stream answers with something large.
-func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context.Context, book) ([]byte, error)) error {
-	data, err := answer(out.Context(), s, func(b book) (*[]byte, error) {
-		data, err := do(out.Context(), b)
+// stream answers a call with data that may be too large for one message.
+// The caller's slot is released before the data is sent, because the caller may be slow to read.
+func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context.Context, rules.State) ([]byte, error)) error {
+	data, err := answerQueued(out.Context(), s, func(state rules.State) (*[]byte, error) {
+		data, err := do(out.Context(), state)
 		return &data, err
 	})
 	if err != nil {
@@ -279,103 +199,124 @@ func (s service) stream(out grpc.ServerStreamingServer[pb.Data], do func(context
 	}
 	for chunk := range slices.Chunk(*data, chunkSize) {
 		if err := out.Send(&pb.Data{Data: chunk}); err != nil {
-			return coded(err)
+			return toStatus(err)
 		}
 	}
 	return nil
 }
 
 func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	return s.stream(out, func(ctx context.Context, b book) ([]byte, error) {
-		if err := b.underReview(req.Epoch); err != nil {
+	return s.stream(out, func(ctx context.Context, state rules.State) ([]byte, error) {
+		if err := state.CheckUnderReview(req.Epoch); err != nil {
 			return nil, err
 		}
-		data, err := s.proofs(ctx, b, req.Epoch)
+		data, err := s.proofs(ctx, state, req.Epoch)
 		if err != nil && ctx.Err() == nil {
-			s.unproved.Store(int64(s.local().now()))
+			s.proofsFailedAt.Store(int64(s.local().Now()))
 		}
 		return data, err
 	})
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
-	return s.stream(out, func(ctx context.Context, b book) ([]byte, error) { return s.bundle(ctx, b, req.Epoch) })
+	return s.stream(out, func(ctx context.Context, state rules.State) ([]byte, error) { return s.bundle(ctx, state, req.Epoch) })
 }
 
 func (s service) Reveals(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		if err := b.underReview(req.Epoch); err != nil {
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		if err := state.CheckUnderReview(req.Epoch); err != nil {
 			return nil, err
 		}
-		return b.reply(0, b.values(audit.EpochPrefix(req.Epoch)+"reveal/")...), nil
+		return factsReply(state, 0, state.Reveals(req.Epoch)...), nil
 	})
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answerNow(ctx, s, func(b book) (*pb.Facts, error) {
+	return answerNow(ctx, s, func(state rules.State) (*pb.Facts, error) {
 		var reveals [][]byte
 		cursor := req.After
-		b = s.hold(ctx, b, func(b book) bool {
-			reveals, cursor = b.unvoted(rpc.Caller(ctx).Name, cursor, ledger.MaxBatch)
+		state = s.longPoll(ctx, state, func(state rules.State) bool {
+			reveals, cursor = state.Unvoted(rpc.Caller(ctx).Name, cursor, ledger.MaxBatch)
 			return len(reveals) > 0
 		})
-		return b.reply(cursor, reveals...), nil
+		return factsReply(state, cursor, reveals...), nil
 	})
 }
 
-func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		var summaries [][]byte
-		published := b.published()
-		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
-			e, archived := b.Get(epochKey("archive", last+1))
-			if !archived {
-				e = b.signed(b.summary(last+1, s.counts.of(b, last+1)))
-			}
-			summaries = append(summaries, e.Value)
+// Opening gives out only a blob that a reveal names, and that will therefore be judged. Any other blob that a
+// vault has left here would be a way to pass data out of the operator's site unchecked.
+//
+// It tries this replica's own state first, and asks a quorum only if that fails.
+// A stale state does no harm, because the caller can tell the right blob by its hash.
+func (s service) Opening(ctx context.Context, req *pb.OpeningRequest) (*pb.OpeningReply, error) {
+	if len(req.Hash) != len(audit.Hash{}) {
+		return nil, toStatus(rejected(errors.New("not a hash")))
+	}
+	hash := audit.Hash(req.Hash)
+	overLimit := func(size int) bool { return req.Limit > 0 && size > int(req.Limit) }
+	fetch := func(state rules.State) (*pb.OpeningReply, error) {
+		if err := state.CheckUnderReview(req.Epoch); err != nil {
+			return nil, err
 		}
-		return b.reply(0, summaries...), nil
+		r := state.Reveal(req.Epoch, req.Index)
+		if r == nil || r.Blob != hash {
+			return nil, rejected(errors.New("that is not the blob of the challenge's reveal"))
+		}
+		stored, salt := state.StoredOpening(r)
+		if size := s.lanes.BlobSize(req.Epoch, stored) - salt; overLimit(size) {
+			return &pb.OpeningReply{Size: uint32(size)}, nil
+		}
+		blob, err := s.lanes.Blob(ctx, req.Epoch, stored)
+		blob = blob[:max(0, len(blob)-salt)]
+		reply := &pb.OpeningReply{Size: uint32(len(blob))}
+		if !overLimit(len(blob)) { // The size above is unknown if only other replicas hold the blob.
+			reply.Blob = blob
+		}
+		return reply, err
+	}
+	if reply, err := inQueue(ctx, &s.queue, s.local(), fetch); err == nil {
+		return reply, nil
+	}
+	return answerQueued(ctx, s, fetch)
+}
+
+func (s service) Epochs(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		var summaries [][]byte
+		published := state.LastPublished()
+		for last := req.After; last < published && len(summaries) < min(int(req.Limit), ledger.MaxBatch); last++ {
+			summaries = append(summaries, state.SignedSummary(last+1, &s.counts))
+		}
+		return factsReply(state, 0, summaries...), nil
 	})
 }
 
 func (s service) Findings(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		page, cursor := b.findingsPage(req.After)
-		return b.reply(cursor, page...), nil
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		page, cursor := state.FindingsPage(req.After, ledger.MaxBatch)
+		return factsReply(state, cursor, page...), nil
 	})
 }
 
-// findingsPage returns as many findings after a revision as suit one message, and the revision to go on from.
-func (b book) findingsPage(after uint64) (page [][]byte, cursor uint64) {
-	size := 0
-	for e := range b.findings(after) {
-		page, size = append(page, e.Value), size+len(e.Value) // one may hold a whole seal
-		if len(page) == ledger.MaxBatch || size >= chunkSize {
-			return page, e.Revision
-		}
-	}
-	return page, b.Revision()
-}
-
 func (s service) Observations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		page, cursor := b.observationsPage(req.After)
-		return b.reply(cursor, page...), nil
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		page, cursor := state.ObservationsPage(req.After, ledger.MaxBatch)
+		return factsReply(state, cursor, page...), nil
 	})
 }
 
 func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, error) {
-	return answer(ctx, s, func(b book) (*pb.Facts, error) {
-		reply := b.reply(0)
-		for _, e := range b.latestReports() {
-			reply.Facts = append(reply.Facts, e.Value)
+	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		reply := factsReply(state, 0)
+		for _, report := range state.LatestProbeReports() {
+			reply.Facts = append(reply.Facts, audit.Marshal(report))
 		}
 		return reply, nil
 	})
 }
 
-func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Standings, error) {
-	return answer(ctx, s, func(b book) (*pb.Standings, error) {
+func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.ReleaseStatuses, error) {
+	return answerQueued(ctx, s, func(state rules.State) (*pb.ReleaseStatuses, error) {
 		if len(req.Releases) > ledger.MaxBatch {
 			return nil, errBatch
 		}
@@ -383,27 +324,27 @@ func (s service) Releases(ctx context.Context, req *pb.ReleasesRequest) (*pb.Sta
 		for i, data := range req.Releases {
 			err := audit.Unmarshal(data, &releases[i])
 			if err == nil && req.Complain {
-				err = releases[i].Verify(b.accord)
+				err = releases[i].Verify(state.Accord)
 			}
 			if err != nil {
 				return nil, rejected(err)
 			}
 		}
-		inquiries, err := s.inquire(ctx, b, releases)
+		lookups, err := s.lookUp(ctx, state, releases)
 		if err != nil {
 			return nil, err
 		}
-		reply := new(pb.Standings)
-		for _, q := range inquiries {
-			if req.Complain && q.standing.State == ledger.Missing {
-				if err := q.release.VerifyIn(b.accord, b.sealed()+1); err != nil {
+		reply := new(pb.ReleaseStatuses)
+		for _, q := range lookups {
+			if req.Complain && q.status.State == ledger.Missing {
+				if err := q.release.VerifyIn(state.Accord, state.LastSealed()+1); err != nil {
 					return nil, rejected(err)
 				}
-				if err := s.complain(ctx, b, &q); err != nil {
+				if err := s.complain(ctx, state, &q); err != nil {
 					return nil, err
 				}
 			}
-			reply.Standings = append(reply.Standings, &pb.Standing{State: pb.Standing_State(q.standing.State), Epoch: q.standing.Epoch})
+			reply.Statuses = append(reply.Statuses, &pb.ReleaseStatus{State: pb.ReleaseStatus_State(q.status.State), Epoch: q.status.Epoch})
 		}
 		return reply, nil
 	})

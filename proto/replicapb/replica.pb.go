@@ -25,10 +25,10 @@ type Result_Code int32
 
 const (
 	Result_CODE_UNSPECIFIED Result_Code = 0
-	Result_STORED           Result_Code = 1 // now, or before
-	Result_CONFLICT         Result_Code = 2
-	Result_FROZEN           Result_Code = 3
-	Result_REJECTED         Result_Code = 4
+	Result_STORED           Result_Code = 1 // by this call, or by an earlier one
+	Result_CONFLICT         Result_Code = 2 // the ledger holds a different fact under the same key
+	Result_FROZEN           Result_Code = 3 // the epoch takes no more facts
+	Result_REJECTED         Result_Code = 4 // the reason says why
 )
 
 // Enum value maps for Result_Code.
@@ -76,26 +76,26 @@ func (Result_Code) EnumDescriptor() ([]byte, []int) {
 	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10, 0}
 }
 
-type Standing_State int32
+type ReleaseStatus_State int32
 
 const (
-	Standing_STATE_UNSPECIFIED Standing_State = 0
-	Standing_MISSING           Standing_State = 1
-	Standing_EXPIRED           Standing_State = 2
-	Standing_COMMITTED         Standing_State = 3
-	Standing_SEALED            Standing_State = 4
+	ReleaseStatus_STATE_UNSPECIFIED ReleaseStatus_State = 0
+	ReleaseStatus_MISSING           ReleaseStatus_State = 1 // the lane lacks the record
+	ReleaseStatus_EXPIRED           ReleaseStatus_State = 2 // the record is past the receipt window
+	ReleaseStatus_COMMITTED         ReleaseStatus_State = 3 // a majority holds the record, but no published epoch does yet
+	ReleaseStatus_SEALED            ReleaseStatus_State = 4 // the published epoch given below holds the record
 )
 
-// Enum value maps for Standing_State.
+// Enum value maps for ReleaseStatus_State.
 var (
-	Standing_State_name = map[int32]string{
+	ReleaseStatus_State_name = map[int32]string{
 		0: "STATE_UNSPECIFIED",
 		1: "MISSING",
 		2: "EXPIRED",
 		3: "COMMITTED",
 		4: "SEALED",
 	}
-	Standing_State_value = map[string]int32{
+	ReleaseStatus_State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
 		"MISSING":           1,
 		"EXPIRED":           2,
@@ -104,30 +104,30 @@ var (
 	}
 )
 
-func (x Standing_State) Enum() *Standing_State {
-	p := new(Standing_State)
+func (x ReleaseStatus_State) Enum() *ReleaseStatus_State {
+	p := new(ReleaseStatus_State)
 	*p = x
 	return p
 }
 
-func (x Standing_State) String() string {
+func (x ReleaseStatus_State) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Standing_State) Descriptor() protoreflect.EnumDescriptor {
+func (ReleaseStatus_State) Descriptor() protoreflect.EnumDescriptor {
 	return file_proto_replicapb_replica_proto_enumTypes[1].Descriptor()
 }
 
-func (Standing_State) Type() protoreflect.EnumType {
+func (ReleaseStatus_State) Type() protoreflect.EnumType {
 	return &file_proto_replicapb_replica_proto_enumTypes[1]
 }
 
-func (x Standing_State) Number() protoreflect.EnumNumber {
+func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Standing_State.Descriptor instead.
-func (Standing_State) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use ReleaseStatus_State.Descriptor instead.
+func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
 	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15, 0}
 }
 
@@ -257,8 +257,8 @@ func (x *Epoch) GetEpoch() uint64 {
 
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"` // an epoch for Epochs, and otherwise the cursor of the previous reply
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"` // the most summaries to return; only Epochs uses it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,8 +310,8 @@ func (x *Cursor) GetLimit() uint32 {
 type Facts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Facts         [][]byte               `protobuf:"bytes,1,rep,name=facts,proto3" json:"facts,omitempty"`
-	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`         // where to go on from
-	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"` // how many the ledger holds, so that a reader knows if its accord is behind
+	Cursor        uint64                 `protobuf:"varint,2,opt,name=cursor,proto3" json:"cursor,omitempty"`         // what to send as Cursor.after for the next page
+	Amendments    uint64                 `protobuf:"varint,3,opt,name=amendments,proto3" json:"amendments,omitempty"` // how many amendments the ledger holds, so that a reader knows if its accord is behind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +367,7 @@ func (x *Facts) GetAmendments() uint64 {
 	return 0
 }
 
+// Progress gives the last epoch to have passed each stage, and the numbers of amendments and findings.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"` // ledger time, in nanoseconds
@@ -943,28 +944,28 @@ func (x *ReleasesRequest) GetComplain() bool {
 	return false
 }
 
-type Standing struct {
+type ReleaseStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         Standing_State         `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.replica.Standing_State" json:"state,omitempty"`
+	State         ReleaseStatus_State    `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.replica.ReleaseStatus_State" json:"state,omitempty"`
 	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Standing) Reset() {
-	*x = Standing{}
+func (x *ReleaseStatus) Reset() {
+	*x = ReleaseStatus{}
 	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standing) String() string {
+func (x *ReleaseStatus) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standing) ProtoMessage() {}
+func (*ReleaseStatus) ProtoMessage() {}
 
-func (x *Standing) ProtoReflect() protoreflect.Message {
+func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -976,46 +977,46 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standing.ProtoReflect.Descriptor instead.
-func (*Standing) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
+func (*ReleaseStatus) Descriptor() ([]byte, []int) {
 	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Standing) GetState() Standing_State {
+func (x *ReleaseStatus) GetState() ReleaseStatus_State {
 	if x != nil {
 		return x.State
 	}
-	return Standing_STATE_UNSPECIFIED
+	return ReleaseStatus_STATE_UNSPECIFIED
 }
 
-func (x *Standing) GetEpoch() uint64 {
+func (x *ReleaseStatus) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-type Standings struct {
+type ReleaseStatuses struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Standings     []*Standing            `protobuf:"bytes,1,rep,name=standings,proto3" json:"standings,omitempty"`
+	Statuses      []*ReleaseStatus       `protobuf:"bytes,1,rep,name=statuses,proto3" json:"statuses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Standings) Reset() {
-	*x = Standings{}
+func (x *ReleaseStatuses) Reset() {
+	*x = ReleaseStatuses{}
 	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Standings) String() string {
+func (x *ReleaseStatuses) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Standings) ProtoMessage() {}
+func (*ReleaseStatuses) ProtoMessage() {}
 
-func (x *Standings) ProtoReflect() protoreflect.Message {
+func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1027,14 +1028,14 @@ func (x *Standings) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Standings.ProtoReflect.Descriptor instead.
-func (*Standings) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
+func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
 	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Standings) GetStandings() []*Standing {
+func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
 	if x != nil {
-		return x.Standings
+		return x.Statuses
 	}
 	return nil
 }
@@ -1105,9 +1106,9 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\rR\x04size\"I\n" +
 	"\x0fReleasesRequest\x12\x1a\n" +
 	"\breleases\x18\x01 \x03(\fR\breleases\x12\x1a\n" +
-	"\bcomplain\x18\x02 \x01(\bR\bcomplain\"\xac\x01\n" +
-	"\bStanding\x125\n" +
-	"\x05state\x18\x01 \x01(\x0e2\x1f.tapseal.replica.Standing.StateR\x05state\x12\x14\n" +
+	"\bcomplain\x18\x02 \x01(\bR\bcomplain\"\xb6\x01\n" +
+	"\rReleaseStatus\x12:\n" +
+	"\x05state\x18\x01 \x01(\x0e2$.tapseal.replica.ReleaseStatus.StateR\x05state\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"S\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
@@ -1115,9 +1116,9 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\aEXPIRED\x10\x02\x12\r\n" +
 	"\tCOMMITTED\x10\x03\x12\n" +
 	"\n" +
-	"\x06SEALED\x10\x04\"D\n" +
-	"\tStandings\x127\n" +
-	"\tstandings\x18\x01 \x03(\v2\x19.tapseal.replica.StandingR\tstandings2\xac\b\n" +
+	"\x06SEALED\x10\x04\"M\n" +
+	"\x0fReleaseStatuses\x12:\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xb2\b\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1135,8 +1136,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
 	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
-	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12H\n" +
-	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a\x1a.tapseal.replica.StandingsB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
+	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12N\n" +
+	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatusesB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
 
 var (
 	file_proto_replicapb_replica_proto_rawDescOnce sync.Once
@@ -1153,33 +1154,33 @@ func file_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 var file_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_proto_replicapb_replica_proto_goTypes = []any{
-	(Result_Code)(0),        // 0: tapseal.replica.Result.Code
-	(Standing_State)(0),     // 1: tapseal.replica.Standing.State
-	(*Empty)(nil),           // 2: tapseal.replica.Empty
-	(*Data)(nil),            // 3: tapseal.replica.Data
-	(*Epoch)(nil),           // 4: tapseal.replica.Epoch
-	(*Cursor)(nil),          // 5: tapseal.replica.Cursor
-	(*Facts)(nil),           // 6: tapseal.replica.Facts
-	(*Progress)(nil),        // 7: tapseal.replica.Progress
-	(*StatusRequest)(nil),   // 8: tapseal.replica.StatusRequest
-	(*Link)(nil),            // 9: tapseal.replica.Link
-	(*LinkList)(nil),        // 10: tapseal.replica.LinkList
-	(*Submission)(nil),      // 11: tapseal.replica.Submission
-	(*Result)(nil),          // 12: tapseal.replica.Result
-	(*Results)(nil),         // 13: tapseal.replica.Results
-	(*OpeningRequest)(nil),  // 14: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),    // 15: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil), // 16: tapseal.replica.ReleasesRequest
-	(*Standing)(nil),        // 17: tapseal.replica.Standing
-	(*Standings)(nil),       // 18: tapseal.replica.Standings
+	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
+	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
+	(*Empty)(nil),            // 2: tapseal.replica.Empty
+	(*Data)(nil),             // 3: tapseal.replica.Data
+	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
+	(*Cursor)(nil),           // 5: tapseal.replica.Cursor
+	(*Facts)(nil),            // 6: tapseal.replica.Facts
+	(*Progress)(nil),         // 7: tapseal.replica.Progress
+	(*StatusRequest)(nil),    // 8: tapseal.replica.StatusRequest
+	(*Link)(nil),             // 9: tapseal.replica.Link
+	(*LinkList)(nil),         // 10: tapseal.replica.LinkList
+	(*Submission)(nil),       // 11: tapseal.replica.Submission
+	(*Result)(nil),           // 12: tapseal.replica.Result
+	(*Results)(nil),          // 13: tapseal.replica.Results
+	(*OpeningRequest)(nil),   // 14: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),     // 15: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),  // 16: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),    // 17: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),  // 18: tapseal.replica.ReleaseStatuses
 }
 var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 0: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
 	9,  // 1: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
 	0,  // 2: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
 	12, // 3: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
-	1,  // 4: tapseal.replica.Standing.state:type_name -> tapseal.replica.Standing.State
-	17, // 5: tapseal.replica.Standings.standings:type_name -> tapseal.replica.Standing
+	1,  // 4: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
+	17, // 5: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
 	8,  // 6: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
 	2,  // 7: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
 	2,  // 8: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
@@ -1213,7 +1214,7 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	6,  // 36: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
 	6,  // 37: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
 	6,  // 38: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	18, // 39: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.Standings
+	18, // 39: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
 	23, // [23:40] is the sub-list for method output_type
 	6,  // [6:23] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name

@@ -45,11 +45,14 @@ const (
 // Replica is how every other role uses the ledger. Each answer is linearizable, and each
 // call may be repeated, on any replica. Nothing here can hold plaintext.
 type ReplicaClient interface {
-	// Status waits a while, if asked, for the status to differ from the one given.
+	// Status says how far epochs have come. If the request gives the progress that the caller
+	// knows, the call first waits up to a second for that to change.
 	Status(ctx context.Context, in *StatusRequest, opts ...grpc.CallOption) (*Progress, error)
+	// Links says, for each tap, whether a majority hears it.
 	Links(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*LinkList, error)
+	// Amendments returns every audit.Amendment, in order.
 	Amendments(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
-	// Submit validates facts and writes those that are absent.
+	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
 	Submit(ctx context.Context, in *Submission, opts ...grpc.CallOption) (*Results, error)
 	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
 	Draw(ctx context.Context, in *Data, opts ...grpc.CallOption) (*Facts, error)
@@ -59,19 +62,24 @@ type ReplicaClient interface {
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
 	Proofs(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
+	// Reveals returns the audit.Reveal facts that an epoch has so far.
 	Reveals(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
-	// Unvoted waits a while for reveals that lack the caller's vote.
+	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Opening returns the encrypted opening that a reveal names.
 	Opening(ctx context.Context, in *OpeningRequest, opts ...grpc.CallOption) (*OpeningReply, error)
 	// Epochs returns an audit.Summary for each of the published epochs after the cursor.
 	Epochs(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
+	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
+	// Findings returns the audit.Finding facts that were made after the cursor, oldest first.
 	Findings(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
 	ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
-	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*Standings, error)
+	// Releases says, for each audit.Release, whether its lane holds the record that it names.
+	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
 }
 
 type replicaClient struct {
@@ -260,9 +268,9 @@ func (c *replicaClient) ProbeReports(ctx context.Context, in *Empty, opts ...grp
 	return out, nil
 }
 
-func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*Standings, error) {
+func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Standings)
+	out := new(ReleaseStatuses)
 	err := c.cc.Invoke(ctx, Replica_Releases_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -277,11 +285,14 @@ func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts 
 // Replica is how every other role uses the ledger. Each answer is linearizable, and each
 // call may be repeated, on any replica. Nothing here can hold plaintext.
 type ReplicaServer interface {
-	// Status waits a while, if asked, for the status to differ from the one given.
+	// Status says how far epochs have come. If the request gives the progress that the caller
+	// knows, the call first waits up to a second for that to change.
 	Status(context.Context, *StatusRequest) (*Progress, error)
+	// Links says, for each tap, whether a majority hears it.
 	Links(context.Context, *Empty) (*LinkList, error)
+	// Amendments returns every audit.Amendment, in order.
 	Amendments(context.Context, *Empty) (*Facts, error)
-	// Submit validates facts and writes those that are absent.
+	// Submit validates facts and writes those that the ledger lacks. It gives a result for each fact.
 	Submit(context.Context, *Submission) (*Results, error)
 	// Draw takes the office's unsigned audit.Draw, and returns the epoch's one draw.
 	Draw(context.Context, *Data) (*Facts, error)
@@ -291,19 +302,24 @@ type ReplicaServer interface {
 	Seal(context.Context, *Epoch) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
 	Proofs(*Epoch, grpc.ServerStreamingServer[Data]) error
+	// Reveals returns the audit.Reveal facts that an epoch has so far.
 	Reveals(context.Context, *Epoch) (*Facts, error)
-	// Unvoted waits a while for reveals that lack the caller's vote.
+	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
+	// Opening returns the encrypted opening that a reveal names.
 	Opening(context.Context, *OpeningRequest) (*OpeningReply, error)
 	// Epochs returns an audit.Summary for each of the published epochs after the cursor.
 	Epochs(context.Context, *Cursor) (*Facts, error)
+	// Bundle returns a drawn epoch's audit.Bundle. Until the epoch is archived, this is the evidence so far.
 	Bundle(*Epoch, grpc.ServerStreamingServer[Data]) error
+	// Findings returns the audit.Finding facts that were made after the cursor, oldest first.
 	Findings(context.Context, *Cursor) (*Facts, error)
 	// Observations returns the audit.Watch and audit.ProbeReport facts that were written after the cursor.
 	Observations(context.Context, *Cursor) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
 	ProbeReports(context.Context, *Empty) (*Facts, error)
-	Releases(context.Context, *ReleasesRequest) (*Standings, error)
+	// Releases says, for each audit.Release, whether its lane holds the record that it names.
+	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
 	mustEmbedUnimplementedReplicaServer()
 }
 
@@ -362,7 +378,7 @@ func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts
 func (UnimplementedReplicaServer) ProbeReports(context.Context, *Empty) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeReports not implemented")
 }
-func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*Standings, error) {
+func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error) {
 	return nil, status.Error(codes.Unimplemented, "method Releases not implemented")
 }
 func (UnimplementedReplicaServer) mustEmbedUnimplementedReplicaServer() {}

@@ -14,22 +14,22 @@ import (
 )
 
 // miscountingBinary builds a tapseal whose replica calls every mismatch a match in the summaries that it signs.
-// It also ticks faster than the others, and so becomes the steward, whose summaries are archived for everybody.
+// It also ticks faster than the others, and so becomes the coordinator, whose summaries are archived for everybody.
 func miscountingBinary(t *testing.T) string {
 	const (
-		summary = "func (b book) summary(epoch uint64, c *count) *audit.Summary {\n"
-		lie     = `s := b.trueSummary(epoch, c)
-			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte} {
+		summary = "func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {\n"
+		lie     = `sum := s.trueSummary(epoch, c)
+			for _, v := range []*audit.Verdicts{&sum.ByRequest, &sum.ByByte} {
 				v.Match, v.Mismatch = v.Match+v.Mismatch, 0
 			}
-			return s
+			return sum
 		}
-		func (b book) trueSummary(epoch uint64, c *count) *audit.Summary {
+		func (s State) trueSummary(epoch uint64, c *VoteCount) *audit.Summary {
 		`
-		tickWait = "func (b book) tickWait(name string) time.Duration {\n"
-		hurry    = "return tickEvery / 2\n"
+		tickWait = "func (s State) TickWait(name string) time.Duration {\n"
+		hurry    = "return TickEvery / 2\n"
 	)
-	source, err := filepath.Abs("../../internal/replica")
+	source, err := filepath.Abs("../../internal/replica/rules")
 	if err != nil {
 		t.Fatal(err)
 	}

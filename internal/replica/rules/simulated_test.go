@@ -1,4 +1,4 @@
-package replica
+package rules_test
 
 import (
 	"slices"
@@ -6,7 +6,8 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/replica/kv"
-	"github.com/tapseal/tapseal/internal/replica/lanes"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
 
 // A simReplica does what the methods on replica do, with the waits turned into events.
@@ -17,12 +18,12 @@ type simReplica struct {
 	deafUntil time.Duration // it hears no tap before this
 
 	// These go at a restart.
-	view    *kv.View
-	hearing hearing
-	awake   time.Duration // for how long it has run
-	ticked  time.Duration // when it first saw the last tick
-	sighted time.Duration // and the last seal
-	before  time.Duration
+	view        *kv.View
+	lastHeard   rules.LastHeard
+	awake       time.Duration // for how long it has run
+	ticked      time.Duration // when it first saw the last tick
+	sealSeen    time.Duration // and the last seal
+	previousAge time.Duration
 }
 
 // A simCopy is what one replica holds of one lane.
@@ -39,38 +40,38 @@ func (r *simReplica) copyOf(id audit.LaneID) *simCopy {
 	return r.lanes[id]
 }
 
-func (s *schedule) local(r *simReplica) book {
-	b := s.as(r.name)
-	b.View = r.view
-	return b
+func (s *schedule) local(r *simReplica) rules.State {
+	state := s.As(r.name)
+	state.View = r.view
+	return state
 }
 
 func (s *schedule) learn(r *simReplica, view *kv.View) {
 	was := s.local(r)
-	if view.Revision() <= was.Revision() {
+	if view.Revision() <= was.View.Revision() {
 		return
 	}
 	r.view = view
-	b := s.local(r)
-	if b.now() != was.now() {
+	state := s.local(r)
+	if state.Now() != was.Now() {
 		r.ticked = s.now
 	}
-	if b.sealed() == was.sealed() {
+	if state.LastSealed() == was.LastSealed() {
 		return
 	}
-	r.before = 0
-	if b.sealed() == was.sealed()+1 {
-		r.before = s.now - r.sighted
+	r.previousAge = 0
+	if state.LastSealed() == was.LastSealed()+1 {
+		r.previousAge = s.now - r.sealSeen
 	}
-	r.sighted = s.now
-	for _, head := range b.closes(was.sealed()) {
+	r.sealSeen = s.now
+	for _, head := range state.ClosedHeads(was.LastSealed()) {
 		c := r.copyOf(head.Lane)
 		c.size, c.fenced, c.closed = head.Size, true, true
 	}
 }
 
-func (s *schedule) age(r *simReplica, b book) time.Duration {
-	return max(s.now-r.sighted, b.now()-b.sealedAt(b.sealed()))
+func (s *schedule) age(r *simReplica, state rules.State) time.Duration {
+	return max(s.now-r.sealSeen, state.Now()-state.SealedAt(state.LastSealed()))
 }
 
 func (s *schedule) restart(r *simReplica) {
@@ -85,12 +86,12 @@ func (s *schedule) restart(r *simReplica) {
 
 func (s *schedule) start(r *simReplica) {
 	p := new(process)
-	r.process, r.view, r.hearing, r.ticked, r.sighted, r.before = p, s.view, nil, s.now, s.now, 0
+	r.process, r.view, r.lastHeard, r.ticked, r.sealSeen, r.previousAge = p, s.View, nil, s.now, s.now, 0
 	for _, c := range r.lanes {
 		c.heard = r.awake
 	}
 	// A round does not wait for the one before, so a replica is even its own rival.
-	every := func(pause time.Duration, duty func(*simReplica, book)) {
+	every := func(pause time.Duration, duty func(*simReplica, rules.State)) {
 		var round func()
 		round = s.on(p, func() {
 			duty(r, s.local(r))
@@ -99,16 +100,16 @@ func (s *schedule) start(r *simReplica) {
 		s.in(s.upTo(pause), round)
 	}
 	last := s.now
-	every(tickEvery/2, func(r *simReplica, b book) {
-		r.awake, last = r.awake+min(s.now-last, tickEvery), s.now
-		if elapsed := s.now - r.ticked; elapsed >= b.tickWait(r.name) {
-			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]kv.Txn{b.nextTick(r.name, elapsed)}, nil) })
+	every(rules.TickEvery/2, func(r *simReplica, state rules.State) {
+		r.awake, last = r.awake+min(s.now-last, rules.TickEvery), s.now
+		if elapsed := s.now - r.ticked; elapsed >= state.TickWait(r.name) {
+			s.ask(r, func(*simReplica) any { return nil }, func([]any) { s.propose([]kv.Txn{state.NextTick(r.name, elapsed)}, nil) })
 		}
 	})
-	every(2*tickEvery, s.watchLanes)
-	every(2*tickEvery, s.sealLanes)
-	every(3*tickEvery, func(r *simReplica, b book) {
-		txns, err := b.cosignatures(r.name)
+	every(2*rules.TickEvery, s.watchLanes)
+	every(2*rules.TickEvery, s.sealLanes)
+	every(3*rules.TickEvery, func(r *simReplica, state rules.State) {
+		txns, err := state.Cosign(r.name)
 		if err != nil {
 			s.fatalf("%s: %v", r.name, err)
 		}
@@ -136,7 +137,7 @@ func (s *schedule) ask(r *simReplica, answer func(*simReplica) any, then func([]
 }
 
 // cut is lanes.Store.Cut: the highest head of a majority that has fenced what it was asked to, once a majority holds it.
-func (s *schedule) cut(r *simReplica, edges []lanes.Edge, then func([]audit.Head)) {
+func (s *schedule) cut(r *simReplica, edges []rules.Edge, then func([]audit.Head)) {
 	s.ask(r, func(other *simReplica) any {
 		copies := make([]simCopy, len(edges))
 		for i, e := range edges {
@@ -165,20 +166,20 @@ func (s *schedule) cut(r *simReplica, edges []lanes.Edge, then func([]audit.Head
 		}, func([]any) {
 			heads := make([]audit.Head, len(edges))
 			for i, e := range edges {
-				heads[i] = s.headAt(e.Previous.Lane, sizes[i])
+				heads[i] = s.HeadAt(e.Previous.Lane, sizes[i])
 			}
 			then(heads)
 		})
 	})
 }
 
-func (s *schedule) sealLanes(r *simReplica, b book) {
-	age, edges := s.age(r, b), b.edges()
-	if age < simEpoch || b.tick().steward != r.name && age < simEpoch+deputyAfter {
+func (s *schedule) sealLanes(r *simReplica, state rules.State) {
+	age, edges := s.age(r, state), state.Edges()
+	if age < simEpoch || state.Coordinator() != r.name && age < simEpoch+rules.SealTakeOver {
 		return
 	}
 	s.cut(r, edges, func(heads []audit.Head) {
-		t, err := b.nextSeal(edges, heads, age, r.before)
+		t, err := state.NextSeal(edges, heads, age, r.previousAge)
 		if err != nil {
 			s.fatalf("%s cannot seal: %v", r.name, err)
 		}
@@ -186,8 +187,8 @@ func (s *schedule) sealLanes(r *simReplica, b book) {
 	})
 }
 
-func (s *schedule) watchLanes(r *simReplica, b book) {
-	ids := b.watched()
+func (s *schedule) watchLanes(r *simReplica, state rules.State) {
+	ids := state.LiveLanes()
 	s.ask(r, func(other *simReplica) any {
 		silences := make([]time.Duration, len(ids))
 		for i, id := range ids {
@@ -201,18 +202,18 @@ func (s *schedule) watchLanes(r *simReplica, b book) {
 				least[i] = min(least[i], silence)
 			}
 		}
-		h := b.hear(r.hearing, ids, least)
-		r.hearing = h
-		if b.tick().steward != r.name {
+		h := state.UpdateLastHeard(r.lastHeard, ids, least)
+		r.lastHeard = h
+		if state.Coordinator() != r.name {
 			return
 		}
-		if txns := b.explain(h); len(txns) > 0 {
+		if txns := state.ExplainGaps(h); len(txns) > 0 {
 			s.propose(txns, nil)
 		}
-		edges := b.ending(h)
+		edges := state.LanesToFence(h)
 		for _, e := range edges {
 			id := e.Previous.Lane
-			if silence := least[slices.Index(ids, id)]; id.Number == s.book().latestLane(id.Tap) && silence < simSilence {
+			if silence := least[slices.Index(ids, id)]; id.Number == s.State().LatestLane(id.Tap) && silence < simSilence {
 				s.fatalf("%s fences %s, which one of a majority heard %v ago", r.name, id, silence)
 			}
 		}
@@ -220,7 +221,7 @@ func (s *schedule) watchLanes(r *simReplica, b book) {
 			s.cut(r, edges, func(heads []audit.Head) {
 				for _, head := range heads {
 					s.log("%s has fenced %s at %d", r.name, head.Lane, head.Size)
-					s.propose([]kv.Txn{b.openGap(head, h[head.Lane])}, nil)
+					s.propose([]kv.Txn{state.OpenGap(head, h[head.Lane])}, nil)
 				}
 			})
 		}
@@ -239,18 +240,18 @@ type simWriter struct {
 // startTap starts a tap, which first opens its next lane.
 func (s *schedule) startTap(tap string) {
 	r, opened := pick(s, s.replicas...), false
-	b := s.local(r)
-	o := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: b.latestLane(tap) + 1}}
-	s.sign(o, tap)
+	state := s.local(r)
+	o := &audit.LaneClaim{Lane: audit.LaneID{Tap: tap, Number: state.LatestLane(tap) + 1}}
+	s.SignAs(o, tap)
 	gaveUp := s.now + time.Second
-	if _, t, _ := b.admit(offer{caller: tap, data: audit.Marshal(o)}, nil); t != nil {
+	if _, t, _ := state.Admit(rules.Offer{Caller: tap, Data: audit.Marshal(o)}, nil); t != nil {
 		s.propose([]kv.Txn{*t}, func(results []kv.Result) {
 			if !results[0].OK {
 				return
 			}
 			s.log("%s is opened", o.Lane)
 			w := &simWriter{process: new(process), id: o.Lane, acked: make([]uint64, len(s.replicas))}
-			s.writers, s.lanes[w.id] = append(s.writers, w), new(script)
+			s.writers, s.Lanes[w.id] = append(s.writers, w), new(rulestest.Lane)
 			opened = s.now < gaveUp
 			if opened {
 				s.beat(w)
@@ -272,7 +273,7 @@ func (s *schedule) replace(w *simWriter, kill bool) {
 	if !w.replaced {
 		w.replaced = true
 		s.in(s.span(), func() {
-			if s.book().latestLane(w.id.Tap) == w.id.Number {
+			if s.State().LatestLane(w.id.Tap) == w.id.Number {
 				s.startTap(w.id.Tap)
 			}
 		})
@@ -281,21 +282,21 @@ func (s *schedule) replace(w *simWriter, kill bool) {
 
 // beat appends, and sends the lane's head to every replica.
 func (s *schedule) beat(w *simWriter) {
-	if script := s.lanes[w.id]; !s.calm && s.chance(0.5) || len(script.records) == 0 {
-		script.add(1)
+	if script := s.Lanes[w.id]; !s.calm && s.chance(0.5) || len(script.Records) == 0 {
+		script.Add(1)
 	}
-	size := uint64(len(s.lanes[w.id].records))
+	size := uint64(len(s.Lanes[w.id].Records))
 	for i, r := range s.replicas {
 		s.send(s.on(r.process, func() {
 			if s.now < r.deafUntil {
 				return
 			}
-			b, c := s.local(r), r.copyOf(w.id)
+			state, c := s.local(r), r.copyOf(w.id)
 			c.heard = r.awake
 			switch {
 			case c.fenced:
 				s.send(s.on(w.process, func() { s.replace(w, s.calm || s.chance(0.5)) }))
-			case b.has(laneKey("open", w.id)) && s.age(r, b) <= serviceLimit(b.openPolicy()):
+			case state.IsOpen(w.id) && s.age(r, state) <= rules.ServiceLimit(state.OpenPolicy()):
 				c.size = max(c.size, size)
 				s.send(s.on(w.process, func() {
 					w.acked[i] = max(w.acked[i], size)

@@ -1,4 +1,4 @@
-package replica
+package rules_test
 
 import (
 	"flag"
@@ -16,6 +16,8 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
 
 // The simulation runs the real rules for ledger time, lane claims, fencing, gaps, seals and cosignatures.
@@ -62,9 +64,9 @@ func TestASeedGivesOneSchedule(t *testing.T) {
 	}
 }
 
-func simulationKeys(t *testing.T) (keys [2]*world) {
+func simulationKeys(t *testing.T) (keys [2]*rulestest.World) {
 	for i := range keys {
-		keys[i] = worldOf(t, nodetest.New(t, nodetest.Counts{audit.Replica: 3 + 2*i, audit.Tap: 2}, func(terms *audit.Terms) {
+		keys[i] = rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: 3 + 2*i, audit.Tap: 2}, func(terms *audit.Terms) {
 			terms.Policy = accord.DefaultPolicy(simEpoch, 4, time.Minute)
 			terms.Policy.Silence.Duration, terms.Policy.Overdue.Duration = simSilence, 2*simEpoch
 		}))
@@ -74,7 +76,7 @@ func simulationKeys(t *testing.T) (keys [2]*world) {
 
 // A schedule is one run. Everything in it happens on one thread, in an order that its seed decides.
 type schedule struct {
-	*world
+	*rulestest.World
 	seed   int
 	rand   *rand.Rand
 	now    time.Duration
@@ -82,8 +84,8 @@ type schedule struct {
 	trace  uint64
 	logf   func(string, ...any)
 
-	loss, dawdle float64 // the shares of messages that are lost, and that take up to seconds
-	calm         bool    // the faults are over
+	loss, delayed float64 // the shares of messages that are lost, and that take up to seconds
+	calm          bool    // the faults are over
 
 	replicas []*simReplica
 	writers  []*simWriter // every one that there has been
@@ -96,11 +98,10 @@ type event struct {
 }
 
 // simulate runs one schedule, and returns a hash of its events.
-func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any)) uint64 {
+func simulate(t *testing.T, keys [2]*rulestest.World, seed int, logf func(string, ...any)) uint64 {
 	w := *keys[seed%2]
-	w.t, w.lanes, w.view = t, map[audit.LaneID]*script{}, nil
-	w.commit(create(kv.Entry{Key: formatKey, Value: []byte(format)}))
-	s := &schedule{world: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
+	w.Reset(t)
+	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
 	for _, name := range s.Accord.Names(audit.Replica) {
 		r := &simReplica{name: name, lanes: map[audit.LaneID]*simCopy{}}
 		s.replicas = append(s.replicas, r)
@@ -109,13 +110,13 @@ func simulate(t *testing.T, keys [2]*world, seed int, logf func(string, ...any))
 	for _, tap := range s.Accord.Names(audit.Tap) {
 		s.startTap(tap)
 	}
-	s.storm(20 * time.Second)
+	s.injectFaults(20 * time.Second)
 	s.recover()
 	return s.trace
 }
 
 func (s *schedule) fatalf(format string, args ...any) {
-	s.t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/replica -v -run TestSimulation -seed %d", s.seed, s.now, fmt.Sprintf(format, args...), s.seed)
+	s.T.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/replica/rules -v -run TestSimulation -seed %d", s.seed, s.now, fmt.Sprintf(format, args...), s.seed)
 }
 
 func (s *schedule) log(format string, args ...any) {
@@ -158,7 +159,7 @@ func (s *schedule) span() time.Duration {
 func (s *schedule) send(deliver func()) {
 	switch {
 	case s.chance(s.loss):
-	case s.chance(s.dawdle):
+	case s.chance(s.delayed):
 		s.in(s.span(), deliver)
 	default:
 		s.in(s.upTo(10*time.Millisecond), deliver)
@@ -187,11 +188,11 @@ func (s *schedule) on(p *process, do func()) func() {
 // propose sends transactions to the ledger, which applies them even if their sender has died since.
 func (s *schedule) propose(txns []kv.Txn, then func([]kv.Result)) {
 	s.send(func() {
-		before := s.book()
-		results := s.commit(txns...)
-		s.check(before, s.book())
+		before := s.State()
+		results := s.Commit(txns...)
+		s.check(before, s.State())
 		for _, r := range s.replicas {
-			view := s.view
+			view := s.View
 			s.send(s.on(r.process, func() { s.learn(r, view) }))
 		}
 		if then != nil {
@@ -200,9 +201,9 @@ func (s *schedule) propose(txns []kv.Txn, then func([]kv.Result)) {
 	})
 }
 
-// storm injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
-func (s *schedule) storm(d time.Duration) {
-	s.loss, s.dawdle = pick(s, 0, 0.01, 0.1), pick(s, 0, 0.02, 0.1, 0.3)
+// injectFaults injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
+func (s *schedule) injectFaults(d time.Duration) {
+	s.loss, s.delayed = pick(s, 0, 0.01, 0.1), pick(s, 0, 0.02, 0.1, 0.3)
 	writer := func() *simWriter { return s.writers[max(0, len(s.writers)-1-s.rand.IntN(2))] }
 	var faults []func(*simReplica)
 	for len(faults) == 0 {
@@ -234,14 +235,14 @@ func (s *schedule) storm(d time.Duration) {
 }
 
 // check holds each change of the ledger to the promises.
-func (s *schedule) check(before, b book) {
-	if b.now() < before.now() || b.now() > s.now {
-		s.fatalf("ledger time went from %v to %v", before.now(), b.now())
+func (s *schedule) check(before, state rules.State) {
+	if state.Now() < before.Now() || state.Now() > s.now {
+		s.fatalf("ledger time went from %v to %v", before.Now(), state.Now())
 	}
-	for e := range b.Since(before.Revision()) {
+	for e := range state.View.Since(before.View.Revision()) {
 		switch f, _ := audit.ParseFact(e.Value); f := f.(type) {
 		case *audit.Seal:
-			if f.Epoch != uint64(len(s.roots))+1 || f.Follows(b.seal(f.Epoch-1)) != nil {
+			if f.Epoch != uint64(len(s.roots))+1 || f.Follows(state.Seal(f.Epoch-1)) != nil {
 				s.fatalf("the seal of epoch %d does not follow that of %d", f.Epoch, len(s.roots))
 			}
 			s.roots = append(s.roots, f.Root())
@@ -261,31 +262,32 @@ func (s *schedule) check(before, b book) {
 	}
 	for _, w := range s.writers {
 		s.checkClose(w)
-		if gap := laneKey("gap", w.id); b.has(gap) && !before.has(gap) && before.has(laneKey("closed", w.id)) {
+		_, wasClosed := before.Closed(w.id)
+		if state.HasGap(w.id) && !before.HasGap(w.id) && wasClosed {
 			s.fatalf("%s has a new gap after its close, which will be counted twice", w.id)
 		}
 	}
 }
 
 func (s *schedule) checkClose(w *simWriter) {
-	if cl := new(closing); s.book().note(laneKey("closed", w.id), cl) && cl.size < w.released {
-		s.fatalf("%s released %d records, and is closed at %d", w.id, w.released, cl.size)
+	if cl, closed := s.State().Closed(w.id); closed && cl.Size < w.released {
+		s.fatalf("%s released %d records, and is closed at %d", w.id, w.released, cl.Size)
 	}
 }
 
 // recover ends the faults, and requires that everything is accounted for without help.
 func (s *schedule) recover() {
 	s.log("the faults end")
-	s.calm, s.loss, s.dawdle = true, 0, 0
+	s.calm, s.loss, s.delayed = true, 0, 0
 	for deadline := s.now + time.Minute; s.unsettled() != nil; s.run(time.Second) {
 		if s.now > deadline {
 			s.fatalf("a minute after the last fault, %v", s.unsettled())
 		}
 	}
-	b := s.book()
-	seals := make([]*audit.Seal, b.sealed()+1)
+	state := s.State()
+	seals := make([]*audit.Seal, state.LastSealed()+1)
 	for i, root := range s.roots {
-		p := b.cosigned(uint64(i + 1))
+		p := state.CosignedSeal(uint64(i + 1))
 		seals[i+1] = &p.Seal
 		if p.Seal.Root() != root || len(p.Cosignatures) < s.Accord.Majority() {
 			s.fatalf("the root of epoch %d has changed, or was never published", i+1)
@@ -299,27 +301,27 @@ func (s *schedule) recover() {
 					in = append(in, seal.Epoch)
 				}
 			}
-			if p := b.locate(w.id, index, func(epoch uint64) *audit.Seal { return seals[epoch] }); len(in) != 1 || p.epoch != in[0] {
-				s.fatalf("record %d of %s is in epochs %v, and is looked for in %d", index, w.id, in, p.epoch)
+			if p := state.Locate(w.id, index, func(epoch uint64) *audit.Seal { return seals[epoch] }); len(in) != 1 || p.Epoch != in[0] {
+				s.fatalf("record %d of %s is in epochs %v, and is looked for in %d", index, w.id, in, p.Epoch)
 			}
 		}
 	}
 }
 
 func (s *schedule) unsettled() error {
-	b := s.book()
-	if b.published() != b.sealed() || b.Count("gap/") > 0 {
-		return fmt.Errorf("%d epochs of %d are published, and %d gaps are open", b.published(), b.sealed(), b.Count("gap/"))
+	state := s.State()
+	if state.LastPublished() != state.LastSealed() || state.View.Count("gap/") > 0 {
+		return fmt.Errorf("%d epochs of %d are published, and %d gaps are open", state.LastPublished(), state.LastSealed(), state.View.Count("gap/"))
 	}
-	last := b.seal(b.sealed())
+	last := state.Seal(state.LastSealed())
 	for _, tap := range s.Accord.Names(audit.Tap) {
-		latest := audit.LaneID{Tap: tap, Number: b.latestLane(tap)}
+		latest := audit.LaneID{Tap: tap, Number: state.LatestLane(tap)}
 		i := slices.IndexFunc(s.writers, func(w *simWriter) bool { return w.id == latest })
-		if i < 0 || s.writers[i].dead || s.writers[i].released == 0 || lastHead(last, latest).Size < uint64(len(s.lanes[latest].records)) {
+		if i < 0 || s.writers[i].dead || s.writers[i].released == 0 || rules.HeadIn(last, latest).Size < uint64(len(s.Lanes[latest].Records)) {
 			return fmt.Errorf("%s is not serving, or its records are not sealed", tap)
 		}
-		for id := (audit.LaneID{Tap: tap, Number: 1}); id != latest; id = successor(id) {
-			if b.has(laneKey("open", id)) || !b.found(id, audit.TapReturned) {
+		for id := (audit.LaneID{Tap: tap, Number: 1}); id != latest; id = rules.Successor(id) {
+			if state.IsOpen(id) || !state.HasFinding(id, audit.TapReturned) {
 				return fmt.Errorf("%s has ended, and is not closed with an outage", id)
 			}
 		}

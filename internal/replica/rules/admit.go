@@ -1,0 +1,190 @@
+package rules
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+const (
+	// maxDarkProbes is how many of one checker's dark probes are counted in one gap.
+	maxDarkProbes = 100
+
+	// maxOpenLanes is how many lanes may be open at once, in equal shares for the taps. Only a seal closes a
+	// lane, and a seal is one transaction that lists every open lane. Too many would stop all sealing for good.
+	maxOpenLanes = 1024
+)
+
+// An Offer is a fact that a node other than a replica wants written. Nothing in it is trusted but Caller.
+type Offer struct {
+	Caller string  // the authenticated name of the node
+	Data   []byte  // the encoded fact
+	Blobs  BlobSet // the blobs that came in the same call; a reveal must name one of them
+}
+
+// A BlobSet holds blobs by their hashes, so that each is hashed once however many reveals name it.
+type BlobSet map[audit.Hash][]byte
+
+// NewBlobSet hashes the blobs.
+func NewBlobSet(blobs ...[]byte) BlobSet {
+	set := BlobSet{}
+	for _, blob := range blobs {
+		set[sha256.Sum256(blob)] = blob
+	}
+	return set
+}
+
+// Admit decides on an offer. It returns the fact and the transaction that writes it. The transaction is nil
+// if there is nothing to write, as when the ledger has this very fact already, so offers can be retried.
+// The error is [ErrFrozen], [ErrConflict], or the reason for rejecting the offer.
+func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
+	if len(o.Data) > kv.MaxTxnBytes {
+		return nil, nil, errors.New("the fact is too large for the ledger")
+	}
+	f, err := audit.ParseFact(o.Data)
+	if err != nil {
+		return nil, nil, err
+	}
+	var signer string
+	var rule func() (*kv.Txn, error)
+	switch f := f.(type) {
+	case *audit.LaneClaim:
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitLane(f) }
+	case *audit.Reveal:
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitReveal(f, o.Blobs) }
+	case *audit.Vote:
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitVote(f) }
+	case *audit.Probe:
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbe(f, heard) }
+	case *audit.ProbeReport:
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbeReport(f) }
+	case *audit.Amendment:
+		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitAmendment(f) }
+	default:
+		// Refuse these before verifying them: they can hold any number of signatures, which would be costly to check.
+		return nil, nil, errors.New("only replicas make facts of this kind")
+	}
+	if err := f.Verify(s.Accord); err != nil {
+		return nil, nil, err
+	}
+	if signer != o.Caller {
+		return nil, nil, fmt.Errorf("%s may not submit what %s signed", o.Caller, signer)
+	}
+	_, replaceable := f.(*audit.ProbeReport)
+	if held, ok := s.View.Get(f.Key()); ok && !replaceable {
+		return f, nil, ConflictError(f, held)
+	}
+	t, err := rule()
+	return f, t, err
+}
+
+// ConflictError returns what to tell the sender of a fact whose transaction failed on the entry held.
+// It returns nil if that entry is the same fact, since the sender then has what it wanted.
+func ConflictError(f audit.Fact, held kv.Entry) error {
+	reveal, isReveal := f.(*audit.Reveal)
+	switch {
+	case isReveal && held.Key == saltKey(reveal.Epoch).name:
+		return ErrSwept
+	case held.Key != f.Key():
+		if _, ok := f.(*audit.Amendment); ok {
+			return errors.New("it is too late for the amendment's first epoch")
+		}
+		return ErrFrozen
+	case !bytes.Equal(held.Value, audit.Marshal(f)):
+		return ErrConflict
+	}
+	return nil
+}
+
+// admitLane gives a tap its next lane. The claim's key can be created only once, so two processes never share a lane.
+func (s State) admitLane(claim *audit.LaneClaim) (*kv.Txn, error) {
+	tap := claim.Lane.Tap
+	if next := s.LatestLane(tap) + 1; claim.Lane.Number != next {
+		return nil, fmt.Errorf("the next lane of %s is %d", tap, next)
+	}
+	if share := max(2, maxOpenLanes/len(s.Accord.Names(audit.Tap))); openLanes.under(tap).count(s) >= share {
+		return nil, fmt.Errorf("%s has %d lanes open, and must wait for a seal to close them", tap, share)
+	}
+	t := create(factEntry(claim), openLanes.at(claim.Lane).entry(s.Now()))
+	return &t, nil
+}
+
+// checkChallenge checks that a challenge was drawn and still takes facts.
+func (s State) checkChallenge(epoch uint64, index uint32) error {
+	if epoch > 0 && epoch <= s.LastFrozen() {
+		return ErrFrozen
+	}
+	if index >= s.ChallengeCount(epoch) {
+		return fmt.Errorf("epoch %d has no challenge %d", epoch, index)
+	}
+	return nil
+}
+
+// admitReveal takes a vault's reveal. Replicas cannot decrypt the opening, so they check only its size and hash.
+func (s State) admitReveal(r *audit.Reveal, blobs BlobSet) (*kv.Txn, error) {
+	if err := s.checkChallenge(r.Epoch, r.Index); err != nil {
+		return nil, err
+	}
+	blob, came := blobs[r.Blob]
+	if len(blob) > s.Accord.Policy.MaxOpening() {
+		return nil, errors.New("the blob is larger than any opening")
+	}
+	if !came {
+		return nil, errors.New("the reveal does not name the blob that came with it")
+	}
+	if s.progress(r.Epoch).closed() {
+		return nil, ErrConflict // the deadline has passed, and the coordinator is about to record the miss
+	}
+	t := unlessFrozen(r.Epoch, create(factEntry(r)))
+	return &t, nil
+}
+
+// admitVote takes a vote whatever its reason. It is for the other two checkers to outvote a wrong one.
+func (s State) admitVote(v *audit.Vote) (*kv.Txn, error) {
+	if err := s.checkChallenge(v.Epoch, v.Index); err != nil {
+		return nil, err
+	}
+	if r := s.Reveal(v.Epoch, v.Index); r == nil || r.Blob != v.Blob {
+		return nil, errors.New("the vote is not on the challenge's reveal")
+	}
+	t := unlessFrozen(v.Epoch, create(factEntry(v)))
+	return &t, nil
+}
+
+// admitProbe takes a checker's probe. A dark probe, which got no output, only shows that a link served
+// nothing during a gap. So it is dropped without an error unless it can count towards a gap.
+func (s State) admitProbe(p *audit.Probe, heard LastHeard) (*kv.Txn, error) {
+	if p.Lane.Number > s.LatestLane(p.Lane.Tap) {
+		return nil, fmt.Errorf("lane %s was never opened", p.Lane)
+	}
+	if p.Outcome == audit.ProbeDark {
+		inGap := s.isSilent(heard, p.Lane) || s.HasGap(p.Lane)
+		if !inGap || probes(audit.ProbeDark).below(p.Lane).under(p.Signer).count(s) >= maxDarkProbes {
+			return nil, nil
+		}
+	}
+	t := create(factEntry(p))
+	return &t, nil
+}
+
+// admitAmendment lets terms change only for epochs that have not begun,
+// so that a model cannot be declared after it was used.
+func (s State) admitAmendment(m *audit.Amendment) (*kv.Txn, error) {
+	if next := s.AmendmentCount() + 1; m.Number != next {
+		return nil, fmt.Errorf("the next amendment is number %d", next)
+	}
+	earliest := s.Accord.Earliest(&m.Terms, s.LastSealed())
+	if m.From < earliest {
+		return nil, fmt.Errorf("these terms can start at epoch %d or later", earliest)
+	}
+	// Each new seal moves earliest on by one. The transaction must fail after the seal that moves it past m.From.
+	// That epoch's seal time is deleted when it is forgotten, so its summary must be absent too.
+	tooLate := s.LastSealed() + 1 + (m.From - earliest)
+	t := create(factEntry(m))
+	t.Absent = []string{sealTimes.at(tooLate).name, summaries.at(tooLate).name}
+	return &t, nil
+}

@@ -1,0 +1,126 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// An epoch leaves the ledger in three steps. Each step commits in one transaction, and takes the epochs in
+// order. If the coordinator crashes between two steps, its successor sees from the ledger which is next.
+//
+//  1. Freeze. A marker shuts out every later fact, so the epoch's evidence bundle can no longer change.
+//  2. Archive. Once a majority holds the bundle, a summary replaces the epoch's facts. Replicas then delete its openings.
+//  3. Forget. After the receipt window, replicas prune the epoch's records, and its seal remains only in the bundle.
+
+// forgetAfter is how long a seal stays in the ledger after its records have expired.
+// It gives every running replica time to read which lanes the seal closed.
+const forgetAfter = 5 * time.Second
+
+// MayFreeze reports whether an epoch may be frozen. Every challenge must have its verdict. If some
+// checker has not voted on everything, the verdicts must also have stood for the grace period.
+// decidedFor is how long they have stood.
+func (s State) MayFreeze(epoch uint64, c *VoteCount, decidedFor time.Duration) bool {
+	votesMissing := slices.ContainsFunc(c.Participation, func(p audit.Participation) bool { return p.Votes < c.Challenges })
+	return c.Pending() == 0 && (!votesMissing || decidedFor >= s.policy(epoch).Grace.Duration)
+}
+
+// Freeze returns the transaction that freezes an epoch.
+func Freeze(epoch uint64) kv.Txn {
+	return unlessFrozen(epoch, create(frozenEpochs.at(epoch).entry(nil)))
+}
+
+// Bundle assembles and signs the evidence so far of an epoch that is drawn and not archived.
+func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
+	bundle := &audit.Bundle{
+		Amendments: s.Accord.Amendments(), Previous: s.CosignedSeal(epoch - 1),
+		Published: *s.CosignedSeal(epoch), Draw: *s.Draw(epoch),
+	}
+	for index, cast := range s.votesByChallenge(epoch) {
+		bundle.Challenges = append(bundle.Challenges, audit.Challenge{Proof: proofs[index], Reveal: s.Reveal(epoch, uint32(index)), Votes: cast})
+	}
+	s.Sign(bundle)
+	return bundle
+}
+
+// An archive is what replicas keep about an archived epoch, beside its summary.
+type archive struct {
+	revealsBlockedUntil time.Duration // needed to tell whether the next epoch's draw is overdue
+	bundle              Chunks
+}
+
+func (a *archive) code(c *canon.Coder) {
+	canon.I64(c, &a.revealsBlockedUntil)
+	a.bundle.code(c)
+}
+
+// BundleChunks returns the blobs that hold an epoch's evidence bundle, if the epoch is archived.
+func (s State) BundleChunks(epoch uint64) (Chunks, bool) {
+	a, archived := archives.at(epoch).lookup(s)
+	return a.bundle, archived
+}
+
+// Archive makes a frozen epoch's last findings, and then replaces its facts with its summary.
+// A majority must already hold the bundle, which has the given hash, in the given blobs.
+func (s State) Archive(epoch uint64, hash audit.Hash, stored Chunks) []kv.Txn {
+	c := s.CountVotes(epoch)
+	txns := s.JudgeVotes(epoch, c)
+	for _, p := range c.Participation {
+		if p.Votes < c.Challenges {
+			txns = append(txns, s.Report(&audit.Finding{Cause: audit.CheckerAbsent, Subject: p.Checker, Epoch: epoch, Count: uint64(c.Challenges - p.Votes)})...)
+		}
+	}
+	summary := s.Summary(epoch, c)
+	summary.Bundle = hash
+	t := create(s.signed(summary), archives.at(epoch).entry(archive{s.revealsBlockedUntil(epoch), stored}))
+	t.DeletePrefix = []string{audit.EpochPrefix(epoch), frozenEpochs.at(epoch).name, noRoomTimes.at(epoch).name}
+	return append(txns, t)
+}
+
+// LastExpired returns the last epoch whose receipt window ended at least that long ago. Only archived
+// epochs expire, and never the last of them, because the next epoch's bundle needs its seal.
+func (s State) LastExpired(ago time.Duration) uint64 {
+	epoch, archived, now := s.LastForgotten(), s.LastArchived(), s.Now()
+	for epoch+1 < archived && now-s.SealedAt(epoch+1) >= s.policy(epoch+1).ReceiptWindow.Duration+ago {
+		epoch++
+	}
+	return epoch
+}
+
+// Forget deletes the seals and cosignatures of the epochs that have expired.
+func (s State) Forget() (txns []kv.Txn) {
+	for epoch, last := s.LastForgotten()+1, s.LastExpired(forgetAfter); epoch <= last; epoch++ {
+		txns = append(txns, kv.Txn{DeletePrefix: []string{seals.at(epoch).name, sealTimes.at(epoch).name}})
+	}
+	return txns
+}
+
+// ClosedHeads returns the final head of each lane that was closed by a seal later than the epoch after.
+func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
+	for epoch := max(after, s.LastForgotten()) + 1; epoch <= s.LastSealed(); epoch++ {
+		for _, e := range s.Seal(epoch).Cut {
+			if e.Closed {
+				heads = append(heads, e.Head)
+			}
+		}
+	}
+	return heads
+}
+
+// ExpiredHeads returns how many of each lane's records may be pruned once the epochs from after+1 to through
+// have expired. Only Lane and Size are set in each head. It does not read those epochs' seals, which may be
+// gone: an epoch that is archived after its receipt window is forgotten as soon as it expires.
+func (s State) ExpiredHeads(after, through uint64) (heads []audit.Head) {
+	for _, e := range s.Seal(through + 1).Cut {
+		heads = append(heads, audit.Head{Lane: e.Head.Lane, Size: e.FromSize})
+	}
+	for _, id := range closedLanes.lanes(s) {
+		if closed, _ := s.Closed(id); after < closed.Epoch && closed.Epoch <= through {
+			heads = append(heads, audit.Head{Lane: id, Size: closed.Size})
+		}
+	}
+	return heads
+}

@@ -1,0 +1,72 @@
+package rules
+
+import (
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// maxProbeReports is how many of a checker's processes may report on one epoch.
+const maxProbeReports = 16
+
+// SaveWatches signs this replica's watches, and writes each over any shorter version of itself.
+func (s State) SaveWatches(unsaved []*audit.Watch) (t kv.Txn) {
+	for _, watch := range unsaved {
+		t.Put = append(t.Put, s.signed(watch))
+	}
+	return t
+}
+
+// admitProbeReport takes a checker's report, which may replace an earlier version of the same report.
+func (s State) admitProbeReport(r *audit.ProbeReport) (*kv.Txn, error) {
+	if r.Epoch > s.LastSealed()+1 {
+		return nil, fmt.Errorf("epoch %d has not begun", r.Epoch)
+	}
+	held, exists := keyOf(r).lookup(s)
+	if !exists && probeReports.under(r.Signer).under(padded(r.Epoch)).count(s) >= maxProbeReports {
+		return nil, fmt.Errorf("%s already has %d probe reports for epoch %d", r.Signer, maxProbeReports, r.Epoch)
+	}
+	if exists && held.Version >= r.Version {
+		return nil, ConflictError(r, factEntry(held))
+	}
+	t := put(factEntry(r))
+	t.Unchanged = []kv.Entry{keyOf(r).unchanged(s)}
+	return &t, nil
+}
+
+// LatestProbeReports returns the latest report of each checker that has made one.
+// That is the most recently written of its reports on its highest epoch.
+func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
+	for _, checker := range s.Accord.Names(audit.Checker) {
+		own := probeReports.under(checker)
+		var latest kv.Entry
+		for e := range s.View.Range(own.under(padded(own.lastNumber(s))).name, "") {
+			if e.Revision > latest.Revision {
+				latest = e
+			}
+		}
+		if latest.Revision > 0 {
+			reports = append(reports, own.parse(latest))
+		}
+	}
+	return reports
+}
+
+// probesFail reports whether two checkers get no receipts from a link even while its tap runs. Their probes
+// would then find no bypass whether or not there was one, so the link's gaps stay unexplained until that changes.
+func (s State) probesFail(tap string) bool {
+	failing := 0
+	for _, report := range s.LatestProbeReports() {
+		if report.Failure(tap).Ongoing {
+			failing++
+		}
+	}
+	return failing >= 2
+}
+
+// ObservationsPage returns up to limit encoded watches and probe reports that were
+// written after a revision, and the revision from which to ask for the next page.
+func (s State) ObservationsPage(after uint64, limit int) (page [][]byte, cursor uint64) {
+	return s.page(after, limit, func(key string) bool { return watches.contains(key) || probeReports.contains(key) })
+}

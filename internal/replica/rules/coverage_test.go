@@ -1,0 +1,54 @@
+package rules_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+func TestAProbeReportIsReplacedOnlyByALaterVersionAndFewAreKept(t *testing.T) {
+	w := rulestest.New(t, 1)
+	offer := func(epoch, run uint64, version uint32) error {
+		return w.Offer(&audit.ProbeReport{Epoch: epoch, Run: run, Version: version, Links: make([]audit.LinkProbes, 1)}, "checker-0", nil)
+	}
+	must(t, errors.Join(offer(1, 7, 1), offer(1, 7, 3), offer(1, 7, 3)))
+	if err := offer(1, 7, 2); !errors.Is(err, rules.ErrConflict) {
+		t.Errorf("an older version gives %v", err)
+	}
+	if offer(2, 7, 1) == nil {
+		t.Error("a report on an epoch that has not begun was taken")
+	}
+	for run := range uint64(2 * rules.MaxProbeReports) {
+		offer(1, 100-run, 1)
+	}
+	if n := w.State().View.Count("probes/"); n != rules.MaxProbeReports {
+		t.Errorf("the ledger holds %d reports", n)
+	}
+	must(t, offer(1, 90, 2))
+	if latest := w.State().LatestProbeReports()[0]; latest.Run != 90 {
+		t.Errorf("the latest report is %+v", latest)
+	}
+}
+
+func TestAGapStaysUnexplainedWhileTwoCheckersGetNoReceipts(t *testing.T) {
+	w, _ := crashed(t)
+	report := func(checker string, version uint32, ongoing bool) {
+		failures := []audit.LinkFailure{{Tap: "tap-0", Length: time.Minute, Ongoing: ongoing}}
+		must(t, w.Offer(&audit.ProbeReport{Epoch: 1, Version: version, Links: make([]audit.LinkProbes, 1), Failures: failures}, checker, nil))
+	}
+	report("checker-0", 1, true)
+	report("checker-1", 1, true)
+	w.Pass(400 * time.Millisecond)
+	w.Open("tap-0")
+	w.Pass(10 * time.Second)
+	w.WantFindings(audit.TapSilent)
+	report("checker-1", 2, false)
+	w.Pass(time.Second)
+	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Count != 0 {
+		t.Error(f.Detail())
+	}
+}

@@ -1,0 +1,208 @@
+package rules_test
+
+import (
+	"crypto/sha256"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
+	w := rulestest.New(t, 1)
+	epoch := w.DrawnEpoch()
+	must(t, w.Reveal(epoch, 0, "at once"))
+	w.Commit(w.State().EnforceDeadlines()...)
+	w.Skip(100 * time.Second)
+	w.Commit(w.State().EnforceDeadlines()...)
+	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
+	w.SignAs(late, "vault-0")
+	_, slow, err := w.State().Admit(rules.Offer{Caller: "vault-0", Data: audit.Marshal(late), Blobs: rules.NewBlobSet(nil)}, nil)
+	must(t, err)
+
+	w.Skip(rules.TickEvery)
+	w.Commit(w.State().EnforceDeadlines()...)
+	want(t, w.Reveal(epoch, 2, "too late"), rules.ErrConflict)
+	w.Commit(w.State().EnforceDeadlines()...)
+	want(t, rules.ConflictError(late, w.Commit(*slow)[0].Conflict), rules.ErrConflict)
+	for index := range uint32(4) {
+		r := w.State().Reveal(epoch, index)
+		must(t, r.Verify(w.Accord))
+		if r.Missed() != (index > 0) {
+			t.Fatalf("challenge %d: missed is %v", index, r.Missed())
+		}
+	}
+	if w.State().LastSettled(0) != epoch {
+		t.Fatal("the epoch is not settled")
+	}
+	w.WantFindings()
+}
+
+// Vaults work on the oldest epoch first, so a later one must not run out while they are in time with that.
+func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
+	w := rulestest.New(t, 1)
+	w.Lanes[w.Open("tap-0")].Add(1)
+	w.Commit(w.ProposeSeal(3*w.Accord.Policy.Epoch.Duration, 0))
+	w.Cosign("replica-0", "replica-1")
+	long := w.State().LastSealed()
+	must(t, w.Draw(long))
+	w.Skip(time.Minute)
+	short := w.DrawnEpoch()
+
+	for _, c := range []struct {
+		wait    time.Duration
+		settled uint64
+	}{{200 * time.Second, 0}, {41 * time.Second, short}} {
+		w.Skip(c.wait)
+		w.Commit(w.State().EnforceDeadlines()...) // the note
+		w.Commit(w.State().EnforceDeadlines()...) // the misses
+		state := w.State()
+		if missed := state.Reveal(short, 0) != nil; missed != (c.settled > 0) || state.LastSettled(0) != c.settled {
+			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", state.Now(), state.LastSettled(0), missed)
+		}
+		if len(state.JudgeVotes(short, state.CountVotes(short))) > 0 {
+			t.Fatalf("at %v the checkers are blamed for the wait", state.Now())
+		}
+	}
+}
+
+func TestMissesAreNotTakenForOpeningsThoughTheCoordinatorWasOvertaken(t *testing.T) {
+	w := rulestest.New(t, 1)
+	epoch := w.DrawnEpoch()
+	w.Skip(100*time.Second + rules.TickEvery)
+	paused := w.State().EnforceDeadlines()
+	must(t, w.Reveal(epoch, 0, "just before the note"))
+	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(paused...)
+	w.Skip(time.Second)
+	w.Commit(w.State().EnforceDeadlines()...)
+	if owed := w.State().Unrevealed(epoch); owed != 3 {
+		t.Errorf("%d openings are owed a second after one came", owed)
+	}
+	w.WantFindings()
+}
+
+func TestAFloodThatKeepsTheDeadlineAwayStopsService(t *testing.T) {
+	w := rulestest.New(t, 1)
+	epoch := w.DrawnEpoch()
+	d, overdue := w.State().Draw(epoch), w.Accord.Policy.Overdue.Duration
+	if len(w.State().ExtendDeadlines()) > 0 {
+		t.Error("a fresh deadline was moved")
+	}
+	for window := d.Due - d.At; w.State().Now() < d.Due+overdue+window; w.Skip(window / 4) {
+		w.Commit(w.State().ExtendDeadlines()...)
+		w.Commit(w.State().EnforceDeadlines()...)
+	}
+	if state := w.State(); state.Unrevealed(epoch) != 4 || state.StalledEpoch(0) != epoch {
+		t.Errorf("%d openings are owed, and epoch %d has stopped service", state.Unrevealed(epoch), state.StalledEpoch(0))
+	}
+	w.WantFindings(audit.RevealsOverdue)
+}
+
+// A race is what came of running epochs of 2 s against a vault, with an office that draws as soon as it may.
+type race struct {
+	served, missed int           // epochs with output, and challenges
+	held, pending  time.Duration // the longest from a draw to the next, when that was ready; and to its own settling
+	findings       map[audit.Cause]int
+}
+
+// runRace serves for 45 epochs, with 10 samples an epoch due in 20 s, and then lets the backlog drain.
+// The vault posts one opening every so often, oldest first, except those that it withholds.
+func runRace(t *testing.T, every time.Duration, withholds func(index uint32) bool) race {
+	const serving = 90 * time.Second
+	step := max(250*time.Millisecond, every/10)
+	w := rulestest.New(t, 1, func(terms *audit.Terms) { terms.Policy = accord.DefaultPolicy(2*time.Second, 10, 20*time.Second) })
+	lane, r := w.Lanes[w.Open("tap-0")], race{findings: map[audit.Cause]int{}}
+	var posted time.Duration
+	var settled uint64
+	for state := w.State(); state.Now() < serving || settled < state.LastSealed(); state = w.State() {
+		if state.Now() > 24*time.Hour {
+			t.Fatal("the backlog never drains")
+		}
+		if state.Now()%(2*time.Second) == 0 && state.Now() < serving {
+			if state.StalledEpoch(settled) == 0 {
+				lane.Add(1)
+				r.served++
+			}
+			w.Publish()
+		}
+		for next := state.LastDrawn() + 1; next <= w.State().LastPublished() && w.Draw(next) == nil; next++ {
+			if next > 1 {
+				r.held = max(r.held, state.Now()-max(w.State().Draw(next-1).At, w.State().SealedAt(next)))
+			}
+		}
+		for epoch := settled + 1; epoch <= state.LastDrawn() && state.Now()-posted >= every; epoch++ {
+			for index := range state.ChallengeCount(epoch) {
+				if state.Now()-posted >= every && state.Reveal(epoch, index) == nil && !withholds(index) && w.Reveal(epoch, index, "opening") == nil && every > 0 {
+					posted = state.Now()
+				}
+			}
+		}
+		w.Commit(append(w.State().EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+		for state = w.State(); settled < state.LastSettled(settled); settled++ {
+			r.pending = max(r.pending, state.Now()-state.Draw(settled+1).At)
+			for index := range state.ChallengeCount(settled + 1) {
+				if state.Reveal(settled+1, index).Missed() {
+					r.missed++
+				}
+			}
+			w.Commit(rules.Freeze(settled + 1))
+		}
+		w.Skip(step)
+	}
+	for _, f := range w.Findings() {
+		r.findings[f.Cause]++
+	}
+	t.Logf("%+v", r)
+	return r
+}
+
+func TestAVaultThatKeepsAnsweringMissesNothingAndGainsNothing(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		every     time.Duration
+		reported  bool
+		maxServed int
+	}{
+		{"keeping up", 0, false, 45},
+		{"slower than the draws", time.Second / 2, true, 45},
+		{"slower than the deadline", 5 * time.Second, true, 25},
+		{"trickling", 20 * time.Second, true, 25},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			r := runRace(t, c.every, func(uint32) bool { return false })
+			if r.missed > 0 || r.findings[audit.DrawOverdue] > 0 {
+				t.Error("the operator or the office was falsely accused")
+			}
+			if r.findings[audit.RevealsOverdue] > 0 != c.reported || r.served > c.maxServed || !c.reported && r.served < 45 {
+				t.Error("the wrong findings were made, or service did not follow them")
+			}
+			if r.held > 20*time.Second {
+				t.Error("a draw was held back beyond the deadline of the one before")
+			}
+		})
+	}
+}
+
+func TestWithholdingDelaysNoDrawAndNoVerdict(t *testing.T) {
+	t.Parallel()
+	for _, withheld := range []uint32{1, 10} {
+		r := runRace(t, 0, func(index uint32) bool { return index < withheld })
+		if r.missed != 45*int(withheld) || r.held > time.Second || r.pending > 21*time.Second || len(r.findings) > 0 {
+			t.Errorf("withholding %d of 10 went unnoticed or held something up", withheld)
+		}
+	}
+}
+
+func TestLedgerTimeSlowsDownWhenTheReplicasDo(t *testing.T) {
+	if rules.TickLength(rules.TickEvery, rules.TickEvery/10) != rules.TickEvery {
+		t.Error("a healthy tick does not count in full")
+	}
+	if got := rules.TickLength(2*time.Second, 4*time.Second); got != 40*time.Millisecond {
+		t.Errorf("a tick that took 4 s to sync and commit counts for %v", got)
+	}
+}

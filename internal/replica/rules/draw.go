@@ -1,0 +1,145 @@
+package rules
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// Chunks are the hashes of the blobs that, joined in order, hold something too large for one blob.
+type Chunks []audit.Hash
+
+func (ch *Chunks) code(c *canon.Coder) { canon.List(c, (*[]audit.Hash)(ch), codeHash) }
+
+// samples records what a draw picked, so that no rule need compute the samples again.
+type samples struct {
+	count  uint32
+	by     [2]audit.Basis // how the samples with even and with odd indexes were picked
+	proofs Chunks         // the samples' proofs of inclusion
+}
+
+func (s *samples) code(c *canon.Coder) {
+	c.U32(&s.count)
+	canon.Enum(c, &s.by[0], audit.ByByte)
+	canon.Enum(c, &s.by[1], audit.ByByte)
+	s.proofs.code(c)
+}
+
+// Draw returns an epoch's draw, or nil if the epoch is not drawn or is archived.
+func (s State) Draw(epoch uint64) *audit.Draw { return drawKey(epoch).get(s) }
+
+// ChallengeCount returns how many samples an epoch's draw picked, or 0 if the epoch is not drawn or is archived.
+func (s State) ChallengeCount(epoch uint64) uint32 { return samplesKey(epoch).get(s).count }
+
+// ProofChunks returns the blobs that hold the proofs of a drawn epoch that is not archived.
+func (s State) ProofChunks(epoch uint64) Chunks { return samplesKey(epoch).get(s).proofs }
+
+// Reveal returns a challenge's reveal, or nil if the ledger has none.
+func (s State) Reveal(epoch uint64, index uint32) *audit.Reveal {
+	return keyOf(&audit.Reveal{Epoch: epoch, Index: index}).get(s)
+}
+
+// Reveals returns an epoch's encoded reveals, in the order of their challenges.
+func (s State) Reveals(epoch uint64) [][]byte { return reveals(epoch).encoded(s) }
+
+// Unrevealed returns how many of an epoch's challenges have neither an opening nor a recorded miss.
+func (s State) Unrevealed(epoch uint64) int {
+	return int(s.ChallengeCount(epoch)) - reveals(epoch).count(s)
+}
+
+// AdmitDraw checks the office's draw, and returns its samples. The office may repeat a draw until the epoch is frozen.
+func (s State) AdmitDraw(d *audit.Draw) ([]audit.Sample, error) {
+	isNew := d.Epoch > s.LastDrawn()
+	switch {
+	case d.Epoch == 0 || d.Epoch > s.LastPublished():
+		return nil, fmt.Errorf("%w: epoch %d is not published", ErrNotYet, d.Epoch)
+	case d.Epoch <= s.LastFrozen():
+		return nil, ErrFrozen
+	case d.Epoch > s.LastDrawn()+1:
+		return nil, fmt.Errorf("%w: epoch %d is not drawn", ErrNotYet, d.Epoch-1)
+	case isNew && s.NoRoomFor(d.Epoch):
+		return nil, fmt.Errorf("%w: the replicas have no room for epoch %d", ErrNotYet, d.Epoch)
+	case isNew && s.Now() < s.DrawHeldUntil(d.Epoch):
+		return nil, fmt.Errorf("%w: the reveals of epoch %d are not settled", ErrNotYet, d.Epoch-1)
+	}
+	picked, err := d.Samples(s.Accord, s.Seal(d.Epoch))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRejected, err)
+	}
+	return picked, nil
+}
+
+// RecordDraw returns the transaction that writes an admitted draw and starts its deadline. A majority
+// must already hold the proofs. An epoch with more samples than usual gets more time in proportion.
+//
+// The transaction is valid only until the next tick. If it could be applied later,
+// part of the vaults' time would be gone before they could see the draw.
+func (s State) RecordDraw(d audit.Draw, picked []audit.Sample, proofs Chunks) kv.Txn {
+	policy := s.policy(d.Epoch)
+	stretch := max(1, float64(len(picked))/float64(policy.Samples))
+	d.At = s.Now()
+	d.Due = d.At + time.Duration(stretch*float64(policy.Deadline.Duration))
+	drawn := samples{count: uint32(len(picked)), proofs: proofs}
+	for i := range min(len(picked), 2) {
+		drawn.by[i] = picked[i].By
+	}
+	return s.duringThisTick(unlessFrozen(d.Epoch, create(s.signed(&d), samplesKey(d.Epoch).entry(drawn))))
+}
+
+// inFlight is how many epochs the vaults may be answering at once. If it were one, the vaults would
+// idle while the next epoch is proved and read, and short epochs could fall behind for that reason alone.
+const inFlight = 3
+
+// DrawHeldUntil returns the ledger time before which an epoch may not be drawn, because the vaults are
+// busy with earlier ones. Without this backpressure, an office that came back from an outage would
+// start all the waiting epochs' deadlines at once. Two earlier epochs can hold a draw back:
+//
+//   - The previous epoch holds it until that epoch is settled, but for at most half an epoch after its draw.
+//   - The epoch three before holds it for as long as openings keep coming. It lets go after half
+//     an epoch with no opening, and in any case when its own openings are due.
+//
+// So vaults that keep answering set the rate of draws, but vaults that withhold cannot stop them.
+// With epochs of 60 s, a silent vault delays each draw by 30 s, and a backlog of draws still shrinks.
+func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
+	halfEpoch := s.policy(epoch).Epoch.Duration / 2
+	if s.Unrevealed(epoch-1) > 0 {
+		until = s.Draw(epoch-1).At + halfEpoch
+	}
+	if old := epoch - inFlight; epoch > inFlight && s.Unrevealed(old) > 0 {
+		_, due := s.revealPeriod(old)
+		until = max(until, min(s.quietSince(old)+halfEpoch, due))
+	}
+	return until
+}
+
+// revealsBlockedUntil returns the ledger time until which an epoch's outstanding reveals may have delayed later draws.
+func (s State) revealsBlockedUntil(epoch uint64) time.Duration {
+	_, due := s.revealPeriod(epoch)
+	return min(s.quietSince(epoch), due)
+}
+
+// ReportOverdueDraw makes a finding if the office has been free to draw the next epoch for longer than the
+// policy's Overdue. Time in which the replicas would have refused the draw is not held against the office.
+func (s State) ReportOverdueDraw() []kv.Txn {
+	epoch := s.LastDrawn() + 1
+	if epoch > s.LastPublished() {
+		return nil
+	}
+	freeSince := max(s.SealedAt(epoch), s.DrawHeldUntil(epoch), s.noRoomAt(epoch))
+	if old := epoch - inFlight; epoch > inFlight && s.Draw(old) != nil {
+		freeSince = max(freeSince, s.revealsBlockedUntil(old))
+	}
+	if s.Draw(epoch-1) != nil {
+		freeSince = max(freeSince, s.revealsBlockedUntil(epoch-1))
+	} else {
+		freeSince = max(freeSince, archives.at(epoch-1).get(s).revealsBlockedUntil)
+	}
+	late := s.Now() - freeSince
+	if late <= s.policy(epoch).Overdue.Duration {
+		return nil
+	}
+	return s.Report(&audit.Finding{Cause: audit.DrawOverdue, Subject: s.Accord.Names(audit.Office)[0], Epoch: epoch, Length: late})
+}

@@ -1,0 +1,36 @@
+package rules
+
+import (
+	"time"
+
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// Replicas whose disks are nearly full take the blobs of the oldest epoch only, and in the end take none.
+// Ledger time must keep running meanwhile, because space is freed only as the grace period and the receipt
+// window pass. But nobody may be called late for what the replicas refused. So each tick records the
+// epochs for which there is no room, and those epochs' deadlines start again from the last such record.
+
+// noRoomAt returns the last ledger time at which the replicas had no room for an epoch's blobs, or 0.
+func (s State) noRoomAt(epoch uint64) time.Duration { return noRoomTimes.at(epoch).get(s) }
+
+// NoRoomFor reports whether the replicas have no room for an epoch's blobs at present.
+func (s State) NoRoomFor(epoch uint64) bool { return s.NoRoomWithin(epoch, 0) }
+
+// NoRoomWithin reports whether the replicas had no room for an epoch's blobs at most that long ago.
+func (s State) NoRoomWithin(epoch uint64, ago time.Duration) bool {
+	at, ever := noRoomTimes.at(epoch).lookup(s)
+	return ever && s.Now()-at <= ago
+}
+
+// RecordNoRoom records that, at a ledger time, there is no room for the blobs of the epoch from and all later ones.
+// It writes this only where it matters: for the epochs that await openings, and for the next to be drawn.
+func (s State) RecordNoRoom(from uint64, at time.Duration) (txns []kv.Txn) {
+	for epoch, drawn := max(from, s.LastFrozen()+1), s.LastDrawn(); epoch <= drawn+1; epoch++ {
+		if epoch > drawn || s.awaitsOpenings(epoch) {
+			entry := noRoomTimes.at(epoch).entry(max(at, s.noRoomAt(epoch)))
+			txns = append(txns, s.duringThisTick(unlessFrozen(epoch, put(entry))))
+		}
+	}
+	return txns
+}

@@ -1,0 +1,178 @@
+package rules_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+// crashed returns a world whose one tap has just died.
+func crashed(t *testing.T) (*rulestest.World, audit.LaneID) {
+	w := rulestest.New(t, 1)
+	id := w.Open("tap-0")
+	w.Lanes[id].Add(2)
+	w.Pass(10 * time.Second)
+	w.Kill(id)
+	return w, id
+}
+
+// A tap that refuses a probe has served nothing, and the probe says only "dark".
+func TestAGapWithOnlyDarkProbesIsAnOutage(t *testing.T) {
+	w, id := crashed(t)
+	w.Probe(0, id, audit.ProbeDark) // the replicas still hear the tap
+	w.Pass(2 * time.Second)
+	for checker := range 3 {
+		w.Probe(checker, id, audit.ProbeDark)
+	}
+	w.WantFindings()
+	if l := w.State().Links(w.LastHeard)[0]; !l.Gap || l.Silence != 2*time.Second {
+		t.Fatalf("%+v", l)
+	}
+	w.Pass(18 * time.Second)
+	for range 2 * rules.MaxDarkProbes {
+		w.Probe(0, id, audit.ProbeDark)
+	}
+	w.WantFindings(audit.TapSilent)
+	w.Open("tap-0")
+	w.Pass(3 * time.Second)
+	if f := w.WantFindings(audit.TapSilent, audit.TapReturned)[1]; f.Length != 20*time.Second || f.Count != rules.MaxDarkProbes+2 || f.Head.Size != 4 {
+		t.Fatal(f.Detail())
+	}
+	epoch := w.Publish()
+	if e := w.State().Seal(epoch).Entry(id); !e.Closed || e.Head.Size != 4 {
+		t.Fatalf("the seal has %+v", e)
+	}
+	w.Pass(time.Second)
+	if state := w.State(); state.View.Count("gap/")+state.View.Count("dark/") > 0 || state.Links(w.LastHeard)[0].Gap {
+		t.Fatal("the gap was not cleared away")
+	}
+}
+
+func TestAQuickRestartIsAnOutageAndNeverUnexplained(t *testing.T) {
+	w, _ := crashed(t)
+	w.Pass(400 * time.Millisecond)
+	w.Open("tap-0")
+	w.Pass(3 * time.Second)
+	if f := w.WantFindings(audit.TapReturned)[0]; f.Length != 400*time.Millisecond {
+		t.Fatal(f.Detail())
+	}
+}
+
+func TestAShortPauseIsNoGap(t *testing.T) {
+	w, id := crashed(t)
+	w.Pass(4 * time.Second)
+	w.Probe(0, id, audit.ProbeDark)
+	w.Lanes[id].Dead = false
+	w.Pass(10 * time.Second)
+	w.WantFindings()
+	if w.State().View.Count("gap/")+w.State().View.Count("dark/") > 0 {
+		t.Fatal("the pause left something behind")
+	}
+}
+
+func TestReplicasThatWakeToALongSilenceFenceNothing(t *testing.T) {
+	w, id := crashed(t)
+	w.Skip(rules.LongestTick) // however long they slept
+	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
+	w.LastHeard = nil // and if they restarted
+	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
+	if w.State().View.Count("gap/") > 0 {
+		t.Fatal("our own outage was taken for the tap's")
+	}
+}
+
+func TestTwoCheckersBypassesAreConcealmentAndOneIsNot(t *testing.T) {
+	w, id := crashed(t)
+	w.Pass(2 * time.Second)
+	w.Probe(1, id, audit.ProbeBypass)
+	next := w.Open("tap-0")
+	w.Probe(1, next, audit.ProbeBypass)
+	w.Pass(10 * time.Second)
+	w.WantFindings(audit.TapSilent)
+
+	w.Probe(2, next, audit.ProbeBypass)
+	w.Pass(time.Second)
+	f := w.WantFindings(audit.TapSilent, audit.Bypassed)[1]
+
+	w.Kill(next)
+	w.Probe(1, w.Open("tap-0"), audit.ProbeBypass) // no probe counts twice
+	w.Pass(10 * time.Second)
+	w.WantFindings(audit.TapSilent, audit.Bypassed)
+
+	f.Probes[1] = f.Probes[0]
+	w.SignAs(f, "replica-0")
+	if err := f.Verify(w.Accord); err == nil || !strings.Contains(err.Error(), "two checkers") {
+		t.Fatalf("a replica's signature stood in for the second checker: %v", err)
+	}
+}
+
+func TestProbesThatAnybodyCouldHaveAlteredNeitherAccuseNorAcquit(t *testing.T) {
+	w, id := crashed(t)
+	for checker := range audit.Checkers {
+		w.Probe(checker, id, audit.ProbeUnproven)
+	}
+	w.Probe(0, w.Open("tap-0"), audit.ProbeBypass) // the one that lies
+	w.Pass(10 * time.Second)
+	for _, f := range w.WantFindings(audit.BypassUnproven, audit.TapSilent) {
+		if f.Kind() != "unexplained-gap" {
+			t.Errorf("%s is of the kind %s", f.Key(), f.Kind())
+		}
+	}
+}
+
+func TestRestartingTheTapDoesNotKeepTwoWitnessesApart(t *testing.T) {
+	w, id := crashed(t)
+	w.Probe(0, id, audit.ProbeBypass)
+	w.Probe(1, w.Open("tap-0"), audit.ProbeBypass)
+	w.Pass(10 * time.Second)
+	w.WantFindings(audit.Bypassed, audit.TapSilent)
+}
+
+func TestAHundredHonestCrashesGiveNoConcealmentEvenWithALyingChecker(t *testing.T) {
+	w, id := crashed(t)
+	for i := range 100 {
+		w.Pass(time.Duration(i%8) * time.Second)
+		w.Probe(i%2, id, audit.ProbeDark)
+		if i%10 == 0 {
+			w.Probe(2, id, audit.ProbeBypass)
+		}
+		id = w.Open("tap-0")
+		w.Lanes[id].Add(i % 2)
+		w.Pass(time.Second)
+		w.Kill(id)
+		if i%3 == 0 {
+			w.Publish()
+		}
+	}
+	w.Pass(3 * time.Second)
+	kinds := map[string]int{}
+	for _, f := range w.Findings() {
+		kinds[f.Kind()]++
+	}
+	if kinds["concealment"] > 0 || kinds["outage"] != 90 {
+		t.Fatal(kinds)
+	}
+}
+
+func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
+	w, id := crashed(t)
+	w.Lanes[id].Counters.Unanswered = [3]uint64{audit.ByOperator: 40 << 20, audit.ByClient: 30 << 20}
+	w.Pass(20 * time.Second)
+	w.Publish()
+	w.WantFindings(audit.TapSilent, audit.InputOverBudget)
+	for range 2 { // the gap goes over 30 seconds in the first of these, and stays over
+		w.Pass(20 * time.Second)
+		w.Publish()
+		w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget)
+	}
+	for range 5 {
+		w.Open("tap-0")
+	}
+	w.Pass(time.Second)
+	w.Publish()
+	w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget, audit.RestartsOverBudget)
+}

@@ -1,0 +1,132 @@
+package rules_test
+
+import (
+	"crypto/sha256"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+// txnBytes is a little more than the ledger counts for a transaction.
+func txnBytes(t kv.Txn) (n int) {
+	for _, e := range t.Create {
+		n += len(e.Key) + len(e.Value) + 12
+	}
+	for _, prefix := range t.DeletePrefix {
+		n += len(prefix) + 4
+	}
+	return n + 100
+}
+
+func TestNoNumberOfRestartsMakesASealTooLargeToWrite(t *testing.T) {
+	w := rulestest.New(t, 4, func(terms *audit.Terms) {
+		for i, n := range terms.Nodes {
+			if n.Role == audit.Tap {
+				terms.Nodes[i].Name += strings.Repeat("x", 63-len(n.Name))
+			}
+		}
+	})
+	taps := w.Accord.Names(audit.Tap)
+	for _, tap := range taps {
+		for number := uint64(1); number <= 600; number++ {
+			id := audit.LaneID{Tap: tap, Number: number}
+			if w.Offer(&audit.LaneClaim{Lane: id}, tap, nil) != nil {
+				break
+			}
+			w.Lanes[id] = new(rulestest.Lane)
+			w.Lanes[id].Add(1)
+		}
+		if opened := w.State().LatestLane(tap); opened < 100 {
+			t.Fatalf("a tap got only %d lanes", opened)
+		}
+	}
+	w.Pass(rules.TickEvery)
+	if size := txnBytes(w.ProposeSeal(time.Minute, 0)); size > kv.MaxTxnBytes {
+		t.Fatalf("the seal takes %d bytes, so no epoch can ever be sealed again", size)
+	}
+	w.Publish()
+	w.Open(taps[0])
+}
+
+func TestABlobLargerThanAnyOpeningIsRefused(t *testing.T) {
+	w := rulestest.New(t, 1)
+	epoch := w.DrawnEpoch()
+	largest := strings.Repeat("x", w.Accord.Policy.MaxOpening())
+	if w.Reveal(epoch, 0, largest+"x") == nil {
+		t.Error("a vault may fill the replicas' disks")
+	}
+	must(t, w.Reveal(epoch, 1, largest))
+}
+
+func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
+	w := rulestest.New(t, 1)
+	refuse := func(f audit.Fact) (allocated uint64, err error) {
+		o := rules.Offer{Caller: "vault-0", Data: audit.Marshal(f)}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, _, err = w.State().Admit(o, nil)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc, err
+	}
+	// Every cosignature of a summary would be verified, and one that is public can be repeated.
+	if _, err := refuse(&audit.Summary{Cosignatures: make([]audit.Cosignature, 1)}); !strings.Contains(err.Error(), "only replicas") {
+		t.Errorf("a replica's kind of fact was looked into: %v", err)
+	}
+	// An empty name is one byte, and sixteen once it is decoded.
+	names := &audit.Amendment{Terms: audit.Terms{Nodes: []audit.Node{{Gateways: make([]string, 4<<20)}}}}
+	if allocated, err := refuse(names); err == nil || allocated > 32<<20 {
+		t.Errorf("4 MiB of names took %d bytes: %v", allocated, err)
+	}
+}
+
+// FuzzSignedOffers is FuzzAdmit for a caller that has its key: whatever it gets in, the replicas' work goes on.
+func FuzzSignedOffers(f *testing.F) {
+	base := rulestest.New(f, 2)
+	lane, epoch := audit.LaneID{Tap: "tap-0", Number: 1}, base.DrawnEpoch()
+	must(f, base.Reveal(epoch, 0, "opening"))
+	must(f, base.Vote(1, epoch, 0, audit.Replayed))
+	must(f, base.Vote(2, epoch, 0, audit.Replayed))
+	blob := audit.Hash(sha256.Sum256([]byte("opening")))
+	for caller, fact := range map[string]audit.Fact{
+		"tap-0":     &audit.LaneClaim{Lane: rules.Successor(lane)},
+		"vault-0":   &audit.Reveal{Epoch: epoch, Index: 1, Blob: blob},
+		"checker-0": &audit.Vote{Epoch: epoch, Blob: blob, Reason: audit.TextDiffers},
+		"checker-1": &audit.Probe{Lane: lane, Outcome: audit.ProbeBypass},
+		"office-0":  &audit.Amendment{Number: 1, From: 3, Terms: base.Accord.Terms},
+	} {
+		base.SignAs(fact, caller)
+		f.Add(audit.Marshal(fact))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		fact, err := audit.ParseFact(data)
+		if err != nil {
+			return
+		}
+		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
+		w.T, w.Lanes = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}
+		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
+			return
+		}
+		if o, ok := fact.(*audit.LaneClaim); ok && o.Lane != lane {
+			w.Lanes[o.Lane] = new(rulestest.Lane)
+		}
+		w.Pass(rules.TickEvery)
+		w.Publish()
+		state := w.State()
+		state.EnforceDeadlines()
+		state.Unvoted("checker-0", 0, ledger.MaxBatch)
+		must(t, state.Bundle(epoch, w.Proofs[epoch]).VerifySoFar(w.Accord))
+		if v := state.Summary(epoch, state.CountVotes(epoch)).Verdicts(); v.Match != 1 || v.Mismatch+v.Missed > 0 || state.View.Count("amendment/") > 0 {
+			t.Fatalf("%s alone changed the terms or a verdict: %+v", caller, v)
+		}
+		w.WantFindings()
+	})
+}

@@ -1,0 +1,203 @@
+package rules
+
+import (
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// A codec is the one encoding of a type of value in the ledger.
+type codec[V any] struct {
+	encode func(V) []byte
+	decode func([]byte) (V, error)
+}
+
+var (
+	raw       = codec[[]byte]{func(v []byte) []byte { return v }, func(data []byte) ([]byte, error) { return data, nil }}
+	text      = codec[string]{func(v string) []byte { return []byte(v) }, func(data []byte) (string, error) { return string(data), nil }}
+	timestamp = record(func(at *time.Duration, c *canon.Coder) { canon.I64(c, at) })
+)
+
+// record returns the codec of a type that code both writes and reads.
+func record[V any](code func(*V, *canon.Coder)) codec[V] {
+	return codec[V]{
+		encode: func(v V) []byte { return canon.Encode(func(c *canon.Coder) { code(&v, c) }) },
+		decode: func(data []byte) (V, error) {
+			var v V
+			err := canon.Decode(data, func(c *canon.Coder) { code(&v, c) })
+			return v, err
+		},
+	}
+}
+
+// statement returns the codec of a signed statement.
+func statement[T any, S interface {
+	*T
+	audit.Statement
+}]() codec[S] {
+	return codec[S]{
+		encode: func(v S) []byte { return audit.Marshal(v) },
+		decode: func(data []byte) (S, error) {
+			v := S(new(T))
+			return v, audit.Unmarshal(data, v)
+		},
+	}
+}
+
+// parse decodes an entry's value.
+func (c codec[V]) parse(e kv.Entry) V {
+	v, err := c.decode(e.Value)
+	mustParse(e.Key, err)
+	return v
+}
+
+// mustParse stops the replica if the ledger holds something that no replica can have written.
+// Entries are checksummed, so the cause is a bug and not a bad disk, and going on could spread it.
+func mustParse(key string, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("ledger entry %s: %v", key, err))
+	}
+}
+
+func codeHash(h *audit.Hash, c *canon.Coder) { c.Fixed(h[:]) }
+
+// A key names one ledger entry, whose value is a V.
+type key[V any] struct {
+	name string
+	codec[V]
+}
+
+// keyOf returns the key of a fact. Only the fields that the key is made of need be set.
+func keyOf[T any, F interface {
+	*T
+	audit.Fact
+}](fact F) key[F] {
+	return key[F]{fact.Key(), statement[T, F]()}
+}
+
+func (k key[V]) exists(s State) bool {
+	_, ok := s.View.Get(k.name)
+	return ok
+}
+
+func (k key[V]) lookup(s State) (v V, ok bool) {
+	e, ok := s.View.Get(k.name)
+	if !ok {
+		return v, false
+	}
+	return k.parse(e), true
+}
+
+// get returns the key's value, or the zero V if the key is absent.
+func (k key[V]) get(s State) V {
+	v, _ := k.lookup(s)
+	return v
+}
+
+// entry returns the entry that writes v under the key.
+func (k key[V]) entry(v V) kv.Entry { return kv.Entry{Key: k.name, Value: k.encode(v)} }
+
+// unchanged returns the condition that the key is still as it is in s, whether present or absent.
+func (k key[V]) unchanged(s State) kv.Entry {
+	e, _ := s.View.Get(k.name)
+	return kv.Entry{Key: k.name, Revision: e.Revision}
+}
+
+// A prefix names a range of ledger entries, whose values are all Vs. Its name ends in a slash.
+type prefix[V any] struct {
+	name string
+	codec[V]
+}
+
+// under narrows the prefix by one element.
+func (p prefix[V]) under(element string) prefix[V] { return prefix[V]{p.name + element + "/", p.codec} }
+
+func (p prefix[V]) contains(key string) bool { return strings.HasPrefix(key, p.name) }
+
+func (p prefix[V]) count(s State) int { return s.View.Count(p.name) }
+
+// values yields the values in the order of their keys.
+func (p prefix[V]) values(s State) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		for e := range s.View.Range(p.name, "") {
+			if !yield(p.parse(e)) {
+				return
+			}
+		}
+	}
+}
+
+// encoded returns the values as they are stored, in the order of their keys.
+func (p prefix[V]) encoded(s State) (values [][]byte) {
+	for e := range s.View.Range(p.name, "") {
+		values = append(values, e.Value)
+	}
+	return values
+}
+
+// last returns the value of the highest key.
+func (p prefix[V]) last(s State) (v V, ok bool) {
+	e, ok := s.View.Last(p.name)
+	if !ok {
+		return v, false
+	}
+	return p.parse(e), true
+}
+
+// lastNumber returns the number that follows the prefix in its highest key, or 0 if it has no keys.
+func (p prefix[V]) lastNumber(s State) uint64 {
+	e, ok := s.View.Last(p.name)
+	if !ok {
+		return 0
+	}
+	return p.numberIn(e.Key)
+}
+
+// numberIn returns the number that follows the prefix in one of its keys.
+func (p prefix[V]) numberIn(key string) uint64 {
+	digits, _, _ := strings.Cut(key[len(p.name):], "/")
+	n, err := strconv.ParseUint(digits, 10, 64)
+	mustParse(key, err)
+	return n
+}
+
+func padded(n uint64) string { return fmt.Sprintf("%010d", n) }
+
+// An epochTable is the keys of the form NAME/EPOCH.
+type epochTable[V any] struct{ prefix[V] }
+
+func byEpoch[V any](name string, c codec[V]) epochTable[V] { return epochTable[V]{prefix[V]{name, c}} }
+
+func (t epochTable[V]) at(epoch uint64) key[V] { return key[V]{t.name + padded(epoch), t.codec} }
+
+// A laneTable is the keys of the form NAME/TAP/LANE, or those that begin that way.
+type laneTable[V any] struct{ prefix[V] }
+
+func byLane[V any](name string, c codec[V]) laneTable[V] { return laneTable[V]{prefix[V]{name, c}} }
+
+func (t laneTable[V]) at(id audit.LaneID) key[V] {
+	return key[V]{t.name + id.Tap + "/" + padded(id.Number), t.codec}
+}
+
+// below returns the keys of the form NAME/TAP/LANE/..., for a table that has several for each lane.
+func (t laneTable[V]) below(id audit.LaneID) prefix[V] {
+	return prefix[V]{t.at(id).name + "/", t.codec}
+}
+
+// lanes returns the lanes that have keys in the table, in the order of those keys.
+func (t laneTable[V]) lanes(s State) (ids []audit.LaneID) {
+	for e := range s.View.Range(t.name, "") {
+		tap, _, _ := strings.Cut(e.Key[len(t.name):], "/")
+		id := audit.LaneID{Tap: tap, Number: t.under(tap).numberIn(e.Key)}
+		if len(ids) == 0 || ids[len(ids)-1] != id {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,86 @@
+package rules
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// A tap signs a release only after a majority holds the frame's record. So a release whose record is
+// not in its lane proves that the tap let out text which the audit will never see.
+//
+// If the lane has another record at the release's index, that record is the proof. If the lane is merely
+// too short, there is no proof yet, because the lane could still grow. The release is then kept as a
+// complaint, which gets the lane fenced and closed. The seal that closes the lane is the proof.
+
+// A Location says where the ledger puts one record of a lane.
+type Location struct {
+	Unopened bool       // the lane was never claimed
+	ClosedBy uint64     // the epoch that closed the lane before it reached the record, or 0
+	Expired  bool       // the record was in an epoch that is forgotten
+	Epoch    uint64     // the epoch that holds the record, or 0
+	Head     audit.Head // the lane's head in that epoch, or in the last seal if Epoch is 0
+}
+
+// Unsealed reports whether the record, if it exists, is in the open epoch.
+func (l *Location) Unsealed() bool {
+	return !l.Unopened && l.ClosedBy == 0 && !l.Expired && l.Epoch == 0
+}
+
+// Locate finds the epoch that holds a record. seal is [State.Seal], or a cache of it.
+func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *audit.Seal) Location {
+	first, last := s.LastForgotten()+1, s.LastSealed()
+	if closed, ok := s.Closed(id); ok {
+		if index >= closed.Size {
+			return Location{ClosedBy: closed.Epoch}
+		}
+		last = closed.Epoch
+		if last < first {
+			return Location{Expired: true}
+		}
+	} else if !s.IsOpen(id) {
+		return Location{Unopened: true}
+	}
+	coversRecord := func(i int) bool { return HeadIn(seal(first+uint64(i)), id).Size > index }
+	epoch := first + uint64(sort.Search(int(last+1-first), coversRecord))
+	if epoch > last {
+		return Location{Head: HeadIn(seal(last), id)}
+	}
+	e := seal(epoch).Entry(id)
+	return Location{Expired: index < e.FromSize, Epoch: epoch, Head: e.Head}
+}
+
+// HasUnopenedLaneFinding reports whether a tap has a finding for a receipt from a lane that it never claimed.
+// One such finding is enough. Whoever holds the tap's key could otherwise fill the ledger with them.
+func (s State) HasUnopenedLaneFinding(tap string) bool {
+	f, ok := s.lastFinding(audit.ReceiptMissing, tap)
+	return ok && f.Lane > s.LatestLane(tap)
+}
+
+// Complain records a release that its lane lacks, unless the lane has a complaint already.
+func (s State) Complain(release *audit.Release) []kv.Txn {
+	k := complaints.at(release.Lane)
+	if k.exists(s) {
+		return nil
+	}
+	return []kv.Txn{create(k.entry(release))}
+}
+
+// ProvableComplaints yields the recorded releases whose lanes a published seal has closed.
+func (s State) ProvableComplaints() iter.Seq[*audit.Release] {
+	return func(yield func(*audit.Release) bool) {
+		for release := range complaints.values(s) {
+			closed, ok := s.Closed(release.Lane)
+			if ok && closed.Epoch <= s.LastPublished() && !yield(release) {
+				return
+			}
+		}
+	}
+}
+
+// DropComplaint returns the transaction that deletes a lane's complaint.
+func DropComplaint(id audit.LaneID) kv.Txn {
+	return kv.Txn{DeletePrefix: []string{complaints.at(id).name}}
+}

@@ -1,0 +1,184 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// Sealing ends the open epoch. It takes four steps:
+//
+//  1. [State.Edges] lists every open lane, with the head at which the last seal left it.
+//  2. The replica asks a majority for each lane's highest head. These heads are the cut.
+//  3. [State.NextSeal] makes the seal. Creating it in the ledger is the commit point. A replica that
+//     crashes earlier leaves nothing, and of several rival seals exactly one is written.
+//  4. Each replica checks the seal and cosigns it, with [State.Cosign]. A majority makes it published.
+//
+// Each seal starts every lane exactly where the previous seal ended it, and a lane is closed only at a
+// head taken after its writer was fenced. So every committed record is in exactly one epoch.
+//
+// Delaying a seal must not reduce the share of traffic that is audited. So the seal records the
+// epoch's length, a longer epoch gets more samples, and service stops at the [ServiceLimit].
+// testdata/seal_*.txt has examples.
+
+const (
+	// SealTakeOver is how late a seal must be before a replica other than the coordinator makes it.
+	SealTakeOver = 2 * time.Second
+	// SealSlack is how long taking a cut or committing a seal may take without adding to an epoch's length.
+	SealSlack = time.Second
+)
+
+// ServiceLimit returns the age of the open epoch at which replicas refuse the taps' appends.
+// Without it, an operator who could stall the sealing could serve without being audited.
+func ServiceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
+
+// An Edge is a lane for which a replica is to find the highest head.
+type Edge struct {
+	Previous audit.Head // where the last seal left the lane; only Lane is set if no seal has it
+	Fence    bool       // stop the lane's writer first, so that the head is final
+}
+
+// A ClosedLane says where a lane ended.
+type ClosedLane struct {
+	openedAt time.Duration
+	Epoch    uint64 // the epoch whose seal closed the lane
+	Size     uint64 // the final number of records
+}
+
+func (l *ClosedLane) code(c *canon.Coder) {
+	canon.I64(c, &l.openedAt)
+	c.U64(&l.Epoch)
+	c.U64(&l.Size)
+}
+
+// Seal returns an epoch's seal, or nil if the epoch is not sealed or is forgotten.
+func (s State) Seal(epoch uint64) *audit.Seal { return seals.at(epoch).get(s) }
+
+// SealedAt returns the ledger time of an epoch's seal. For epoch 0 it returns 0.
+func (s State) SealedAt(epoch uint64) time.Duration { return sealTimes.at(epoch).get(s) }
+
+// CosignedSeal returns an epoch's seal with the cosignatures that it has so far, or nil.
+func (s State) CosignedSeal(epoch uint64) *audit.Published {
+	seal := s.Seal(epoch)
+	if seal == nil {
+		return nil
+	}
+	p := &audit.Published{Seal: *seal}
+	for cosignature := range cosignatures(epoch).values(s) {
+		p.Cosignatures = append(p.Cosignatures, *cosignature)
+	}
+	return p
+}
+
+// Edges returns the lanes that the next cut must include, which are all the open ones.
+// A lane that has a gap is to be closed, so its head must be taken behind a fence.
+func (s State) Edges() []Edge {
+	previous, ids := s.Seal(s.LastSealed()), s.OpenLanes()
+	slices.SortFunc(ids, audit.LaneID.Compare)
+	edges := make([]Edge, len(ids))
+	for i, id := range ids {
+		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id)}
+	}
+	return edges
+}
+
+// HeadIn returns a lane's head in a seal. If the seal is nil or lacks the lane, it returns the lane's empty head.
+func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
+	if seal != nil {
+		if e := seal.Entry(id); e != nil {
+			return e.Head
+		}
+	}
+	return audit.Head{Lane: id}
+}
+
+// NextSeal returns the transaction that seals the open epoch, closes the fenced lanes, and makes the
+// findings about the epoch's length and budgets. heads has a head for each edge, which a majority must hold.
+//
+// age is how long the open epoch has lasted. previousAge is how long the previous epoch stayed
+// open in the ledger, by this replica's own clock, or 0 if the replica did not see both its ends.
+func (s State) NextSeal(edges []Edge, heads []audit.Head, age, previousAge time.Duration) (kv.Txn, error) {
+	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
+	seal := &audit.Seal{
+		Epoch: epoch, Previous: s.Accord.ID(), UnixTime: uint64(s.Wall.Unix()),
+		Length: min(age, ServiceLimit(s.policy(epoch))), // nothing was served beyond the limit
+	}
+	var found []*audit.Finding
+	if previous != nil {
+		seal.Previous = previous.Root()
+		seal.Length += s.servedAfterCut(previous, previousAge)
+		found = s.sealOverdue(previous.Epoch, previousAge)
+	}
+	found = append(found, s.sealOverdue(epoch, age)...)
+
+	t := unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now())))
+	for i, edge := range edges {
+		from, id := edge.Previous, edge.Previous.Lane
+		seal.Cut = append(seal.Cut, audit.Entry{Head: heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
+		if edge.Fence {
+			openedAt, _ := s.openedAt(id)
+			t.Create = append(t.Create, closedLanes.at(id).entry(ClosedLane{openedAt, epoch, heads[i].Size}))
+			t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)
+		}
+	}
+	t.Create = append(t.Create, s.signed(seal))
+	if err := s.checkSeal(seal); err != nil {
+		return t, err
+	}
+	for _, f := range append(found, s.overBudget(seal, previous)...) {
+		f.Epoch, f.Time = cmp.Or(f.Epoch, epoch), s.Wall
+		t.Create = append(t.Create, s.signed(f))
+	}
+	return t, nil
+}
+
+// servedAfterCut returns for how long taps went on serving between the previous seal's cut and its commit.
+// A seal can be cut on time and then be delayed on its way into the ledger. What is served meanwhile falls
+// into the next epoch, so that epoch's length, and with it the number of samples, must include this time.
+func (s State) servedAfterCut(previous *audit.Seal, previousAge time.Duration) time.Duration {
+	served := min(previousAge, ServiceLimit(s.policy(previous.Epoch))) - previous.Length
+	if served <= SealSlack {
+		return 0
+	}
+	return served
+}
+
+// sealOverdue returns an unsigned finding if an epoch stayed open for so long that service stopped, unless that is reported already.
+func (s State) sealOverdue(epoch uint64, age time.Duration) []*audit.Finding {
+	f := &audit.Finding{Cause: audit.SealOverdue, Subject: "replicas", Epoch: epoch, Length: age}
+	if age <= ServiceLimit(s.policy(epoch)) || keyOf(f).exists(s) {
+		return nil
+	}
+	return []*audit.Finding{f}
+}
+
+// checkSeal checks a seal's signatures, and that it continues every lane of the seal before it.
+func (s State) checkSeal(seal *audit.Seal) error {
+	if err := seal.Verify(s.Accord); err != nil {
+		return err
+	}
+	return seal.Follows(s.Seal(seal.Epoch - 1))
+}
+
+// Cosign checks and cosigns, in order, the seals that the named replica has not cosigned yet.
+// It stops at the first bad seal, and returns the cosignatures before it together with an error.
+func (s State) Cosign(name string) (txns []kv.Txn, _ error) {
+	done, frozen := s.LastSealed(), s.LastFrozen()
+	for done > frozen && !keyOf(&audit.Cosignature{Epoch: done, Signed: audit.Signed{Signer: name}}).exists(s) {
+		done--
+	}
+	for epoch := done + 1; epoch <= s.LastSealed(); epoch++ {
+		seal := s.Seal(epoch)
+		if err := s.checkSeal(seal); err != nil {
+			return txns, fmt.Errorf("refusing to cosign epoch %d: %w", epoch, err)
+		}
+		cosignature := s.signed(&audit.Cosignature{Epoch: epoch, Root: seal.Root()})
+		txns = append(txns, unlessFrozen(epoch, create(cosignature)))
+	}
+	return txns, nil
+}

@@ -1,0 +1,156 @@
+package rules
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+)
+
+// A VoteCount sums up the reveals and votes of one drawn epoch.
+// The ledger does not store verdicts, because they follow from the votes.
+type VoteCount struct {
+	Challenges    uint32
+	Reveals       uint32
+	Verdicts      [2]audit.Verdicts     // indexed by audit.Basis
+	Participation []audit.Participation // one for each checker
+
+	dissents map[string][]audit.Vote // for each checker, the votes on the first challenge where it was outvoted
+}
+
+// Pending returns how many challenges have no verdict yet.
+func (c *VoteCount) Pending() uint32 { return c.Verdicts[0].Pending() + c.Verdicts[1].Pending() }
+
+// CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
+func (s State) CountVotes(epoch uint64) *VoteCount {
+	drawn, checkers := samplesKey(epoch).get(s), s.Accord.Names(audit.Checker)
+	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(reveals(epoch).count(s)), dissents: map[string][]audit.Vote{}}
+	for _, name := range checkers {
+		c.Participation = append(c.Participation, audit.Participation{Checker: name})
+	}
+	for index, votes := range s.votesByChallenge(epoch) {
+		verdict, totals := audit.Verdict(votes), &c.Verdicts[drawn.by[index%2]]
+		totals.Challenges++
+		switch verdict.Outcome() {
+		case audit.Match:
+			totals.Match++
+		case audit.Mismatch:
+			totals.Mismatch++
+		case audit.RevealMissed:
+			totals.Missed++
+		}
+		for _, v := range votes {
+			p := &c.Participation[slices.Index(checkers, v.Signer)]
+			p.Votes++
+			if verdict != audit.Undecided && v.Reason != verdict {
+				p.Dissents++
+				if p.Dissents == 1 {
+					c.dissents[v.Signer] = votes
+				}
+			}
+		}
+	}
+	return c
+}
+
+// votesByChallenge returns each challenge's votes, in the order of their signers' names.
+func (s State) votesByChallenge(epoch uint64) [][]audit.Vote {
+	cast := make([][]audit.Vote, s.ChallengeCount(epoch))
+	for v := range votes(epoch).values(s) {
+		cast[v.Index] = append(cast[v.Index], *v)
+	}
+	return cast
+}
+
+// Summary returns the unsigned summary of a published epoch that is not archived.
+func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
+	p := s.CosignedSeal(epoch)
+	return &audit.Summary{
+		Epoch: epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Cosignatures: p.Cosignatures,
+		Time: time.Unix(int64(p.Seal.UnixTime), 0), Length: p.Seal.Length, Totals: p.Seal.Totals(),
+		Drawn: samplesKey(epoch).exists(s), Reveals: c.Reveals, Participation: c.Participation,
+		ByRequest: c.Verdicts[audit.ByRequest], ByByte: c.Verdicts[audit.ByByte],
+	}
+}
+
+// SignedSummary returns the encoded summary of a published epoch. If the epoch is archived, this is the
+// final summary from the ledger. Otherwise this replica signs a summary of the votes so far.
+func (s State) SignedSummary(epoch uint64, counts *VoteCountCache) []byte {
+	if e, archived := s.View.Get(summaries.at(epoch).name); archived {
+		return e.Value
+	}
+	return s.signed(s.Summary(epoch, counts.Get(s, epoch))).Value
+}
+
+// JudgeVotes makes the findings that a drawn epoch's votes call for: one for each checker that
+// was outvoted, and one if the checkers have had every reveal for too long without deciding.
+func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
+	for _, p := range c.Participation {
+		if p.Dissents > 0 {
+			txns = append(txns, s.Report(&audit.Finding{Cause: audit.Dissented, Subject: p.Checker, Epoch: epoch, Votes: c.dissents[p.Checker]})...)
+		}
+	}
+	waitingForCheckers := c.Reveals == c.Challenges && c.Pending() > 0
+	if late := s.Now() - s.Deadline(epoch); waitingForCheckers && late > s.policy(epoch).Overdue.Duration {
+		txns = append(txns, s.Report(&audit.Finding{Cause: audit.VerdictOverdue, Subject: "checkers", Epoch: epoch, Length: late, Count: uint64(c.Pending())})...)
+	}
+	return txns
+}
+
+// Unvoted returns up to limit encoded reveals that were written after a revision and
+// lack a checker's vote. It also returns the revision up to which it has looked.
+func (s State) Unvoted(checker string, after uint64, limit int) (unvoted [][]byte, cursor uint64) {
+	frozen := s.LastFrozen()
+	for e := range s.View.Since(after) {
+		if !drawnEpochs.contains(e.Key) {
+			continue
+		}
+		epoch := drawnEpochs.numberIn(e.Key)
+		if epoch <= frozen || !reveals(epoch).contains(e.Key) {
+			continue
+		}
+		vote := &audit.Vote{Epoch: epoch, Index: reveals(epoch).parse(e).Index, Signed: audit.Signed{Signer: checker}}
+		if !keyOf(vote).exists(s) {
+			unvoted = append(unvoted, e.Value)
+			if len(unvoted) == limit {
+				return unvoted, e.Revision
+			}
+		}
+	}
+	return unvoted, s.View.Revision()
+}
+
+// A VoteCountCache remembers each epoch's count until the epoch has a new fact, so that a long backlog of
+// epochs costs little to watch. The zero value is ready, and it is safe for concurrent use.
+type VoteCountCache struct {
+	mu       sync.Mutex
+	revision uint64 // every count in byEpoch is correct at this revision
+	byEpoch  map[uint64]*VoteCount
+}
+
+// Get returns an epoch's count in s. The caller must not change it.
+func (c *VoteCountCache) Get(s State, epoch uint64) *VoteCount {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.View.Revision() < c.revision {
+		return s.CountVotes(epoch)
+	}
+	if c.byEpoch == nil {
+		c.byEpoch = map[uint64]*VoteCount{}
+	}
+	for e := range s.View.Since(c.revision) {
+		switch {
+		case drawnEpochs.contains(e.Key):
+			delete(c.byEpoch, drawnEpochs.numberIn(e.Key))
+		case summaries.contains(e.Key):
+			delete(c.byEpoch, summaries.numberIn(e.Key))
+		}
+	}
+	c.revision = s.View.Revision()
+	if c.byEpoch[epoch] == nil {
+		c.byEpoch[epoch] = s.CountVotes(epoch)
+	}
+	return c.byEpoch[epoch]
+}

@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+)
+
+// uploadBytes is how many bytes of openings a replica sends to the other replicas at once.
+// Sending needs several copies of each opening in memory, whereas a call that waits holds only one.
+const uploadBytes = 16 << 20
+
+var errRival = errors.New("another opening of the challenge is being stored: offer this one again")
+
+// uploads are the openings that a replica is storing for vaults.
+type uploads struct {
+	claiming sync.Mutex          // held while one call adds to claims
+	claims   sync.Map            // from a reveal's key to the hash of the blob that is being stored for it
+	room     *semaphore.Weighted // uploadBytes in all
+}
+
+// writeGrace is how long a write goes on after its caller has hung up.
+const writeGrace = 5 * time.Second
+
+// submit writes the offers that the rules admit, and returns a result for each offer.
+//
+// A majority holds each opening before a reveal names it. The reveal is the commit point. A crash before it
+// leaves only a blob, which is deleted with the epoch, and the vault offers the opening again.
+//
+// A blob that no reveal names takes room and never gets a verdict, so a vault must have no way to leave many.
+// So a replica stores one blob at a time for each challenge, and writes the reveal even if the vault hangs up.
+func (r *replica) submit(caller context.Context, state rules.State, offers []rules.Offer) ([]error, error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
+	defer cancel()
+	defer context.AfterFunc(caller, func() { time.AfterFunc(writeGrace, cancel) })()
+	var (
+		results = make([]error, len(offers))
+		facts   = make([]audit.Fact, len(offers))
+		writes  = make([]*kv.Txn, len(offers))
+		heard   = *r.lastHeard.Load()
+	)
+	for i, o := range offers {
+		facts[i], writes[i], results[i] = state.Admit(o, heard)
+	}
+	var (
+		admitted []int // for each transaction, the index of its offer
+		txns     []kv.Txn
+		blobs    = map[uint64]rules.BlobSet{} // by epoch
+	)
+	// Claim all the challenges under one lock. Otherwise two vaults with rival
+	// blobs for one exchange could each win some of its challenges.
+	r.uploads.claiming.Lock()
+	for i, t := range writes {
+		if t == nil {
+			continue
+		}
+		if reveal, ok := facts[i].(*audit.Reveal); ok {
+			if storing, taken := r.uploads.claims.LoadOrStore(reveal.Key(), reveal.Blob); !taken {
+				defer r.uploads.claims.Delete(reveal.Key())
+			} else if storing != reveal.Blob {
+				results[i] = errRival
+				continue
+			}
+			if held, ok := r.local().View.Get(reveal.Key()); ok { // A rival may have finished since state was read.
+				results[i] = rules.ConflictError(reveal, held)
+				continue
+			}
+			if blobs[reveal.Epoch] == nil {
+				blobs[reveal.Epoch] = rules.BlobSet{}
+			}
+			blobs[reveal.Epoch][reveal.Blob] = offers[i].Blobs[reveal.Blob]
+		}
+		admitted, txns = append(admitted, i), append(txns, *t)
+	}
+	r.uploads.claiming.Unlock()
+	stored := map[uint64]map[audit.Hash]audit.Hash{} // by epoch, and then by the opening's own hash
+	for epoch, set := range blobs {
+		var salted rules.BlobSet
+		salted, stored[epoch] = state.SaltOpenings(epoch, set)
+		if err := r.storeOpenings(ctx, epoch, salted); err != nil {
+			return nil, err
+		}
+	}
+	for j, i := range admitted {
+		if reveal, ok := facts[i].(*audit.Reveal); ok {
+			txns[j] = state.WithStoredOpening(txns[j], reveal, stored[reveal.Epoch][reveal.Blob])
+		}
+	}
+	failpoint.At("admit")
+	outcomes, err := r.apply(ctx, txns...)
+	for j, outcome := range outcomes {
+		if i := admitted[j]; !outcome.OK {
+			results[i] = rules.ConflictError(facts[i], outcome.Conflict)
+		}
+	}
+	return results, err
+}
+
+// storeOpenings returns once a majority holds the blobs. A set larger than uploadBytes waits until it can be sent alone.
+func (r *replica) storeOpenings(ctx context.Context, epoch uint64, set rules.BlobSet) error {
+	var size int64
+	for _, blob := range set {
+		size = min(size+int64(len(blob)), uploadBytes)
+	}
+	if err := r.uploads.room.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer r.uploads.room.Release(size)
+	return r.putOpenings(ctx, epoch, slices.Collect(maps.Values(set)))
+}
