@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// start returns a cluster in which every exchange is one that the test asked for.
+// start starts a cluster with no probes, so that every exchange is one that the test asked for.
 func start(t *testing.T, flags ...string) *harness.Cluster {
 	return harness.Start(t, append([]string{"--vaults=3", "--policy=probe=1000h"}, flags...)...)
 }
@@ -38,9 +38,11 @@ func ask(t *testing.T, c *harness.Cluster, n int) (challenges []harness.Challeng
 	return challenges
 }
 
+// Every cheat by a gateway or a vault must end in a failed challenge whose reason points at the cheat (P3). The
+// operator cheats on every answer here, so a single match fails the test.
 func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 	const text, state = "text-differs", "state-differs"
-	// The first reason must occur, and no other but those after it.
+	// For each cheat, the first reason must occur, and the others may.
 	want := map[cheat.Kind][]string{
 		cheat.OtherModel:    {text},
 		cheat.Quantised:     {text, state},
@@ -62,7 +64,9 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 			continue
 		}
 		t.Run(string(kind), func(t *testing.T) {
-			switch kind { // test/e2e catches two more, and package cheat replays each in one process
+			// The ordinary tests run few of these, because test/e2e catches two more cheats, and the tests
+			// of lab/cheat replay each one in a single process.
+			switch kind {
 			case cheat.Late:
 			case cheat.Refit:
 				longtest.Variant(t)
@@ -93,6 +97,8 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 	}
 }
 
+// wantLateOpeningsRefused waits until a vault logs that it posted an opening after the deadline, and checks that
+// the replicas accepted no such opening.
 func wantLateOpeningsRefused(t *testing.T, c *harness.Cluster) {
 	var logs string
 	harness.Eventually(t, "a vault to post an opening late", func() bool {
@@ -108,6 +114,9 @@ func wantLateOpeningsRefused(t *testing.T, c *harness.Cluster) {
 	}
 }
 
+// One lying checker changes no verdict (P4, P9). checker-2 inverts its votes, once with an honest operator and
+// once with a cheating one. The verdicts must be right both times, and the dissent findings must name only the
+// liar.
 func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 	longtest.Variant(t) // test/checkers has a liar that does both
 	t.Parallel()
@@ -133,6 +142,8 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 	}
 }
 
+// The assurance command claims nothing that was not checked (P10). For a clean epoch its bound must equal the
+// closed formula, and a challenge with no verdict must count as a failure.
 func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	t.Parallel()
 	type row struct {
@@ -195,10 +206,10 @@ func TestOddsSaysHowManySamplesAreNeeded(t *testing.T) {
 	}
 }
 
-// runDrill fails unless every result agrees with theory.
+// runDrill runs "tapseal drill", which fails unless every measured rate of detection agrees with the odds.
 func runDrill(t *testing.T, args ...string) []drill.Result {
 	t.Helper()
-	harness.New(t) // for its turn
+	harness.New(t) // waits for a slot in which to run a cluster
 	result := harness.Run(t, append([]string{"drill", "--json", "--model=nano", "--parallel=1"}, args...)...)
 	t.Log(result.Stdout)
 	if result.Exit != 0 {
@@ -230,6 +241,8 @@ func TestADrillOfBypassCatchesEveryCrash(t *testing.T) {
 	}
 }
 
+// The headline claim is that 3,000 samples catch a cheat on one answer in a thousand with a probability of 95%.
+// The drill measures that over 100 epochs.
 func TestThreeThousandSamplesCatchOneInAThousand(t *testing.T) {
 	longtest.Only(t)
 	r := runDrill(t, "other-model=0.001", "--samples=3000", "--epoch=2s", "--epochs=100")[0]
@@ -238,6 +251,8 @@ func TestThreeThousandSamplesCatchOneInAThousand(t *testing.T) {
 	}
 }
 
+// An operator that hides much data in a few very long answers is seldom caught by samples of requests. Samples of
+// bytes must catch it in nearly every epoch (P6).
 func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
 	longtest.Only(t)
 	if r := runDrill(t, "exfiltrate=0.001", "--samples=200", "--epochs=40")[0]; r.ByByte < 35 || r.ByRequest > 15 {
@@ -245,7 +260,8 @@ func TestByteSamplesCatchWhatRequestSamplesMiss(t *testing.T) {
 	}
 }
 
-// The reference load, unlike a drill's, has streams, long answers and changing batches.
+// An honest operator is never accused, whatever its clients do (P7). This test uses the reference load because,
+// unlike a drill's load, that has streams, long answers, changing batches and misbehaving clients.
 func TestAHundredThousandHonestChallengesRaiseNoAlarm(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t, "--taps=2", "--samples=3000", "--epoch=2s", "--deadline=1m")

@@ -15,8 +15,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// crawl lets nodes run for a hundredth of the time.
-func (c *trial) crawl(names ...string) (heal func()) {
+// throttle slows nodes down by pausing them for 99% of the time, until heal is called.
+func (c *testCluster) throttle(names ...string) (heal func()) {
 	var pids []int
 	for _, name := range names {
 		pids = append(pids, c.Node(name).PID)
@@ -35,14 +35,17 @@ func (c *trial) crawl(names ...string) (heal func()) {
 	})
 }
 
+// Two checkers are enough for a verdict, and no verdict is ever reversed (P4). The test measures the time from an
+// epoch's root to its last verdict before and during a fault of one checker. Afterwards that checker must cast the
+// votes that it missed, and only a liar may be named for dissent.
 func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 	const victim, replayer = "checker-2", "replayer-2"
-	for name, fault := range map[string]func(*trial) (heal func()){
-		"dead":    func(c *trial) func() { c.Kill(victim); return func() { c.Restart(victim) } },
-		"paused":  func(c *trial) func() { c.Pause(victim); return func() { c.Resume(victim) } },
-		"slow":    func(c *trial) func() { return c.crawl(victim, replayer) },
-		"cut off": func(c *trial) func() { return c.Partition(victim) },
-		"lying": func(c *trial) func() {
+	for name, fault := range map[string]func(*testCluster) (heal func()){
+		"dead":        func(c *testCluster) func() { c.Kill(victim); return func() { c.Restart(victim) } },
+		"paused":      func(c *testCluster) func() { c.Pause(victim); return func() { c.Resume(victim) } },
+		"slow":        func(c *testCluster) func() { return c.throttle(victim, replayer) },
+		"partitioned": func(c *testCluster) func() { return c.Partition(victim) },
+		"lying": func(c *testCluster) func() {
 			c.RestartWith(victim, "--cheat=lying-checker")
 			return func() { c.Restart(victim) }
 		},
@@ -52,7 +55,7 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 				longtest.Only(t)
 			}
 			t.Parallel()
-			if name == "cut off" {
+			if name == "partitioned" {
 				harness.NeedIsolation(t)
 			}
 			flags, rate, epochs := []string{"--samples=20"}, "--rate=20", 3
@@ -61,12 +64,12 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 			}
 			c := start(t, flags...)
 			stopLoad, stopWatching := c.StartLoad(rate), c.watchVerdicts()
-			healthy := c.lags(epochs)
+			healthy := c.verdictDelays(epochs)
 			heal := fault(c)
 			from := c.status().Drawn + 1
-			faulty := c.lags(epochs)
+			faulty := c.verdictDelays(epochs)
 			to := c.status().Drawn
-			during := c.tally(from, to)
+			during := c.countVotes(from, to)
 			heal()
 
 			t.Logf("from root to last verdict: %v with all well, %v with one %s, which cast %d of %d votes", healthy, faulty, name, during.votes[2], during.challenges)
@@ -93,6 +96,8 @@ func TestVerdictsDoNotWaitForOneFaultyChecker(t *testing.T) {
 	}
 }
 
+// One checker cannot make a verdict alone (P4), and no challenge is dropped while verdicts wait (P3). The test
+// builds a backlog with two checkers dead, and restarts a checker and a replayer again while the backlog drains.
 func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	t.Parallel()
 	backlog, flags := 200, []string{"--samples=50"}
@@ -104,19 +109,19 @@ func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	from := c.status().Drawn + 1
 	stopLoad := c.StartLoad("--rate=50")
 	var to uint64
-	for sum := (tally{}); sum.reveals < backlog; sum = c.tally(from, to) {
+	for sum := (voteCounts{}); sum.reveals < backlog; sum = c.countVotes(from, to) {
 		to = c.await("another epoch's reveals", func(s ledger.Status) bool { return s.Settled > max(to, from-1) }).Settled
 	}
 	stopLoad()
 	c.waitVotes(to, 0)
-	waiting := c.tally(from, to)
+	waiting := c.countVotes(from, to)
 	if waiting.pending != waiting.challenges {
 		t.Fatalf("one checker made verdicts alone: %+v", waiting)
 	}
 
 	began := time.Now()
 	c.Restart("checker-1", "checker-2")
-	harness.Eventually(t, "the drain to begin", func() bool { return c.tally(from, to).votes[2] > 0 })
+	harness.Eventually(t, "the drain to begin", func() bool { return c.countVotes(from, to).votes[2] > 0 })
 	c.Restart("checker-2", "replayer-1") // in the middle of it
 	sum := c.waitVotes(to, 0, 1, 2)
 	memory := c.peakMemory("checker-1")
@@ -129,21 +134,23 @@ func TestWithTwoCheckersAwayVerdictsWaitAndTheBacklogDrains(t *testing.T) {
 	}
 }
 
+// The checkers must keep up with the reference deployment's 3,000 samples an epoch. This test measures time, so it
+// needs a machine with cores to spare.
 func TestThreeThousandVerdictsTakeUnderTenSeconds(t *testing.T) {
 	longtest.Only(t)
 	c := start(t, "--samples=3000", "--epoch=10s", "--taps=4")
 	stopLoad := c.StartLoad("--rate=300")
-	lags := c.lags(3)
+	delays := c.verdictDelays(3)
 	stopLoad()
 	last := c.status().Drawn
-	t.Logf("from root to last verdict: %v", lags)
-	if sum := c.waitVotes(last, 0, 1, 2); sum.match < 3*3000 || sum.match != sum.challenges || lags[2] > 10*time.Second {
-		t.Errorf("%+v, and the slowest epoch took %v", sum, lags[2])
+	t.Logf("from root to last verdict: %v", delays)
+	if sum := c.waitVotes(last, 0, 1, 2); sum.match < 3*3000 || sum.match != sum.challenges || delays[2] > 10*time.Second {
+		t.Errorf("%+v, and the slowest epoch took %v", sum, delays[2])
 	}
 }
 
-// addReplayer starts another for a checker, on one core.
-func (c *trial) addReplayer(checker, number int) {
+// addReplayer starts a further replayer for a checker, limited to one thread.
+func (c *testCluster) addReplayer(checker, number int) {
 	argv := c.Node(fmt.Sprint("replayer-", checker)).Argv
 	c.StartByHand(fmt.Sprintf("replayer-%d-%d", checker, number), append(argv, "--threads=1", "--monitor=127.0.0.1:0"))
 }
@@ -176,17 +183,19 @@ func TestThroughputGrowsWithReplayers(t *testing.T) {
 	if rates[0] == 0 || rates[1] < 1.3*rates[0] || rates[2] < 1.3*rates[1] {
 		t.Error("more replayers did not go faster")
 	}
-	if sum := c.tally(1, last); sum.match != sum.challenges {
+	if sum := c.countVotes(1, last); sum.match != sum.challenges {
 		t.Errorf("an honest operator got %+v", sum)
 	}
 }
 
+// A replayer that dies or hangs must cost only time, and never a wrong vote (P7). Each checker has two replayers
+// here, and loses one of them to a pause, a kill or repeated restarts.
 func TestReplayersMayBeLostAtAnyTime(t *testing.T) {
 	longtest.Variant(t) // package checker's own tests lose replayers too
 	t.Parallel()
 	c := start(t, "--replayers=2", "--samples=50")
 	stopLoad := c.StartLoad("--rate=20", "--model=small")
-	c.Pause("replayer-0") // and stays so, holding whatever it is given
+	c.Pause("replayer-0") // it stays paused, and never returns the work that it is given
 	c.Kill("replayer-4")
 	for range 3 {
 		drawn := c.status().Drawn
@@ -200,8 +209,9 @@ func TestReplayersMayBeLostAtAnyTime(t *testing.T) {
 	c.Resume("replayer-0")
 }
 
-// pastDeadline waits until an epoch with challenges has been drawn from now on, and its deadline has passed.
-func (c *trial) pastDeadline() (epoch uint64) {
+// pastDeadline sends some requests, and waits until they have all been through a draw whose reveal deadline has
+// passed. It returns the last epoch that may hold them.
+func (c *testCluster) pastDeadline() (epoch uint64) {
 	c.Chat(16)
 	epoch = c.status().Sealed + 2
 	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
@@ -210,6 +220,8 @@ func (c *trial) pastDeadline() (epoch uint64) {
 	return epoch
 }
 
+// The reveal deadline binds the operator, not the checkers. A checker that is late must not call a timely reveal
+// missed (P7).
 func TestPausedCheckersThatWakePastTheDeadlineVoteMatch(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -222,8 +234,10 @@ func TestPausedCheckersThatWakePastTheDeadlineVoteMatch(t *testing.T) {
 	}
 }
 
-// The operator answers half of the challenges while only one honest checker is there to see it. The second
-// comes after the deadline, and the third lies. Had each asked the vault itself, no two would ever agree.
+// Every challenge gets a verdict (P3) even if the operator and one checker collude (P9). The operator reveals half
+// of the challenges while only one honest checker is running. The second honest checker starts after the deadline,
+// when the vaults are gone, and the third checker lies. If each checker asked the vaults itself, instead of
+// reading the reveals in the ledger, no two would ever agree.
 func TestAWithholdingOperatorAndALiarCannotSplitTheHonestCheckers(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--deadline=5s", "--cheat=withhold=0.5", "--cheat=lying-checker")

@@ -3,9 +3,7 @@ package checkers
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -21,6 +19,9 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
+// Each epoch has exactly one draw (P3), so the office cannot get a second by crashing. The test kills the office
+// at random moments of its start, with its disk kept, wiped or restored from an old copy, and then recomputes
+// every draw from the office's key.
 func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--epoch=500ms", "--samples=10")
@@ -37,7 +38,7 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 	}
 	seen, rng := map[uint64]audit.Draw{}, rand.New(rand.NewPCG(1, 2))
 	for round := range rounds {
-		// With an epoch waiting, the office's first moments hold every step from its disk to the draw.
+		// An epoch is waiting, so the kill can land on any step from reading the disk to posting the draw.
 		drawn := c.await("an epoch to draw", func(s ledger.Status) bool { return s.Published > s.Drawn }).Drawn
 		seen[drawn] = c.bundle(drawn).Draw
 		c.Restart("office-0")
@@ -63,6 +64,8 @@ func TestTheOfficeKilledOrWipedMakesTheSameSingleDraw(t *testing.T) {
 	c.WaitReady("office-0")
 }
 
+// A published root never changes (P2), even if all the replicas are wiped and begin again under the same accord.
+// The office must notice the second history, raise an alarm, stop the replicas and draw none of its epochs.
 func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 	t.Parallel()
 	for name, away := range map[string]bool{"the office is there": false, "the office is away": true} {
@@ -83,13 +86,8 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 			c.Restart(replicas...)
 			wantAlarm := func() {
 				harness.Eventually(t, "the console's alarm", func() bool {
-					response, err := http.Get(c.Console)
-					if err != nil {
-						return false
-					}
-					defer response.Body.Close()
-					page, _ := io.ReadAll(response.Body)
-					return strings.Contains(string(page), "Compliance cannot be confirmed") && strings.Contains(string(page), "history contradicts")
+					_, page := harness.Get(c.Console)
+					return strings.Contains(page, "Compliance cannot be confirmed") && strings.Contains(page, "history contradicts")
 				})
 			}
 			if away { // the new history grows past the old one, so that only its roots give it away
@@ -114,6 +112,8 @@ func TestTheOfficeDrawsNothingForASecondHistory(t *testing.T) {
 	}
 }
 
+// The replicas accept only the office's one draw of a sealed epoch (P3), and only one vote from each checker on
+// each challenge (P4). The test signs everything else with the nodes' real keys, and submits it.
 func TestForbiddenDrawsAndVotesAreRejected(t *testing.T) {
 	t.Parallel()
 	c, ctx := start(t), t.Context()

@@ -19,7 +19,8 @@ import (
 // largePrompt is close to the most that the default policy admits.
 const largePrompt = 8_000_000
 
-// largeRequest returns a request with a prompt of that size, which is random so that it barely compresses.
+// largeRequest returns a request with a prompt of largePrompt bytes. The prompt is random, so that it barely
+// compresses.
 func largeRequest(tokens int, stream bool) string {
 	var prompt strings.Builder
 	for prompt.Len() < largePrompt {
@@ -28,8 +29,8 @@ func largeRequest(tokens int, stream bool) string {
 	return harness.Request(prompt.String(), tokens, stream)
 }
 
-// postAll sends requests to the first link, so many at a time. Each must get a whole answer.
-func (c *trial) postAll(requests []string, atOnce int) {
+// postAll sends requests to the first link, atOnce at a time. Each must get a whole answer.
+func (c *testCluster) postAll(requests []string, atOnce int) {
 	var clients errgroup.Group
 	clients.SetLimit(atOnce)
 	for _, request := range requests {
@@ -96,7 +97,8 @@ func auditOf(t *testing.T, requests []string, flags ...string) (cost auditCost, 
 	return cost, epochs
 }
 
-// want fails the test if the audit cost more than so many openings of a size, or any process took more than so many MiB.
+// want fails the test if the audit stored or replayed more than the given number of openings, each of the given
+// size in bytes, or if any process took more than memory MiB.
 func (cost auditCost) want(t *testing.T, openings int, size int64, memory int) {
 	t.Helper()
 	if cost.blobs > openings || cost.replays > openings || cost.replays == 0 {
@@ -117,6 +119,8 @@ func (cost auditCost) want(t *testing.T, openings int, size int64, memory int) {
 	}
 }
 
+// A client must not be able to overload the audit, and so get the operator accused (P7). An epoch that holds one
+// huge request draws it 200 times, which must cost no more than drawing it once.
 func TestARequestThatEverySampleDrawsIsStoredAndReplayedOnce(t *testing.T) {
 	t.Parallel()
 	cost, _ := auditOf(t, []string{largeRequest(50, false)})
@@ -131,6 +135,7 @@ func TestAStreamIsStoredAndReplayedOnceInEachEpoch(t *testing.T) {
 	cost.want(t, epochs, largePrompt+16*tokens, 400)
 }
 
+// The backlog here is 480 MB of different requests, so no process may hold all of it, and its copies, at once.
 func TestABacklogOfManyLargeRequestsIsAuditedInBoundedMemory(t *testing.T) {
 	longtest.Only(t)
 	requests := make([]string, 60)

@@ -30,7 +30,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// get waits until the address has an answer.
+// get repeats a request, with the bearer token, until its status is 200, and returns the body.
 func get(t *testing.T, url, bearer string) (body []byte) {
 	t.Helper()
 	harness.Eventually(t, url, func() bool {
@@ -53,6 +53,9 @@ func verify(t *testing.T, c *harness.Cluster, evidence []byte) string {
 	return fmt.Sprint(result.Exit, " ", word)
 }
 
+// What the console's API reports must be true (P10). With a cheating operator and a lying checker, the test
+// compares an epoch and its challenges with the command line's view, verifies the downloaded bundle and checkpoint
+// offline, and checks every route and field against docs/api.md.
 func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--cheat=other-model=0.5", "--cheat=lying-checker", "--node-flag=office-0=--token="+token)
@@ -117,6 +120,9 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	}
 }
 
+// A user whose receipt is not in its lane can prove concealment (P1, P6), without showing the office any text
+// (P5). The test complains about an honest receipt, a forged one and one signed with a stolen tap's key. Only the
+// last may lead to a finding, a call of the webhook and evidence that verifies.
 func TestAUsersComplaintBecomesAFindingThatCallsTheWebhook(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex

@@ -22,6 +22,7 @@ var screenshot = flag.String("screenshot", "", "write a picture of the overview,
 
 const token = "a-token-for-this-test"
 
+// A browser is one tab of headless Chromium. It records every URL that its pages fetch.
 type browser struct {
 	t   *testing.T
 	ctx context.Context
@@ -97,6 +98,7 @@ func (b *browser) sees(texts ...string) {
 	}
 }
 
+// focused returns the text of the link or button that has the focus, if any.
 func (b *browser) focused() string {
 	return run(b, chromedp.Evaluate[string](`document.activeElement.matches("a, button") ? document.activeElement.innerText : ""`))
 }
@@ -113,12 +115,16 @@ func (b *browser) tabTo(text string) {
 	b.t.Fatalf("the keyboard cannot reach %q", text)
 }
 
+// follow moves the focus to a link or button with the keyboard, and presses Enter.
 func (b *browser) follow(text string) {
 	b.t.Helper()
 	b.tabTo(text)
 	b.do(chromedp.KeyEvent(kb.Enter))
 }
 
+// An inspector signs in, sees the page turn from compliant to not compliant without a reload, and follows the
+// finding to its signed votes and its printable report, using only the keyboard. The page must say when it has
+// lost the office (P10), and must fetch nothing from any other site.
 func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	t.Parallel()
 	chromium := findChromium(t)
@@ -184,6 +190,8 @@ func TestAnInspectorFollowsACheatToItsEvidenceByKeyboard(t *testing.T) {
 	}
 }
 
+// The overview's timeline must tell an unexplained gap, an outage and concealment apart at the reference
+// deployment's size. With -screenshot, this test also takes the documentation's picture.
 func TestSixtyFourLinksShowTheirOutagesAndConcealment(t *testing.T) {
 	if !longtest.On() && *screenshot == "" {
 		t.Skip("set TAPSEAL_LONG=1")

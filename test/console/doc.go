@@ -1,3 +1,5 @@
-// Package console tests the office's console against a running cluster: its pages in
-// headless Chromium, and its API as a program would use it.
+// Package console tests the office's console against a running cluster. browser_test.go drives its
+// pages in headless Chromium, and api_test.go uses its API as a program would.
+//
+// Comments cite the promises of docs/promises.md by number, such as P1.
 package console

@@ -1,17 +1,9 @@
 package coverage
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
-	"net"
-	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -21,7 +13,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// waitCoverage waits until the command line gives coverage a state, for a reason that contains some words.
+// waitCoverage waits until "tapseal standing" gives the coverage claim the given state, with a reason that
+// contains the given words.
 func waitCoverage(t *testing.T, c *harness.Cluster, state, because string, flags ...string) (s harness.Standing) {
 	t.Helper()
 	defer func() { t.Logf("coverage is %+v", s.Claims.Coverage) }()
@@ -32,6 +25,7 @@ func waitCoverage(t *testing.T, c *harness.Cluster, state, because string, flags
 	return s
 }
 
+// waitFinding waits for a finding of the given kind, and returns the first.
 func waitFinding(t *testing.T, c *harness.Cluster, kind string) (found harness.Finding) {
 	t.Helper()
 	harness.Eventually(t, "a finding of the kind "+kind, func() bool {
@@ -47,11 +41,7 @@ func waitFinding(t *testing.T, c *harness.Cluster, kind string) (found harness.F
 
 // longestGap returns the longest gap of a kind on the console's timeline of the first link.
 func longestGap(c *harness.Cluster, kind string) (longest time.Duration) {
-	response, err := http.Get(c.Console + "/api/v1/overview")
-	if err != nil {
-		return 0
-	}
-	defer response.Body.Close()
+	_, body := harness.Get(c.Console + "/api/v1/overview")
 	var overview struct {
 		Links []struct {
 			Gaps []struct {
@@ -60,7 +50,7 @@ func longestGap(c *harness.Cluster, kind string) (longest time.Duration) {
 			}
 		}
 	}
-	if json.NewDecoder(response.Body).Decode(&overview) != nil || len(overview.Links) == 0 {
+	if json.Unmarshal([]byte(body), &overview) != nil || len(overview.Links) == 0 {
 		return 0
 	}
 	for _, g := range overview.Links[0].Gaps {
@@ -96,7 +86,9 @@ func pauseEverything(c *harness.Cluster, length time.Duration) {
 	c.Resume(names...)
 }
 
-// wantOutageShown checks that an outage of the inspection shows at its real length, and accuses nobody.
+// wantOutageShown checks that an outage of the inspection shows in the coverage claim at its real length (P10),
+// and is not held against the operator (P7). Ledger time stops during such an outage, so the claim cannot rely on
+// it.
 func wantOutageShown(t *testing.T, stop outage) {
 	const length = 11 * time.Second // just over what the default policy tolerates
 	c := harness.Start(t)
@@ -108,7 +100,8 @@ func wantOutageShown(t *testing.T, stop outage) {
 	c.WantClean()
 
 	coverage := waitCoverage(t, c, "unconfirmed", "The inspection itself was down for").Claims.Coverage
-	// Watches are written every second, so a crash loses the end of one. The first reading was as far behind.
+	// The replicas write what they have watched once a second, so a crash loses up to a second more than the
+	// outage. The first reading may lag by as much.
 	most := time.Since(began) + 5*time.Second
 	if added := coverage.UnrecordedSeconds - before; coverage.UnrecordedSeconds < length.Seconds() || added > most.Seconds() {
 		t.Errorf("an outage of between %v and %v added %.1f s", length, most, added)
@@ -138,6 +131,9 @@ func TestALostMajorityOrAPausedClusterShowsAtItsRealLength(t *testing.T) {
 	}
 }
 
+// A tap that comes back does not erase the time in which it was not recording (P10). The test keeps a tap dead
+// until its gaps exceed the budget, and then compares the claim for the last two seconds with the claim for all
+// time.
 func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--policy=gap_budget=4s", "--policy=silence=2s")
@@ -146,21 +142,23 @@ func TestALinkThatWasOverItsBudgetStaysUnconfirmedOnceItIsBack(t *testing.T) {
 	killed := time.Now()
 	waitCoverage(t, c, "unconfirmed", "heard from tap-0")
 	waitFinding(t, c, "budget")
-	dark := time.Since(killed)
+	gap := time.Since(killed)
 	c.Restart("tap-0")
 	waitFinding(t, c, "outage")
 	harness.WaitAnswer(t, c.Links[0], harness.Request("Are you back?", 5, false))
 	c.Chat(100)
 	c.WantClean()
 
-	// A later period is in order, so the link is back. The whole life is not.
+	// The claim holds for the last two seconds, so the link is back. It must not hold for all time.
 	waitCoverage(t, c, "holds", "", "--last=2s")
 	s := c.Standing()
-	if coverage := s.Claims.Coverage; s.Standing != "unconfirmed" || coverage.State != "unconfirmed" || !strings.Contains(coverage.Because, "budget") || coverage.UnrecordedSeconds < dark.Seconds()-1 {
-		t.Errorf("after %v in the dark, the standing is %+v", dark, s)
+	if coverage := s.Claims.Coverage; s.Standing != "unconfirmed" || coverage.State != "unconfirmed" || !strings.Contains(coverage.Because, "budget") || coverage.UnrecordedSeconds < gap.Seconds()-1 {
+		t.Errorf("after a gap of %v, the standing is %+v", gap, s)
 	}
 }
 
+// Ordinary crashes must not spoil the coverage claim (P7). Serving without the tap must violate it (P8), and the
+// violation must remain after the tap is back.
 func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--taps=2")
@@ -181,30 +179,12 @@ func TestOccasionalCrashesLeaveCoverageHoldingButABypassViolatesIt(t *testing.T)
 	}
 }
 
-// untrustedCertificate writes a certificate for the loopback address that no authority has signed, and its key.
-func untrustedCertificate(t *testing.T) (certFile, keyFile string) {
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	check(err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	template.Subject.CommonName = "tap"
-	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	check(err)
-	secret, err := x509.MarshalPKCS8PrivateKey(key)
-	check(err)
-	certFile, keyFile = filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
-	check(os.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o600))
-	check(os.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600))
-	return certFile, keyFile
-}
-
+// A probe that cannot connect tests nothing, so it must not count as a pass (P10). The link's certificate is
+// unknown to the checkers here. Coverage must stay unconfirmed, the status command, the alert and the log must say
+// why, and a gap must not be explained as an outage while no probe could have seen a bypass.
 func TestCheckersThatDistrustTheLinksCertificateConfirmNothing(t *testing.T) {
 	t.Parallel()
-	cert, key := untrustedCertificate(t)
+	cert, key := harness.SelfSigned(t)
 	flags := []string{"--https", "--policy=silence=2s", "--policy=probe=500ms"}
 	for _, role := range []string{"tap", "office"} {
 		flags = append(flags, "--node-flag="+role+"=--tls-cert="+cert, "--node-flag="+role+"=--tls-key="+key)

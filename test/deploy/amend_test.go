@@ -23,8 +23,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// amendable is a cluster whose nodes keep the first accord.toml, so that they
-// can learn of amendments only from the ledger. The parties work in a copy.
+// An amendable is a cluster whose nodes keep the first accord.toml, so that they can learn of amendments only from
+// the ledger. The parties propose and sign amendments in desk, a folder with a copy of the accord and the keys.
 type amendable struct {
 	*harness.Cluster
 	t    *testing.T
@@ -40,11 +40,12 @@ func startAmendable(t *testing.T, flags ...string) *amendable {
 
 func (c *amendable) keys() string { return filepath.Join(string(c.desk), "keys") }
 
+// accord runs a subcommand of "tapseal accord" in the parties' folder.
 func (c *amendable) accord(args ...string) harness.Result {
 	return harness.Run(c.t, slices.Concat([]string{"accord"}, args, []string{"--dir", string(c.desk)})...)
 }
 
-// editTerms returns a file of the current terms, edited.
+// editTerms applies edit to the current terms, and returns a file that holds the result, and the result itself.
 func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
 	path := filepath.Join(c.t.TempDir(), "terms.toml")
 	harness.Must(c.t, "accord", "terms", "--dir", string(c.desk), "--out", path)
@@ -53,8 +54,8 @@ func (c *amendable) editTerms(edit func(*audit.Terms)) (string, *audit.Terms) {
 	return write(path, string(must(toml.Marshal(terms)))), &terms
 }
 
-// amend has the operator propose and the office enact, and returns the first
-// epoch under the new terms. It starts again if a seal overtakes it.
+// amend has the operator propose an amendment and the office enact it, and returns the first epoch under the new
+// terms. If that epoch is sealed too soon for the amendment, amend tries again with a later one.
 func (c *amendable) amend(edit func(*audit.Terms)) (from int) {
 	c.t.Helper()
 	file, terms := c.editTerms(edit)
@@ -103,10 +104,13 @@ func (c *amendable) wantBundlesVerify(last int) {
 	}
 }
 
+// askFor returns a request for the named model.
 func askFor(name string) string {
 	return strings.Replace(harness.Request("Hello", 20, false), "nano", name, 1)
 }
 
+// An amendment can change the models without a false mismatch (P7). The new model must not be served before its
+// first epoch, and the old one cannot be retired while its exchanges may still be running.
 func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -132,8 +136,8 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	c.wantBundlesVerify(last)
 }
 
-// The accord declares other weights than the operator serves. The checkers come
-// to those answers only after an amendment has declared the real ones.
+// An amendment cannot excuse earlier cheating. The first accord declares other weights than the operator serves,
+// and the checkers come to those answers only after an amendment has declared the real weights.
 func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 	longtest.Variant(t) // the replica's rules are tested for this too
 	t.Parallel()
@@ -160,6 +164,8 @@ func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 	}
 }
 
+// One amendment adds a tap, and moves a replica and a vault to new hosts with empty disks. No request may fail,
+// and every receipt must be sealed (P1).
 func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t, "--pace=200")
@@ -196,6 +202,8 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
 }
 
+// One amendment replaces a key of every role, the draw key and the opening key. The audit must stay clean (P7),
+// old bundles must still verify, and a retired key must be good for nothing.
 func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t)
@@ -261,6 +269,8 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 	c.wantBundlesVerify(last)
 }
 
+// Neither party can change the accord alone or for the past. The test tries each wrong way to amend it, and then
+// checks that the ledger holds no amendment.
 func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t)

@@ -31,7 +31,9 @@ func (c *amendable) replace(name string, move bool) (start func()) {
 	return func() { c.RestartWith(name, "--key", key, "--accord", c.desk.Accord()) }
 }
 
-// The new replica-1 cannot start without replica-0, which does not know its key, and there is no quorum to ask.
+// An amendment must not deadlock the replicas. replica-0 is down while replica-1 gets a new key. The new replica-1
+// cannot start without replica-0, which does not know that key, and there is no quorum from which to read the
+// amendment.
 func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t)
@@ -49,7 +51,8 @@ func TestAReplicaThatMissedAnAmendmentLearnsItWithNoQuorum(t *testing.T) {
 	c.WantSealed(answers...)
 }
 
-// Nodes that are wiped forget every amendment, and start from an accord in which their peers' entries are all wrong.
+// A wiped node forgets every amendment. It must rejoin even though its accord.toml has the wrong key and address
+// for every replica.
 func TestWipedNodesWithTheFirstAccordFindReplicasThatHaveAllChanged(t *testing.T) {
 	longtest.Variant(t) // internal/node tests each of these paths
 	t.Parallel()

@@ -1,13 +1,7 @@
 package deploy
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
-	"encoding/pem"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +26,7 @@ func check(err error) {
 	}
 }
 
+// write writes a file, with any folders that it needs, and returns its path.
 func write(path, text string) string {
 	check(os.MkdirAll(filepath.Dir(path), 0o755))
 	check(os.WriteFile(path, []byte(text), 0o644))
@@ -48,18 +43,6 @@ func wantFailure(t *testing.T, exit int, message string, args ...string) {
 	}
 }
 
-// selfSigned writes a certificate for 127.0.0.1, and its key.
-func selfSigned(dir string) (certFile, keyFile string) {
-	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
-	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
-	template.Subject.CommonName = "tap"
-	save := func(name, kind string, der []byte) string {
-		return write(filepath.Join(dir, name), string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})))
-	}
-	return save("cert.pem", "CERTIFICATE", must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))),
-		save("key.pem", "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(key)))
-}
-
 // wantRefused checks that a production binary exits with status 2, and gives the reason.
 func wantRefused(t *testing.T, program, reason string, args ...string) {
 	t.Helper()
@@ -70,8 +53,8 @@ func wantRefused(t *testing.T, program, reason string, args ...string) {
 	}
 }
 
-// This follows docs/deployment.md, with the production binaries. Each party has its own folder, and only .pub
-// files, opening.age and the accord pass between folders.
+// This test follows docs/deployment.md with the production binaries, and ends with a clean audit over HTTPS. Each
+// party has its own folder, and only .pub files, opening.age and the accord pass between folders.
 func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	t.Parallel()
 	c := harness.New(t) // its folder is the office's
@@ -103,7 +86,7 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 	wantFailure(t, 2, "holds no opening key", "keys", "accept", "--key", site.Dir(c.Dir).Key("office-0"), sealed)
 	wantFailure(t, 1, "keys accept", "accord", "check", accordFile, "--key", party("checker-1").Key("checker-1"))
 
-	cert, key := selfSigned(t.TempDir())
+	cert, key := harness.SelfSigned(t)
 	for dir, names := range parties {
 		copyFile(accordFile, dir.Accord())
 		for _, name := range names {
@@ -173,6 +156,8 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	wantFailure(t, 2, "no such file", "accord", "check", filepath.Join(dir, "nothing"))
 }
 
+// "tapseal rehearse" writes one folder for each host. Each must run under its own "tapseal up", and hold only its
+// own nodes' keys.
 func TestARehearsalRunsHostByHost(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
@@ -203,6 +188,8 @@ func TestARehearsalRunsHostByHost(t *testing.T) {
 	last.WantSealed(answers...)
 }
 
+// In a real deployment the replicas' first starts may be hours apart. The wait must not be reported as an overdue
+// seal.
 func TestReplicasMayFirstStartFarApart(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

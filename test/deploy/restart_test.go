@@ -39,7 +39,7 @@ func startTraffic(t *testing.T, links []string) *traffic {
 	return tr
 }
 
-// flow waits until every client could have had another answer.
+// flow waits for sixteen more responses, as many as there are clients.
 func (tr *traffic) flow(t *testing.T) {
 	t.Helper()
 	count := func() int {
@@ -67,7 +67,8 @@ func (tr *traffic) wantAllWhole(t *testing.T) []harness.Answer {
 	return slices.DeleteFunc(answers, func(a harness.Answer) bool { return !a.Whole() })
 }
 
-// The model is paced, so every restart finds streams in the middle.
+// Restarting the nodes one at a time, as an upgrade does, fails no request except on a link whose tap is away, and
+// loses no commitment (P1, P7). The model is paced, so every restart happens in the middle of some streams.
 func TestARollingRestartUnderLoadLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--taps=2", "--pace=200")
@@ -84,7 +85,7 @@ func TestARollingRestartUnderLoadLosesNothing(t *testing.T) {
 	roll(tr, "replica", "vault", "gateway", "office", "checker", "replayer")
 	answers := tr.wantAllWhole(t)
 
-	// A link serves nothing while its tap is away, but no answer that began is cut.
+	// A link serves nothing while its tap is away, but no answer that began is aborted.
 	tr = startTraffic(t, c.Links)
 	roll(tr, "tap")
 	for _, answer := range tr.stop() {

@@ -30,14 +30,16 @@ func (c *amendable) addVault(name string, edit func(*audit.Terms, audit.Node)) s
 	return data
 }
 
-// Replacing a vault shifts the ring under the stripes. A vault that is then wiped while its neighbour
-// is away must rebuild its own shard, and not take the neighbour's for the one that is lost.
+// A lost disk must not cause a missed reveal (P7), even after the set of vaults has changed. Replacing a vault
+// changes the order of the ring on which old stripes were placed. A vault that is then wiped while its neighbour
+// is away must rebuild its own shard, and not the neighbour's. The office is stopped until the end, so that
+// nothing is drawn or pruned meanwhile.
 func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing.T) {
 	t.Parallel()
 	c := startAmendable(t, "--policy=probe=1000h")
 	c.Stop("office-0")
 	var answers []harness.Answer
-	for range 3 { // each start of a gateway picks another place on the ring
+	for range 3 { // each start of a gateway picks another position on the ring
 		answers = append(answers, c.Chat(10)...)
 		c.Stop("gateway-0", "gateway-1")
 		c.Restart("gateway-0", "gateway-1")
@@ -75,9 +77,9 @@ func TestAVaultIsReplacedAndOthersAreWipedWhileTheirNeighboursAreAway(t *testing
 	c.WantSealed(answers...)
 }
 
-// A tenth vault shifts the ring under stripes that were laid on nine. The office is away, so those must
-// last through the loss of each of their vaults. A vault that trusted its place on the new ring
-// could rebuild its neighbour's shard, and its own would be gone for good.
+// Stripes that were placed on nine vaults must survive a tenth vault, and then the loss of each of the nine in
+// turn (P7). A vault that derived its shard from the new ring could rebuild its neighbour's shard, and its own
+// would be gone for good. The office is stopped until the end, so that nothing is drawn or pruned meanwhile.
 func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 	longtest.Only(t)
 	c := startAmendable(t, "--pace=200", "--policy=probe=1000h")

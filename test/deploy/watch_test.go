@@ -3,7 +3,6 @@ package deploy
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -19,12 +18,8 @@ import (
 
 const alertRules = "../../deploy/alerts.yml"
 
-func get(url string) (status int, body string) {
-	response := must(http.Get(url))
-	defer response.Body.Close()
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
-}
-
+// Every node must serve its health checks and metrics, log only JSON, and stop cleanly. Every metric that the
+// alerts or the guides name must exist.
 func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
@@ -36,11 +31,11 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	nodes := c.Nodes()
 	for _, n := range nodes {
 		for _, path := range []string{"/healthz", "/readyz"} {
-			if status, body := get(n.Monitor + path); status != http.StatusOK {
+			if status, body := harness.Get(n.Monitor + path); status != http.StatusOK {
 				t.Errorf("%s%s: %d %s", n.Name, path, status, body)
 			}
 		}
-		_, metrics := get(n.Monitor + "/metrics")
+		_, metrics := harness.Get(n.Monitor + "/metrics")
 		if !regexp.MustCompile(`(?m)^# TYPE tapseal_` + n.Role + `_\w+ gauge$`).MatchString(metrics) {
 			t.Errorf("%s has no gauge of its role's own", n.Name)
 		}
@@ -68,6 +63,8 @@ func TestEveryNodeCanBeWatchedAndStopsGracefully(t *testing.T) {
 	}
 }
 
+// The status command must name exactly the nodes that are unwell, give advice for each, and exit with status 1
+// while there are any.
 func TestStatusSaysWhatIsWrongAndWhatToDo(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)

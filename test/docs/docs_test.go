@@ -1,4 +1,5 @@
-// Package docs keeps the documents true: the README's commands work, and no link leads nowhere.
+// Package docs tests the documents: the README's commands work, every relative link has a target, and
+// every test that a document names exists.
 package docs
 
 import (
@@ -28,6 +29,7 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
+// This test runs the README's shell blocks as a reader would, changing only the paths.
 func TestTheReadmesCommandsWork(t *testing.T) {
 	harness.Tool(t, "curl")
 	c := harness.New(t)

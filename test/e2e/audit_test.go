@@ -11,6 +11,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
+// This is the whole job with no fault. Every receipt is sealed (P1), all replicas report the same roots (P2), and
+// every challenge ends as a match (P3) with at least two votes (P4).
 func TestAnHonestOperatorPasses(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--taps=2")
@@ -50,6 +52,8 @@ func allChallenges(c *harness.Cluster, lastEpoch int) (all []harness.Challenge) 
 	return all
 }
 
+// Every challenge of a cheating operator ends as a mismatch or a missed reveal (P3). The test also checks that the
+// inspection's nodes are not told of the cheat.
 func TestACheatingOperatorIsCaught(t *testing.T) {
 	t.Parallel()
 	for cheat, verdict := range map[string]string{"other-model": "mismatch", "withhold": "reveal-missed"} {
@@ -78,6 +82,8 @@ func TestACheatingOperatorIsCaught(t *testing.T) {
 	}
 }
 
+// A receipt proves that one request and one answer were committed (P1). It must be invalid for any other request
+// or answer.
 func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--epoch=1h")
@@ -104,6 +110,8 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	}
 }
 
+// With two of three replicas stopped, a tap refuses requests instead of answering them uncommitted (P1). It serves
+// again once they are back.
 func TestWithoutAMajorityNothingIsReleased(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)

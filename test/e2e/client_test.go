@@ -94,6 +94,8 @@ func TestStreamsReallyStream(t *testing.T) {
 	c.WantClean()
 }
 
+// Each kind of bad request gets an error in OpenAI's format, and none leads to an accusation (P7). One upload
+// stalls throughout, and must not hold up the others.
 func TestBadInputGetsAClearErrorAndHarmsNothing(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)

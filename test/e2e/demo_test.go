@@ -11,7 +11,7 @@ import (
 
 func TestTheDemoPassesCatchesAndCleansUp(t *testing.T) {
 	t.Parallel()
-	harness.New(t) // to wait for a turn
+	harness.New(t) // waits for a slot in which to run a cluster
 	scratch := t.TempDir()
 	demo := exec.CommandContext(t.Context(), harness.Binary(t), "demo")
 	demo.Env = append(os.Environ(), "TMPDIR="+scratch)

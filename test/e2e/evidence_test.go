@@ -24,6 +24,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// A third party can verify an epoch's verdicts from its bundle and the accord alone. The bundle holds no prompt
+// (P5), and fails to verify if a challenge is dropped (P3), a bit is flipped or the file is truncated.
 func TestExportedEvidenceVerifiesWithNoCluster(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--cheat=other-model=0.5")

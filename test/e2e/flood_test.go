@@ -15,7 +15,9 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// The operator floods a replica and a checker with huge messages and costly questions, from two keys.
+// The operator must not be able to stop the audit by overloading it. Using a gateway's key and a vault's, the test
+// floods the replicas and a checker with huge messages and costly queries. Service and verdicts must go on, in
+// bounded memory.
 func TestTheAuditGoesOnThroughAFloodFromTheOperatorsKeys(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t)

@@ -56,7 +56,7 @@ func (rawCodec) Name() string                  { return "proto" }
 func (rawCodec) Marshal(v any) ([]byte, error) { return v.([]byte), nil }
 func (rawCodec) Unmarshal([]byte, any) error   { return nil }
 
-// send makes one call, and returns how it ended.
+// send makes one gRPC call with the given bytes as its message, and returns its status code.
 func send(ctx context.Context, from *node.Self, to, method string, message []byte) codes.Code {
 	stream, err := from.RPC.Dial(to).NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, grpc.ForceCodec(rawCodec{}))
 	if err == nil {
@@ -67,7 +67,7 @@ func send(ctx context.Context, from *node.Self, to, method string, message []byt
 	return status.Code(err)
 }
 
-// junk is a well-formed protobuf whose fields hold random numbers and bytes.
+// junk returns a well-formed protobuf message whose fields hold random numbers and bytes.
 func junk(random *rand.Rand) (message []byte) {
 	for field := protowire.Number(1); field <= 6; field++ {
 		if random.IntN(2) == 0 {
@@ -83,6 +83,8 @@ func junk(random *rand.Rand) (message []byte) {
 	return message
 }
 
+// No message may crash a node or cause a finding. The test calls every gRPC method as a stranger, who must fail
+// the handshake, as the office, which must be denied, and then with junk under a real key of each role.
 func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)

@@ -21,6 +21,8 @@ func wantGone(t *testing.T, nodes []cluster.Node) {
 	}
 }
 
+// Killing "tapseal up" must kill its nodes, even a paused one. A new "up" in the same folder resumes the cluster
+// with its addresses, roots (P2) and receipts (P1) intact.
 func TestAKilledUpLeavesNoProcessAndResumes(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t)
@@ -108,6 +110,8 @@ func TestBareServesWithNoAudit(t *testing.T) {
 	}
 }
 
+// This tests the bypass cheat itself, on which other tests rely: while the tap is dead, a bare server answers at
+// its address.
 func TestBypassHoldsADeadTapsAddress(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--cheat=bypass", "--restart")

@@ -10,8 +10,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Whatever decodes must encode to the same bytes, and checking it must not panic.
-
+// sameBytes checks the property that all these fuzzers share: whatever decodes must encode to the same bytes, so
+// that each value has one encoding. The fuzzers also verify what they decode, which must not panic.
 func sameBytes(t *testing.T, in, out []byte) {
 	t.Helper()
 	if !bytes.Equal(in, out) {
@@ -20,7 +20,7 @@ func sameBytes(t *testing.T, in, out []byte) {
 }
 
 func FuzzStatements(f *testing.F) {
-	e := work()
+	e := workedExample()
 	b := &e.bundle
 	amendment := &audit.Amendment{Number: 1, From: 2, Terms: e.accord.Terms}
 	for _, s := range []audit.Statement{b, &b.Published.Seal, &b.Published.Cosignatures[0], &b.Published.Seal.Cut[0].Head,
@@ -45,7 +45,7 @@ func FuzzStatements(f *testing.F) {
 }
 
 func FuzzProofsAndRecords(f *testing.F) {
-	e := work()
+	e := workedExample()
 	seal := &e.bundle.Published.Seal
 	sample := must(e.bundle.Draw.Samples(e.accord, seal))[0]
 	genuine := &e.bundle.Challenges[0].Proof
@@ -67,7 +67,7 @@ func FuzzProofsAndRecords(f *testing.F) {
 }
 
 func FuzzReceipts(f *testing.F) {
-	e := work()
+	e := workedExample()
 	f.Add(string(e.receipts[0].Append(nil)))
 	f.Fuzz(func(t *testing.T, line string) {
 		if r, err := audit.ParseReceipt(line); err == nil {
@@ -78,7 +78,7 @@ func FuzzReceipts(f *testing.F) {
 }
 
 func FuzzLink(f *testing.F) {
-	e := work()
+	e := workedExample()
 	samples := must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal))
 	var proofs []audit.Proof
 	for _, ch := range e.bundle.Challenges {

@@ -1,4 +1,6 @@
-// Package formats keeps docs/vectors.json true: it works one small epoch from fixed keys.
+// Package formats tests the signed formats of docs/formats.md. vectors_test.go builds one small epoch
+// from fixed keys, and checks that docs/vectors.json holds exactly its encodings. fuzz_test.go fuzzes
+// the decoders, starting from that epoch.
 package formats
 
 import (
@@ -67,7 +69,7 @@ func fixedAccord() *audit.Accord {
 	return must(audit.NewAccord(t))
 }
 
-// An epoch is the worked example: three exchanges in one frame, of which two end.
+// An epoch is the worked example: one frame with pieces of three exchanges, two of which finish in it.
 type epoch struct {
 	accord   *audit.Accord
 	bundle   audit.Bundle
@@ -83,7 +85,8 @@ func (e *epoch) sign(s audit.Statement, name string) {
 	audit.Sign(e.accord, s, name, secrets(name).SigningKey())
 }
 
-func work() *epoch {
+// workedExample builds the worked example, and its vectors, step by step.
+func workedExample() *epoch {
 	a := fixedAccord()
 	e := &epoch{accord: a, vectors: object{"accord_toml": string(must(toml.Marshal(a.Terms))), "accord_id": a.ID()}}
 	records := e.serve()
@@ -106,6 +109,7 @@ func (e *epoch) lose() {
 	e.vectors["successor"] = object{"nonce": terms.Nonce, "id": successor.ID(), "loss_toml": string(must(toml.Marshal(l)))}
 }
 
+// serve plays the tap. It makes the frame, its receipts and the lane's records, and returns the records.
 func (e *epoch) serve() []audit.Record {
 	var leaves []audit.Leaf
 	var exchanges []object
@@ -113,27 +117,27 @@ func (e *epoch) serve() []audit.Record {
 	for i, x := range []struct {
 		body   string
 		tokens []string
-		ending audit.FinishReason
+		finish audit.FinishReason
 	}{
 		{`{"model":"nano","messages":[{"role":"user","content":"Hello"}]}`, []string{"Good", " day", "."}, audit.Stop},
 		{`{"model":"nano","stream":true,"seed":-1,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`, []string{"Thé"}, audit.Open},
 		{`{"model":"nano","max_tokens":2,"ignore_eos":true,"temperature":0,"messages":[{"role":"user","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}]}`, []string{" c", " d"}, audit.Length},
 	} {
 		request, _, err := openai.ParseRequest([]byte(x.body), openai.MaxTokens)
-		order := &link.Exchange{Number: uint64(i + 1), Request: must(request, err), TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i))}
-		p := link.Piece{Exchange: order.Number, Model: fixed("weights"), Finish: x.ending, State: fixed("state")}
+		exchange := &link.Exchange{Number: uint64(i + 1), Request: must(request, err), TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i))}
+		p := link.Piece{Exchange: exchange.Number, Model: fixed("weights"), Finish: x.finish, State: fixed("state")}
 		for _, token := range x.tokens {
 			p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(3, len(token))
 		}
-		opening := link.Opening{Exchange: *order, Answer: p}
+		opening := link.Opening{Exchange: *exchange, Answer: p}
 		text, metadata := opening.Hashes(e.accord)
 		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
 		leaves, e.texts, e.served = append(leaves, leaf), append(e.texts, text), append(e.served, opening)
-		e.receipts = append(e.receipts, audit.Receipt{Piece: uint32(i), Size: leaf.Size, Salt: order.TextSalt, Metadata: metadata})
+		e.receipts = append(e.receipts, audit.Receipt{Piece: uint32(i), Size: leaf.Size, Salt: exchange.TextSalt, Metadata: metadata})
 		exchanges = append(exchanges, object{"request": x.body, "answer": string(p.Text), "text": text, "metadata": metadata, "digest": leaf.Digest})
 		records[1].Size += leaf.Size
-		if x.ending != audit.Open {
-			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: x.ending, Conn: 1, First: 1, Frame: 1, Number: order.Number, Size: leaf.Size, Digest: leaf.Digest})
+		if x.finish != audit.Open {
+			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: x.finish, Conn: 1, First: 1, Frame: 1, Number: exchange.Number, Size: leaf.Size, Digest: leaf.Digest})
 		}
 	}
 	e.leaves = leaves
@@ -164,9 +168,10 @@ func laneTree(records []audit.Record) audit.Tree {
 	return audit.NewTree(leaves)
 }
 
+// seal signs the lane's head, seals it as epoch 1, and has two replicas cosign the root.
 func (e *epoch) seal(records []audit.Record) {
-	tally := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: 3, AdmittedBytes: 43}
-	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: tally}
+	counters := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: 3, AdmittedBytes: 43}
+	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: counters}
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
 	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixTime: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
@@ -180,6 +185,7 @@ func (e *epoch) seal(records []audit.Record) {
 	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(p.Checkpoint(e.accord)))
 }
 
+// judge draws the samples, gives each a proof, a reveal and two votes, and signs the bundle.
 func (e *epoch) judge(records []audit.Record) {
 	b := &e.bundle
 	b.Draw = *must(audit.NewDraw(e.accord, &b.Published.Seal, drawSecret()))
@@ -271,14 +277,16 @@ func verify(a *audit.Accord, data []byte) error {
 	return b.Verify(a)
 }
 
+// Signed formats must not change by accident, because evidence has to verify for years. This test rebuilds the
+// vectors, the forged bundles included, and compares them with docs/vectors.json byte for byte.
 func TestVectorsAreCurrent(t *testing.T) {
-	e := work()
+	e := workedExample()
 	if err := verify(e.accord, audit.Marshal(&e.bundle)); err != nil {
 		t.Fatal(err)
 	}
 	var invalid []object
 	for _, f := range forgeries {
-		b := &work().bundle
+		b := &workedExample().bundle
 		f.forge(e, b)
 		e.sign(b, "replica-1")
 		if err := verify(e.accord, audit.Marshal(b)); err == nil || !strings.Contains(err.Error(), f.fails) {
@@ -298,7 +306,7 @@ func TestVectorsAreCurrent(t *testing.T) {
 }
 
 func TestNoByteOfABundleCanChange(t *testing.T) {
-	e := work()
+	e := workedExample()
 	data := audit.Marshal(&e.bundle)
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
@@ -310,7 +318,7 @@ func TestNoByteOfABundleCanChange(t *testing.T) {
 }
 
 func TestNoCharacterOfAReceiptCanChange(t *testing.T) {
-	e := work()
+	e := workedExample()
 	valid := func(line []byte, text audit.Hash) bool {
 		r, err := audit.ParseReceipt(string(line))
 		return err == nil && r.Release.Verify(e.accord) == nil && r.Covers(text) == nil && r.Salt == e.receipts[1].Salt

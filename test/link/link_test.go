@@ -1,4 +1,7 @@
-// Package link puts a real tap and real replicas in front of a gateway that the test plays, frame by frame.
+// Package link tests the tap's side of the link protocol. It runs a real tap and real replicas in one
+// process, and the test plays the gateway frame by frame, so it can send what no honest gateway would.
+//
+// Comments cite the promises of docs/promises.md by number, such as P1.
 package link
 
 import (
@@ -27,9 +30,10 @@ import (
 	"github.com/tapseal/tapseal/proto/linkpb"
 )
 
-const patience = time.Minute
+const timeout = time.Minute
 
-// A rig is a tap with its replicas. As the gateway, it passes the tap's orders to the test.
+// A rig is a tap with its replicas, all in this process. The rig also serves as the tap's gateway, and passes the
+// exchanges that the tap starts or cancels to the test.
 type rig struct {
 	linkpb.UnimplementedLinkServer
 	*nodetest.Cluster
@@ -38,16 +42,17 @@ type rig struct {
 	nodes        map[string]*node.Self
 	stopReplicas []func()
 	stopTap      func()
-	started      chan order
+	started      chan exchange
 	cancelled    chan uint64
 }
 
-// An order is an exchange, with the connection that it came on.
-type order struct {
+// An exchange is a request as the gateway got it, with the connection on which to answer it.
+type exchange struct {
 	*link.Exchange
 	conn *conn
 }
 
+// A conn is the gateway's end of one connection from the tap.
 type conn struct {
 	mu     sync.Mutex
 	stream linkpb.Link_ConnectServer
@@ -65,18 +70,21 @@ func (c *conn) frame(pieces ...link.Piece) []byte {
 	return canon.Encode((&link.Frame{Number: c.frames, Pieces: pieces}).Code)
 }
 
-func (o order) piece(text string, ending audit.FinishReason) link.Piece {
-	p := link.Piece{Exchange: o.Number, Text: []byte(text), Finish: ending}
+// piece makes a piece of the exchange's answer, with one token for each character.
+func (x exchange) piece(text string, finish audit.FinishReason) link.Piece {
+	p := link.Piece{Exchange: x.Number, Text: []byte(text), Finish: finish}
 	for range text {
 		p.Steps = p.Steps.Append(1, 1)
 	}
 	return p
 }
 
-func (o order) answer(text string, ending audit.FinishReason) {
-	_ = o.conn.send(o.conn.frame(o.piece(text, ending)))
+// answer sends a frame that holds one piece.
+func (x exchange) answer(text string, finish audit.FinishReason) {
+	_ = x.conn.send(x.conn.frame(x.piece(text, finish)))
 }
 
+// Connect implements the gateway's side of the link. It sends heartbeats, and leaves all frames to the test.
 func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 	c := &conn{stream: stream}
 	if _, err := stream.Recv(); err != nil {
@@ -88,14 +96,14 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 		}
 	}()
 	for {
-		var orders link.RequestBatch
-		if msg, err := stream.Recv(); err != nil || canon.Decode(msg.Data, orders.Code) != nil {
+		var batch link.RequestBatch
+		if msg, err := stream.Recv(); err != nil || canon.Decode(msg.Data, batch.Code) != nil {
 			return err
 		}
-		for _, x := range orders.Start {
-			r.started <- order{x, c}
+		for _, x := range batch.Start {
+			r.started <- exchange{x, c}
 		}
-		for _, number := range orders.Cancel {
+		for _, number := range batch.Cancel {
 			r.cancelled <- number
 		}
 	}
@@ -103,7 +111,7 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	t.Parallel()
-	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan order, 16), cancelled: make(chan uint64, 16)}
+	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
 	for _, name := range r.Accord.Names(audit.Replica) {
 		if err := replica.Create(r.Self(name)); err != nil {
 			t.Fatal(err)
@@ -123,6 +131,7 @@ func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 
 func runTap(ctx context.Context, self *node.Self) error { return tap.Run(ctx, self, tap.Options{}) }
 
+// run runs a node in this process, until stop is called or the test ends.
 func (r *rig) run(name string, role func(context.Context, *node.Self) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	self, done := r.Self(name), make(chan error, 1)
@@ -145,11 +154,11 @@ type client struct {
 	hangUp   func()
 }
 
-// ask sends a request, again for as long as the tap is not ready, until the gateway gets it.
-func (r *rig) ask(stream bool) (*client, order) {
+// ask sends a request, and retries while the tap is not ready. It returns once the gateway has the request.
+func (r *rig) ask(stream bool) (*client, exchange) {
 	r.t.Helper()
-	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-		ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	for end := time.Now().Add(timeout); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 		c := &client{fmt.Sprintf(`{"model":"nano","stream":%t,"max_tokens":20,"messages":[{"role":"user","content":"hi"}]}`, stream), make(chan *http.Response, 1), cancel}
 		go func() {
 			req, _ := http.NewRequestWithContext(ctx, "POST", r.url, strings.NewReader(c.body))
@@ -158,16 +167,17 @@ func (r *rig) ask(stream bool) (*client, order) {
 			c.response <- resp
 		}()
 		select {
-		case o := <-r.started:
-			return c, o
+		case x := <-r.started:
+			return c, x
 		case <-c.response:
 			cancel()
 		}
 	}
 	r.t.Fatal("the tap admitted no request")
-	return nil, order{}
+	return nil, exchange{}
 }
 
+// rest waits for the response, and reads what is left of its body.
 func (c *client) rest() (*http.Response, string) {
 	resp := <-c.response
 	defer resp.Body.Close()
@@ -190,10 +200,11 @@ func (c *client) await(t *testing.T, text string) {
 	}
 }
 
-// tally waits for a published seal whose tally has the given number of exchanges ended.
-func (r *rig) tally(ended uint64) audit.Counters {
+// sealedCounters waits for a published seal in which the given number of exchanges have finished, and returns the
+// lane's counters in that seal.
+func (r *rig) sealedCounters(finished uint64) audit.Counters {
 	r.t.Helper()
-	ctx, cancel := context.WithTimeout(r.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 	defer cancel()
 	c := ledger.New(r.Self("office-0"))
 	for epoch := uint64(1); ; epoch++ {
@@ -204,25 +215,27 @@ func (r *rig) tally(ended uint64) audit.Counters {
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		if cut := p.Seal.Cut; len(cut) > 0 && cut[0].Head.Counters.Oldest > ended {
+		if cut := p.Seal.Cut; len(cut) > 0 && cut[0].Head.Counters.Oldest > finished {
 			return cut[0].Head.Counters
 		}
 	}
 }
 
+// The gateway is the operator's, so the tap must check each frame before releasing any of it (P1, P6). The test
+// sends each kind of invalid frame. Clients must get an error and none of the frame's text.
 func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 	r := newRig(t)
-	// Each frame starts with a sound piece of the stream, so that none is rejected only piece by piece.
-	for name, breach := range map[string]func(stream, whole order) link.Piece{
-		"unknown exchange":   func(_, o order) link.Piece { p := o.piece("x", audit.Stop); p.Exchange += 100; return p },
-		"two pieces of one":  func(o, _ order) link.Piece { return o.piece("x", audit.Stop) },
-		"unstreamed in part": func(_, o order) link.Piece { return o.piece("x", audit.Open) },
-		"beyond max_tokens":  func(_, o order) link.Piece { return o.piece(strings.Repeat("x", 21), audit.Length) },
-		"text beyond steps":  func(_, o order) link.Piece { p := o.piece("x", audit.Stop); p.Text = []byte("xy"); return p },
-		"not UTF-8":          func(_, o order) link.Piece { return o.piece("\xff", audit.Stop) },
-		"refusal with text":  func(_, o order) link.Piece { return o.piece("x", audit.Overloaded) },
-		"blames the client":  func(_, o order) link.Piece { return o.piece("", audit.ClientGone) },
-		"skips a frame":      func(_, o order) link.Piece { o.conn.frames++; return o.piece("x", audit.Stop) },
+	// Each frame starts with a valid piece of the stream. The tap must reject that too, with the rest of the frame.
+	for name, breach := range map[string]func(stream, whole exchange) link.Piece{
+		"unknown exchange":   func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Exchange += 100; return p },
+		"two pieces of one":  func(x, _ exchange) link.Piece { return x.piece("x", audit.Stop) },
+		"unstreamed in part": func(_, x exchange) link.Piece { return x.piece("x", audit.Open) },
+		"beyond max_tokens":  func(_, x exchange) link.Piece { return x.piece(strings.Repeat("x", 21), audit.Length) },
+		"text beyond steps":  func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Text = []byte("xy"); return p },
+		"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", audit.Stop) },
+		"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", audit.Overloaded) },
+		"blames the client":  func(_, x exchange) link.Piece { return x.piece("", audit.ClientGone) },
+		"skips a frame":      func(_, x exchange) link.Piece { x.conn.frames++; return x.piece("x", audit.Stop) },
 	} {
 		streamed, s := r.ask(true)
 		unstreamed, u := r.ask(false)
@@ -236,85 +249,92 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 			t.Errorf("%s: got %s, %q", name, resp.Status, body)
 		}
 	}
-	if got := r.tally(18); got.Totals != (audit.Totals{Exchanges: 9, Bytes: 9 * 6}) || got.Unanswered != [3]uint64{audit.ByOperator: 9 * 7} {
+	if got := r.sealedCounters(18); got.Totals != (audit.Totals{Exchanges: 9, Bytes: 9 * 6}) || got.Unanswered != [3]uint64{audit.ByOperator: 9 * 7} {
 		t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
 	}
 }
 
+// Output that the gateway sent before it saw a cancellation is still committed, and so can be drawn (P6). A
+// request that its client abandons before any output is not held against the operator (P7).
 func TestACancelledExchangeIsRecordedUpToItsLastPiece(t *testing.T) {
 	r := newRig(t)
-	c, o := r.ask(true)
-	o.answer("seen", audit.Open)
+	c, x := r.ask(true)
+	x.answer("seen", audit.Open)
 	c.await(t, "seen")
 	c.hangUp()
-	if number := <-r.cancelled; number != o.Number {
-		t.Fatalf("cancelled exchange %d, want %d", number, o.Number)
+	if number := <-r.cancelled; number != x.Number {
+		t.Fatalf("cancelled exchange %d, want %d", number, x.Number)
 	}
-	o.answer("late", audit.Cancelled)
+	x.answer("late", audit.Cancelled)
 
-	c, o = r.ask(false)
+	c, x = r.ask(false)
 	c.hangUp()
 	<-r.cancelled
-	o.answer("", audit.Cancelled)
-	if got := r.tally(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 8}) || got.Unanswered != [3]uint64{audit.ByClient: 7} {
-		t.Errorf("tally %+v", got)
+	x.answer("", audit.Cancelled)
+	if got := r.sealedCounters(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 8}) || got.Unanswered != [3]uint64{audit.ByClient: 7} {
+		t.Errorf("counters %+v", got)
 	}
 }
 
+// The tap cancels an exchange that is older than the policy's max_age, tells the client why, and counts it as the
+// tap's doing.
 func TestAnOverAgeExchangeIsCancelled(t *testing.T) {
 	r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = time.Second })
-	c, o := r.ask(false)
+	c, x := r.ask(false)
 	<-r.cancelled
-	o.answer("", audit.Cancelled)
+	x.answer("", audit.Cancelled)
 	resp, body := c.rest()
-	if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.tally(1).Unanswered != [3]uint64{audit.ByTap: 7} {
-		t.Errorf("got %s, %s and the tally %+v", resp.Status, body, r.tally(1))
+	if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [3]uint64{audit.ByTap: 7} {
+		t.Errorf("got %s, %s and the counters %+v", resp.Status, body, r.sealedCounters(1))
 	}
 }
 
 func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 	r := newRig(t)
-	c, o := r.ask(false)
-	if o.Authorization != "Bearer token" {
-		t.Errorf("the gateway got the authorization %q", o.Authorization)
+	c, x := r.ask(false)
+	if x.Authorization != "Bearer token" {
+		t.Errorf("the gateway got the authorization %q", x.Authorization)
 	}
-	o.answer("yes", audit.Stop)
+	x.answer("yes", audit.Stop)
 	resp, body := c.rest()
 	if _, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(c.body), []byte(body), resp.Header.Get(openai.ReceiptHeader)); err != nil {
 		t.Error(err)
 	}
 
-	c, o = r.ask(true)
-	o.answer("", audit.Overloaded)
-	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.tally(2).Unanswered[audit.ByOperator] != 7 {
-		t.Errorf("got %s and the tally %+v", resp.Status, r.tally(2))
+	c, x = r.ask(true)
+	x.answer("", audit.Overloaded)
+	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByOperator] != 7 {
+		t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
 	}
 }
 
+// P1 holds in the middle of a stream too. A piece is released with two of three replicas running, and the next
+// piece is not released with one.
 func TestAPieceIsHeldBackWithoutAMajority(t *testing.T) {
 	r := newRig(t)
 	for _, name := range r.Accord.Names(audit.Replica) { // one that has yet to catch up is no part of a majority
 		nodetest.Eventually(t, name+" to be ready", func() bool { return r.nodes[name].Ready() == nil })
 	}
-	c, o := r.ask(true)
+	c, x := r.ask(true)
 	r.stopReplicas[0]()
-	o.answer("two", audit.Open)
+	x.answer("two", audit.Open)
 	c.await(t, "two")
 	r.stopReplicas[1]()
-	o.answer("LEAK", audit.Open)
+	x.answer("LEAK", audit.Open)
 	if _, body := c.rest(); strings.Contains(body, "LEAK") || !strings.Contains(body, `"error"`) {
 		t.Errorf("the stream went on with %q", body)
 	}
-	if number := <-r.cancelled; number != o.Number {
-		t.Errorf("cancelled exchange %d, want %d", number, o.Number)
+	if number := <-r.cancelled; number != x.Number {
+		t.Errorf("cancelled exchange %d, want %d", number, x.Number)
 	}
 }
 
-// A tap starts from the first terms. Whatever it served of a retired model would be a mismatch.
+// A tap starts with the first accord, so it must read the amendments before it serves. Otherwise it could admit a
+// request for a retired model, which would be a mismatch for an honest operator (P7).
 func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
 	r := newRig(t)
-	_, o := r.ask(false)
-	o.answer("yes", audit.Stop)
+	_, x := r.ask(false)
+	x.answer("yes", audit.Stop)
 	r.stopTap()
 
 	m := &audit.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}

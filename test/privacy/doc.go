@@ -1,4 +1,7 @@
-// Package privacy tests that the office and the replicas get only hashes and
-// verdicts: by what they are built from, by what their keys may ask for, and by
-// searching everything that they receive, store, log and export.
+// Package privacy tests P5 of docs/promises.md: the office and the replicas get only hashes and
+// verdicts. It does so in three ways. imports_test.go checks what they are built from, office_test.go
+// checks what their keys may ask for, and markers_test.go searches everything that they receive,
+// store, log and export.
+//
+// imports_test.go and binaries_test.go also keep the lab's code out of the production binaries.
 package privacy

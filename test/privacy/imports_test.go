@@ -23,11 +23,13 @@ func dependencies(t *testing.T, pattern string) (own []string) {
 	return own
 }
 
+// within reports whether the package name is one of trees, or lies under one.
 func within(name string, trees ...string) bool {
 	return slices.ContainsFunc(trees, func(tree string) bool { return name == tree || strings.HasPrefix(name, tree+"/") })
 }
 
-// The list is of what is allowed, so that a new package is refused until somebody has thought about it.
+// The office and the replicas import no package that has a type for users' text (P5). The test lists what is
+// allowed, so that a new package is refused until somebody has thought about it.
 func TestTheOfficeAndReplicasAreBuiltFromNothingThatCanHoldPlaintext(t *testing.T) {
 	blind := []string{
 		"audit", "internal/canon", "internal/accord", "internal/node", "internal/ledger",
@@ -68,7 +70,8 @@ func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
 	}
 }
 
-// The list is of what is allowed, because both parties must read and trust every package on it.
+// Both parties must read and trust every package in the tap's binary, so a new one must be added to this list on
+// purpose.
 func TestTheTapsBinaryHoldsNothingButTheTap(t *testing.T) {
 	allowed := []string{
 		"cmd/tapseal-tap", "audit", "link", "internal/tap", "internal/openai", "internal/ledger", "internal/merkle",

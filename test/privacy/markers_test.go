@@ -58,7 +58,8 @@ func (s secrets) wantNoneIn(t *testing.T, where string, data []byte) {
 	}
 }
 
-// wantNoneKept searches every node's files and log, and all that the office can show or export.
+// wantNoneKept fails the test if a secret is in any node's files or log, or in anything that the office can show
+// or export.
 func (s secrets) wantNoneKept(t *testing.T, c *harness.Cluster, epochs int) {
 	t.Helper()
 	var shown strings.Builder
@@ -110,6 +111,7 @@ func crawl(site string) (all []byte) {
 	return all
 }
 
+// question returns a request whose prompt is the marker. Any further JSON fields must each end in a comma.
 func question(fields string) string {
 	return `{"model":"nano","max_tokens":100,"ignore_eos":true,` + fields + `"messages":[{"role":"user","content":"` + marker + `"}]}`
 }
@@ -139,6 +141,9 @@ func answer(t *testing.T, c *harness.Cluster, body string) (text []byte, receipt
 	return text, receipt
 }
 
+// The office and the replicas get only hashes and verdicts (P5). The test puts a marker into prompts, headers and
+// malformed requests, and brings about every kind of verdict. It then searches the nodes' decrypted traffic,
+// files, debug logs and output for the marker, the answers and the salts.
 func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	t.Parallel()
 	var flags []string
@@ -176,7 +181,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 			response.Body.Close()
 		}
 	}
-	// Streams that a gateway's death cuts, and then the tap's.
+	// One stream is aborted by a gateway's death, and another by the tap's.
 	for _, victim := range []string{"gateway-0", "tap-0"} {
 		answer(t, c, question(""))
 		response := must(post(c.Links[0]+chat, strings.Replace(question(`"stream":true,`), "100", "30000", 1)))
@@ -186,7 +191,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	c.Restart("tap-0")
 	answer(t, c, question(""))
 	sum := c.Settle()
-	recorded := func(f harness.Finding) bool { return f.Subject != "operator" } // and not made from verdicts
+	recorded := func(f harness.Finding) bool { return f.Subject != "operator" } // a finding in the ledger, not one derived from verdicts
 	if sum.Match == 0 || sum.Mismatch == 0 || sum.RevealMissed == 0 || !slices.ContainsFunc(c.Findings(), recorded) {
 		t.Errorf("not every path was taken: %+v, %v", sum, c.Findings())
 	}

@@ -63,6 +63,8 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 	return status.Code(err)
 }
 
+// The office's key gives no access to users' text (P5). The test finds every gRPC method in proto/, so a new
+// method must either refuse the office or be added to the list on purpose.
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	t.Parallel()
 	var allowed []string
@@ -94,6 +96,8 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	}
 }
 
+// Openings pass through the replicas, but only checkers can read them (P5). The office is refused the blob, and no
+// key of the office or of a replica decrypts it.
 func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
@@ -122,8 +126,8 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 	}
 }
 
-// The office knows the request, seed included, and so the answer, and we grant
-// it the metadata's hash too. Only the salt is missing.
+// A hash must not let the office confirm a guess of the text (P5). Here the office knows the request with its
+// seed, and therefore the answer, and the test gives it the metadata's hash too. Only the salt is missing.
 func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h")

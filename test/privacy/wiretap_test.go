@@ -21,8 +21,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// A wiretap holds every node's key, and so can sit inside their mutual TLS. It
-// records, in the clear, all that is sent to and from the nodes that it is put before.
+// A wiretap is a proxy that holds every node's key, and so can terminate their mutual TLS. It records, in the
+// clear, all the traffic to and from the nodes whose addresses it has taken over.
 type wiretap struct {
 	selves map[string]*node.Self
 
@@ -68,7 +68,7 @@ func newWiretap(t *testing.T, c *harness.Cluster, names ...string) *wiretap {
 	return w
 }
 
-// anyProtocol makes a listener speak whatever its caller asks for: gRPC, or a pipe.
+// anyProtocol makes a listener agree to whichever protocol its caller asks for: gRPC, or a framed stream.
 func anyProtocol(config *tls.Config) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		agreeing := config.Clone()
@@ -77,6 +77,8 @@ func anyProtocol(config *tls.Config) *tls.Config {
 	}}
 }
 
+// relay forwards one connection to the callee's real address, under the caller's own key, and records both
+// directions.
 func (w *wiretap) relay(in *tls.Conn, callee *node.Self, addr string) {
 	defer in.Close()
 	if in.Handshake() != nil {

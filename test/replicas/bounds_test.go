@@ -13,9 +13,10 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// flood takes a tap's place, and returns a function that commits so many records, at no more than
-// 100,000 a second. They are heartbeats, which cost a replica what any record does and are never drawn.
-func (c *trial) flood(tap string) func(records int) {
+// flood kills a tap and opens a lane with its key. It returns a function that commits the given number of records,
+// at no more than 100,000 a second. The records are heartbeats, which cost a replica as much as any record but are
+// never drawn.
+func (c *testCluster) flood(tap string) func(records int) {
 	c.Kill(tap)
 	self := c.As(tap)
 	id, err := ledger.New(self).OpenLane(c.t.Context())
@@ -26,18 +27,19 @@ func (c *trial) flood(tap string) func(records int) {
 		batch[i].Kind = audit.HeartbeatRecord
 	}
 	return func(records int) {
-		pace := time.NewTicker(20 * time.Millisecond)
-		defer pace.Stop()
+		ticker := time.NewTicker(20 * time.Millisecond)
+		defer ticker.Stop()
 		for range records / len(batch) {
-			<-pace.C
+			<-ticker.C
 			end := w.Append(batch, audit.Counters{Oldest: 1}) + uint64(len(batch))
 			harness.Eventually(c.t, "a commit", func() bool { return w.Wait(c.t.Context(), end) == nil })
 		}
 	}
 }
 
-// peaks runs f so many times, and returns the most that any replica measured after any of them, in MiB.
-func (c *trial) peaks(measure func(name string) float64, steps int, f func()) (peak float64) {
+// peaks calls f steps times, and measures every replica after each call. It returns the highest measurement, in
+// MiB.
+func (c *testCluster) peaks(measure func(name string) float64, steps int, f func()) (peak float64) {
 	for range steps {
 		f()
 		for _, name := range c.replicas {
@@ -47,6 +49,8 @@ func (c *trial) peaks(measure func(name string) float64, steps int, f func()) (p
 	return peak
 }
 
+// A real epoch lasts an hour, so a replica cannot keep an epoch's records in memory. The test commits five million
+// records in one epoch, and compares the memory used early and late.
 func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
@@ -64,6 +68,8 @@ func TestAReplicasMemoryDoesNotGrowWithTheEpoch(t *testing.T) {
 	}
 }
 
+// Replicas prune records that are older than the receipt window, so their disks stop growing. A pruned receipt
+// must be reported as expired, not as missing (P7), and old bundles must still verify.
 func TestAReplicasDiskHoldsOnlyTheReceiptWindow(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

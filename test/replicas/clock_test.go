@@ -27,7 +27,8 @@ func skewedPrefix(t *testing.T) string {
 	return prefix
 }
 
-// Every node has such a clock here, not only the taps.
+// Sealing depends on no wall clock and waits for no tap (P2, P7). Every node here, not only the 64 taps, has a
+// wall clock that jumps by hours. Epochs must keep their length, even while 24 taps are dead, paused or slow.
 func TestSixtyFourTapsWithWildClocksSealLikeAnyOthers(t *testing.T) {
 	longtest.Only(t)
 	const epoch, slack = 2 * time.Second, time.Second

@@ -24,7 +24,8 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// inGroup returns the prefix of a command that the firewall can tell from others.
+// inGroup returns a command prefix that runs a node under a Unix group id, by which the firewall can match its
+// packets.
 func inGroup(group int) string {
 	if !harness.Isolated {
 		return ""
@@ -32,8 +33,9 @@ func inGroup(group int) string {
 	return strings.Join(harness.InGroup(group), " ")
 }
 
-// The ways to cut a replica off. Each is a list of packets to drop, where PORT is the replica's,
-// GROUP is its group, and ALL is the groups of all replicas. Its monitor stays within reach.
+// These are the ways to partition a replica. Each is a list of nftables matches for packets to drop. PORT
+// stands for the replica's port, GROUP for its Unix group, and ALL for the groups of all the replicas.
+// MONITOR is the port of its health checks, which stays within reach.
 var (
 	cannotBeCalled = []string{"tcp dport PORT", "tcp sport PORT"}
 	cannotCall     = []string{"meta skgid GROUP tcp sport != { PORT, MONITOR }"}
@@ -43,8 +45,8 @@ var (
 	fromReplicas   = []string{"meta skgid ALL tcp dport PORT"}
 )
 
-// cut silently drops packets until heal is called.
-func (c *trial) cut(how []string, names ...string) (heal func()) {
+// partition silently drops the named replicas' packets that match how, until heal is called.
+func (c *testCluster) partition(how []string, names ...string) (heal func()) {
 	var matches []string
 	for _, name := range names {
 		n, _ := c.accord.Node(name)
@@ -61,14 +63,15 @@ func (c *trial) cut(how []string, names ...string) (heal func()) {
 	return c.Drop(matches...)
 }
 
-func (c *trial) mountSmallDisk(dir string) {
+// mountSmallDisk mounts a file system of 256 MiB at dir, so that a test can fill it.
+func (c *testCluster) mountSmallDisk(dir string) {
 	c.must(os.MkdirAll(dir, 0o700))
 	c.must(exec.Command("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", dir).Run())
 	c.t.Cleanup(func() { exec.Command("umount", "--lazy", dir).Run() })
 }
 
 // fill takes every free byte of a replica's small disk, until makeRoom is called.
-func (c *trial) fill(name string) (makeRoom func()) {
+func (c *testCluster) fill(name string) (makeRoom func()) {
 	path := filepath.Join(c.Node(name).Data, "filler")
 	if err := os.WriteFile(path, make([]byte, 256<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		c.t.Fatalf("filling the disk: %v", err)
@@ -76,8 +79,8 @@ func (c *trial) fill(name string) (makeRoom func()) {
 	return func() { c.must(os.Remove(path)) }
 }
 
-// backUp copies a replica's folder at one instant. restore puts that copy back, once it is dead.
-func (c *trial) backUp(name string) (restore func()) {
+// backUp copies a replica's folder at one instant. Call restore, once the replica is dead, to put that copy back.
+func (c *testCluster) backUp(name string) (restore func()) {
 	data, backup := c.Node(name).Data, filepath.Join(c.t.TempDir(), "backup")
 	c.Pause(name)
 	harness.Eventually(c.t, "a copy of "+name, func() bool { // a last rename may be under way
@@ -90,9 +93,9 @@ func (c *trial) backUp(name string) (restore func()) {
 	}
 }
 
-// flipBits changes a bit of each of a replica's files, short of any zeros that the file ends in.
-// The replica is dead or paused.
-func (c *trial) flipBits(name string) {
+// flipBits flips one bit in each of a replica's files, and checks that fsck notices. It avoids the zeros at the
+// end of a file, which may be unused space. The replica must be dead or paused.
+func (c *testCluster) flipBits(name string) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	c.must(filepath.WalkDir(c.Node(name).Data, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -117,6 +120,6 @@ func (c *trial) flipBits(name string) {
 }
 
 // fsck checks the folder of a replica that is not running.
-func (c *trial) fsck(name string) harness.Result {
+func (c *testCluster) fsck(name string) harness.Result {
 	return harness.Run(c.t, "fsck", "--accord", site.Dir(c.Dir).Accord(), c.Node(name).Data)
 }

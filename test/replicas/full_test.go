@@ -20,7 +20,7 @@ import (
 const reserve = 32 << 20
 
 // leaveFree fills the replicas' disks with a foreign file, until each has about that many bytes free.
-func (c *trial) leaveFree(bytes int) {
+func (c *testCluster) leaveFree(bytes int) {
 	for _, n := range c.Nodes("replica") {
 		var disk syscall.Statfs_t
 		c.must(syscall.Statfs(n.Data, &disk))
@@ -29,14 +29,14 @@ func (c *trial) leaveFree(bytes int) {
 }
 
 // waitFull waits until every replica says that its disk is full.
-func (c *trial) waitFull() {
+func (c *testCluster) waitFull() {
 	harness.Eventually(c.t, "every replica to be full", func() bool {
 		return !slices.ContainsFunc(c.replicas, func(name string) bool { return c.Metric(name, "lanes_disk_full") != 1 })
 	})
 }
 
 // wantNoBlameForAFullDisk checks that neither the vaults nor the office were called late.
-func (c *trial) wantNoBlameForAFullDisk() {
+func (c *testCluster) wantNoBlameForAFullDisk() {
 	for _, f := range c.Findings() {
 		if f.Subject == "vaults" || f.Subject == "office-0" {
 			c.t.Errorf("the replicas were full, yet there is the finding %+v", f)
@@ -44,7 +44,9 @@ func (c *trial) wantNoBlameForAFullDisk() {
 	}
 }
 
-// Openings pile up while there are too few checkers for a verdict. Nobody makes room in this test.
+// Full disks must not deadlock the audit or get anyone blamed (P3, P7). Openings pile up while there are too few
+// checkers for a verdict, until every replica is full. Nobody makes room, so once checkers return, the full
+// replicas must accept their votes and free the openings.
 func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
 	harness.NeedIsolation(t)
 	t.Parallel()
@@ -85,7 +87,8 @@ func TestReplicasThatAreFullOfOpeningsResumeByThemselves(t *testing.T) {
 	}
 }
 
-// The openings of one epoch are more than the disks can hold at once.
+// Every challenge gets its verdict (P3) even if the openings of one epoch are more than the replicas' disks can
+// hold at once.
 func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
 	harness.NeedIsolation(t)
 	t.Parallel()
@@ -114,7 +117,8 @@ func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
 	}
 }
 
-// With this little room the replicas keep ledger time, but take no opening at all.
+// A reveal is not missed if it is the replicas that cannot store it (P7). The test leaves them enough room to keep
+// ledger time but none for an opening, and lets the deadline pass.
 func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 	harness.NeedIsolation(t)
 	t.Parallel()
@@ -147,7 +151,8 @@ func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 	c.wantNoBlameForAFullDisk()
 }
 
-// The replica whose writes failed cannot catch up from the others, since one of the two is dead.
+// A replica whose writes failed on a full disk must resume once there is room, with no commitment lost (P1). It
+// cannot catch up from a majority of the others here, because one of those two is dead.
 func TestWithOneReplicaDeadAnotherOutlivesAFullDisk(t *testing.T) {
 	harness.NeedIsolation(t)
 	t.Parallel()

@@ -14,6 +14,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
+// With a minority of the replicas dead, a survivor that restarts has too few others to catch up from. If it was
+// stopped cleanly, it must resume all the same, with no commitment lost (P1).
 func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 2})
@@ -32,7 +34,8 @@ func TestABareMajorityResumesAfterEachCleanRestart(t *testing.T) {
 	})
 }
 
-// A host that has lost power refuses no connection, so each attempt to reach it runs into a timeout.
+// A replica that is stopped cleanly again while it is still starting must resume too. The third replica is paused,
+// like a host that has lost power: it refuses no connection, so each attempt to reach it runs into a timeout.
 func TestACleanRestartThatIsItselfInterruptedResumesBesideASilentReplica(t *testing.T) {
 	longtest.Variant(t) // the ledger's tests and the lanes' simulation have this too
 	t.Parallel()
@@ -54,30 +57,32 @@ func TestACleanRestartThatIsItselfInterruptedResumesBesideASilentReplica(t *test
 	c.wantAllKept(tr)
 }
 
-// Only replica-1 and replica-2 have the latest receipts, so trusting replica-1's disk would leave them on one replica.
+// A replica may trust its own disk only if that is exactly as its last clean stop left it (P1). With replica-0
+// dead, only replica-1 and replica-2 have the latest records, so trusting an old disk of replica-1 would leave
+// those records on one replica. replica-1 must wait until replica-0 is back, and its /readyz must say why.
 func TestWithOneDeadADiskThatMayBeOldWaitsAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	const name = "replica-1"
 	for what, test := range map[string]struct {
 		reason  error
 		variant bool
-		spoil   func(c *trial, data, earlier string)
+		spoil   func(c *testCluster, data, earlier string)
 	}{
-		"a copy from an earlier clean stop": {handover.ErrVoid, false, func(c *trial, data, earlier string) {
+		"a copy from an earlier clean stop": {handover.ErrVoid, false, func(c *testCluster, data, earlier string) {
 			c.Stop(name)
 			c.must(os.RemoveAll(data))
 			c.must(os.CopyFS(data, os.DirFS(earlier)))
 		}},
-		"a copy of the lanes alone": {handover.ErrVoid, true, func(c *trial, data, earlier string) {
+		"a copy of the lanes alone": {handover.ErrVoid, true, func(c *testCluster, data, earlier string) {
 			c.Stop(name)
 			c.must(os.RemoveAll(filepath.Join(data, "lanes")))
 			c.must(os.CopyFS(filepath.Join(data, "lanes"), os.DirFS(filepath.Join(earlier, "lanes"))))
 		}},
-		"damage while stopped": {handover.ErrChanged, true, func(c *trial, _, _ string) {
+		"damage while stopped": {handover.ErrChanged, true, func(c *testCluster, _, _ string) {
 			c.Stop(name)
 			c.flipBits(name)
 		}},
-		"a kill": {handover.ErrNoNote, true, func(c *trial, _, _ string) { c.Kill(name) }},
+		"a kill": {handover.ErrNoNote, true, func(c *testCluster, _, _ string) { c.Kill(name) }},
 	} {
 		t.Run(what, func(t *testing.T) {
 			if test.variant {

@@ -14,7 +14,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// Each restart leaves a bare majority running, so the replica that restarted before must be back in full.
+// Five replicas tolerate one that is dead and one that is restarting, even with an old or empty disk, and fail no
+// request. Each restart leaves a bare majority running, so the replica that restarted before must be back in full.
 func TestFiveReplicasWithOneDeadRestartInTurn(t *testing.T) {
 	longtest.Variant(t)
 	t.Parallel()
@@ -35,7 +36,7 @@ func TestFiveReplicasWithOneDeadRestartInTurn(t *testing.T) {
 }
 
 // leaveBehind stops a minority of the replicas, lets the majority publish without them, and returns the majority.
-func (c *trial) leaveBehind() (majority []string) {
+func (c *testCluster) leaveBehind() (majority []string) {
 	majority, stale := c.replicas[:len(c.replicas)/2+1], c.replicas[len(c.replicas)/2+1:]
 	c.Kill(stale...)
 	c.waitEpochs(3)
@@ -43,13 +44,15 @@ func (c *trial) leaveBehind() (majority []string) {
 }
 
 // waitReason waits until a node's /readyz gives a reason that contains the given words.
-func (c *trial) waitReason(name, words string) {
+func (c *testCluster) waitReason(name, words string) {
 	c.t.Helper()
 	harness.Eventually(c.t, fmt.Sprintf("%s to say %q", name, words), func() bool {
 		return c.t.Failed() || strings.Contains(fmt.Sprint(cluster.Ready(c.t.Context(), c.Node(name).Monitor)), words)
 	})
 }
 
+// If the only replicas that had the latest roots lose their disks, going on could publish a second root for an
+// epoch (P2). The cluster must refuse all requests, through any restarts, until both parties accept the loss.
 func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		c := start(t, shape{replicas: n, taps: 1})
@@ -75,7 +78,8 @@ func TestAClusterThatLostAMajorityOfDisksStopsUntilThePartiesAcceptIt(t *testing
 	})
 }
 
-// The replicas cannot tell that their disks are old, so it is the office that stops them.
+// Replicas that are all restored from old copies cannot tell that their disks are old. The office remembers the
+// last root that it accepted, and must stop them before they publish another for the same epoch (P2).
 func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
 	longtest.Variant(t)
 	t.Parallel()
@@ -108,9 +112,9 @@ func TestAMajorityRestoredFromOldCopiesPublishesNoSecondRoot(t *testing.T) {
 	c.acceptLoss(answer)
 }
 
-// acceptLoss follows the runbook on a cluster that has stopped, and checks that it resumes under a successor.
-// The answer is one whose record was lost.
-func (c *trial) acceptLoss(lost harness.Answer) {
+// acceptLoss follows the runbook on a cluster that has lost its history, and checks that the cluster resumes under
+// a successor accord. lost is an answer whose record was lost. Its receipt must not accuse the operator (P7).
+func (c *testCluster) acceptLoss(lost harness.Answer) {
 	t, file := c.t, filepath.Join(c.t.TempDir(), "successor.toml")
 	t.Helper()
 	if t.Failed() {

@@ -14,29 +14,31 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// A fault befalls a replica. What it returns ends the fault, with no repair of any kind.
-type fault func(c *trial, name string) (end func())
+// A fault is something that happens to one replica. The function that it returns ends the fault, but repairs
+// nothing: the replica must do that itself.
+type fault func(c *testCluster, name string) (end func())
 
-func killed(c *trial, name string) func() {
+func killed(c *testCluster, name string) func() {
 	c.Kill(name)
 	return func() { c.Restart(name) }
 }
 
-func paused(c *trial, name string) func() {
+func paused(c *testCluster, name string) func() {
 	c.Pause(name)
 	return func() { c.Resume(name) }
 }
 
-func cutOff(how []string) fault {
-	return func(c *trial, name string) func() { return c.cut(how, name) }
+func partitioned(how []string) fault {
+	return func(c *testCluster, name string) func() { return c.partition(how, name) }
 }
 
-func wiped(c *trial, name string) func() {
+func wiped(c *testCluster, name string) func() {
 	c.Wipe(name)
 	return func() { c.Restart(name) }
 }
 
-func restored(c *trial, name string) func() {
+// restored kills a replica, and replaces its folder with a copy that is two epochs old.
+func restored(c *testCluster, name string) func() {
 	restore := c.backUp(name)
 	c.waitEpochs(2)
 	c.Kill(name)
@@ -44,18 +46,18 @@ func restored(c *trial, name string) func() {
 	return func() { c.Restart(name) }
 }
 
-func flippedAtRest(c *trial, name string) func() {
+func flippedAtRest(c *testCluster, name string) func() {
 	c.Kill(name)
 	c.flipBits(name)
 	return func() { c.Restart(name) }
 }
 
-func flippedWhileRunning(c *trial, name string) func() {
+func flippedWhileRunning(c *testCluster, name string) func() {
 	c.Pause(name)
 	c.flipBits(name)
 	c.Resume(name)
 	return func() {
-		harness.Eventually(c.t, "the scrubbers to mend every file", func() bool {
+		harness.Eventually(c.t, "the scrubbers to repair every file", func() bool {
 			c.Pause(name)
 			defer c.Resume(name)
 			return c.fsck(name).Exit == 0
@@ -63,36 +65,39 @@ func flippedWhileRunning(c *trial, name string) func() {
 	}
 }
 
-func diskFull(c *trial, name string) func() { return c.fill(name) }
+func diskFull(c *testCluster, name string) func() { return c.fill(name) }
 
-func restartedOnAFullDisk(c *trial, name string) func() {
+func restartedOnAFullDisk(c *testCluster, name string) func() {
 	c.Kill(name)
 	makeRoom := c.fill(name)
 	c.Restart(name)
 	return makeRoom
 }
 
+// A fault of one replica fails no request, loses no commitment (P1) and changes no root (P2). Each fault hits the
+// Raft leader under load. Afterwards the test kills other replicas until the victim is needed for a majority,
+// which shows that it has really caught up.
 func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
 		name   string
 		fault  fault
-		epochs int // for which it lasts
+		epochs int // how long the fault lasts
 		needs  func(testing.TB)
 	}{
-		{"none", func(*trial, string) func() { return func() {} }, 8, longtest.Only}, // if this fails, the machine is too busy
+		{"none", func(*testCluster, string) func() { return func() {} }, 8, longtest.Only}, // if this fails, the machine is too busy
 		{"old copy", restored, 1, func(testing.TB) {}},
 		{"killed", killed, 8, longtest.Only},
 		{"paused", paused, 8, longtest.Only},
 		{"wiped", wiped, 3, longtest.Only},
 		{"bits flipped at rest", flippedAtRest, 1, longtest.Only},
 		{"bits flipped while running", flippedWhileRunning, 3, longtest.Only},
-		{"cut off", cutOff(bothWays), 20, harness.NeedIsolation}, // until its connections time out
-		{"cut off briefly", cutOff(bothWays), 4, harness.NeedIsolation},
-		{"cannot call", cutOff(cannotCall), 8, harness.NeedIsolation},
-		{"cannot be called", cutOff(cannotBeCalled), 8, harness.NeedIsolation},
-		{"unheard", cutOff(unheard), 8, harness.NeedIsolation},
-		{"cut off from the taps", cutOff(fromTaps), 12, harness.NeedIsolation},
+		{"partitioned", partitioned(bothWays), 20, harness.NeedIsolation}, // until its connections time out
+		{"partitioned briefly", partitioned(bothWays), 4, harness.NeedIsolation},
+		{"cannot call", partitioned(cannotCall), 8, harness.NeedIsolation},
+		{"cannot be called", partitioned(cannotBeCalled), 8, harness.NeedIsolation},
+		{"unheard", partitioned(unheard), 8, harness.NeedIsolation},
+		{"partitioned from the taps", partitioned(fromTaps), 12, harness.NeedIsolation},
 		{"disk full", diskFull, 8, harness.NeedIsolation},
 		{"restarted on a full disk", restartedOnAFullDisk, 5, harness.NeedIsolation},
 	} {
@@ -113,7 +118,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 					}
 				default:
 					if c.askRoots(victim) {
-						t.Error("the fault did not bite")
+						t.Error("the replica still answers, so the fault had no effect")
 					}
 				}
 				end()
@@ -138,8 +143,8 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 	}
 }
 
-// waitConnected waits until every tap has a replica's acknowledgements again.
-func (c *trial) waitConnected(name string) {
+// waitConnected waits until every tap gets acknowledgements from all the replicas again, including the named one.
+func (c *testCluster) waitConnected(name string) {
 	for _, tap := range c.Nodes("tap") {
 		harness.Eventually(c.t, tap.Name+" to hear from "+name, func() bool {
 			return c.Metric(tap.Name, "tap_replicas_in_step") == float64(len(c.replicas))
@@ -148,7 +153,7 @@ func (c *trial) waitConnected(name string) {
 }
 
 // wantRefusals checks that each link refuses within two seconds, and releases nothing.
-func (c *trial) wantRefusals() {
+func (c *testCluster) wantRefusals() {
 	var clients sync.WaitGroup
 	for i := range 4 * len(c.Links) {
 		clients.Go(func() {
@@ -162,14 +167,15 @@ func (c *trial) wantRefusals() {
 	clients.Wait()
 }
 
-// keepRefusing is wantRefusals, over and over.
-func (c *trial) keepRefusing(d time.Duration) {
+// keepRefusing repeats wantRefusals for the given time.
+func (c *testCluster) keepRefusing(d time.Duration) {
 	for began := time.Now(); time.Since(began) < d && !c.t.Failed(); time.Sleep(200 * time.Millisecond) {
 		c.wantRefusals()
 	}
 }
 
-func (c *trial) wantServing() {
+// wantServing waits until every link gives a whole answer.
+func (c *testCluster) wantServing() {
 	began := time.Now()
 	for _, link := range c.Links {
 		harness.WaitAnswer(c.t, link, harness.Request("Hello again", 20, true))
@@ -177,12 +183,14 @@ func (c *trial) wantServing() {
 	c.t.Logf("service resumed after %v", time.Since(began).Round(time.Millisecond))
 }
 
+// Without a majority of replicas, taps refuse promptly and release nothing (P1). Service resumes by itself
+// afterwards, and the outage is not held against the operator or its taps (P7).
 func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "cut off": cutOff(bothWays), "disks full": diskFull} {
+	for name, fault := range map[string]fault{"killed": killed, "paused": paused, "partitioned": partitioned(bothWays), "disks full": diskFull} {
 		t.Run(name, func(t *testing.T) {
-			if name == "cut off" || name == "disks full" {
+			if name == "partitioned" || name == "disks full" {
 				harness.NeedIsolation(t)
 			}
 			withThreeAndFive(t, func(t *testing.T, n int) {
@@ -209,7 +217,9 @@ func TestWithoutAMajorityTapsRefuseAndThenResume(t *testing.T) {
 	}
 }
 
-// The newest records and roots are on a bare majority. All of those die, and all but one lose them.
+// A replica with an old or empty disk must not help to form a majority that has forgotten something (P1, P2). The
+// newest records and roots are on a bare majority. All of that majority die, and all but one lose them. The others
+// must neither serve nor answer until that one is back.
 func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
@@ -236,6 +246,8 @@ func TestForgetfulReplicasWaitForTheOneThatRemembers(t *testing.T) {
 	})
 }
 
+// After every node is killed at the same instant, the cluster resumes unaided, and every piece that a client
+// received is sealed (P1).
 func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
@@ -256,13 +268,14 @@ func TestEverythingKilledAtOnceComesBackByItself(t *testing.T) {
 	})
 }
 
-// Whoever can stop the sealing, but not the commits, must not get to serve unaudited.
+// Someone who can stop the sealing, but not the commits, must not get to serve unaudited (P6). The test partitions
+// the replicas from each other but not from the taps, which must stop serving once a seal is overdue.
 func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
 	harness.NeedIsolation(t)
 	t.Parallel()
 	c := start(t, shape{replicas: 3, taps: 2}, "--policy=overdue=3s")
 	tr := c.startTraffic()
-	heal := c.cut(fromReplicas, c.replicas...)
+	heal := c.partition(fromReplicas, c.replicas...)
 	time.Sleep(5 * time.Second) // an epoch, the time until it is overdue, and a second
 	c.keepRefusing(6 * time.Second)
 	heal()
@@ -273,6 +286,7 @@ func TestServiceStopsWhenReplicasCannotSeal(t *testing.T) {
 	c.wantNoGap()
 }
 
+// Replicas never create state by themselves, because a second history would have other roots (P2).
 func TestReplicasThatAreAllWipedDoNotStartAgain(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

@@ -13,6 +13,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
+// A replica that is nearly full still takes part in the ledger, so it could look well. The status command and its
+// /readyz must both report it.
 func TestStatusShowsAReplicaThatHasOnlyItsReserveLeft(t *testing.T) {
 	t.Parallel()
 	harness.NeedIsolation(t)

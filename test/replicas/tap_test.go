@@ -20,7 +20,7 @@ import (
 )
 
 // released returns the bytes of output that a history's clients received.
-func (c *trial) released(tr traffic) (bytes int) {
+func (c *testCluster) released(tr traffic) (bytes int) {
 	f, err := os.Open(tr.history)
 	c.must(err)
 	defer f.Close()
@@ -34,6 +34,9 @@ func (c *trial) released(tr traffic) (bytes int) {
 	return bytes
 }
 
+// Killing a tap is no way to keep output out of the draws (P6), and an honest crash is reported as an outage (P7).
+// The test kills a tap with many streams open, and compares the bytes that clients received with the bytes that
+// were sealed.
 func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 	withThreeAndFive(t, func(t *testing.T, n int) {
 		// At this pace most of the output is in streams that never end.
@@ -50,7 +53,7 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 		}
 		c.waitFinding(audit.GapsOverBudget, "tap-0")
 		if counts := tr.stop().Counts(); counts.Failed < 30 {
-			t.Errorf("few streams were cut: %+v", counts)
+			t.Errorf("few streams were aborted: %+v", counts)
 		}
 		sum := c.wantAllKept(tr)
 		if released := c.released(tr); released == 0 || sum.Bytes < released {
@@ -60,7 +63,7 @@ func TestATapKilledInMidStreamIsAnOutageAndDodgesNothing(t *testing.T) {
 }
 
 // wantConcealment waits for the finding, and checks its evidence as an outsider would.
-func (c *trial) wantConcealment(cause audit.Cause, tap string) {
+func (c *testCluster) wantConcealment(cause audit.Cause, tap string) {
 	c.t.Helper()
 	f := c.waitFinding(cause, tap)
 	if f.Kind() != "concealment" {
@@ -74,7 +77,8 @@ func (c *trial) wantConcealment(cause audit.Cause, tap string) {
 		c.t.Errorf("true evidence: %+v", result)
 	}
 
-	f.Subject = "tap-0" // and not even a replica can pin it on another tap
+	// Not even a replica's signature can make the same evidence accuse another tap.
+	f.Subject = "tap-0"
 	c.As(f.Signer).Sign(&f)
 	c.must(os.WriteFile(path, audit.Marshal(&f), 0o644))
 	if result := harness.Run(c.t, verify...); result.Exit != 1 || !strings.HasPrefix(result.Stdout, "UNSOUND") {
@@ -82,7 +86,8 @@ func (c *trial) wantConcealment(cause audit.Cause, tap string) {
 	}
 }
 
-func (c *trial) wantOnlyAccused(tap string) {
+// wantOnlyAccused checks that no concealment finding names another tap than the given one.
+func (c *testCluster) wantOnlyAccused(tap string) {
 	for _, f := range c.Findings() {
 		if f.Kind == "concealment" && f.Subject != tap {
 			c.t.Errorf("an honest tap got the finding %+v", f)
@@ -90,6 +95,8 @@ func (c *trial) wantOnlyAccused(tap string) {
 	}
 }
 
+// If a bare server answers on a link while its tap is dead, the probes must notice (P8). The gap is then
+// concealment, with evidence that verifies offline, and not an outage.
 func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
@@ -105,6 +112,8 @@ func TestTheSameCrashWithABypassIsConcealment(t *testing.T) {
 	})
 }
 
+// Someone who has copied a tap's key cannot rewrite its lane. The test writes a different first record to a live
+// lane. The replicas must refuse the record, report the fork and keep the true tap's receipts.
 func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
@@ -128,12 +137,15 @@ func TestAClonedKeyThatForksALaneIsConcealment(t *testing.T) {
 	})
 }
 
-func (c *trial) receipt(link int) *audit.Receipt {
+// receipt gets an answer on the given link, and returns its receipt.
+func (c *testCluster) receipt(link int) *audit.Receipt {
 	receipt, err := audit.ParseReceipt(harness.WaitAnswer(c.t, c.Links[link], harness.Request("Hello", 20, false)).Receipt)
 	c.must(err)
 	return receipt
 }
 
+// A receipt that a tap signed but did not commit proves that P1 was broken. A complaint about such a receipt must
+// accuse its tap, and a complaint about a good or an unsigned one must accuse nobody (P7).
 func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
@@ -169,6 +181,8 @@ func TestASignedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	})
 }
 
+// Crashes and pauses never look like concealment (P7). The test kills or pauses a tap a hundred times, and other
+// nodes as often, under load and frequent probes. Every lane that ended must be explained as an outage.
 func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 	longtest.Only(t)
 	withThreeAndFive(t, func(t *testing.T, n int) {
@@ -184,7 +198,7 @@ func TestAHundredHonestCrashesAndPausesAreNoConcealment(t *testing.T) {
 				}
 			}
 		}
-		// Every other fault is a tap's. A vault is left out: its absence is the operator's own affair.
+		// Every other fault is a tap's. Vaults are left out, because a reveal that they delay may rightly be missed.
 		others := c.Nodes("replica", "gateway", "checker", "office")
 		for faults := 0; faults < 200; resume() {
 			time.Sleep(time.Duration(rng.IntN(900)) * time.Millisecond)

@@ -40,6 +40,9 @@ func miscountingBinary(t *testing.T) string {
 	})
 }
 
+// One lying replica changes no count (P9). The liar gets a false summary archived, so that even honest replicas
+// serve it. The command line and the console must still report the mismatches, because they count the signed votes
+// themselves.
 func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	t.Parallel()
 	const liar = "replica-0"

@@ -7,6 +7,8 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
+// An operator could serve its customers elsewhere, and answer only the probes through its taps. So matching
+// verdicts on probes alone must leave the standing unconfirmed (P10), until there is other traffic.
 func TestProbesAloneConfirmNothing(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--taps=2")

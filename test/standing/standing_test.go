@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"html"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
@@ -21,15 +20,11 @@ import (
 
 // page returns one of the console's pages, or "" if it does not answer.
 func page(c *harness.Cluster, path string) string {
-	response, err := http.Get(c.Console + path)
-	if err != nil {
-		return ""
-	}
-	defer response.Body.Close()
-	body, _ := io.ReadAll(response.Body)
-	return string(body)
+	_, body := harness.Get(c.Console + path)
+	return body
 }
 
+// An overview is the part of /api/v1/overview that these tests read.
 type overview struct {
 	harness.Standing
 	Assurance struct {
@@ -59,6 +54,8 @@ func waitStanding(t *testing.T, c *harness.Cluster, want string) (s harness.Stan
 	return s
 }
 
+// An honest operator stays compliant while verdicts are pending and after a crash (P7). The standing must still
+// name the claims that the accord leaves out (P10).
 func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--taps=2")
@@ -88,6 +85,8 @@ func TestAnHonestOperatorStaysGreenAndIsToldWhatWasNotChecked(t *testing.T) {
 	waitStanding(t, c, "compliant")
 }
 
+// Stopping the checkers must not freeze the standing at compliant (P10). With two checkers dead, the answers that
+// nobody judged count as bad, and the webhook hears of each change.
 func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -126,6 +125,8 @@ func TestOverdueVerdictsCountAsBadAndCallTheWebhook(t *testing.T) {
 	waitPosted("compliant", "holds")
 }
 
+// Every view of a cheating operator must lead with the violation (P10): the exit status and first word of "tapseal
+// verify", the findings, the console's headline and the standing.
 func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 	t.Parallel()
 	for kind, cheat := range map[string]string{"mismatch": "other-model=0.3", "reveal-missed": "forge=0.3"} {

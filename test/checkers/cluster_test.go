@@ -21,17 +21,18 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// A trial is a cluster in which no epoch is frozen before all three checkers have voted,
-// so a verdict that comes cannot have waited for an absent one to be given up on.
-type trial struct {
+// A testCluster is a cluster with a client of its ledger. Its grace period is an hour, so no epoch is frozen
+// before all three checkers have voted. A verdict that a test sees therefore cannot have waited for an absent
+// checker's grace period to end.
+type testCluster struct {
 	*harness.Cluster
 	t      *testing.T
 	ledger *ledger.Client
 }
 
-func start(t *testing.T, flags ...string) *trial {
+func start(t *testing.T, flags ...string) *testCluster {
 	t.Helper()
-	c := &trial{Cluster: harness.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
+	c := &testCluster{Cluster: harness.Start(t, append([]string{"--policy=grace=1h"}, flags...)...), t: t}
 	c.ledger = ledger.New(c.As("office-0"))
 	return c
 }
@@ -44,7 +45,7 @@ func must[T any](value T, err error) T {
 }
 
 // ask repeats a question until the ledger answers it.
-func ask[T any](c *trial, question func(context.Context) (T, error)) (answer T) {
+func ask[T any](c *testCluster, question func(context.Context) (T, error)) (answer T) {
 	c.t.Helper()
 	harness.Eventually(c.t, "an answer from the ledger", func() bool {
 		var err error
@@ -56,29 +57,31 @@ func ask[T any](c *trial, question func(context.Context) (T, error)) (answer T) 
 	return answer
 }
 
-func (c *trial) status() ledger.Status { return ask(c, c.ledger.Status) }
+func (c *testCluster) status() ledger.Status { return ask(c, c.ledger.Status) }
 
-func (c *trial) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
+// await waits until the ledger's status satisfies done, and returns that status.
+func (c *testCluster) await(what string, done func(ledger.Status) bool) (s ledger.Status) {
 	c.t.Helper()
 	harness.Eventually(c.t, what, func() bool { s = c.status(); return done(s) })
 	return s
 }
 
-func (c *trial) summaries(from, to uint64) []audit.Summary {
+func (c *testCluster) summaries(from, to uint64) []audit.Summary {
 	return ask(c, func(ctx context.Context) ([]audit.Summary, error) { return c.ledger.Epochs(ctx, from, int(to-from+1)) })
 }
 
-func (c *trial) bundle(epoch uint64) *audit.Bundle {
+func (c *testCluster) bundle(epoch uint64) *audit.Bundle {
 	return ask(c, func(ctx context.Context) (*audit.Bundle, error) { return c.ledger.Bundle(ctx, epoch) })
 }
 
-// A tally adds up epochs. Its votes go by the checker's number.
-type tally struct {
+// voteCounts are sums over a range of epochs. The arrays are indexed by the checker's number.
+type voteCounts struct {
 	challenges, reveals, match, pending int
 	votes, dissents                     [audit.Checkers]int
 }
 
-func (c *trial) tally(from, to uint64) (sum tally) {
+// countVotes adds up the epochs from and to, inclusive.
+func (c *testCluster) countVotes(from, to uint64) (sum voteCounts) {
 	for _, e := range c.summaries(from, to) {
 		v := e.Verdicts()
 		sum.challenges += int(v.Challenges)
@@ -94,18 +97,19 @@ func (c *trial) tally(from, to uint64) (sum tally) {
 }
 
 // waitVotes waits until the given checkers have voted on every challenge up to an epoch.
-func (c *trial) waitVotes(epoch uint64, checkers ...int) (sum tally) {
+func (c *testCluster) waitVotes(epoch uint64, checkers ...int) (sum voteCounts) {
 	c.t.Helper()
 	c.await("the draw", func(s ledger.Status) bool { return s.Drawn >= epoch })
 	harness.Eventually(c.t, fmt.Sprint("the votes of checkers ", checkers), func() bool {
-		sum = c.tally(1, epoch)
+		sum = c.countVotes(1, epoch)
 		return !slices.ContainsFunc(checkers, func(i int) bool { return sum.votes[i] < sum.challenges })
 	})
 	return sum
 }
 
-// lags follows n epochs that are yet to be published, and returns how long each took from then until it was closed.
-func (c *trial) lags(n int) (lags []time.Duration) {
+// verdictDelays follows n epochs that are yet to be published. It returns, in ascending order, the time from each epoch's
+// publication to its last verdict.
+func (c *testCluster) verdictDelays(n int) (delays []time.Duration) {
 	c.t.Helper()
 	for range n {
 		epoch := c.status().Published + 1
@@ -119,14 +123,14 @@ func (c *trial) lags(n int) (lags []time.Duration) {
 			}
 		}
 		cancel()
-		lags = append(lags, time.Since(published).Round(time.Millisecond))
+		delays = append(delays, time.Since(published).Round(time.Millisecond))
 	}
-	slices.Sort(lags)
-	return lags
+	slices.Sort(delays)
+	return delays
 }
 
 // watchVerdicts keeps reading every challenge, and fails the test if a vote or a verdict that it saw ever changes.
-func (c *trial) watchVerdicts() (stop func()) {
+func (c *testCluster) watchVerdicts() (stop func()) {
 	seen := map[string]audit.Reason{}
 	sweep := func(from uint64) (next uint64) {
 		status, err := c.ledger.Status(c.t.Context())
@@ -157,7 +161,7 @@ func (c *trial) watchVerdicts() (stop func()) {
 }
 
 // repeat calls f over and over, until stop is called or the test ends.
-func (c *trial) repeat(f func()) (stop func()) {
+func (c *testCluster) repeat(f func()) (stop func()) {
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var wg sync.WaitGroup
 	wg.Go(func() {
@@ -169,7 +173,8 @@ func (c *trial) repeat(f func()) (stop func()) {
 	return func() { cancel(); wg.Wait() }
 }
 
-func (c *trial) dissenters() (names []string) {
+// dissenters returns the checkers that a dissent finding names.
+func (c *testCluster) dissenters() (names []string) {
 	for _, f := range c.Findings() {
 		if f.Kind == "dissent" && !slices.Contains(names, f.Subject) {
 			names = append(names, f.Subject)
@@ -179,7 +184,7 @@ func (c *trial) dissenters() (names []string) {
 }
 
 // peakMemory returns the most that a node's process has had resident, in MiB.
-func (c *trial) peakMemory(name string) int {
+func (c *testCluster) peakMemory(name string) int {
 	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Node(name).PID)))
 	return must(strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))) >> 10
 }

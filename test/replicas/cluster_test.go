@@ -22,7 +22,7 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// withThreeAndFive runs a test once for each size of cluster.
+// withThreeAndFive runs a test with three replicas and, in the long tests, with five.
 func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 	t.Parallel()
 	for _, n := range []int{3, 5} {
@@ -36,9 +36,9 @@ func withThreeAndFive(t *testing.T, test func(t *testing.T, n int)) {
 	}
 }
 
-// A trial is a cluster whose replicas are all asked for their roots, over and over, for as long as
-// the test runs. Any two answers that differ fail it, and so does one that lacks a published epoch.
-type trial struct {
+// A testCluster is a cluster that is checked for P2 throughout the test: each replica is asked for its roots ten
+// times a second. The test fails if two answers differ, or if an answer lacks an epoch that was already published.
+type testCluster struct {
 	*harness.Cluster
 	t        *testing.T
 	accord   *audit.Accord
@@ -46,22 +46,23 @@ type trial struct {
 	replicas []string
 	group    int // replica-N runs in the Unix group group+N, by which the firewall knows it
 
-	stopWatching func() // ends the asking for roots
+	stopWatching func() // stops checking the roots
 
 	mu    sync.Mutex
-	roots []audit.Hash
+	roots []audit.Hash // roots[i] is the root of epoch i+1
 }
 
-// A shape is what a trial needs beyond the flags of "tapseal up".
+// A shape describes what a testCluster needs beyond the flags of "tapseal up".
 type shape struct {
 	replicas, taps int
 	prefix         string // for every node's command
 	smallDisks     bool   // each replica's folder is a file system of its own
 }
 
-func start(t *testing.T, s shape, flags ...string) *trial {
+// start starts a cluster of the given shape, and begins to check its roots.
+func start(t *testing.T, s shape, flags ...string) *testCluster {
 	t.Helper()
-	c := &trial{Cluster: harness.New(t), t: t, group: harness.NextGroups(s.replicas)}
+	c := &testCluster{Cluster: harness.New(t), t: t, group: harness.NextGroups(s.replicas)}
 	hosts := fmt.Sprintf("127.0.0.1 tap-0..%d gateway-0..1 vault-0..8 office-0 checker-0..2 replayer-0..2 -- %s\n", s.taps-1, s.prefix)
 	for i := range s.replicas {
 		name := fmt.Sprint("replica-", i)
@@ -93,23 +94,27 @@ func start(t *testing.T, s shape, flags ...string) *trial {
 	return c
 }
 
-func (c *trial) must(err error) {
+func (c *testCluster) must(err error) {
 	c.t.Helper()
 	if err != nil {
 		c.t.Fatal(err)
 	}
 }
 
-func (c *trial) published() int {
+// published returns the number of epochs whose roots any replica has reported.
+func (c *testCluster) published() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.roots)
 }
 
 // askRoots checks one replica's latest roots, and reports whether it answered.
-func (c *trial) askRoots(name string) bool { return c.askRootsAfter(name, max(0, c.published()-5)) }
+func (c *testCluster) askRoots(name string) bool {
+	return c.askRootsAfter(name, max(0, c.published()-5))
+}
 
-func (c *trial) askRootsAfter(name string, after int) bool {
+// askRootsAfter checks one replica's roots of the epochs after the given one, and reports whether it answered.
+func (c *testCluster) askRootsAfter(name string, after int) bool {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
 	known := c.published()
@@ -133,14 +138,14 @@ func (c *trial) askRootsAfter(name string, after int) bool {
 }
 
 // waitEpochs waits until n more epochs are published.
-func (c *trial) waitEpochs(n int) {
+func (c *testCluster) waitEpochs(n int) {
 	c.t.Helper()
 	want := c.published() + n
 	harness.Eventually(c.t, fmt.Sprint("epoch ", want), func() bool { return c.published() >= want })
 }
 
-// leader returns the replica that leads the ledger, and so has most to lose, and the others.
-func (c *trial) leader() (leader string, others []string) {
+// leader returns the Raft leader, whose failure disturbs the cluster most, and the other replicas.
+func (c *testCluster) leader() (leader string, others []string) {
 	i := -1
 	harness.Eventually(c.t, "a leader", func() bool {
 		i = slices.IndexFunc(c.replicas, func(name string) bool { return c.Metric(name, "raft_leader") == 1 })
@@ -155,7 +160,7 @@ type traffic struct {
 	stop    func() *load.Result
 }
 
-func (c *trial) startTraffic(flags ...string) traffic {
+func (c *testCluster) startTraffic(flags ...string) traffic {
 	history, rate := filepath.Join(c.t.TempDir(), "history"), "--rate=40"
 	if longtest.On() {
 		rate = "--rate=300"
@@ -170,8 +175,8 @@ func (c *trial) startTraffic(flags ...string) traffic {
 
 var refusing = regexp.MustCompile(`.*"refusing requests".*\n`)
 
-// wantNoFailure stops the traffic, which must all have been answered.
-func (c *trial) wantNoFailure(tr traffic) {
+// wantNoFailure stops the traffic, and fails the test unless every request was answered.
+func (c *testCluster) wantNoFailure(tr traffic) {
 	c.t.Helper()
 	result := tr.stop()
 	if n := result.Counts(); n.Refused+n.Failed > 0 || n.Answered == 0 {
@@ -181,15 +186,15 @@ func (c *trial) wantNoFailure(tr traffic) {
 			c.t.Logf("%s", bytes.Join(refusing.FindAll(log, -1), nil))
 		}
 	}
-	for _, tally := range result.Groups {
-		c.t.Logf("%d answered; slowest first token %v; %v", tally.Answered, tally.FirstToken.At(100), tally.Reasons)
+	for _, group := range result.Groups {
+		c.t.Logf("%d answered; slowest first token %v; %v", group.Answered, group.FirstToken.At(100), group.Reasons)
 	}
 }
 
 // wantAllKept checks what must hold after any honest failure, once the traffic has stopped: every
 // receipt is sealed, every challenge matched, nobody is accused, and the replicas that are running
 // agree on every root.
-func (c *trial) wantAllKept(tr traffic) harness.Epoch {
+func (c *testCluster) wantAllKept(tr traffic) harness.Epoch {
 	c.t.Helper()
 	sum := c.WantClean()
 	if got := c.Receipts(tr.history); len(got) != 1 || got["sealed"] == 0 {
@@ -208,8 +213,8 @@ func (c *trial) wantAllKept(tr traffic) harness.Epoch {
 	return sum
 }
 
-// wantNoGap checks that no failure of the replicas was laid at a tap's door.
-func (c *trial) wantNoGap() {
+// wantNoGap checks that no finding blames a tap, as none may if only replicas failed.
+func (c *testCluster) wantNoGap() {
 	c.t.Helper()
 	for _, f := range c.Findings() {
 		if strings.HasPrefix(f.Subject, "tap-") {
@@ -219,7 +224,7 @@ func (c *trial) wantNoGap() {
 }
 
 // waitFinding waits for a finding with the given cause and subject.
-func (c *trial) waitFinding(cause audit.Cause, subject string) (found audit.Finding) {
+func (c *testCluster) waitFinding(cause audit.Cause, subject string) (found audit.Finding) {
 	c.t.Helper()
 	harness.Eventually(c.t, fmt.Sprintf("the finding %s about %s", cause, subject), func() bool {
 		findings, _, _ := c.ledger.Findings(c.t.Context(), 0)
