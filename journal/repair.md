@@ -48,6 +48,10 @@ Three things look alike on the disks: a block that was lost, one that was pruned
 - **The last segment of a dead gateway** has no mark. Our first version took every short stripe there for unfinished. A test then stopped the gateways, wiped four vaults, and got a green status.
   Now each vault knows whether it has lost shards since it was last caught up. A short stripe counts as lost if those vaults could have made up its quorum of seven.
 
+The copies of long answers have no end marks, and a gateway writes thousands at once, each to a segment of its own. One that died at that moment could leave more unfinished
+segments than a vault remembers, which is 4,096. The vault then read its peers' inventories afresh in every round, and was not ready until the epoch was settled.
+It now forgets unfinished copies once it remembers 1,024 segments (`TestThousandsOfTornCopiesDoNotKeepAVaultFromBeingReady`).
+
 ## The simulation
 
 `TestSimulation` in `internal/operator/vault` runs the real planner, store, inventory and pruning on one goroutine, from a seed, with 3 to 18 vaults at the start. It plays the gateway, the network and the ledger.

@@ -22,7 +22,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"trust a cursor from a peer's earlier start", "holdings.go", "cursor.GetRunId() == life", "cursor != nil"},
 		{"never try again", "repair/planner.go", "retry || p.dead(d)", "p.dead(d)"},
 		{"be ready without hearing enough peers", "repair/planner.go", "if !p.heardEnough() {", "if false {"},
-		{"be ready while shards wait for a peer", "repair/planner.go", "d.waiting || d.missing > 0", "d.missing > 0"},
+		{"be ready while shards wait for a peer", "repair/batch.go", "!d.waiting && d.missing == 0", "d.missing == 0"},
 		{"believe a round for ever", "repair/state.go", "now.Sub(s.complete) > MaxLag", "false"},
 		{"count a peer that has not caught up", "repair/planner.go", "= page.CaughtUp && page.Ring", "= page.Ring"},
 		{"take an absent vault's shard for lost", "repair/batch.go", "distinct(stripe) + absent", "distinct(stripe) + 0*absent"},

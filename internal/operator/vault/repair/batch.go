@@ -34,6 +34,9 @@ type due struct {
 	lost      int      // so many were missing, and had not been pruned
 }
 
+// torn reports whether the last attempt showed that the remaining blocks belong to a write that was never confirmed.
+func (d *due) torn() bool { return !d.waiting && d.missing == 0 }
+
 // merge adds d to dues.
 func merge(dues map[shard.Segment]*due, d *due) {
 	if sum := dues[d.header.Segment]; sum != nil {

@@ -228,8 +228,12 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 		} else {
 			d.waiting = true
 		}
+		// A gateway that dies can leave thousands of copies torn, each in a segment of its own. Remembering them all
+		// would overflow the list, and the vault would not be ready until their epoch was settled. Forgetting one is
+		// safe: it can be rebuilt only after some peer has gained a shard of it, and that peer will then list it.
+		tornCopy := d.torn() && segment.Stream.Kind == shard.Copies
 		switch {
-		case stored && len(d.blocks) == 0:
+		case stored && len(d.blocks) == 0, tornCopy && len(p.owed) >= maxOwed/4:
 			delete(p.owed, segment)
 			p.state.Backlog--
 		case wasOwed || len(p.owed) < maxOwed:
@@ -296,8 +300,7 @@ func (p *Planner) lacking() error {
 		return errAmendment
 	}
 	for _, d := range p.owed {
-		// What is left is the torn end of a dead gateway's write, which was never confirmed.
-		if d.waiting || d.missing > 0 {
+		if !d.torn() {
 			return errWaiting
 		}
 	}

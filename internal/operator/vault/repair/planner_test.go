@@ -23,6 +23,7 @@ var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", 
 type scene struct {
 	*Planner
 	now       time.Time
+	stream    shard.Stream
 	segments  uint64
 	marked    bool
 	refilling map[string]bool
@@ -34,7 +35,7 @@ func (s *scene) round() Report {
 	for _, peer := range s.Begin(s.now, nine) {
 		page := &vaultpb.InventoryPage{Next: &vaultpb.Cursor{File: 1}, Informed: true, CaughtUp: true, Refilling: s.refilling[peer]}
 		for start := uint64(0); start < s.segments && peer >= "e" && s.Request(peer).From == nil; start++ {
-			h := &vaultpb.IndexEntry{Stream: shard.Stream{}.Append(nil), Start: start, Limit: 1, Data: 6, Parity: 3, Blocks: []uint32{0}}
+			h := &vaultpb.IndexEntry{Stream: s.stream.Append(nil), Start: start, Limit: 1, Data: 6, Parity: 3, Blocks: []uint32{0}}
 			if s.marked {
 				h.End = start + 1
 			}
@@ -48,7 +49,7 @@ func (s *scene) round() Report {
 			for _, peer := range b.Sources {
 				var held [][]byte
 				if peer >= "e" {
-					one := shard.Shard{Segment: shard.Segment{Start: block}, Block: block, Shape: shard.ShapeFor(9), Index: int(peer[0] - 'a'), Data: []byte{1}}
+					one := shard.Shard{Segment: shard.Segment{Stream: s.stream, Start: block}, Block: block, Shape: shard.ShapeFor(9), Index: int(peer[0] - 'a'), Data: []byte{1}}
 					held = append(held, one.Append(nil))
 				}
 				b.Add(peer, held, true)
@@ -90,6 +91,22 @@ func TestMoreLostSegmentsThanCanBeRememberedAreReportedAndTriedAgain(t *testing.
 	s.round()
 	if r := s.round(); r.Lost != maxOwed || r.Ready() == nil || len(s.owed) != maxOwed || s.attempts[maxOwed+99] != 2 {
 		t.Errorf("%+v, with %d segments remembered and %d attempts at the last", r, len(s.owed), s.attempts[maxOwed+99])
+	}
+}
+
+// A gateway writes thousands of copies at once, each to a segment of its own, so one that dies can leave all of them torn.
+func TestThousandsOfTornCopiesDoNotKeepAVaultFromBeingReady(t *testing.T) {
+	s := newScene(disk{}, maxOwed+100)
+	s.stream.Kind = shard.Copies
+	s.round()
+	if err := s.round().Ready(); err != nil {
+		t.Errorf("no block was ever confirmed, but the vault says: %v", err)
+	}
+	if s.Request("e").From == nil {
+		t.Error("the vault reads its peers' inventories from the beginning again")
+	}
+	if len(s.owed) == maxOwed {
+		t.Error("the torn copies leave no room to remember a segment that is really lost")
 	}
 }
 
