@@ -19,8 +19,8 @@ const (
 	// A frame of fewer than thinFrame pieces, none of which begins or ends an answer, may wait
 	// thinPatience for more. On a quiet link at a real model's pace, frames of a few tokens
 	// would otherwise cost the vaults more than all the text does.
-	thinFrame    = 96
-	thinPatience = 10 * time.Millisecond
+	smallFrame      = 96
+	smallFrameDelay = 10 * time.Millisecond
 
 	// maxRetaining is how many frames may wait for the vaults. Beyond it the next frame grows instead.
 	maxRetaining = 2
@@ -32,12 +32,12 @@ const (
 // receive starts exchanges, cut makes frames of their pieces, and send passes on those that are retained.
 type conn struct {
 	*gateway
-	stream linkpb.Link_ConnectServer
-	writer *retention.Writer
-	filled chan struct{} // the next frame is due
-	thin   *time.Timer   // makes it due at last
-	frames chan frame
-	slots  chan struct{} // one for each frame that waits for the vaults
+	stream     linkpb.Link_ConnectServer
+	writer     *retention.Writer
+	frameDue   chan struct{} // the next frame is due
+	flushTimer *time.Timer   // makes it due at last
+	frames     chan pendingFrame
+	slots      chan struct{} // one for each frame that waits for the vaults
 
 	mu     sync.Mutex
 	open   map[uint64]*exchange
@@ -46,9 +46,9 @@ type conn struct {
 }
 
 type exchange struct {
-	slot      int    // of its piece in conn.next, if it has one there
-	cancel    func() // nil until the engine has it
-	cancelled bool
+	pieceIndex int    // of its piece in conn.next, if it has one there
+	cancel     func() // nil until the engine has it
+	cancelled  bool
 }
 
 // stop cancels the exchange, now or once the engine has it. The caller holds conn.mu.
@@ -59,26 +59,26 @@ func (e *exchange) stop() {
 	}
 }
 
-type frame struct {
-	data      []byte
-	cut, sent time.Time // to the vaults
-	confirmed *retention.Confirmation
-	last      bool // of its round
+type pendingFrame struct {
+	data          []byte
+	flushed, sent time.Time // to the vaults
+	confirmed     *retention.Confirmation
+	endsRound     bool // of its round
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
 	c := &conn{
 		gateway: g, stream: stream, writer: w,
-		filled: make(chan struct{}, 1), frames: make(chan frame, maxRetaining), slots: make(chan struct{}, maxRetaining),
+		frameDue: make(chan struct{}, 1), frames: make(chan pendingFrame, maxRetaining), slots: make(chan struct{}, maxRetaining),
 		open: map[uint64]*exchange{},
 	}
-	c.thin = time.AfterFunc(thinPatience, c.due)
+	c.flushTimer = time.AfterFunc(smallFrameDelay, c.markDue)
 	return c
 }
 
-func (c *conn) due() {
+func (c *conn) markDue() {
 	select {
-	case c.filled <- struct{}{}:
+	case c.frameDue <- struct{}{}:
 	default:
 	}
 }
@@ -89,21 +89,21 @@ func (c *conn) receive(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var orders link.RequestBatch
-		if err := canon.Decode(msg.Data, orders.Code); err != nil {
+		var batch link.RequestBatch
+		if err := canon.Decode(msg.Data, batch.Code); err != nil {
 			return err
 		}
-		for _, x := range orders.Start {
+		for _, x := range batch.Start {
 			if x.Number <= last {
 				return errors.New("the tap repeated an exchange number")
 			}
 			last = x.Number
 			c.admit(ctx, x)
 		}
-		for _, number := range orders.Cancel {
+		for _, number := range batch.Cancel {
 			c.cancel(number)
 		}
-		for _, e := range orders.Closed {
+		for _, e := range batch.Closed {
 			c.writer.ConnClosed(e)
 		}
 	}
@@ -129,8 +129,8 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 	}
 }
 
-func (c *conn) start(x *link.Exchange, e *exchange, unretained error) {
-	if unretained != nil {
+func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
+	if retainErr != nil {
 		c.add(e, &link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
 		return
 	}
@@ -162,26 +162,26 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	if c.closed {
 		return
 	}
-	if e.slot >= len(c.next) || c.next[e.slot].Exchange != p.Exchange {
-		e.slot = len(c.next)
-		if e.slot == 0 {
-			c.thin.Reset(thinPatience)
+	if e.pieceIndex >= len(c.next) || c.next[e.pieceIndex].Exchange != p.Exchange {
+		e.pieceIndex = len(c.next)
+		if e.pieceIndex == 0 {
+			c.flushTimer.Reset(smallFrameDelay)
 		}
-		c.next = slices.Grow(c.next, 1)[:e.slot+1]
-		old := &c.next[e.slot]
+		c.next = slices.Grow(c.next, 1)[:e.pieceIndex+1]
+		old := &c.next[e.pieceIndex]
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Steps: old.Steps[:0]}
 	}
-	c.next[e.slot].Extend(p)
-	if p.Model != (audit.Hash{}) || p.Finish != audit.Open || len(c.next) == thinFrame {
-		c.due()
+	c.next[e.pieceIndex].Extend(p)
+	if p.Model != (audit.Hash{}) || p.Finish != audit.Open || len(c.next) == smallFrame {
+		c.markDue()
 	}
 }
 
-func (c *conn) cut(ctx context.Context) {
+func (c *conn) flushFrames(ctx context.Context) {
 	var spare []link.Piece
 	for number := uint64(0); ; {
 		select {
-		case <-c.filled:
+		case <-c.frameDue:
 		case <-ctx.Done():
 			return
 		}
@@ -194,7 +194,7 @@ func (c *conn) cut(ctx context.Context) {
 		c.mu.Lock()
 		pieces := c.next
 		c.next, spare = spare[:0], pieces
-		c.thin.Stop()
+		c.flushTimer.Stop()
 		c.mu.Unlock()
 		if len(pieces) == 0 {
 			<-c.slots
@@ -210,9 +210,9 @@ func (c *conn) cut(ctx context.Context) {
 			f := link.Frame{Number: number, Pieces: pieces[:n]}
 			pieces = pieces[n:]
 			confirmed, sent := c.writer.Frame(&f), time.Now()
-			c.encoded(start)
+			c.observeEncoded(start)
 			select {
-			case c.frames <- frame{canon.Append(make([]byte, 0, size+12), f.Code), start, sent, confirmed, len(pieces) == 0}:
+			case c.frames <- pendingFrame{canon.Append(make([]byte, 0, size+12), f.Code), start, sent, confirmed, len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
@@ -225,8 +225,8 @@ func (c *conn) cut(ctx context.Context) {
 // send is the commit point for the operator: a frame that was never sent can never be drawn,
 // and one that was sent is in the vaults, with every frame before it.
 func (c *conn) send(ctx context.Context) error {
-	pulse := time.NewTicker(link.HeartbeatInterval)
-	defer pulse.Stop()
+	heartbeat := time.NewTicker(link.HeartbeatInterval)
+	defer heartbeat.Stop()
 	for data := []byte(nil); ; {
 		if err := c.stream.Send(&linkpb.Message{Data: data, Refusing: c.ready() != nil, Capacity: c.capacity}); err != nil {
 			return err
@@ -239,12 +239,12 @@ func (c *conn) send(ctx context.Context) error {
 				return err
 			}
 			c.rounds.observe(time.Since(f.sent), c.running.Load())
-			c.retained(f.cut)
-			if f.last {
+			c.observeRetained(f.flushed)
+			if f.endsRound {
 				<-c.slots
 			}
 			data = f.data
-		case <-pulse.C:
+		case <-heartbeat.C:
 			data = nil
 		case <-ctx.Done():
 			return nil

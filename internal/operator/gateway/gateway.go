@@ -31,7 +31,7 @@ type gateway struct {
 	retention *retention.Client
 	rounds    rounds
 
-	encoded, retained func(cut time.Time)
+	observeEncoded, observeRetained func(cut time.Time)
 
 	stopping  atomic.Bool
 	running   atomic.Int64 // exchanges that have not had their last piece
@@ -48,8 +48,8 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int)
 		return err
 	}
 	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), retention: client}
-	g.encoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards and hashing its pieces.")
-	g.retained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
+	g.observeEncoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards and hashing its pieces.")
+	g.observeRetained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
 	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })
 	self.SetReady(g.ready)
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
@@ -97,7 +97,7 @@ func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 	defer fail(nil)
 	go func() { fail(c.receive(ctx)) }() // Recv returns only once this handler has
 	go func() { fail(c.send(ctx)) }()
-	c.cut(ctx)
+	c.flushFrames(ctx)
 	g.self.Log.Info("connection ended", "lane", id.Lane, "conn", id.Conn, "why", context.Cause(ctx))
 	return status.Error(codes.Unavailable, "the connection ended")
 }

@@ -11,7 +11,7 @@ const (
 
 	// With this many exchanges running, the model is paced or behind. Processor time is then worth
 	// more than a millisecond is, so a round lasts as long as a whole confirmation.
-	crowd = 512
+	manyExchanges = 512
 )
 
 // rounds say when frames may be cut: on each connection, once a round. Busy connections all
@@ -28,7 +28,7 @@ type rounds struct {
 // observe notes how long a frame waited for the vaults. Its encoding does not count:
 // that grows with the round, and would hold a long round long.
 func (r *rounds) observe(took time.Duration, running int64) {
-	if running < crowd {
+	if running < manyExchanges {
 		took /= maxRetaining
 	}
 	mean := time.Duration(r.perFrame.Load())

@@ -10,7 +10,7 @@ func TestRoundsLengthenOnlyWhenTheVaultsCannotKeepUp(t *testing.T) {
 	for _, c := range []struct {
 		wait, round time.Duration
 		running     int64
-	}{{1, 4, 10}, {6, 4, 10}, {10, 8, 10}, {500, 12, 10}, {6, 4, 10}, {6, 8, crowd}, {3, 4, crowd}} {
+	}{{1, 4, 10}, {6, 4, 10}, {10, 8, 10}, {500, 12, 10}, {6, 4, 10}, {6, 8, manyExchanges}, {3, 4, manyExchanges}} {
 		for range 100 {
 			r.observe(c.wait*time.Millisecond, c.running)
 		}

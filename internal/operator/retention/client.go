@@ -26,11 +26,11 @@ import (
 // Time is counted in ticks that the gateway lived through, so that a pause of
 // its own is not held against the vaults.
 const (
-	tick       = 250 * time.Millisecond
-	idleTicks  = 4  // without a write, after which a writer ends its segments
-	stallTicks = 8  // without progress, after which a vault is not counted on
-	placeTicks = 40 // after which new segments go to other vaults
-	failTicks  = 24 // without a quorum, after which a write fails
+	tick        = 250 * time.Millisecond
+	idleTicks   = 4  // without a write, after which a writer ends its segments
+	stallTicks  = 8  // without progress, after which a vault is not counted on
+	rotateTicks = 40 // after which new segments go to other vaults
+	failTicks   = 24 // without a quorum, after which a write fails
 )
 
 var (
@@ -47,10 +47,10 @@ type Client struct {
 	shapeFor func(vaults int) shard.Shape
 	seed     uint64 // of the places that this gateway picks
 
-	ring    atomic.Pointer[ring]
-	refusal atomic.Pointer[error]
-	review  sync.Mutex // orders the updates of refusal
-	now     atomic.Int64
+	ring      atomic.Pointer[ring]
+	refusal   atomic.Pointer[error]
+	refusalMu sync.Mutex // orders the updates of refusal
+	now       atomic.Int64
 
 	encoding atomic.Int32 // frames being worked on
 	busy     atomic.Bool  // the last tick's text came faster than quietRate
@@ -109,7 +109,7 @@ func (c *Client) run() {
 		}
 		c.flush() // what no frame is waiting for
 		c.followAccord()
-		c.reviewHealth()
+		c.updateRefusal()
 	}
 }
 
@@ -118,7 +118,7 @@ type ring struct {
 	accord *audit.Accord
 	number uint32 // in the accord's history of rings
 	shape  shard.Shape
-	vaults []*vault
+	vaults []*vaultQueue
 }
 
 // followAccord takes up the vaults that an amendment added or removed.
@@ -127,7 +127,7 @@ func (c *Client) followAccord() {
 	if old.accord == accord {
 		return
 	}
-	unlisted := map[string]*vault{}
+	unlisted := map[string]*vaultQueue{}
 	for _, v := range old.vaults {
 		unlisted[v.name] = v
 	}
@@ -147,18 +147,18 @@ func (c *Client) followAccord() {
 	}
 }
 
-// place is where a segment's stripes go: shard i to vaults[i].
-type place struct {
-	placement shard.Placement // the record of that, which each shard carries
-	shape     shard.Shape
-	vaults    []*vault
+// placement is where a segment's stripes go: shard i to vaults[i].
+type placement struct {
+	recorded shard.Placement // the record of that, which each shard carries
+	shape    shard.Shape
+	vaults   []*vaultQueue
 }
 
-func (p place) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
+func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
 
 // choose returns the first place from the given vault on that has a vault to spare, or else the best there
 // is. It counts only vaults of at least the given health.
-func (r *ring) choose(first int, least health) (best place, healthy int) {
+func (r *ring) choose(first int, least health) (best placement, healthy int) {
 	n, width := len(r.vaults), r.shape.Width()
 	twice := append(r.vaults[:n:n], r.vaults...)
 	healthy = -1
@@ -166,34 +166,34 @@ func (r *ring) choose(first int, least health) (best place, healthy int) {
 		start := (first + i) % n
 		vaults := twice[start:][:width]
 		if found := count(vaults, least); found > healthy {
-			best, healthy = place{shard.Placement{Ring: r.number, First: uint32(start)}, r.shape, vaults}, found
+			best, healthy = placement{shard.Placement{Ring: r.number, First: uint32(start)}, r.shape, vaults}, found
 		}
 	}
 	return best, healthy
 }
 
-// place chooses where a new segment goes. Segments that begin at about the same time
+// choosePlacement chooses where a new segment goes. Segments that begin at about the same time
 // go to the same vaults, so that a frame and its requests share their messages.
-func (c *Client) place() place {
+func (c *Client) choosePlacement() placement {
 	r := c.ring.Load()
 	var seed rand.PCG
-	seed.Seed(c.seed, uint64(c.now.Load()/placeTicks))
-	turn := int(seed.Uint64() >> 34)
-	p, healthy := r.choose(turn, roomy)
+	seed.Seed(c.seed, uint64(c.now.Load()/rotateTicks))
+	first := int(seed.Uint64() >> 34)
+	p, healthy := r.choose(first, hasSpace)
 	if healthy < r.shape.Quorum() {
-		p, _ = r.choose(turn, nearlyFull)
+		p, _ = r.choose(first, nearlyFull)
 	}
 	return p
 }
 
-func (c *Client) reviewHealth() {
-	c.review.Lock()
-	defer c.review.Unlock()
+func (c *Client) updateRefusal() {
+	c.refusalMu.Lock()
+	defer c.refusalMu.Unlock()
 	r := c.ring.Load()
 	var refusal error
 	if _, storing := r.choose(0, nearlyFull); storing < r.shape.Quorum() {
 		refusal = ErrTooFewVaults
-	} else if _, withRoom := r.choose(0, roomy); withRoom < r.shape.Quorum() {
+	} else if _, withSpace := r.choose(0, hasSpace); withSpace < r.shape.Quorum() {
 		refusal = ErrNearlyFull
 	}
 	if was := *c.refusal.Swap(&refusal); was != refusal && refusal != nil && c.ctx.Err() == nil {
@@ -201,10 +201,10 @@ func (c *Client) reviewHealth() {
 	}
 }
 
-// together begins the work on a frame, and returns the function that ends it. What frames that
+// beginFrame begins the work on a frame, and returns the function that ends it. What frames that
 // are cut together have queued goes out when the last of them ends, in one message to each
 // vault and so under one sync. None waits longer than a moment for a larger one.
-func (c *Client) together() (end func()) {
+func (c *Client) beginFrame() (end func()) {
 	c.encoding.Add(1)
 	return func() {
 		if c.encoding.Add(-1) == 0 {
@@ -223,38 +223,38 @@ func (c *Client) flush() {
 }
 
 // queue readies a stripe for the next flush, and settles conf once it has a quorum or has timed out.
-func (c *Client) queue(p place, shards [][]byte, conf *Confirmation) {
-	s := &stripe{client: c, conf: conf, born: c.now.Load()}
-	s.lacking.Store(int32(p.shape.Quorum()))
+func (c *Client) queue(p placement, shards [][]byte, conf *Confirmation) {
+	s := &stripe{client: c, conf: conf, queuedAt: c.now.Load()}
+	s.needed.Store(int32(p.shape.Quorum()))
 	s.spare.Store(int32(len(p.vaults) - p.shape.Quorum()))
 	c.unconfirmed.Add(1)
 	c.shardBytes.Add(int64(len(shards) * len(shards[0])))
 	for i, v := range p.vaults {
-		v.enqueue(parcel{shards[i], s})
+		v.enqueue(queuedShard{shards[i], s})
 	}
 }
 
 // stripe counts the vaults that have synced one block.
 type stripe struct {
-	client  *Client
-	conf    *Confirmation // nil for end marks, which nobody waits for
-	born    int64
-	lacking atomic.Int32
-	spare   atomic.Int32 // how many more of its vaults may leave the accord
-	settled atomic.Bool
+	client   *Client
+	conf     *Confirmation // nil for end marks, which nobody waits for
+	queuedAt int64
+	needed   atomic.Int32
+	spare    atomic.Int32 // how many more of its vaults may leave the accord
+	resolved atomic.Bool
 }
 
 func (s *stripe) synced() {
-	if s.lacking.Add(-1) == 0 {
-		s.settle(nil)
+	if s.needed.Add(-1) == 0 {
+		s.resolve(nil)
 	}
 }
 
-func (s *stripe) settle(err error) {
-	if s.settled.CompareAndSwap(false, true) {
+func (s *stripe) resolve(err error) {
+	if s.resolved.CompareAndSwap(false, true) {
 		s.client.unconfirmed.Add(-1)
 		if s.conf != nil {
-			s.conf.settle(err)
+			s.conf.resolve(err)
 		}
 	}
 }

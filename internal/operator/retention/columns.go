@@ -44,7 +44,7 @@ type origin struct {
 	// With it, a frame's leaves need no earlier frames than its segment's.
 	Transcript []byte
 	// Copy goes with Kind Frames too, if the answer is long enough to have a copy.
-	Copy shortcut
+	Copy copyRef
 }
 
 var originFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
@@ -77,7 +77,7 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 		if from.Kind == shard.Frames {
 			hashes = shard.AppendField(hashes, from.Transcript)
 		}
-		if from.Copy != (shortcut{}) {
+		if from.Copy != (copyRef{}) {
 			flags |= fromCopied
 		}
 	}
@@ -179,7 +179,7 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		case fromEarlier, fromCopied:
 			from, at = origin{Kind: shard.Frames, Block: heads.Number(), Transcript: hashes.Field()}, &from
 			if flags&fromMask == fromCopied {
-				from.Copy = shortcut{Block: heads.Number(), Through: heads.Number()}
+				from.Copy = copyRef{Block: heads.Number(), Through: heads.Number()}
 			}
 		default:
 			return errMalformed

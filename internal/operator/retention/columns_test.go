@@ -41,7 +41,7 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 		from = (&origin{Kind: shard.Kind(kind), Block: number()})
 		if from.Kind == shard.Frames {
 			if random.IntN(2) == 0 {
-				from.Copy = shortcut{Block: number(), Through: number()}
+				from.Copy = copyRef{Block: number(), Through: number()}
 			}
 			from.Transcript = text(300)
 		}
@@ -100,16 +100,16 @@ func FuzzSegment(f *testing.F) {
 }
 
 func TestConfirmationsKeepOrderAndAFailureSticks(t *testing.T) {
-	var o order
+	var o sequence
 	first, second, third := o.add(), o.add(), o.add()
-	third.settle(nil)
-	second.settle(ErrTooFewVaults)
+	third.resolve(nil)
+	second.resolve(ErrTooFewVaults)
 	select {
 	case <-third.Done():
 		t.Fatal("a write was confirmed before an earlier one")
 	default:
 	}
-	first.settle(nil)
+	first.resolve(nil)
 	if err := first.Wait(t.Context()); err != nil {
 		t.Errorf("the first failed with %v", err)
 	}

@@ -7,10 +7,10 @@ import (
 
 // A Confirmation is the outcome of a write, and of all that it depends on.
 type Confirmation struct {
-	done    chan struct{}
-	order   *order
-	settled bool  // its own part is over; guarded by order.mu
-	err     error // fixed once done is closed
+	done     chan struct{}
+	sequence *sequence
+	resolved bool  // its own part is over; guarded by order.mu
+	err      error // fixed once done is closed
 }
 
 // Done is closed once Wait would not block.
@@ -26,23 +26,23 @@ func (c *Confirmation) Wait(ctx context.Context) error {
 	}
 }
 
-// decided returns a confirmation whose outcome is known.
-func decided(err error) *Confirmation {
-	c := new(order).add()
-	c.settle(err)
+// resolvedWith returns a confirmation whose outcome is known.
+func resolvedWith(err error) *Confirmation {
+	c := new(sequence).add()
+	c.resolve(err)
 	return c
 }
 
-// order finishes confirmations in the order of their making, and fails all that
+// sequence finishes confirmations in the order of their making, and fails all that
 // follow a failure: a block cannot be read without the ones before it.
-type order struct {
+type sequence struct {
 	mu      sync.Mutex
 	waiting []*Confirmation
 	err     error
 }
 
-func (o *order) add() *Confirmation {
-	c := &Confirmation{done: make(chan struct{}), order: o}
+func (o *sequence) add() *Confirmation {
+	c := &Confirmation{done: make(chan struct{}), sequence: o}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.waiting = append(o.waiting, c)
@@ -50,20 +50,20 @@ func (o *order) add() *Confirmation {
 }
 
 // after makes everything added from now on wait for another order's confirmation too.
-func (o *order) after(other *Confirmation) {
+func (o *sequence) after(other *Confirmation) {
 	c := o.add()
 	go func() {
 		<-other.done
-		c.settle(other.err)
+		c.resolve(other.err)
 	}()
 }
 
-func (c *Confirmation) settle(err error) {
-	o := c.order
+func (c *Confirmation) resolve(err error) {
+	o := c.sequence
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	c.settled, c.err = true, err
-	for len(o.waiting) > 0 && o.waiting[0].settled {
+	c.resolved, c.err = true, err
+	for len(o.waiting) > 0 && o.waiting[0].resolved {
 		first := o.waiting[0]
 		o.waiting[0], o.waiting = nil, o.waiting[1:]
 		if o.err == nil {

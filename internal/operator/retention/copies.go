@@ -15,9 +15,9 @@ import (
 // confirmed, so a gateway that dies at any moment leaves nothing but unused blocks. The frames are
 // kept as well, and a reader that cannot get the copy falls back on them.
 const (
-	// uncopied is how many of an answer's first segments of frames are never copied.
+	// uncopiedSegments is how many of an answer's first segments of frames are never copied.
 	// Ordinary answers end within a few segments, and so cost no memory and no disk.
-	uncopied = 3
+	uncopiedSegments = 3
 	// copyEvery is how many segments of frames go into one block of the copy. The writer
 	// holds that much of each long answer in memory.
 	copyEvery = 3
@@ -25,12 +25,12 @@ const (
 	// MaxFrameSegments is the most segments of frames that an opening reads, provided that each block
 	// of the copy was confirmed before the next segment of frames began. The last term is the segment
 	// during which a block is being written.
-	MaxFrameSegments = uncopied + copyEvery + 1
+	MaxFrameSegments = uncopiedSegments + copyEvery + 1
 )
 
-// A shortcut says that an answer's pieces up to and including one frame can be read from its copy.
+// A copyRef says that an answer's pieces up to and including one frame can be read from its copy.
 // The zero value means that there is no copy yet.
-type shortcut struct {
+type copyRef struct {
 	Block   uint64 // the block of the copy that ends with that frame's piece
 	Through uint64 // the frame
 }
@@ -42,23 +42,23 @@ type answerCopy struct {
 	segments int        // how many segments of frames they came from
 
 	segment   *copySegment // that the next block can continue, if any
-	confirmed shortcut
+	confirmed copyRef
 	writing   *copyBlock // nil unless a block is waiting for the vaults
 }
 
 // copySegment is a segment of one answer's copy. Its blocks are written many seconds apart, so unlike other
 // segments it keeps no compressor between them. It needs no end mark, because its limit is exact.
 type copySegment struct {
-	name  shard.Segment
-	limit uint64
-	ring  *ring
-	place place
+	name      shard.Segment
+	limit     uint64
+	ring      *ring
+	placement placement
 }
 
 // copyBlock is one block of a copy, which is stored like a frame with a single piece.
 // Only the goroutine that writes it may touch piece.
 type copyBlock struct {
-	shortcut
+	copyRef
 	segment *copySegment
 	piece   link.Piece
 	from    *origin // for the first block of a segment
@@ -67,14 +67,14 @@ type copyBlock struct {
 
 // advanceCopy is called at an exchange's first piece in each segment of frames but its first one.
 // It starts the next block of the copy if one is due, and returns the latest that is safe to refer to.
-func (w *Writer) advanceCopy(x *exchange, p *link.Piece) shortcut {
+func (w *Writer) advanceCopy(x *exchange, p *link.Piece) copyRef {
 	x.segments++
-	if x.segments < uncopied {
-		return shortcut{}
+	if x.segments < uncopiedSegments {
+		return copyRef{}
 	}
 	if x.copy == nil {
 		x.copy = &answerCopy{after: x.at.Block}
-		return shortcut{}
+		return copyRef{}
 	}
 	c := x.copy
 	c.segments++
@@ -98,7 +98,7 @@ func (c *answerCopy) noteOutcome() {
 		return
 	}
 	if c.writing.conf.err == nil {
-		c.confirmed = c.writing.shortcut
+		c.confirmed = c.writing.copyRef
 	} else {
 		c.segment = nil // a segment cannot be read beyond a missing block
 	}
@@ -108,11 +108,11 @@ func (c *answerCopy) noteOutcome() {
 // nextCopyBlock moves an exchange's pending pieces into a new block.
 func (w *Writer) nextCopyBlock(x *exchange) *copyBlock {
 	c, ring := x.copy, w.client.ring.Load()
-	b := &copyBlock{shortcut: shortcut{Block: c.confirmed.Block + 1, Through: x.at.Block}, piece: c.pending, conf: new(order).add()}
+	b := &copyBlock{copyRef: copyRef{Block: c.confirmed.Block + 1, Through: x.at.Block}, piece: c.pending, conf: new(sequence).add()}
 	b.piece.Exchange = x.number
-	if s := c.segment; s == nil || b.Block%shard.CopyBlocks == 0 || s.ring != ring || !s.place.usable() {
+	if s := c.segment; s == nil || b.Block%shard.CopyBlocks == 0 || s.ring != ring || !s.placement.usable() {
 		w.copyLimit = max(w.copyLimit, x.number+1) // a limit covers the track's earlier segments too
-		c.segment = &copySegment{name: w.segment(shard.Copies, w.copyStart), limit: w.copyLimit, ring: ring, place: w.client.place()}
+		c.segment = &copySegment{name: w.segmentName(shard.Copies, w.copyStart), limit: w.copyLimit, ring: ring, placement: w.client.choosePlacement()}
 		b.Block, b.from = w.copyStart, &origin{Kind: shard.Frames, Block: c.after, Copy: c.confirmed}
 		w.copyStart += shard.CopyBlocks
 	}
@@ -150,10 +150,10 @@ func (w *Writer) queueCopies(blocks []*copyBlock) {
 		e.add(&b.piece, b.from)
 		e.endRun()
 		b.piece = link.Piece{} // the exchange keeps b until its next segment of frames
-		s := w.client.beginAt(b.segment.place, b.segment.name, b.segment.limit)
+		s := w.client.beginSegmentAt(b.segment.placement, b.segment.name, b.segment.limit)
 		s.header.Block = b.Block
 		s.frame(&e.columns)
-		s.cut(b.conf)
+		s.flushBlock(b.conf)
 		s.release()
 	}
 	w.client.flush()

@@ -8,23 +8,23 @@ import (
 type Valve struct {
 	Client *Client // for the writers
 	real   *Client
-	queue  *vault
+	queue  *vaultQueue
 }
 
 // A Held is a block that a Valve has stopped.
 type Held struct {
 	Header shard.Shard
 	valve  *Valve
-	parcel
+	queuedShard
 }
 
 // NewValve returns a valve in front of a client.
 func NewValve(real *Client) *Valve {
 	c := &Client{ctx: real.ctx, self: real.self}
-	v := &Valve{Client: c, real: real, queue: &vault{client: c, ctx: real.ctx}}
-	v.queue.health.Store(int32(roomy))
+	v := &Valve{Client: c, real: real, queue: &vaultQueue{client: c, ctx: real.ctx}}
+	v.queue.health.Store(int32(hasSpace))
 	c.refusal.Store(new(error))
-	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vault{v.queue}})
+	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vaultQueue{v.queue}})
 	return v
 }
 
@@ -36,7 +36,7 @@ func (v *Valve) Take() (blocks []Held) {
 		s, _, _ := shard.Parse(p.shard)
 		blocks = append(blocks, Held{s, v, p})
 	}
-	v.queue.queued, v.queue.backlog = nil, 0
+	v.queue.queued, v.queue.queuedBytes = nil, 0
 	return blocks
 }
 
@@ -45,11 +45,11 @@ func (v *Valve) CopiesPending() int { return int(v.Client.copying.Load()) }
 
 // Store passes the block to the vault, and waits until it is there. The writer is not told.
 func (h Held) Store() error {
-	c, conf := h.valve.real, new(order).add()
-	c.queue(c.place(), [][]byte{h.shard}, conf)
+	c, conf := h.valve.real, new(sequence).add()
+	c.queue(c.choosePlacement(), [][]byte{h.shard}, conf)
 	c.flush()
 	return conf.Wait(c.ctx)
 }
 
 // Settle tells the writer the block's outcome.
-func (h Held) Settle(err error) { h.stripe.settle(err) }
+func (h Held) Settle(err error) { h.stripe.resolve(err) }

@@ -24,9 +24,9 @@ type Search struct {
 	Enough func(Stripes) bool
 }
 
-// askAgain is the wait before a vault that failed or gave nothing is asked again, if another has yet to answer.
+// retryDelay is the wait before a vault that failed or gave nothing is asked again, if another has yet to answer.
 // One whose disk hangs never will, and must not hide that the others are back.
-const askAgain = 500 * time.Millisecond
+const retryDelay = 500 * time.Millisecond
 
 // Gather returns as soon as it has enough, so a slow vault is not waited for, or else when
 // every vault has answered or ctx ends. Asking all of them means that nobody need remember
@@ -44,12 +44,12 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	for _, name := range names {
 		go func() {
 			for first := true; ctx.Err() == nil; first = false {
-				shards, err := ask(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), request)
+				shards, err := readVault(ctx, vaultpb.NewVaultClient(self.RPC.Dial(name)), request)
 				select {
 				case answers <- answer{shards, first}:
 				case <-ctx.Done():
 				}
-				if err == io.EOF && len(shards) > 0 || !sleep.For(ctx, askAgain) {
+				if err == io.EOF && len(shards) > 0 || !sleep.For(ctx, retryDelay) {
 					return
 				}
 			}
@@ -78,12 +78,12 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	return stripes
 }
 
-// ask returns what one vault gives, and io.EOF if that is all that it has.
-func ask(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard, err error) {
-	stream, err := vault.Read(ctx, request)
+// readVault returns what one vault gives, and io.EOF if that is all that it has.
+func readVault(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard, err error) {
+	call, err := vault.Read(ctx, request)
 	for err == nil {
 		var m *vaultpb.Shards
-		m, err = stream.Recv()
+		m, err = call.Recv()
 		for _, b := range m.GetShards() {
 			if s, _, damaged := shard.Parse(b); damaged == nil && len(s.Data) > 0 {
 				shards = append(shards, s)

@@ -12,7 +12,7 @@ import (
 // It reads one segment of frames and no request. The answer is not checked against the record until it is opened.
 func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (exchange uint64, first bool, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
-	defer func() { r.forgetAfter(err) }()
+	defer func() { r.clearCachesAfter(err) }()
 	frames, err := r.frames(record.Frame)
 	if err != nil {
 		return 0, false, err
@@ -43,7 +43,7 @@ func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 // the frame's leaves, and otherwise nothing. The result shares the source's request and answer.
 func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (_ *link.Opening, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
-	defer func() { r.forgetAfter(err) }()
+	defer func() { r.clearCachesAfter(err) }()
 	o := &link.Opening{Exchange: source.opening.Exchange}
 	if sample.By == audit.ByByte {
 		frames, err := r.frames(record.Frame)

@@ -28,8 +28,8 @@ type Opener struct {
 	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
 
-	recent  []*decoded            // the most recently used last
-	started map[exchangeID][]byte // the transcripts of large requests, encoded, as they stood before any answer
+	cache         []*decodedSegment     // the most recently used last
+	requestHashes map[exchangeID][]byte // the transcripts of large requests, encoded, as they stood before any answer
 }
 
 // A Cost is what openings fetched.
@@ -48,17 +48,17 @@ func (c Cost) TotalBytes() (total int) {
 
 // An Opener keeps so many segments, or more if they are small: on a quiet link the samples of one epoch fall in dozens of small ones.
 const (
-	remembered      = 16
-	rememberedSmall = 256
-	rememberedBytes = 4 << 20
-	rememberedLimit = 20 << 20 // however few segments that is: one can hold a whole prompt of 8 MiB
+	cachedSegments    = 16
+	maxCachedSegments = 256
+	cachedBytes       = 4 << 20
+	maxCachedBytes    = 20 << 20 // however few segments that is: one can hold a whole prompt of 8 MiB
 )
 
 // The leaves of a frame need the request of every exchange that began near it. An Opener remembers
 // the hash state of large ones, which would otherwise be read and hashed again for each sampled frame.
 const (
-	largeRequest       = 64 << 10
-	rememberedRequests = 4096
+	largeRequest      = 64 << 10
+	maxCachedRequests = 4096
 )
 
 type exchangeID struct {
@@ -66,9 +66,9 @@ type exchangeID struct {
 	number uint64
 }
 
-// decoded is a segment, from its first block through some other.
-type decoded struct {
-	track       shard.Stream
+// decodedSegment is a segment, from its first block through some other.
+type decodedSegment struct {
+	stream      shard.Stream
 	first, last uint64
 	size        int // of its plaintext
 	frames      []columns
@@ -83,14 +83,14 @@ type decoded struct {
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	o, err := r.open(sample, record)
-	r.forgetAfter(err)
+	r.clearCachesAfter(err)
 	return o, err
 }
 
-// forgetAfter drops what the opener remembers if a read failed, unless it was only cancelled.
-func (r *reader) forgetAfter(err error) {
+// clearCachesAfter drops what the opener remembers if a read failed, unless it was only cancelled.
+func (r *reader) clearCachesAfter(err error) {
 	if err != nil && r.ctx.Err() == nil {
-		r.recent, r.started = nil, nil
+		r.cache, r.requestHashes = nil, nil
 	}
 }
 
@@ -111,7 +111,7 @@ func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening,
 		}
 		number = numbers[i]
 	}
-	if err := r.follow(o, number, record.Frame); err != nil {
+	if err := r.readExchange(o, number, record.Frame); err != nil {
 		return nil, err
 	}
 	if !o.Opens(r.self.Accord(), sample, record) {
@@ -139,14 +139,14 @@ var decoders = sync.Pool{New: func() any {
 }}
 
 // read returns the plaintext of the segment that holds a block, through that block, and where it starts.
-func (r *reader) read(track shard.Stream, block uint64) (plain []byte, start uint64, err error) {
+func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start uint64, err error) {
 	ctx := r.ctx
 	if r.Timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, r.Timeout)
 		defer cancel()
 	}
-	stripes := Search{Stream: track, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
+	stripes := Search{Stream: stream, Blocks: []uint64{block}, Enough: func(s Stripes) bool { return s.readable(block) }}.Gather(ctx, r.self)
 	if !stripes.readable(block) {
 		r.Cost.Failed++
 		return nil, 0, cmp.Or(ctx.Err(), fmt.Errorf("lane %s, connection %d: %w", r.conn.Lane, r.conn.Conn, shard.ErrTooFew))
@@ -155,15 +155,15 @@ func (r *reader) read(track shard.Stream, block uint64) (plain []byte, start uin
 	coder := shard.NewCoder(r.self.Secrets.Retention[:], name)
 	var compressed []byte
 	for b := name.Start; b <= block; b++ {
-		if track.Kind == shard.Copies && b > name.Start {
+		if stream.Kind == shard.Copies && b > name.Start {
 			compressed = append(compressed, lastBlock...) // each block of a copy is a stream of its own
 		}
 		if compressed, err = coder.Join(compressed, stripes[b]); err != nil {
 			return nil, 0, err
 		}
 	}
-	r.Cost.Segments[track.Kind]++
-	r.Cost.Bytes[track.Kind] += len(compressed)
+	r.Cost.Segments[stream.Kind]++
+	r.Cost.Bytes[stream.Kind] += len(compressed)
 	plain, err = decompress(compressed)
 	return plain, name.Start, err
 }
@@ -183,19 +183,19 @@ func decompress(compressed []byte) ([]byte, error) {
 }
 
 // segment returns the segment that holds a block, through that block at least.
-func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
-	track := shard.Stream{Conn: r.conn, Kind: kind}
-	for i, s := range r.recent {
-		if s.track == track && s.first <= block && block <= s.last {
-			r.recent = append(slices.Delete(r.recent, i, i+1), s)
+func (r *reader) segment(kind shard.Kind, block uint64) (*decodedSegment, error) {
+	stream := shard.Stream{Conn: r.conn, Kind: kind}
+	for i, s := range r.cache {
+		if s.stream == stream && s.first <= block && block <= s.last {
+			r.cache = append(slices.Delete(r.cache, i, i+1), s)
 			return s, nil
 		}
 	}
-	plain, start, err := r.read(track, block)
+	plain, start, err := r.read(stream, block)
 	if err != nil {
 		return nil, err
 	}
-	s := &decoded{track: track, first: start, last: block, size: len(plain)}
+	s := &decodedSegment{stream: stream, first: start, last: block, size: len(plain)}
 	if kind == shard.Frames || kind == shard.Copies {
 		if s.frames, err = splitFrames(plain); err != nil || uint64(len(s.frames)) != block-start+1 {
 			return nil, errMalformed
@@ -203,19 +203,19 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decoded, error) {
 	} else if s.requests, err = splitRequests(plain); err != nil {
 		return nil, err
 	}
-	r.remember(s)
+	r.addToCache(s)
 	return s, nil
 }
 
-func (op *Opener) remember(s *decoded) {
-	op.recent = append(op.recent, s)
+func (op *Opener) addToCache(s *decodedSegment) {
+	op.cache = append(op.cache, s)
 	size := 0
-	for _, s := range op.recent {
+	for _, s := range op.cache {
 		size += s.size
 	}
-	for len(op.recent) > rememberedSmall || len(op.recent) > remembered && size > rememberedBytes || size > rememberedLimit {
-		size -= op.recent[0].size
-		op.recent = slices.Delete(op.recent, 0, 1)
+	for len(op.cache) > maxCachedSegments || len(op.cache) > cachedSegments && size > cachedBytes || size > maxCachedBytes {
+		size -= op.cache[0].size
+		op.cache = slices.Delete(op.cache, 0, 1)
 	}
 }
 
@@ -296,13 +296,13 @@ func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error
 // segment of frames at a time, and takes the answer's copy instead wherever that reaches.
 func (r *reader) parts(number, frame uint64) ([]*part, error) {
 	var parts []*part
-	var next shortcut // the latest that has been seen and not yet taken
+	var next copyRef // the latest that has been seen and not yet taken
 	for {
 		var p *part
 		var err error
-		if next.Through == frame && next != (shortcut{}) {
+		if next.Through == frame && next != (copyRef{}) {
 			p, err = r.part(number, shard.Copies, next.Block)
-			next = shortcut{}
+			next = copyRef{}
 		}
 		if p == nil { // if the copy could not be read, the frames have the same pieces
 			p, err = r.part(number, shard.Frames, frame)
@@ -318,14 +318,14 @@ func (r *reader) parts(number, frame uint64) ([]*part, error) {
 			return nil, errMalformed
 		}
 		frame = p.from.Block
-		if next == (shortcut{}) {
+		if next == (copyRef{}) {
 			next = p.from.Copy
 		}
 	}
 }
 
-// follow fills in an exchange's request, and its answer up to a frame.
-func (r *reader) follow(o *link.Opening, number, frame uint64) error {
+// readExchange fills in an exchange's request, and its answer up to a frame.
+func (r *reader) readExchange(o *link.Opening, number, frame uint64) error {
 	parts, err := r.parts(number, frame)
 	if err != nil {
 		return err
@@ -346,19 +346,19 @@ func (r *reader) follow(o *link.Opening, number, frame uint64) error {
 // leaves returns the leaves of the last of a segment's frames, and each one's exchange.
 func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 	var (
-		leaves  []audit.Leaf
-		numbers []uint64
-		places  = map[uint64]int{}
+		leaves    []audit.Leaf
+		numbers   []uint64
+		positions = map[uint64]int{}
 	)
 	err := frames[len(frames)-1].each(func(uint64) bool { return true }, func(p *link.Piece, _ *origin) {
-		places[p.Exchange] = len(leaves)
+		positions[p.Exchange] = len(leaves)
 		leaves, numbers = append(leaves, audit.Leaf{Size: uint32(len(p.Text))}), append(numbers, p.Exchange)
 	})
 	parts := make([]part, len(leaves))
 	var place int
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = frames[i].each(
-			func(n uint64) (ok bool) { place, ok = places[n]; return ok },
+			func(n uint64) (ok bool) { place, ok = positions[n]; return ok },
 			func(p *link.Piece, from *origin) { parts[place].add(p, from) })
 	}
 	if err != nil {
@@ -375,7 +375,7 @@ func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 			return nil, nil, err
 		}
 		t.Add(&p.pieces)
-		leaves[places[p.pieces.Exchange]].Digest = t.Digest()
+		leaves[positions[p.pieces.Exchange]].Digest = t.Digest()
 	}
 	return leaves, numbers, nil
 }
@@ -386,7 +386,7 @@ func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	if p.from.Kind == shard.Frames {
 		return t, canon.Decode(p.from.Transcript, t.Code)
 	}
-	if state, ok := r.started[id]; ok {
+	if state, ok := r.requestHashes[id]; ok {
 		return t, canon.Decode(state, t.Code)
 	}
 	x, err := r.request(p.pieces.Exchange, p.from)
@@ -395,10 +395,10 @@ func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	}
 	t = link.NewTranscript(r.self.Accord(), x)
 	if len(x.Prompt) >= largeRequest {
-		if r.started == nil || len(r.started) == rememberedRequests {
-			r.started = map[exchangeID][]byte{}
+		if r.requestHashes == nil || len(r.requestHashes) == maxCachedRequests {
+			r.requestHashes = map[exchangeID][]byte{}
 		}
-		r.started[id] = canon.Encode(t.Code)
+		r.requestHashes[id] = canon.Encode(t.Code)
 	}
 	return t, nil
 }

@@ -5,24 +5,24 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// handOver is how much of requests gathers before it is worth waking a goroutine
+// handOverSize is how much of requests gathers before it is worth waking a goroutine
 // for: one zstd block. Less than this is left to compress when a frame needs it.
-const handOver = 64 << 10
+const handOverSize = 64 << 10
 
 // requestSegment is a segment of requests that is compressed on a goroutine of its own.
 // Prompts are most of what is retained, and a busy link has more of them than one core can
 // compress. This way a segment is still being worked on while the next ones fill.
 type requestSegment struct {
-	extent // runs ahead of the goroutine's own
-	jobs   chan func(*segment)
+	segmentState // runs ahead of the goroutine's own
+	jobs         chan func(*segment)
 
 	gathered []*link.Exchange // not yet handed over
 	handed   int              // the size when some last were
 	pending  bool             // a request has come since the last cut
 }
 
-func background(s *segment) *requestSegment {
-	r := &requestSegment{extent: s.extent, jobs: make(chan func(*segment), 2*segmentSize/handOver)}
+func newRequestSegment(s *segment) *requestSegment {
+	r := &requestSegment{segmentState: s.segmentState, jobs: make(chan func(*segment), 2*segmentSize/handOverSize)}
 	go func() {
 		for job := range r.jobs {
 			job(s)
@@ -35,7 +35,7 @@ func (r *requestSegment) add(x *link.Exchange) {
 	const settings = 100 // about what an exchange takes besides its prompt
 	r.gathered, r.pending = append(r.gathered, x), true
 	r.size += settings + len(x.Prompt)
-	if r.size-r.handed >= handOver {
+	if r.size-r.handed >= handOverSize {
 		r.handOver(func(*segment) {})
 	}
 }
@@ -53,12 +53,12 @@ func (r *requestSegment) handOver(andThen func(*segment)) {
 	}
 }
 
-// cut ends the block. The result is closed once its shards are queued.
-func (r *requestSegment) cut(conf *Confirmation) <-chan struct{} {
+// flushBlock ends the block. The result is closed once its shards are queued.
+func (r *requestSegment) flushBlock(conf *Confirmation) <-chan struct{} {
 	queued := make(chan struct{})
 	r.blocks, r.pending = r.blocks+1, false
 	r.handOver(func(s *segment) {
-		s.cut(conf)
+		s.flushBlock(conf)
 		close(queued)
 	})
 	return queued

@@ -40,26 +40,26 @@ func encoders(level zstd.EncoderLevel) *sync.Pool {
 	}}
 }
 
-// extent is what decides when a segment ends.
-type extent struct {
-	place  place
-	began  time.Time
-	limit  uint64 // above every exchange number in it
-	size   int    // uncompressed
-	blocks int
+// segmentState is what decides when a segment ends.
+type segmentState struct {
+	placement placement
+	began     time.Time
+	limit     uint64 // above every exchange number in it
+	size      int    // uncompressed
+	blocks    int
 }
 
-// over reports whether the segment should end, given a size that it should reach
+// shouldEnd reports whether the segment should end, given a size that it should reach
 // first if it can.
-func (e *extent) over(c *Client, least int) bool {
+func (e *segmentState) shouldEnd(c *Client, least int) bool {
 	maxAge := min(segmentAge, c.self.Accord().Policy.Epoch.Duration/4)
-	return e.blocks >= segmentBlocks || !e.place.usable() ||
+	return e.blocks >= segmentBlocks || !e.placement.usable() ||
 		e.size >= least && (e.full() || time.Since(e.began) > maxAge)
 }
 
 // full reports whether the segment has grown large enough. A busy connection's end sooner: their
 // blocks are large enough to compress well anyway, and they are the ones that most samples fall in.
-func (e *extent) full() bool {
+func (e *segmentState) full() bool {
 	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < tick
 }
 
@@ -67,7 +67,7 @@ func (e *extent) full() bool {
 // of a few bytes is compressed against all that the segment held before.
 // Its methods cannot fail, because the stream is written to memory.
 type segment struct {
-	extent
+	segmentState
 	client  *Client
 	header  shard.Shard   // of the block being filled
 	last    *Confirmation // of the latest block, which succeeds only if the earlier ones did
@@ -79,35 +79,35 @@ type segment struct {
 	length  [binary.MaxVarintLen64]byte
 }
 
-// limits chooses the limits that a track's segments promise. One that is too low only
+// limitChooser chooses the limits that a track's segments promise. One that is too low only
 // ends its segment early. One that is too high matters if the gateway dies and the tap's
 // word of that is lost: the segment and its files then stay until the lane's numbers get that far.
-type limits struct{ bound uint64 } // when the last segment began
+type limitChooser struct{ bound uint64 } // when the last segment began
 
 // next returns a limit, given one above every exchange number so far.
-func (l *limits) next(bound uint64) uint64 {
+func (l *limitChooser) next(bound uint64) uint64 {
 	const least, growth = 1024, 4
 	used := bound - cmp.Or(l.bound, bound)
 	l.bound = bound
 	return bound + max(least, growth*used)
 }
 
-// begin starts a segment that will hold only exchanges numbered below limit.
-func (c *Client) begin(name shard.Segment, limit uint64) *segment {
-	return c.beginAt(c.place(), name, limit)
+// beginSegment starts a segment that will hold only exchanges numbered below limit.
+func (c *Client) beginSegment(name shard.Segment, limit uint64) *segment {
+	return c.beginSegmentAt(c.choosePlacement(), name, limit)
 }
 
-// beginAt is begin for a segment whose place has been chosen already.
-func (c *Client) beginAt(p place, name shard.Segment, limit uint64) *segment {
+// beginSegmentAt is begin for a segment whose place has been chosen already.
+func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *segment {
 	s := &segment{
-		extent: extent{place: p, began: time.Now(), limit: limit},
-		client: c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
+		segmentState: segmentState{placement: p, began: time.Now(), limit: limit},
+		client:       c, coder: shard.NewCoder(c.self.Secrets.Retention[:], name), pool: thoroughEncoders,
 	}
 	if c.busy.Load() || name.Stream.Kind == shard.Bulk {
 		s.pool = fastEncoders
 	}
 	s.encoder = s.pool.Get().(*zstd.Encoder)
-	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.place.shape, Placement: s.place.placement}
+	s.header = shard.Shard{Segment: name, Block: name.Start, Limit: limit, Shape: s.placement.shape, Placement: s.placement.recorded}
 	s.encoder.Reset(&s.block)
 	return s
 }
@@ -126,20 +126,20 @@ func (s *segment) field(b []byte) {
 // frame writes a frame's columns.
 func (s *segment) frame(f *columns) {
 	for i, column := range f {
-		if len(column) >= ownTables && i > 0 {
-			s.divide()
+		if len(column) >= ownTablesSize && i > 0 {
+			s.flushEncoder()
 		}
 		s.field(column)
 	}
 }
 
-// divide gives what follows its own entropy tables.
-func (s *segment) divide() { _ = s.encoder.Flush() }
+// flushEncoder gives what follows its own entropy tables.
+func (s *segment) flushEncoder() { _ = s.encoder.Flush() }
 
-// cut ends the block and queues it for the vaults.
-func (s *segment) cut(conf *Confirmation) {
-	s.divide()
-	s.client.queue(s.place, s.coder.Split(s.header, s.block.Bytes()), conf)
+// flushBlock ends the block and queues it for the vaults.
+func (s *segment) flushBlock(conf *Confirmation) {
+	s.flushEncoder()
+	s.client.queue(s.placement, s.coder.Split(s.header, s.block.Bytes()), conf)
 	s.last = conf
 	s.block.Reset()
 	s.header.Block++
@@ -155,7 +155,7 @@ func (s *segment) cut(conf *Confirmation) {
 func (s *segment) end(limit uint64) {
 	mark := s.header
 	mark.Block, mark.Limit = mark.Block-1, min(limit, mark.Limit)
-	client, place, last := s.client, s.place, s.last
+	client, place, last := s.client, s.placement, s.last
 	go func() {
 		if last.Wait(client.ctx) == nil {
 			client.queue(place, shard.EndMarks(mark), nil)

@@ -18,11 +18,11 @@ const (
 	blockSize = 256 << 10
 	// bulkSize is the prompt size from which a request is retained on its own.
 	bulkSize = 64 << 10
-	// sizePerStream stretches a segment of frames for each open exchange, which
+	// sizePerExchange stretches a segment of frames for each open exchange, which
 	// costs it a saved transcript of about a hundred bytes.
-	sizePerStream = 1024
-	// ownTables is the size from which a column is worth its own entropy tables.
-	ownTables = 512
+	sizePerExchange = 1024
+	// ownTablesSize is the size from which a column is worth its own entropy tables.
+	ownTablesSize = 512
 )
 
 var errClosed = errors.New("the writer is closed")
@@ -31,17 +31,17 @@ var errClosed = errors.New("the writer is closed")
 // never wait for a vault. Once a write has failed, all later ones fail, and the
 // gateway must drop the connection.
 type Writer struct {
-	client *Client
-	conn   link.ConnID
-	order  order
-	bound  atomic.Uint64 // above every exchange number so far
-	used   atomic.Int64  // the tick of the last call
-	closed chan struct{}
+	client   *Client
+	conn     link.ConnID
+	sequence sequence
+	bound    atomic.Uint64 // above every exchange number so far
+	used     atomic.Int64  // the tick of the last call
+	closed   chan struct{}
 
 	// requestsMu guards the next group. It may be taken while framesMu is held.
 	requestsMu    sync.Mutex
 	requests      *requestSegment
-	requestLimits limits
+	requestLimits limitChooser
 	requestBlock  uint64 // the next to be cut
 	bulkBlock     uint64
 	arrived       []*exchange       // since the last frame
@@ -49,7 +49,7 @@ type Writer struct {
 
 	framesMu    sync.Mutex
 	frames      *segment
-	frameLimits limits
+	frameLimits limitChooser
 	framed      uint64 // above every exchange number in a frame so far
 	open        map[uint64]*exchange
 	encoder     frameEncoder
@@ -64,9 +64,9 @@ type Writer struct {
 
 // exchange is what a writer remembers of an open exchange.
 type exchange struct {
-	number uint64
-	at     origin        // its request, then its latest frame; zero if it was not retained
-	ahead  *Confirmation // of a large request
+	number   uint64
+	at       origin        // its request, then its latest frame; zero if it was not retained
+	retained *Confirmation // of a large request
 
 	segments int         // of frames that it has a piece in, not counting the latest
 	copy     *answerCopy // nil until it has lasted long enough to need one
@@ -95,21 +95,21 @@ func (c *Client) Writer(conn link.ConnID) *Writer {
 // The result is usually nil. Otherwise the gateway must refuse the request if the
 // result fails, and should not start it sooner: a large request is retained on the
 // side, and its first frame, and so all later ones, would wait for it.
-func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
+func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if w.isClosed() {
 		return nil
 	}
 	w.used.Store(w.client.now.Load())
-	if s := w.requests; s != nil && (request.Number >= s.limit || !s.pending && s.over(w.client, 0)) {
+	if s := w.requests; s != nil && (request.Number >= s.limit || !s.pending && s.shouldEnd(w.client, 0)) {
 		w.endRequests()
 	}
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
 	x := &exchange{number: request.Number, request: request}
 	w.arrived = append(w.arrived, x)
 	if err := w.client.Err(); err != nil {
-		return decided(err)
+		return resolvedWith(err)
 	}
 	w.client.textBytes.Add(int64(len(request.Prompt)))
 	if len(request.Prompt) >= bulkSize {
@@ -117,7 +117,7 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 	}
 
 	if w.requests == nil {
-		w.requests = background(w.client.begin(w.segment(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
+		w.requests = newRequestSegment(w.client.beginSegment(w.segmentName(shard.Requests, w.requestBlock), w.requestLimits.next(w.bound.Load())))
 	}
 	x.at = origin{Kind: shard.Requests, Block: w.requestBlock}
 	w.requests.add(request)
@@ -127,19 +127,19 @@ func (w *Writer) Request(request *link.Exchange) (ahead *Confirmation) {
 	return nil
 }
 
-func (w *Writer) segment(kind shard.Kind, start uint64) shard.Segment {
+func (w *Writer) segmentName(kind shard.Kind, start uint64) shard.Segment {
 	return shard.Segment{Stream: shard.Stream{Conn: w.conn, Kind: kind}, Start: start}
 }
 
-func (w *Writer) cutRequests() {
+func (w *Writer) flushRequests() {
 	if w.requests.pending {
-		w.compressing = append(w.compressing, w.requests.cut(w.order.add()))
+		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.add()))
 		w.requestBlock++
 	}
 }
 
 func (w *Writer) endRequests() {
-	w.cutRequests()
+	w.flushRequests()
 	w.requests.end(w.bound.Load())
 	w.requests = nil
 }
@@ -147,28 +147,28 @@ func (w *Writer) endRequests() {
 // bulk retains a large request as a segment of its own. It goes out block by
 // block as it is compressed, so other blocks pass between them.
 func (w *Writer) bulk(x *exchange) *Confirmation {
-	request, name, limit := x.request, w.segment(shard.Bulk, w.bulkBlock), w.bound.Load()
-	var own order
+	request, name, limit := x.request, w.segmentName(shard.Bulk, w.bulkBlock), w.bound.Load()
+	var own sequence
 	confs := make([]*Confirmation, (len(request.Prompt)+blockSize-1)/blockSize)
 	for i := range confs {
 		confs[i] = own.add()
 	}
 	w.bulkBlock += uint64(len(confs))
-	x.at, x.ahead = origin{Kind: shard.Bulk, Block: w.bulkBlock - 1}, confs[len(confs)-1]
+	x.at, x.retained = origin{Kind: shard.Bulk, Block: w.bulkBlock - 1}, confs[len(confs)-1]
 	go func() {
 		x.hashes(w.client.self.Accord())
-		s := w.client.begin(name, limit)
+		s := w.client.beginSegment(name, limit)
 		defer s.end(limit)
 		rest := shard.AppendField(nil, canon.Encode(request.Code))
 		for i, conf := range confs {
 			n := len(rest) / (len(confs) - i)
 			s.write(rest[:n])
-			s.cut(conf)
+			s.flushBlock(conf)
 			w.client.flush()
 			rest = rest[n:]
 		}
 	}()
-	return x.ahead
+	return x.retained
 }
 
 // Frame retains a frame, and keeps none of its memory. The result succeeds once
@@ -180,23 +180,23 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	w.framesMu.Lock()
 	defer w.framesMu.Unlock()
 	if w.isClosed() {
-		return decided(errClosed)
+		return resolvedWith(errClosed)
 	}
 	w.used.Store(w.client.now.Load())
-	streams := len(w.open) // those that arrive now would cost a new segment nothing
+	openExchanges := len(w.open) // those that arrive now would cost a new segment nothing
 	w.admitArrived()
 	if !slices.ContainsFunc(f.Pieces, w.hasOutput) {
 		for i := range f.Pieces {
 			delete(w.open, f.Pieces[i].Exchange)
 		}
-		return decided(nil)
+		return resolvedWith(nil)
 	}
 
 	defer w.writeCopies()
 	defer w.hash(f) // after the shards have left: only a later segment needs it
-	defer w.client.together()()
+	defer w.client.beginFrame()()
 	bound := w.bound.Load()
-	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.over(w.client, sizePerStream*streams)) {
+	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.shouldEnd(w.client, sizePerExchange*openExchanges)) {
 		w.endFrames()
 	}
 	start := f.Number
@@ -205,17 +205,17 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	}
 	requestBlocks, err := w.encode(f, start)
 	if err != nil {
-		conf := w.order.add()
-		conf.settle(err)
+		conf := w.sequence.add()
+		conf.resolve(err)
 		return conf
 	}
-	conf, requests := w.follow(requestBlocks)
+	conf, requests := w.sequenceFrame(requestBlocks)
 	if w.frames == nil {
-		w.frames = w.client.begin(w.segment(shard.Frames, start), w.frameLimits.next(bound))
+		w.frames = w.client.beginSegment(w.segmentName(shard.Frames, start), w.frameLimits.next(bound))
 	}
 	w.frames.frame(&w.encoder.columns)
 	w.client.textBytes.Add(int64(len(w.encoder.columns[textColumn])))
-	w.frames.cut(conf)
+	w.frames.flushBlock(conf)
 	for _, queued := range requests {
 		<-queued
 	}
@@ -264,7 +264,7 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		case x.at.Kind == shard.Requests:
 			requestBlocks = max(requestBlocks, x.at.Block+1)
 		case x.at.Kind == shard.Bulk:
-			w.order.after(x.ahead)
+			w.sequence.after(x.retained)
 		case x.at.Block < start:
 			w.saved = canon.Append(w.saved[:0], x.hashes(accord).Code)
 			from.Transcript, from.Copy = w.saved, w.advanceCopy(x, p)
@@ -284,20 +284,20 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 	return requestBlocks, nil
 }
 
-// follow gives a frame its place in the order, after that many blocks of requests, and returns what to
+// sequenceFrame gives a frame its place in the order, after that many blocks of requests, and returns what to
 // wait on until all blocks before it are queued. These are one step: a block that came between
 // them would miss the frame's flush, and hold up its confirmation for a whole round.
-func (w *Writer) follow(requestBlocks uint64) (conf *Confirmation, requests []<-chan struct{}) {
+func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, requests []<-chan struct{}) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
 	if requestBlocks > w.requestBlock {
-		w.cutRequests()
-		if w.requests.over(w.client, 0) {
+		w.flushRequests()
+		if w.requests.shouldEnd(w.client, 0) {
 			w.endRequests()
 		}
 	}
 	requests, w.compressing = w.compressing, nil
-	return w.order.add(), requests
+	return w.sequence.add(), requests
 }
 
 // hash adds the pieces that were just encoded to their transcripts, and to the copies of long answers.

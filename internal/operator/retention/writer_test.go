@@ -14,14 +14,14 @@ import (
 func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	c := &Client{ctx: t.Context(), self: nodetest.New(t, nil).Self("gateway-0")}
 	c.refusal.Store(new(error))
-	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vault{{client: c, ctx: t.Context()}}})
+	c.ring.Store(&ring{shape: shard.ShapeFor(1), vaults: []*vaultQueue{{client: c, ctx: t.Context()}}})
 	w := c.Writer(link.ConnID{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Conn: 1})
 	defer w.Close()
 	request := func(number uint64) { w.Request(&link.Exchange{Number: number}) }
 	unconfirmed := func() []*Confirmation {
-		w.order.mu.Lock()
-		defer w.order.mu.Unlock()
-		return slices.Clone(w.order.waiting)
+		w.sequence.mu.Lock()
+		defer w.sequence.mu.Unlock()
+		return slices.Clone(w.sequence.waiting)
 	}
 	request(1)
 
@@ -43,7 +43,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 
 	for _, conf := range unconfirmed() {
 		if conf != late { // which missed the frame's flush
-			conf.settle(nil)
+			conf.resolve(nil)
 		}
 	}
 	select {

@@ -73,9 +73,9 @@ func rehome(homes, vaults, added []string) []string {
 		if slices.Contains(vaults, name) {
 			continue
 		}
-		heir := slices.IndexFunc(candidates, func(name string) bool { return !slices.Contains(homes, name) })
-		if heir >= 0 {
-			homes[index] = candidates[heir]
+		successor := slices.IndexFunc(candidates, func(name string) bool { return !slices.Contains(homes, name) })
+		if successor >= 0 {
+			homes[index] = candidates[successor]
 		}
 	}
 	return homes

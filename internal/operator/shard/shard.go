@@ -113,13 +113,13 @@ func Parse(b []byte) (Shard, int, error) {
 	}
 	c := Cursor{Rest: b[5:]}
 	var s Shard
-	s.Segment = Segment{Stream: c.track(), Start: c.Number()}
+	s.Segment = Segment{Stream: c.stream(), Start: c.Number()}
 	offset := c.Number()
 	s.Block, s.Limit = s.Segment.Start+offset, c.Number()
 	ring, first := c.Number(), c.Number()
 	s.Placement = Placement{Ring: uint32(ring), First: uint32(first)}
-	shape, place := int(c.Byte()), int(c.Byte())
-	s.Shape, s.Index, s.Padding = Shape{Data: shape >> 4, Parity: shape & 15}, place>>4, place&15
+	shape, indexAndPadding := int(c.Byte()), int(c.Byte())
+	s.Shape, s.Index, s.Padding = Shape{Data: shape >> 4, Parity: shape & 15}, indexAndPadding>>4, indexAndPadding&15
 	s.Data = c.Field()
 	size := len(b) - len(c.Rest)
 	if c.Failed || size > MaxSize || max(ring, first) > math.MaxUint32 || offset >= MaxBlocks || !s.Shape.Valid() || s.Index >= s.Shape.Width() || s.Padding >= s.Shape.Data ||
@@ -140,14 +140,14 @@ func (t Stream) Append(b []byte) []byte {
 // ParseStream is the inverse of Track.Append.
 func ParseStream(b []byte) (Stream, error) {
 	c := Cursor{Rest: b}
-	t := c.track()
+	t := c.stream()
 	if c.Failed || len(c.Rest) > 0 {
 		return Stream{}, errors.New("malformed track")
 	}
 	return t, nil
 }
 
-func (c *Cursor) track() (t Stream) {
+func (c *Cursor) stream() (t Stream) {
 	tap := c.Field()
 	t.Conn.Lane.Number = c.Number()
 	t.Conn.Conn = uint32(c.Number())

@@ -98,10 +98,10 @@ func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 		for range 1 + random.IntN(100) {
 			s := header
 			s.Segment.Stream.Conn.Conn = []uint32{1, 1, 2, 145, 234}[random.IntN(5)]
-			s.Block += []uint64{0, 1, reach - 1, reach, random.Uint64N(2 * reach)}[random.IntN(5)]
+			s.Block += []uint64{0, 1, maxDistance - 1, maxDistance, random.Uint64N(2 * maxDistance)}[random.IntN(5)]
 			s.Limit += random.Uint64N(10) / 9
 			s.Index, s.Padding = random.IntN(10)/9, random.IntN(6)
-			s.Data = make([]byte, []int{0, 1, 20, tiny - 1, tiny}[random.IntN(5)])
+			s.Data = make([]byte, []int{0, 1, 20, smallData - 1, smallData}[random.IntN(5)])
 			written = append(written, s.Append(nil))
 			file = writer.Append(file, &s, s.Append(nil))
 		}

@@ -45,7 +45,7 @@ const (
 
 var blocksPerSegment = [...]uint64{shard.Frames: 190, shard.Requests: 12}
 
-func hourTrack(tap int, kind shard.Kind) shard.Stream {
+func hourStream(tap int, kind shard.Kind) shard.Stream {
 	return shard.Stream{Conn: link.ConnID{Lane: audit.LaneID{Tap: fmt.Sprint("tap-", tap), Number: 1}, Conn: 1}, Kind: kind}
 }
 
@@ -64,7 +64,7 @@ func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 		for kind, blocks := range blocksPerSegment {
 			start := block / blocks * blocks
 			s := shard.Shard{
-				Segment: shard.Segment{Stream: hourTrack(tap, shard.Kind(kind)), Start: start},
+				Segment: shard.Segment{Stream: hourStream(tap, shard.Kind(kind)), Start: start},
 				Block:   block, Limit: start + blocks, Shape: shard.ShapeFor(hourVaults), Index: index, Data: data,
 				Placement: shard.Placement{First: uint32((hourVaults - index) % hourVaults)},
 			}
@@ -87,7 +87,7 @@ type mirror struct {
 
 func (m mirror) Inventory(ctx context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	if request.From == nil {
-		request.From = &vaultpb.Cursor{RunId: m.life, File: m.from}
+		request.From = &vaultpb.Cursor{RunId: m.runID, File: m.from}
 	}
 	return m.server.Inventory(ctx, request)
 }
@@ -165,7 +165,7 @@ func BenchmarkTheEndOfAnHour(b *testing.B) {
 	measure("prune", func() {
 		seal := new(audit.Seal)
 		for tap := range hourLinks {
-			seal.Cut = append(seal.Cut, audit.Entry{Head: audit.Head{Lane: hourTrack(tap, 0).Conn.Lane, Counters: audit.Counters{Oldest: rounds}}})
+			seal.Cut = append(seal.Cut, audit.Entry{Head: audit.Head{Lane: hourStream(tap, 0).Conn.Lane, Counters: audit.Counters{Oldest: rounds}}})
 		}
 		for v.Settled(seal); v.store.Stats().Files > stored.Files/8; {
 			time.Sleep(10 * time.Millisecond)
@@ -183,7 +183,7 @@ func readDraw(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 		tap, block := random.IntN(hourLinks), random.Uint64N(rounds)
 		all.Go(func() error {
 			for kind := range blocksPerSegment {
-				read(b, vault, hourTrack(tap, shard.Kind(kind)), block)
+				read(b, vault, hourStream(tap, shard.Kind(kind)), block)
 			}
 			return nil
 		})
@@ -197,8 +197,8 @@ func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 	ctx, cancel := context.WithTimeout(b.Context(), 10*time.Second)
 	defer cancel()
 	var all errgroup.Group
-	all.SetLimit(menders)
-	pace := rate.NewLimiter(repairRate*2/3/realShard, turn)
+	all.SetLimit(repairWorkers)
+	limiter := rate.NewLimiter(repairRate*2/3/realShard, turn)
 	for first := uint64(0); first < rounds && ctx.Err() == nil; first += turn {
 		for tap := range hourLinks {
 			for kind, blocks := range blocksPerSegment {
@@ -207,8 +207,8 @@ func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 					lasts = append(lasts, block)
 				}
 				for batch := range slices.Chunk(lasts, min(repair.BatchSegments, 1+repair.BatchBlocks/int(blocks))) {
-					if pace.WaitN(ctx, len(batch)*int(blocks)) == nil {
-						all.Go(func() error { read(b, vault, hourTrack(tap, shard.Kind(kind)), batch...); return nil })
+					if limiter.WaitN(ctx, len(batch)*int(blocks)) == nil {
+						all.Go(func() error { read(b, vault, hourStream(tap, shard.Kind(kind)), batch...); return nil })
 					}
 				}
 			}
@@ -217,10 +217,10 @@ func readForRepair(b *testing.B, vault vaultpb.VaultClient, rounds uint64) {
 	_ = all.Wait()
 }
 
-func read(b *testing.B, vault vaultpb.VaultClient, track shard.Stream, blocks ...uint64) {
-	stream, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Stream: track.Append(nil), Blocks: blocks})
+func read(b *testing.B, vault vaultpb.VaultClient, stream shard.Stream, blocks ...uint64) {
+	call, err := vault.Read(b.Context(), &vaultpb.ReadRequest{Stream: stream.Append(nil), Blocks: blocks})
 	for err == nil {
-		_, err = stream.Recv()
+		_, err = call.Recv()
 	}
 	if err != io.EOF {
 		b.Error(err)

@@ -30,20 +30,20 @@ type posting struct {
 	release func() // stops counting it in revealer.unposted
 }
 
-// patience returns how long the vaults have to give one segment. A first attempt soon gives way to other samples,
+// timeout returns how long the vaults have to give one segment. A first attempt soon gives way to other samples,
 // unless they are as slow: work that is thrown away only slows the rest. Later ones wait a whole window and more.
-func (w *epochWork) patience(attempt int) time.Duration {
+func (w *epochWork) timeout(attempt int) time.Duration {
 	if attempt == 0 {
-		return min(max(2*w.step, 2*time.Duration(w.lately.Load())), w.window/2)
+		return min(max(2*w.step, 2*time.Duration(w.attemptTime.Load())), w.window/2)
 	}
 	return w.window << min(attempt-1, 10)
 }
 
-// took notes how long an attempt has taken since it began, and what its opener fetched.
-func (w *epochWork) took(opener *retention.Opener, began time.Time) {
+// recordAttempt notes how long an attempt has taken since it began, and what its opener fetched.
+func (w *epochWork) recordAttempt(opener *retention.Opener, began time.Time) {
 	w.fetched.Add(int64(opener.Cost.TotalBytes()))
 	opener.Cost = retention.Cost{}
-	w.lately.Store(max(int64(time.Since(began)), w.lately.Load()/2))
+	w.attemptTime.Store(max(int64(time.Since(began)), w.attemptTime.Load()/2))
 }
 
 func (w *epochWork) noteFailure(t *task, attempt int, err error) {
@@ -84,8 +84,8 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 	locate := func(t *task) error {
 		w.pending.Add(1)
 		defer w.pending.Add(-1)
-		defer w.took(opener, time.Now())
-		opener.Timeout = w.patience(attempt)
+		defer w.recordAttempt(opener, time.Now())
+		opener.Timeout = w.timeout(attempt)
 		exchange, first, err := opener.Locate(t.unsettled, w.self, t.Sample, &t.Record)
 		if err != nil {
 			if !t.settled() {
@@ -99,33 +99,33 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 		t.exchange.Store(exchange)
 		return nil
 	}
-	impatient := func() bool { return time.Since(lastEmitted) > w.window/4 }
-	return s.group(tasks, locate, impatient, func(tasks []*task) {
+	overdue := func() bool { return time.Since(lastEmitted) > w.window/4 }
+	return s.group(tasks, locate, overdue, func(tasks []*task) {
 		lastEmitted = time.Now()
 		emit(tasks)
 	})
 }
 
 // start queues the opening of one exchange. Its opener rests afterwards until the given time.
-func (w *epochWork) start(ctx context.Context, tasks []*task, rest time.Time) {
-	first := w.backlog.join(w.epoch)
-	w.running.Go(func() { w.open(ctx, tasks, first, rest) })
+func (w *epochWork) start(ctx context.Context, tasks []*task, restUntil time.Time) {
+	first := w.queue.enqueue(w.epoch)
+	w.running.Go(func() { w.open(ctx, tasks, first, restUntil) })
 }
 
 // open answers the challenges on one exchange, which are in their share's order, with one blob if it can.
 // It tries until they are settled, since missing shards may come back.
-func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest time.Time) {
+func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restUntil time.Time) {
 	w.pending.Add(int64(len(tasks)))
 	defer w.pending.Add(-int64(len(tasks)))
 	for attempt := 0; len(tasks) > 0; attempt++ {
-		opener, leave := w.opener(ctx, attempt, first, rest)
-		opener.Timeout = w.patience(attempt)
+		opener, giveBack := w.acquireOpener(ctx, attempt, first, restUntil)
+		opener.Timeout = w.timeout(attempt)
 		// A first attempt that fails in part is dropped, as it may only have been impatient. After that,
 		// what can be opened is, so that a lost frame costs the operator only the samples that need it.
 		opened, err := w.read(opener, tasks, attempt > 0)
 		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
-		leave()
-		if failure := w.seal(ctx, opened, release); failure != nil {
+		giveBack()
+		if failure := w.encrypt(ctx, opened, release); failure != nil {
 			opened, err = nil, failure
 		}
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
@@ -136,29 +136,29 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first place, rest t
 	}
 }
 
-// opener waits for a first attempt's place in the backlog, or for a slot for a later attempt. Reading stops
+// acquireOpener waits for a first attempt's place in the backlog, or for a slot for a later attempt. Reading stops
 // while too much is unposted. Nobody keeps an opener meanwhile, since an earlier epoch may need it.
-func (w *epochWork) opener(ctx context.Context, attempt int, first place, rest time.Time) (opener *retention.Opener, leave func()) {
+func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket, restUntil time.Time) (acquireOpener *retention.Opener, giveBack func()) {
 	for {
 		if attempt > 0 {
 			w.retries <- struct{}{}
-			opener, leave = new(retention.Opener), func() { <-w.retries }
+			acquireOpener, giveBack = new(retention.Opener), func() { <-w.retries }
 		} else {
 			lent := <-first
-			opener, leave = lent, func() { time.AfterFunc(time.Until(rest), func() { w.backlog.leave(lent) }) }
+			acquireOpener, giveBack = lent, func() { time.AfterFunc(time.Until(restUntil), func() { w.queue.giveBack(lent) }) }
 		}
 		freed := w.unposted.full(w.epoch)
 		if freed == nil || ctx.Err() != nil {
-			return opener, leave
+			return acquireOpener, giveBack
 		}
-		rest = time.Time{}
-		leave()
+		restUntil = time.Time{}
+		giveBack()
 		select {
 		case <-freed:
 		case <-ctx.Done():
 		}
 		if attempt == 0 {
-			first = w.backlog.join(w.epoch)
+			first = w.queue.enqueue(w.epoch)
 		}
 	}
 }
@@ -170,7 +170,7 @@ func (w *epochWork) opener(ctx context.Context, attempt int, first place, rest t
 // or if they are taking so long that the vaults might be silent for a whole deadline.
 func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) (opened map[*task]*link.Opening, failure error) {
 	began := time.Now()
-	defer w.took(opener, began)
+	defer w.recordAttempt(opener, began)
 	var (
 		source   *retention.Source
 		stopAt   time.Time
@@ -225,8 +225,8 @@ func blobSize(opened map[*task]*link.Opening) int {
 	return exchange + prefixes
 }
 
-// seal joins and encrypts the openings of one exchange, and hands the blob on to be posted.
-func (w *epochWork) seal(ctx context.Context, opened map[*task]*link.Opening, release func()) error {
+// encrypt joins and encrypts the openings of one exchange, and hands the blob on to be posted.
+func (w *epochWork) encrypt(ctx context.Context, opened map[*task]*link.Opening, release func()) error {
 	if w.options.Reveal != nil {
 		opened = w.intercept(ctx, opened)
 	}

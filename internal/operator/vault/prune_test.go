@@ -116,16 +116,16 @@ func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
 	filler(t, l, 1)
 	closing, _ := l.Cut()
 	closing.Closed = true
-	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Puzzled(4) })
+	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.HasUnknownLanes(4) })
 	kill() // or it would send the wiped vault whatever that had not yet acknowledged
 	ring.Wipe(0, 1, 2, 3)
 	ring.Restart(0)
 	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
-	if !ring.Puzzled(0) {
+	if !ring.HasUnknownLanes(0) {
 		t.Fatal("it would not look for the seal")
 	}
 	ring.Settled(closing)
-	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.Puzzled(0) })
+	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.HasUnknownLanes(0) })
 }
 
 // A probe comes some time after a burst, and is open at the cut. It must share no segment with the burst, nor raise one's limit.

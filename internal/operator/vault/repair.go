@@ -17,17 +17,17 @@ import (
 )
 
 const (
-	// inFlight is the wait between seeing a shard at a peer and missing its
+	// arrivalDelay is the wait between seeing a shard at a peer and missing its
 	// sibling here, which is most likely on its way. It also paces the rounds.
-	inFlight = 500 * time.Millisecond
+	arrivalDelay = 500 * time.Millisecond
 	// eagerPause paces the rounds that find nothing new while the vault is not ready, so that it soon is.
 	eagerPause = 100 * time.Millisecond
 	// peerTimeout bounds the wait for the peers in one step.
 	peerTimeout = 2 * time.Second
 	// hedgeAfter is how long the peers that should suffice for a batch have, before the others are asked too.
 	hedgeAfter = 500 * time.Millisecond
-	// menders is how many batches are rebuilt at once. Each mostly waits, for peers and then for a sync.
-	menders = 3
+	// repairWorkers is how many batches are rebuilt at once. Each mostly waits, for peers and then for a sync.
+	repairWorkers = 3
 	// repairRate is the most bytes a second that a vault rebuilds. Its peers read and send six times that.
 	repairRate = 24 << 20
 	// roundSize bounds the holdings taken from one peer in one round.
@@ -37,7 +37,7 @@ const (
 // repairer does the I/O that a [repair.Planner] asks for. It always runs.
 type repairer struct {
 	*Vault
-	pace *rate.Limiter
+	limiter *rate.Limiter
 
 	mu      sync.Mutex
 	planner *repair.Planner
@@ -46,9 +46,9 @@ type repairer struct {
 }
 
 func newRepairer(v *Vault) *repairer {
-	r := &repairer{Vault: v, planner: repair.New(v.self.Name, &v.holdings), pace: rate.NewLimiter(repairRate, repairRate/4)}
+	r := &repairer{Vault: v, planner: repair.New(v.self.Name, &v.localStore), limiter: rate.NewLimiter(repairRate, repairRate/4)}
 	v.self.Gauge("vault_repair_shards", "Shards rebuilt since the start.", func() float64 { return float64(r.rebuilt.Load()) })
-	v.self.Gauge("vault_repair_backlog", "Segments known to lack shards here.", func() float64 { return float64(v.repaired.Load().Backlog) })
+	v.self.Gauge("vault_repair_backlog", "Segments known to lack shards here.", func() float64 { return float64(v.repairState.Load().Backlog) })
 	v.self.Gauge("vault_repair_rounds", "Rounds that compared all that the answering peers had, and rebuilt what could be.",
 		func() float64 { return float64(r.rounds.Load()) })
 	return r
@@ -57,14 +57,14 @@ func newRepairer(v *Vault) *repairer {
 func (r *repairer) run(ctx context.Context) {
 	for {
 		r.noteRound(r.conditions(), r.report())
-		r.survey(ctx, r.planner.Begin(time.Now(), r.conditions()))
+		r.readInventories(ctx, r.planner.Begin(time.Now(), r.conditions()))
 		idle := r.planner.Idle()
-		if !idle && !sleep.For(ctx, inFlight) {
+		if !idle && !sleep.For(ctx, arrivalDelay) {
 			return
 		}
 		batches := r.planner.Plan(time.Now())
 		r.publish()
-		r.mend(ctx, batches)
+		r.rebuildAll(ctx, batches)
 		thorough := r.planner.End()
 		r.noteRound(r.conditions(), r.planner.State().Report(time.Now(), r.conditions()))
 		r.publish()
@@ -74,7 +74,7 @@ func (r *repairer) run(ctx context.Context) {
 
 		var pause time.Duration
 		if idle && r.report().Ready() == nil {
-			pause = inFlight
+			pause = arrivalDelay
 		} else if idle {
 			pause = eagerPause
 		}
@@ -88,14 +88,14 @@ func (r *repairer) run(ctx context.Context) {
 func (r *repairer) publish() {
 	state := r.planner.State()
 	before := r.report().Lost
-	r.repaired.Store(&state)
+	r.repairState.Store(&state)
 	if lost := r.report().Lost; lost > 0 && before == 0 {
 		r.self.Log.Error("confirmed data is lost: too few of its shards are left on any vault", "blocks", lost)
 	}
 }
 
-// survey gives the planner what each peer has stored since it was last asked.
-func (r *repairer) survey(ctx context.Context, peers []string) {
+// readInventories gives the planner what each peer has stored since it was last asked.
+func (r *repairer) readInventories(ctx context.Context, peers []string) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	var asking sync.WaitGroup
@@ -120,10 +120,10 @@ func (r *repairer) survey(ctx context.Context, peers []string) {
 	asking.Wait()
 }
 
-// mend works on few batches at a time, each one small append, so that gateways' writes never queue behind much of it.
-func (r *repairer) mend(ctx context.Context, batches []*repair.Batch) {
+// rebuildAll works on few batches at a time, each one small append, so that gateways' writes never queue behind much of it.
+func (r *repairer) rebuildAll(ctx context.Context, batches []*repair.Batch) {
 	var workers errgroup.Group
-	workers.SetLimit(menders)
+	workers.SetLimit(repairWorkers)
 	for _, b := range batches {
 		workers.Go(func() error {
 			stored := r.rebuild(ctx, b)
@@ -139,7 +139,7 @@ func (r *repairer) mend(ctx context.Context, batches []*repair.Batch) {
 
 // rebuild stores as much of a batch as the peers' shards allow, and reports whether the disk took it.
 func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
-	if room(r.room.Load()) == full || ctx.Err() != nil {
+	if spaceState(r.space.Load()) == full || ctx.Err() != nil {
 		return false
 	}
 	r.fetch(ctx, b)
@@ -153,7 +153,7 @@ func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 	for _, s := range shards {
 		size += len(s)
 	}
-	_ = r.pace.WaitN(ctx, min(size, r.pace.Burst())) // it fails only when ctx ends
+	_ = r.limiter.WaitN(ctx, min(size, r.limiter.Burst())) // it fails only when ctx ends
 	return true
 }
 
@@ -195,10 +195,10 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 
 // readShards returns what one vault gives. With an error, that may not be all that it has.
 func readShards(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards [][]byte, err error) {
-	stream, err := vault.Read(ctx, request)
+	call, err := vault.Read(ctx, request)
 	for err == nil {
 		var m *vaultpb.Shards
-		m, err = stream.Recv()
+		m, err = call.Recv()
 		shards = append(shards, m.GetShards()...)
 	}
 	if err == io.EOF {
@@ -218,4 +218,6 @@ func (v *Vault) conditions() repair.Conditions {
 }
 
 // report returns what the vault can claim now about itself and the stored data.
-func (v *Vault) report() repair.Report { return v.repaired.Load().Report(time.Now(), v.conditions()) }
+func (v *Vault) report() repair.Report {
+	return v.repairState.Load().Report(time.Now(), v.conditions())
+}

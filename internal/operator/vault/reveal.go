@@ -35,12 +35,12 @@ const postEvery = 300 * time.Millisecond
 // revealer answers draws. It keeps nothing on disk: its work is the challenges
 // that have no reveal in the ledger.
 type revealer struct {
-	self    *node.Self
-	ledger  *ledger.Client
-	options Options
-	backlog backlog       // first attempts
-	retries chan struct{} // slots for later ones, so that lost data holds up nothing else
-	lately  atomic.Int64  // how long attempts take: it rises at once, and falls by halves
+	self        *node.Self
+	ledger      *ledger.Client
+	options     Options
+	queue       openerQueue   // first attempts
+	retries     chan struct{} // slots for later ones, so that lost data holds up nothing else
+	attemptTime atomic.Int64  // how long attempts take: it rises at once, and falls by halves
 
 	unposted unposted
 
@@ -74,7 +74,7 @@ func (r *revealer) run(ctx context.Context) {
 		for epoch := max(known.Drawn, status.Settled) + 1; epoch <= status.Drawn; epoch++ {
 			ctx, stop := context.WithCancel(ctx)
 			stops[epoch] = stop
-			epochs.Go(func() { r.answer(ctx, epoch, status) })
+			epochs.Go(func() { r.revealEpoch(ctx, epoch, status) })
 		}
 		for epoch, stop := range stops {
 			if epoch <= status.Settled {
@@ -86,9 +86,9 @@ func (r *revealer) run(ctx context.Context) {
 	}
 }
 
-// answer reveals this vault's share of an epoch, and what others leave undone,
+// revealEpoch reveals this vault's share of an epoch, and what others leave undone,
 // until ctx ends. status is the ledger's, as of now.
-func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Status) {
+func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.Status) {
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
 	for err != nil {
@@ -102,7 +102,7 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	for i := range tasks {
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
-	turns := turns{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
+	turns := revealSchedule{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
 	untaken := divide(tasks, len(turns.vaults))
 
 	spread := min(max(sampleSpread*time.Duration(len(tasks)), minSpread), maxSpread, min(turns.window, r.self.Accord().Policy.Epoch.Duration)/3)
@@ -121,9 +121,9 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 			gather()
 		}
 	})
-	for look := 0; ; look++ {
-		active, err := r.look(ctx, epoch, tasks)
-		quiet := func(vault string) bool { return look > 0 && err == nil && !active[vault] }
+	for poll := 0; ; poll++ {
+		active, err := r.poll(ctx, epoch, tasks)
+		quiet := func(vault string) bool { return poll > 0 && err == nil && !active[vault] }
 		elapsed := status.Time - drawn.Draw.At + time.Since(began)
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
 		if mine := turns.take(untaken, elapsed, quiet); len(mine) > 0 {
@@ -137,8 +137,8 @@ func (r *revealer) answer(ctx context.Context, epoch uint64, status ledger.Statu
 	}
 }
 
-// look marks the tasks that have been settled since the last look, and returns who settled them.
-func (r *revealer) look(ctx context.Context, epoch uint64, tasks []*task) (map[string]bool, error) {
+// poll marks the tasks that have been settled since the last look, and returns who settled them.
+func (r *revealer) poll(ctx context.Context, epoch uint64, tasks []*task) (map[string]bool, error) {
 	reveals, err := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled() })
 	active := map[string]bool{}
 	for _, reveal := range reveals {
@@ -175,7 +175,7 @@ func (w *epochWork) post(ctx context.Context) {
 		} else {
 			limit = min(max(limit, 2*len(batch)), ledger.MaxBatch)
 		}
-		crowded := w.unposted.bytes(w.epoch) > unpostedBytes/4 // Waiting to fill a batch would keep the openers waiting for room.
+		nearLimit := w.unposted.bytes(w.epoch) > unpostedBytes/4 // Waiting to fill a batch would keep the openers waiting for room.
 		for _, p := range batch {
 			if !slices.ContainsFunc(p.tasks, func(t *task) bool { return again[t] }) {
 				p.release()
@@ -190,7 +190,7 @@ func (w *epochWork) post(ctx context.Context) {
 				return
 			}
 			w.self.Log.Warn("cannot post openings; trying on", "epoch", w.epoch, "err", err)
-		} else if len(waiting) == 0 && !crowded {
+		} else if len(waiting) == 0 && !nearLimit {
 			sleep.For(ctx, min(postEvery, slow/4)-time.Since(began))
 		}
 	}

@@ -51,12 +51,12 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 
 // Settled tells the vault that the reveals of a seal's epoch, and of all before it,
 // are settled, so that it may drop what the cut covers.
-func (v *Vault) Settled(seal *audit.Seal) { v.horizon.pass(seal) }
+func (v *Vault) Settled(seal *audit.Seal) { v.watermarks.advance(seal) }
 
 // HasUnknownLanes reports whether the vault holds shards, or lacks some that it cannot rebuild, of a lane
 // that was in no seal that it has been told of. Only such a seal can say that they are not needed.
 func (v *Vault) HasUnknownLanes() bool {
-	return !v.horizon.knows(v.store.Lanes()) || !v.horizon.knows(v.repaired.Load().IncompleteLanes)
+	return !v.watermarks.knows(v.store.Lanes()) || !v.watermarks.knows(v.repairState.Load().IncompleteLanes)
 }
 
 // followSeals passes every seal from the last settled one on. A closed lane is in

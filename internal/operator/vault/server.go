@@ -32,8 +32,8 @@ type server struct {
 
 var errFull = status.Error(codes.ResourceExhausted, "the vault is out of space")
 
-func (s server) Write(stream vaultpb.Vault_WriteServer) error {
-	ctx, fail := context.WithCancelCause(stream.Context())
+func (s server) Write(call vaultpb.Vault_WriteServer) error {
+	ctx, fail := context.WithCancelCause(call.Context())
 	defer fail(nil)
 	var mu sync.Mutex
 	var last *vaultpb.Ack
@@ -42,7 +42,7 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 	acknowledge := func(shards int) {
 		mu.Lock()
 		defer mu.Unlock()
-		room := room(s.room.Load())
+		room := spaceState(s.space.Load())
 		if room == full {
 			fail(errFull)
 		}
@@ -51,7 +51,7 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 			ack.Key = shard.Fingerprint(s.self.Secrets.Retention[:])
 		}
 		if ctx.Err() == nil && (last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull) {
-			if err := stream.Send(ack); err != nil {
+			if err := call.Send(ack); err != nil {
 				fail(err)
 			}
 			last = ack
@@ -68,7 +68,7 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 	}
 	go func() {
 		for ctx.Err() == nil {
-			m, err := stream.Recv()
+			m, err := call.Recv()
 			if err == nil {
 				err = s.store.Append(m.Shards, func(err error) { stored(len(m.Shards), err) })
 			}
@@ -77,22 +77,22 @@ func (s server) Write(stream vaultpb.Vault_WriteServer) error {
 			}
 		}
 	}()
-	for pause := time.Duration(0); sleep.For(ctx, pause); pause = upkeepEvery {
+	for pause := time.Duration(0); sleep.For(ctx, pause); pause = maintenanceInterval {
 		acknowledge(0)
 	}
 	return context.Cause(ctx)
 }
 
-func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) error {
-	track, err := shard.ParseStream(request.Stream)
+func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer) error {
+	stream, err := shard.ParseStream(request.Stream)
 	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	var shards [][]byte
 	var size int
-	for b := range s.store.Read(track, request.Blocks...) {
+	for b := range s.store.Read(stream, request.Blocks...) {
 		if size >= readMessage {
-			if err := stream.Send(&vaultpb.Shards{Shards: shards}); err != nil {
+			if err := call.Send(&vaultpb.Shards{Shards: shards}); err != nil {
 				return err
 			}
 			shards, size = nil, 0
@@ -102,7 +102,7 @@ func (s server) Read(request *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServ
 	if len(shards) == 0 {
 		return nil
 	}
-	return stream.Send(&vaultpb.Shards{Shards: shards})
+	return call.Send(&vaultpb.Shards{Shards: shards})
 }
 
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {

@@ -57,15 +57,15 @@ func divide(tasks []*task, vaults int) []*share {
 		byConn[conn] = append(byConn[conn], t)
 	}
 	var shares []*share
-	for _, some := range byConn {
+	for _, ofConn := range byConn {
 		// This is the order that retention.Opener is quickest in, and it puts each exchange's longest opening first.
-		slices.SortFunc(some, func(a, b *task) int {
+		slices.SortFunc(ofConn, func(a, b *task) int {
 			return cmp.Or(cmp.Compare(b.Record.Frame, a.Record.Frame), cmp.Compare(a.By, b.By), cmp.Compare(a.Index, b.Index))
 		})
-		fair := (len(some)*vaults + len(tasks) - 1) / len(tasks)
-		parts := uint64(max(1, min(fair, len(some)/smallestShare)))
+		fairParts := (len(ofConn)*vaults + len(tasks) - 1) / len(tasks)
+		parts := uint64(max(1, min(fairParts, len(ofConn)/smallestShare)))
 		for part := range parts {
-			shares = append(shares, &share{epoch: some[0].Epoch, tasks: some, part: part, parts: parts})
+			shares = append(shares, &share{epoch: ofConn[0].Epoch, tasks: ofConn, part: part, parts: parts})
 		}
 	}
 	slices.SortFunc(shares, func(a, b *share) int {
@@ -80,14 +80,14 @@ func divide(tasks []*task, vaults int) []*share {
 // size is about how many samples the share has.
 func (s *share) size() int { return len(s.tasks) / int(s.parts) }
 
-// owes reports whether a task is unsettled, and either is this share's or has yet to be located.
-func (s *share) owes(t *task) bool {
+// needs reports whether a task is unsettled, and either is this share's or has yet to be located.
+func (s *share) needs(t *task) bool {
 	// A connection may get every second exchange of its lane, so the numbers are scrambled first.
 	exchange := t.exchange.Load()
 	return !t.settled() && (exchange == 0 || exchange*0x9e3779b97f4a7c15>>32%s.parts == s.part)
 }
 
-func (s *share) settled() bool { return !slices.ContainsFunc(s.tasks, s.owes) }
+func (s *share) settled() bool { return !slices.ContainsFunc(s.tasks, s.needs) }
 
 // group sorts the share's part of some tasks by exchange, and returns those that it could not locate.
 // The tasks must be in the share's order, and each group keeps it.
@@ -95,7 +95,7 @@ func (s *share) settled() bool { return !slices.ContainsFunc(s.tasks, s.owes) }
 // A group is emitted as soon as no later task can be in it, which is known once the tasks have passed its exchange's
 // first frame. Whenever impatient says so, the oldest group is emitted as it stands. That costs a second copy
 // of its request if it had more samples, but the vaults must not be silent for a whole deadline.
-func (s *share) group(tasks []*task, locate func(*task) error, impatient func() bool, emit func([]*task)) (unlocated []*task) {
+func (s *share) group(tasks []*task, locate func(*task) error, overdue func() bool, emit func([]*task)) (unlocated []*task) {
 	type group struct {
 		exchange, firstFrame uint64
 		tasks                []*task
@@ -113,17 +113,17 @@ func (s *share) group(tasks []*task, locate func(*task) error, impatient func() 
 		})
 	}
 	for _, t := range tasks {
-		if !s.owes(t) {
+		if !s.needs(t) {
 			continue
 		}
 		emitIf(func(g *group) bool { return g.firstFrame > t.Record.Frame })
-		if len(waiting) > 0 && impatient() {
+		if len(waiting) > 0 && overdue() {
 			oldest := waiting[0]
 			emitIf(func(g *group) bool { return g == oldest })
 		}
 		if t.exchange.Load() == 0 && locate(t) != nil {
 			unlocated = append(unlocated, t)
-		} else if s.owes(t) {
+		} else if s.needs(t) {
 			exchange := t.exchange.Load()
 			g := byExchange[exchange]
 			if g == nil {

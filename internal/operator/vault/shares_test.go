@@ -42,7 +42,7 @@ func (d drawnTraffic) locate(t *task) error {
 	return nil
 }
 
-func patient() bool { return false }
+func neverOverdue() bool { return false }
 
 func TestAllTheSamplesOfAnExchangeAreInOneGroupOfOneShare(t *testing.T) {
 	for seed := range uint64(60) {
@@ -51,7 +51,7 @@ func TestAllTheSamplesOfAnExchangeAreInOneGroupOfOneShare(t *testing.T) {
 		for number := range divide(drawTraffic(t, seed, samples, exchanges, conns).tasks, 9) {
 			d := drawTraffic(t, seed, samples, exchanges, conns) // Each share goes to a vault that knows only the draw.
 			s := divide(d.tasks, 9)[number]
-			s.group(s.tasks, d.locate, patient, func(tasks []*task) {
+			s.group(s.tasks, d.locate, neverOverdue, func(tasks []*task) {
 				grouped += len(tasks)
 				groups[d.exchanges[tasks[0]]]++
 				if slices.ContainsFunc(tasks, func(t *task) bool {
@@ -77,7 +77,7 @@ func TestOneBusyConnectionIsDividedAmongAllTheVaults(t *testing.T) {
 	shares := divide(d.tasks, 9)
 	for _, s := range shares {
 		n := 0
-		s.group(s.tasks, d.locate, patient, func(tasks []*task) { n += len(tasks) })
+		s.group(s.tasks, d.locate, neverOverdue, func(tasks []*task) { n += len(tasks) })
 		if n < 250 || n > 420 {
 			t.Errorf("one of %d shares has %d of 3,000 samples", len(shares), n)
 		}
@@ -87,11 +87,11 @@ func TestOneBusyConnectionIsDividedAmongAllTheVaults(t *testing.T) {
 func TestGroupsAreEmittedWhileSamplesAreStillBeingLocated(t *testing.T) {
 	for name, c := range map[string]struct {
 		exchanges int
-		impatient bool
+		overdue   bool
 	}{"short streams": {100_000, false}, "one long stream, when time is short": {1, true}} {
 		d := drawTraffic(t, 1, 600, c.exchanges, 1)
 		s, located, locatedAtFirst := divide(d.tasks, 1)[0], 0, -1
-		s.group(s.tasks, func(t *task) error { located++; return d.locate(t) }, func() bool { return c.impatient }, func([]*task) {
+		s.group(s.tasks, func(t *task) error { located++; return d.locate(t) }, func() bool { return c.overdue }, func([]*task) {
 			if locatedAtFirst < 0 {
 				locatedAtFirst = located
 			}
@@ -110,7 +110,7 @@ func TestASampleThatCannotBeLocatedHoldsUpNoOther(t *testing.T) {
 			return errors.New("too few shards")
 		}
 		return d.locate(t)
-	}, patient, func(tasks []*task) { grouped += len(tasks) })
+	}, neverOverdue, func(tasks []*task) { grouped += len(tasks) })
 	if grouped != 19 || !slices.Equal(unlocated, []*task{lost}) {
 		t.Errorf("%d samples were grouped, and %d left for later", grouped, len(unlocated))
 	}

@@ -84,7 +84,7 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 	}
 	defer os.RemoveAll(dir)
 	began := time.Unix(1<<30, 0)
-	w := &world{rand: rand.New(rand.NewPCG(uint64(seed), 0)), now: began, dir: dir, cut: map[[2]string]bool{}, exchange: 1}
+	w := &world{rand: rand.New(rand.NewPCG(uint64(seed), 0)), now: began, dir: dir, partitioned: map[[2]string]bool{}, exchange: 1}
 	w.logf = func(format string, args ...any) { logf("%v: %s", w.now.Sub(began), fmt.Sprintf(format, args...)) }
 	w.fatalf = func(format string, args ...any) {
 		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/operator/vault -v -run TestSimulation -seed %d", seed, w.now.Sub(began), fmt.Sprintf(format, args...), seed)
@@ -113,10 +113,10 @@ func (s *schedule) storm(length time.Duration) {
 			s.settled += s.rand.Uint64N(s.exchange - s.settled + 1)
 		}
 		if s.chance(0.15) {
-			s.disturb()
+			s.changeAvailability()
 		}
 		if s.chance(0.06) && (!s.careful || len(s.awaited) == 0) {
-			s.harm()
+			s.damageOrAmend()
 		}
 		s.tick()
 	}
@@ -134,7 +134,7 @@ func (s *schedule) tick() {
 	}
 	for _, i := range s.rand.Perm(len(s.vaults)) {
 		v := s.vaults[i]
-		if v.holdings == nil || v.paused {
+		if v.localStore == nil || v.paused {
 			continue
 		}
 		if s.chance(0.08) && !s.noLedger {
@@ -146,7 +146,7 @@ func (s *schedule) tick() {
 	}
 	live := s.live()
 	for _, v := range s.vaults {
-		if v.holdings != nil && !v.paused {
+		if v.localStore != nil && !v.paused {
 			s.checkClaims(v, live)
 		}
 	}
@@ -154,13 +154,13 @@ func (s *schedule) tick() {
 }
 
 func (s *schedule) ready(v *simVault) bool {
-	return v.holdings != nil && !v.paused && v.knows == len(s.history)-1 && s.report(v).Ready() == nil
+	return v.localStore != nil && !v.paused && v.knows == len(s.history)-1 && s.report(v).Ready() == nil
 }
 
 func (s *schedule) anyVault() *simVault { return s.vaults[s.rand.IntN(len(s.vaults))] }
 
-// disturb begins or ends an absence. No disk suffers.
-func (s *schedule) disturb() {
+// changeAvailability begins or ends an absence. No disk suffers.
+func (s *schedule) changeAvailability() {
 	s.lastFault = s.now
 	switch v := s.anyVault(); s.rand.IntN(13) {
 	case 0, 1:
@@ -174,12 +174,12 @@ func (s *schedule) disturb() {
 		v.paused = true
 	case 4:
 		s.logf("the gateway cannot reach %s", v.name)
-		s.cut[[2]string{"gateway", v.name}] = true
+		s.partitioned[[2]string{"gateway", v.name}] = true
 	case 5:
 		s.logf("%s cannot reach most of its peers", v.name)
-		s.cut[[2]string{"gateway", v.name}] = true
+		s.partitioned[[2]string{"gateway", v.name}] = true
 		for _, peer := range s.vaults {
-			s.cut[[2]string{v.name, peer.name}] = s.chance(0.85)
+			s.partitioned[[2]string{v.name, peer.name}] = s.chance(0.85)
 		}
 	case 6:
 		s.logf("%s is backed up", v.name)
@@ -209,7 +209,7 @@ func (s *schedule) disturb() {
 
 func (s *schedule) revive(v *simVault) {
 	v.paused = false
-	if v.holdings == nil {
+	if v.localStore == nil {
 		s.start(v)
 	}
 }
@@ -218,14 +218,14 @@ func (s *schedule) heal() {
 	s.logf("all are back")
 	s.lastFault = s.now
 	s.noLedger = false
-	clear(s.cut)
+	clear(s.partitioned)
 	for _, v := range s.vaults {
 		s.revive(v)
 	}
 }
 
-// harm takes shards from one vault, or changes the ring.
-func (s *schedule) harm() {
+// damageOrAmend takes shards from one vault, or changes the ring.
+func (s *schedule) damageOrAmend() {
 	s.lastFault = s.now
 	at := s.rand.IntN(len(s.vaults))
 	v := s.vaults[at]
@@ -238,7 +238,7 @@ func (s *schedule) harm() {
 		s.awaited = slices.Clone(s.vaults)
 	case kind == 2:
 		s.awaited = s.amend(-1, 1)
-	case kind == 3 && v.holdings != nil && len(s.files(v)) > 0:
+	case kind == 3 && v.localStore != nil && len(s.files(v)) > 0:
 		s.logf("%s loses a file", v.name)
 		files := s.files(v)
 		s.check(os.Remove(files[s.rand.IntN(len(files))]))
@@ -263,15 +263,15 @@ func (s *schedule) harm() {
 		}
 	}
 	if !s.careful && s.chance(0.4) {
-		s.harm()
+		s.damageOrAmend()
 	}
 }
 
 func (s *schedule) scrub(v *simVault) {
-	pace := rate.NewLimiter(rate.Inf, 0)
+	limiter := rate.NewLimiter(rate.Inf, 0)
 	for next, first := uint64(0), true; first || next != 0; first = false {
 		var err error
-		next, err = v.store.Scrub(context.Background(), next, pace)
+		next, err = v.store.Scrub(context.Background(), next, limiter)
 		s.check(err)
 	}
 	s.scan(v)
@@ -316,7 +316,7 @@ func (s *schedule) checkMargin(v *simVault) {
 	if !s.lastFault.Before(v.began) || report.Behind != nil || report.Margin < 0 {
 		return
 	}
-	running := slices.DeleteFunc(slices.Clone(s.vaults), func(v *simVault) bool { return v.holdings == nil || v.paused })
+	running := slices.DeleteFunc(slices.Clone(s.vaults), func(v *simVault) bool { return v.localStore == nil || v.paused })
 	for _, stripe := range s.live() {
 		margin := s.shardsOn(stripe, running) - stripe.header.Shape.Data
 		if margin < report.Margin && s.promised(v, stripe, v.began) && s.shardsOn(stripe, s.vaults) > 1 {

@@ -68,7 +68,7 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 // A limit on the whole opening once made starved vaults start every long one over, until the reveal was missed.
 func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	t.Parallel()
-	const segments, patience = 40, 3 * time.Second
+	const segments, timeout = 40, 3 * time.Second
 	ring := vaulttest.Start(t, 1, shortSegments)
 	l := ring.Link(ring.Client(), 1)
 	// The leaves of the drawn frame need all of its exchanges' requests, and each is in a segment of its own.
@@ -82,7 +82,7 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	confirm(t, l.Send(pieces...))
 	draw, stop := l.Draws[len(l.Draws)-1], slowDown(t, ring)
 
-	opener, reader := &retention.Opener{Timeout: patience}, ring.Self("vault-0")
+	opener, reader := &retention.Opener{Timeout: timeout}, ring.Self("vault-0")
 	var took time.Duration
 	nodetest.Eventually(t, "the opening", func() bool { // the first tries may find no connection
 		began := time.Now()
@@ -90,7 +90,7 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 		took = time.Since(began)
 		return err == nil
 	})
-	if took < patience {
+	if took < timeout {
 		t.Errorf("it took only %v, which shows nothing", took)
 	}
 	stop()

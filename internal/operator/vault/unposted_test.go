@@ -18,14 +18,14 @@ func TestOpeningsThatCannotBePostedHoldUpOnlyTheirOwnEpochAndLaterOnes(t *testin
 		read := make(chan uint64, 100)
 		start := func(epoch uint64, attempt int) {
 			w := &epochWork{revealer: r, epoch: epoch}
-			var first place
+			var first ticket
 			if attempt == 0 {
-				first = r.backlog.join(epoch)
+				first = r.queue.enqueue(epoch)
 			}
 			go func() {
-				_, leave := w.opener(t.Context(), attempt, first, time.Time{})
+				_, giveBack := w.acquireOpener(t.Context(), attempt, first, time.Time{})
 				read <- epoch
-				leave()
+				giveBack()
 			}()
 		}
 		want := func(n int, when string) {

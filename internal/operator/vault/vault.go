@@ -41,24 +41,24 @@ import (
 )
 
 const (
-	upkeepEvery = 250 * time.Millisecond
+	maintenanceInterval = 250 * time.Millisecond
 	// scrubRate is how many bytes a second a vault reads back, to find damage before a reveal does.
 	scrubRate = 8 << 20
-	// scrubRest is the pause between two rounds of that.
-	scrubRest = 2 * time.Second
+	// scrubPause is the pause between two rounds of that.
+	scrubPause = 2 * time.Second
 )
 
 // Vault stores and repairs shards. It knows the audit only through its horizon.
 type Vault struct {
-	holdings
-	self     *node.Self
-	capacity int64
-	pauses   pauses
-	rings    atomic.Pointer[accordRings]
-	repaired atomic.Pointer[repair.State] // what repair last found
+	localStore
+	self        *node.Self
+	capacity    int64
+	pauses      pauseDetector
+	rings       atomic.Pointer[accordRings]
+	repairState atomic.Pointer[repair.State] // what repair last found
 
 	pruned  atomic.Uint64
-	room    atomic.Int32
+	space   atomic.Int32
 	refused atomic.Bool // a write has failed since room was last reviewed
 }
 
@@ -71,9 +71,9 @@ type accordRings struct {
 // Folder returns where in a node's data folder a vault keeps its shards.
 func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
 
-// claim marks a data folder as the accord's, by the name of an empty file, unless it is another's.
+// claimFolder marks a data folder as the accord's, by the name of an empty file, unless it is another's.
 // Each accord numbers its lanes from 1, so another's shards would be mixed with these, and have them pruned.
-func claim(dataDir string, a *audit.Accord) error {
+func claimFolder(dataDir string, a *audit.Accord) error {
 	const prefix = "accord-"
 	mark := prefix + a.ID().String()
 	entries, _ := os.ReadDir(dataDir) // the store says what is wrong with the folder
@@ -93,7 +93,7 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	if err := claim(self.Dir, self.Accord()); err != nil {
+	if err := claimFolder(self.Dir, self.Accord()); err != nil {
 		return nil, err
 	}
 	v := &Vault{self: self, capacity: capacity}
@@ -101,17 +101,17 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 		return nil, err
 	}
 	s := v.store
-	v.repaired.Store(new(repair.State))
+	v.repairState.Store(new(repair.State))
 	if damaged := s.Stats().Losses; damaged > 0 {
 		self.Log.Warn("files are damaged or unreadable; their shards will be rebuilt", "files", damaged)
 	}
-	v.reviewRoom()
+	v.updateSpace()
 	self.Gauge("vault_bytes", "Bytes of shards on disk.", func() float64 { return float64(s.Stats().Bytes) })
 	self.Gauge("vault_files", "Files of shards on disk.", func() float64 { return float64(s.Stats().Files) })
 	self.Gauge("vault_syncs", "Syncs since the start.", func() float64 { return float64(s.Stats().Syncs) })
 	self.Gauge("vault_damaged_files", "Files found damaged or gone since the start.", func() float64 { return float64(s.Stats().Losses) })
 	self.Gauge("vault_pruned_epoch", "The last epoch whose files were dropped.", func() float64 { return float64(v.pruned.Load()) })
-	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.room.Load()) })
+	self.Gauge("vault_room", "0 with room to spare, 1 when nearly full, 2 when full.", func() float64 { return float64(v.space.Load()) })
 	self.Gauge("vault_loss_margin", "How many more vaults the worst stripe that this vault shares can lose, or -1 if it may be unreadable.",
 		func() float64 { return float64(v.report().Margin) })
 	self.Gauge("vault_lost_blocks", "Confirmed blocks that should have a shard here, and have too few left to be rebuilt.",
@@ -129,12 +129,12 @@ func (v *Vault) Serve(ctx context.Context) error {
 	repairer := newRepairer(v)
 	background.Go(func() { repairer.run(ctx) })
 	background.Go(func() { v.pauses.watch(ctx) })
-	background.Go(func() { v.upkeep(ctx) })
+	background.Go(func() { v.maintain(ctx) })
 	background.Go(func() { v.scrub(ctx) })
 	background.Go(func() { v.reread(ctx) })
 
 	v.self.SetReady(func() error {
-		if room(v.room.Load()) == full {
+		if spaceState(v.space.Load()) == full {
 			return errors.New("out of space, or the disk refuses writes")
 		}
 		return v.report().Ready()
@@ -150,11 +150,11 @@ func (v *Vault) Serve(ctx context.Context) error {
 	return v.self.RPC.Serve(ctx, srv)
 }
 
-func (v *Vault) upkeep(ctx context.Context) {
+func (v *Vault) maintain(ctx context.Context) {
 	var failing bool
-	for sleep.For(ctx, upkeepEvery) {
-		epoch := v.horizon.epoch.Load()
-		all, err := v.store.Prune(v.horizon.oldest)
+	for sleep.For(ctx, maintenanceInterval) {
+		epoch := v.watermarks.epoch.Load()
+		all, err := v.store.Prune(v.watermarks.oldest)
 		if all {
 			v.pruned.Store(epoch)
 		}
@@ -163,58 +163,58 @@ func (v *Vault) upkeep(ctx context.Context) {
 			v.self.Log.Warn("cannot tidy the store; trying on", "err", err)
 		}
 		failing = err != nil
-		v.reviewRoom()
+		v.updateSpace()
 	}
 }
 
 func (v *Vault) scrub(ctx context.Context) {
-	pace := rate.NewLimiter(scrubRate, store.ScrubStep)
+	limiter := rate.NewLimiter(scrubRate, store.ScrubStep)
 	for next := uint64(0); ctx.Err() == nil; {
 		losses := v.store.Stats().Losses
 		var err error
-		if next, err = v.store.Scrub(ctx, next, pace); err != nil {
+		if next, err = v.store.Scrub(ctx, next, limiter); err != nil {
 			v.self.Log.Error("cannot check a file", "err", err)
 		}
-		pace.SetLimit(scrubRate)
+		limiter.SetLimit(scrubRate)
 		if next == 0 || err != nil {
-			sleep.For(ctx, scrubRest)
+			sleep.For(ctx, scrubPause)
 		} else if v.store.Stats().Losses > losses {
 			v.self.Log.Warn("a file is damaged or gone; its shards will be rebuilt", "file", next-1)
-			pace.SetLimit(rate.Inf) // damage seldom comes alone
+			limiter.SetLimit(rate.Inf) // damage seldom comes alone
 		}
 	}
 }
 
 func (v *Vault) reread(ctx context.Context) {
-	for sleep.For(ctx, scrubRest) {
+	for sleep.For(ctx, scrubPause) {
 		if err := v.store.Reread(); err != nil {
 			v.self.Log.Error("cannot check a file", "err", err)
 		}
 	}
 }
 
-type room int32
+type spaceState int32
 
 const (
-	roomy room = iota
+	hasSpace spaceState = iota
 	nearlyFull
 	full
 )
 
-// reviewRoom leaves some of the disk unused, and before that some for exchanges under way.
-func (v *Vault) reviewRoom() {
+// updateSpace leaves some of the disk unused, and before that some for exchanges under way.
+func (v *Vault) updateSpace() {
 	free, total, err := v.store.Free()
 	if v.capacity > 0 {
 		free, total = min(free, v.capacity-v.store.Stats().Bytes), min(total, v.capacity)
 	}
-	now := roomy
+	now := hasSpace
 	switch refused := v.refused.Swap(false); {
 	case refused || err != nil || free < min(total/20, 256<<20):
 		now = full
 	case free < min(total/5, 2<<30):
 		now = nearlyFull
 	}
-	if was := room(v.room.Swap(int32(now))); now == nearlyFull && was == roomy {
+	if was := spaceState(v.space.Swap(int32(now))); now == nearlyFull && was == hasSpace {
 		v.self.Log.Warn("nearly full", "free_bytes", free)
 	}
 }
@@ -222,7 +222,7 @@ func (v *Vault) reviewRoom() {
 // writeFailed keeps gateways away for a moment, after which they try again.
 func (v *Vault) writeFailed(err error) {
 	v.refused.Store(true)
-	if room(v.room.Swap(int32(full))) != full {
+	if spaceState(v.space.Swap(int32(full))) != full {
 		v.self.Log.Error("the disk refused a write", "err", err)
 	}
 }

@@ -23,12 +23,12 @@ type world struct {
 	fatalf func(format string, args ...any)
 	logf   func(format string, args ...any)
 
-	history []*shard.Rings // after each amendment
-	vaults  []*simVault    // those of the current ring
-	cut     map[[2]string]bool
-	stripes []*simStripe
-	late    []func() // shards that the gateway has sent, and that are still on their way
-	settled uint64   // no draw needs an exchange below this
+	history     []*shard.Rings // after each amendment
+	vaults      []*simVault    // those of the current ring
+	partitioned map[[2]string]bool
+	stripes     []*simStripe
+	late        []func() // shards that the gateway has sent, and that are still on their way
+	settled     uint64   // no draw needs an exchange below this
 
 	// The gateway.
 	gatewayKnows int // its index into history
@@ -44,8 +44,8 @@ type world struct {
 var simLane = audit.LaneID{Tap: "tap-0", Number: 1}
 
 type stripeName struct {
-	track shard.Stream
-	block uint64
+	stream shard.Stream
+	block  uint64
 }
 
 // A simStripe is the truth about a block that was confirmed.
@@ -68,7 +68,7 @@ type simVault struct {
 	marks     map[shard.Segment]bool
 
 	// These are nil while it is down.
-	*holdings
+	*localStore
 	planner *repair.Planner
 	state   repair.State
 	steps   []func() // the rest of its round
@@ -94,7 +94,7 @@ func (w *world) vault(name string) *simVault {
 
 // reach returns the named vault if it would answer a call now.
 func (w *world) reach(from, to string) *simVault {
-	if v := w.vault(to); v != nil && v.holdings != nil && !v.paused && !w.cut[[2]string{from, to}] {
+	if v := w.vault(to); v != nil && v.localStore != nil && !v.paused && !w.partitioned[[2]string{from, to}] {
 		return v
 	}
 	return nil
@@ -102,17 +102,17 @@ func (w *world) reach(from, to string) *simVault {
 
 func (w *world) start(v *simVault) {
 	w.stop(v)
-	v.holdings = new(holdings)
+	v.localStore = new(localStore)
 	w.check(v.open(v.dir, w.rand.Uint64()))
 	v.uninformed.Store(true)
-	v.planner, v.state, v.steps, v.paused = repair.New(v.name, v.holdings), repair.State{}, nil, false
+	v.planner, v.state, v.steps, v.paused = repair.New(v.name, v.localStore), repair.State{}, nil, false
 	w.scan(v)
 }
 
 func (w *world) stop(v *simVault) {
-	if v.holdings != nil {
+	if v.localStore != nil {
 		v.store.Close()
-		v.holdings = nil
+		v.localStore = nil
 	}
 }
 
@@ -221,7 +221,7 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 		return
 	}
 	request := b.Request()
-	track, err := shard.ParseStream(request.Stream)
+	stream, err := shard.ParseStream(request.Stream)
 	w.check(err)
 	for _, name := range b.Sources {
 		peer := w.reach(v.name, name)
@@ -230,7 +230,7 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 		case peer == nil || w.chance(w.flaky):
 			b.Add(name, nil, false)
 		default:
-			b.Add(name, slices.Collect(peer.store.Read(track, request.Blocks...)), true)
+			b.Add(name, slices.Collect(peer.store.Read(stream, request.Blocks...)), true)
 		}
 	}
 	shards, marks := b.Rebuild()
@@ -241,10 +241,10 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 // learn tells a vault what the ledger knows, and lets it prune.
 func (w *world) learn(v *simVault) {
 	v.knows = len(w.history) - 1
-	v.horizon.pass(&audit.Seal{Cut: []audit.Entry{{Head: audit.Head{Lane: simLane, Counters: audit.Counters{Oldest: w.settled}}}}})
+	v.watermarks.advance(&audit.Seal{Cut: []audit.Entry{{Head: audit.Head{Lane: simLane, Counters: audit.Counters{Oldest: w.settled}}}}})
 	v.uninformed.Store(false)
 	before, files := v.disk, v.store.Stats().Files
-	_, err := v.store.Prune(v.horizon.oldest)
+	_, err := v.store.Prune(v.watermarks.oldest)
 	w.check(err)
 	if v.store.Stats().Files == files {
 		return
@@ -289,12 +289,12 @@ func (w *world) send(header shard.Shard, encoded [][]byte) (synced int) {
 
 // write has the gateway retain one more block, as package retention does.
 func (w *world) write() {
-	track := shard.Stream{Conn: link.ConnID{Lane: simLane, Conn: w.conn}}
+	stream := shard.Stream{Conn: link.ConnID{Lane: simLane, Conn: w.conn}}
 	if w.open == nil {
 		rings := w.history[w.gatewayKnows]
 		n := len(rings.Vaults())
 		w.open = &shard.Shard{
-			Segment: shard.Segment{Stream: track, Start: w.block}, Limit: w.exchange + 6, Shape: shard.ShapeFor(n),
+			Segment: shard.Segment{Stream: stream, Start: w.block}, Limit: w.exchange + 6, Shape: shard.ShapeFor(n),
 			Placement: shard.Placement{Ring: rings.Current(), First: w.rand.Uint32N(uint32(n))},
 		}
 		w.openFrom = len(w.stripes)

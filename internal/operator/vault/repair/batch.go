@@ -17,8 +17,8 @@ const (
 	BatchBlocks   = 256
 )
 
-// due is what this vault should hold of a segment, judging by its peers, and does not.
-type due struct {
+// repairItem is what this vault should hold of a segment, judging by its peers, and does not.
+type repairItem struct {
 	header shard.Shard // with the index that belongs here, and the lowest limit seen
 	blocks []uint32    // less the segment's start
 	// end is one past the segment's last block, if a peer has its end mark. A gateway sends that mark only once
@@ -27,27 +27,27 @@ type due struct {
 	marked bool // the end mark is on this vault's disk
 
 	// These describe the last attempt to rebuild the blocks.
-	waiting   bool     // some may yet be rebuilt, when absent peers return or the disk has room
-	missing   int      // so many may have been confirmed, and have too few shards even counting the absent peers
-	failures  int      // how many attempts in a row found some missing
-	witnesses []string // the peers that answered
-	lost      int      // so many were missing, and had not been pruned
+	waiting    bool     // some may yet be rebuilt, when absent peers return or the disk has room
+	missing    int      // so many may have been confirmed, and have too few shards even counting the absent peers
+	failures   int      // how many attempts in a row found some missing
+	responders []string // the peers that answered
+	lost       int      // so many were missing, and had not been pruned
 }
 
 // torn reports whether the last attempt showed that the remaining blocks belong to a write that was never confirmed.
-func (d *due) torn() bool { return !d.waiting && d.missing == 0 }
+func (d *repairItem) torn() bool { return !d.waiting && d.missing == 0 }
 
-// merge adds d to dues.
-func merge(dues map[shard.Segment]*due, d *due) {
-	if sum := dues[d.header.Segment]; sum != nil {
-		sum.absorb(d)
+// addItem adds d to dues.
+func addItem(items map[shard.Segment]*repairItem, d *repairItem) {
+	if existing := items[d.header.Segment]; existing != nil {
+		existing.merge(d)
 	} else {
-		dues[d.header.Segment] = d
+		items[d.header.Segment] = d
 	}
 }
 
-// absorb adds what another peer has of the same segment.
-func (d *due) absorb(other *due) {
+// merge adds what another peer has of the same segment.
+func (d *repairItem) merge(other *repairItem) {
 	d.header.Limit, d.end = min(d.header.Limit, other.header.Limit), max(d.end, other.end)
 	if !slices.Equal(d.blocks, other.blocks) {
 		d.blocks = append(d.blocks, other.blocks...)
@@ -57,7 +57,7 @@ func (d *due) absorb(other *due) {
 }
 
 // subtract takes from d what is here already, and reports whether anything is left.
-func (d *due) subtract(held []uint32, ended bool) bool {
+func (d *repairItem) subtract(held []uint32, ended bool) bool {
 	if start := d.header.Segment.Start; d.end != 0 && start != shard.AfterAll {
 		d.blocks = d.blocks[:0]
 		for block := range uint32(d.end - start) {
@@ -74,14 +74,14 @@ func (d *due) subtract(held []uint32, ended bool) bool {
 
 // outcome is what an attempt to rebuild a segment left undone.
 type outcome struct {
-	short    []uint32 // the blocks with too few shards
-	hopeless int      // how many of those would have too few even with a shard from each peer that did not answer
-	missing  int      // how many of those may have been confirmed
+	short         []uint32 // the blocks with too few shards
+	unrecoverable int      // how many of those would have too few even with a shard from each peer that did not answer
+	missing       int      // how many of those may have been confirmed
 }
 
-func (d *due) record(o outcome, answered map[string]bool) {
-	d.blocks, d.waiting, d.missing = o.short, len(o.short) > o.hopeless, o.missing
-	d.witnesses = slices.Sorted(maps.Keys(answered))
+func (d *repairItem) record(o outcome, answered map[string]bool) {
+	d.blocks, d.waiting, d.missing = o.short, len(o.short) > o.unrecoverable, o.missing
+	d.responders = slices.Sorted(maps.Keys(answered))
 	d.failures++
 	if d.missing == 0 {
 		d.failures = 0
@@ -95,7 +95,7 @@ type Batch struct {
 	Sources []string // the other homes of the stripes, the most promising first
 	Needed  int
 
-	dues      []*due
+	items     []*repairItem
 	refilling int                      // how many of the homes may have lost a shard that they acknowledged
 	stripes   map[uint64][]shard.Shard // by block
 	answered  map[string]bool          // the sources that gave all that they have
@@ -103,11 +103,11 @@ type Batch struct {
 }
 
 // batches divides dues, which are in order of segment.
-func (p *Planner) batches(dues []*due) (batches []*Batch) {
-	for len(dues) > 0 {
-		b := &Batch{dues: firstBatch(dues), stripes: map[uint64][]shard.Shard{}, answered: map[string]bool{}}
-		dues = dues[len(b.dues):]
-		header := b.dues[0].header
+func (p *Planner) batches(items []*repairItem) (batches []*Batch) {
+	for len(items) > 0 {
+		b := &Batch{items: firstBatch(items), stripes: map[uint64][]shard.Shard{}, answered: map[string]bool{}}
+		items = items[len(b.items):]
+		header := b.items[0].header
 		b.Sources, b.Needed = p.sources(header, len(batches)), header.Shape.Data
 		for _, name := range p.conditions.Rings.Homes(header.Placement, header.Shape) {
 			if p.pages[name].GetRefilling() || name == p.self && p.store.Refilling() {
@@ -120,19 +120,19 @@ func (p *Planner) batches(dues []*due) (batches []*Batch) {
 }
 
 // firstBatch returns the leading dues that can be fetched together.
-func firstBatch(dues []*due) []*due {
-	first, blocks := dues[0].header, 0
+func firstBatch(items []*repairItem) []*repairItem {
+	first, blocks := items[0].header, 0
 	if first.Segment.Stream.Kind == shard.Bulk {
-		return dues[:1] // which is large enough
+		return items[:1] // which is large enough
 	}
-	for n, d := range dues {
+	for n, d := range items {
 		alike := d.header.Segment.Stream == first.Segment.Stream && d.header.Placement == first.Placement && d.header.Shape == first.Shape
 		if n == BatchSegments || blocks >= BatchBlocks || !alike {
-			return dues[:n]
+			return items[:n]
 		}
 		blocks += len(d.blocks)
 	}
-	return dues
+	return items
 }
 
 // sources orders a stripe's other homes: those that are caught up, those that at least
@@ -156,8 +156,8 @@ func (p *Planner) sources(header shard.Shard, turn int) []string {
 
 // Request returns what to ask the sources.
 func (b *Batch) Request() *vaultpb.ReadRequest {
-	request := &vaultpb.ReadRequest{Stream: b.dues[0].header.Segment.Stream.Append(nil)}
-	for _, d := range b.dues {
+	request := &vaultpb.ReadRequest{Stream: b.items[0].header.Segment.Stream.Append(nil)}
+	for _, d := range b.items {
 		if len(d.blocks) > 0 {
 			request.Blocks = append(request.Blocks, d.header.Segment.Start+uint64(slices.Max(d.blocks)))
 		}
@@ -169,7 +169,7 @@ func (b *Batch) Request() *vaultpb.ReadRequest {
 func (b *Batch) Add(source string, encoded [][]byte, complete bool) {
 	for _, e := range encoded {
 		s, _, err := shard.Parse(e)
-		if err == nil && len(s.Data) > 0 && s.Segment.Stream == b.dues[0].header.Segment.Stream {
+		if err == nil && len(s.Data) > 0 && s.Segment.Stream == b.items[0].header.Segment.Stream {
 			b.stripes[s.Block] = append(b.stripes[s.Block], s)
 		}
 	}
@@ -180,7 +180,7 @@ func (b *Batch) Add(source string, encoded [][]byte, complete bool) {
 
 // Enough reports whether every block can be rebuilt from what has been added.
 func (b *Batch) Enough() bool {
-	for _, d := range b.dues {
+	for _, d := range b.items {
 		for _, block := range d.blocks {
 			if !shard.Enough(b.stripes[d.header.Segment.Start+uint64(block)]) {
 				return false
@@ -194,8 +194,8 @@ func (b *Batch) Enough() bool {
 // stored even if its blocks cannot be, since it may become the only record that they existed.
 func (b *Batch) Rebuild() (shards, marks [][]byte) {
 	absent := len(b.Sources) - len(b.answered)
-	b.outcomes = make([]outcome, len(b.dues))
-	for i, d := range b.dues {
+	b.outcomes = make([]outcome, len(b.items))
+	for i, d := range b.items {
 		o := &b.outcomes[i]
 		for _, block := range d.blocks {
 			stripe := b.stripes[d.header.Segment.Start+uint64(block)]
@@ -208,7 +208,7 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 			if possible >= d.header.Shape.Data {
 				continue
 			}
-			o.hopeless++
+			o.unrecoverable++
 			// A gateway that dies leaves its last segment without an end mark. A block of that one cannot have
 			// been confirmed, unless the vaults that have lost shards could have made up its quorum.
 			if d.end != 0 || possible+b.refilling >= d.header.Shape.Quorum() {

@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// maxOwed bounds the segments remembered as not yet repairable. The rest are found again by another pass.
-	maxOwed = 4096
+	// maxIncomplete bounds the segments remembered as not yet repairable. The rest are found again by another pass.
+	maxIncomplete = 4096
 	// retryEvery is the time between attempts at those segments.
 	retryEvery = 2 * time.Second
 )
@@ -62,50 +62,50 @@ type Planner struct {
 	self  string
 	store Store
 
-	conditions Conditions
-	peers      []string
-	cursors    map[string]*vaultpb.Cursor // everything before these is held here, dead, or in owed
-	owed       map[shard.Segment]*due     // the segments that could not be completed
-	overflowed bool                       // since the cursors were reset, some segment did not fit in owed
-	unplaced   bool                       // since then, a peer has listed a stripe of a ring that is unknown here
-	old        map[oldTrack]shard.Shard   // the latest live segment of each, to know which old placements still matter
-	retried    time.Time
-	state      State
+	conditions   Conditions
+	peers        []string
+	cursors      map[string]*vaultpb.Cursor    // everything before these is held here, dead, or in owed
+	incomplete   map[shard.Segment]*repairItem // the segments that could not be completed
+	overflowed   bool                          // since the cursors were reset, some segment did not fit in owed
+	sawLaterRing bool                          // since then, a peer has listed a stripe of a ring that is unknown here
+	oldSegments  map[oldStream]shard.Shard     // the latest live segment of each, to know which old placements still matter
+	retried      time.Time
+	state        State
 
 	// These describe the round in progress.
-	began   time.Time
-	pages   map[string]*vaultpb.InventoryPage // each peer's last
-	dues    map[shard.Segment]*due
-	pruned  map[audit.LaneID]uint64 // the highest horizon of any peer, for the lanes in owed
-	rebuilt bool
+	began          time.Time
+	pages          map[string]*vaultpb.InventoryPage // each peer's last
+	items          map[shard.Segment]*repairItem
+	peerWatermarks map[audit.LaneID]uint64 // the highest horizon of any peer, for the lanes in owed
+	rebuilt        bool
 }
 
-// oldTrack names the segments of a track that were placed alike, on an earlier ring.
-type oldTrack struct {
+// oldStream names the segments of a track that were placed alike, on an earlier ring.
+type oldStream struct {
 	layout
-	track shard.Stream
+	stream shard.Stream
 }
 
 // New returns the planner of the named vault.
 func New(self string, store Store) *Planner {
-	return &Planner{self: self, store: store, owed: map[shard.Segment]*due{}, state: State{self: self}}
+	return &Planner{self: self, store: store, incomplete: map[shard.Segment]*repairItem{}, state: State{self: self}}
 }
 
 // Begin starts a round, and returns the peers to ask.
 func (p *Planner) Begin(now time.Time, c Conditions) (peers []string) {
 	if !c.same(p.conditions) {
 		p.conditions, p.peers = c, c.Rings.Peers(p.self)
-		p.state.complete, p.state.lacking = time.Time{}, errComparing
-		p.startOver()
+		p.state.caughtUpAt, p.state.toRebuild = time.Time{}, errComparing
+		p.resetCursors()
 	}
 	p.began, p.rebuilt = now, false
-	p.pages, p.dues, p.pruned = map[string]*vaultpb.InventoryPage{}, map[shard.Segment]*due{}, map[audit.LaneID]uint64{}
+	p.pages, p.items, p.peerWatermarks = map[string]*vaultpb.InventoryPage{}, map[shard.Segment]*repairItem{}, map[audit.LaneID]uint64{}
 	return p.peers
 }
 
-func (p *Planner) startOver() {
-	p.cursors, p.old = map[string]*vaultpb.Cursor{}, map[oldTrack]shard.Shard{}
-	p.overflowed, p.unplaced = false, false
+func (p *Planner) resetCursors() {
+	p.cursors, p.oldSegments = map[string]*vaultpb.Cursor{}, map[oldStream]shard.Shard{}
+	p.overflowed, p.sawLaterRing = false, false
 }
 
 // Request returns what to ask a peer next.
@@ -122,46 +122,46 @@ func (p *Planner) AddPage(peer string, page *vaultpb.InventoryPage) {
 	p.pages[peer], p.cursors[peer] = page, page.Next
 	for _, h := range page.Watermarks {
 		lane := audit.LaneID{Tap: h.Tap, Number: h.Lane}
-		p.pruned[lane] = max(p.pruned[lane], h.Oldest)
+		p.peerWatermarks[lane] = max(p.peerWatermarks[lane], h.Oldest)
 	}
 	for _, h := range page.Entries {
-		p.note(h)
+		p.addEntry(h)
 	}
 }
 
-// note adds a peer's holding to the round's dues, if this vault is home to one of its shards.
-func (p *Planner) note(h *vaultpb.IndexEntry) {
-	track, err := shard.ParseStream(h.Stream)
+// addEntry adds a peer's holding to the round's dues, if this vault is home to one of its shards.
+func (p *Planner) addEntry(h *vaultpb.IndexEntry) {
+	stream, err := shard.ParseStream(h.Stream)
 	header := shard.Shard{
-		Segment: shard.Segment{Stream: track, Start: h.Start}, Limit: h.Limit,
+		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Limit,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Placement: shard.Placement{Ring: h.Ring, First: h.First},
 	}
 	if err != nil || !header.Shape.Valid() || h.End != 0 && h.End-h.Start > shard.MaxBlocks {
 		return
 	}
-	d := &due{header: header, blocks: slices.Clone(h.Blocks), end: h.End}
+	d := &repairItem{header: header, blocks: slices.Clone(h.Blocks), end: h.End}
 	if h.Start == shard.AfterAll { // it has no blocks, and every vault needs it to prune
-		merge(p.dues, d)
+		addItem(p.items, d)
 		return
 	}
 	rings := p.conditions.Rings
-	p.unplaced = p.unplaced || h.Ring > rings.Current()
+	p.sawLaterRing = p.sawLaterRing || h.Ring > rings.Current()
 	d.header.Index = slices.Index(rings.Homes(header.Placement, header.Shape), p.self)
 	if d.header.Index < 0 {
 		return
 	}
-	merge(p.dues, d)
+	addItem(p.items, d)
 	if h.Ring < rings.Current() {
-		name := oldTrack{layout{header.Placement, header.Shape}, track}
-		latest, ok := p.old[name]
+		name := oldStream{layout{header.Placement, header.Shape}, stream}
+		latest, ok := p.oldSegments[name]
 		if !ok || h.Start > latest.Segment.Start || h.Start == latest.Segment.Start && h.Limit < latest.Limit {
-			p.old[name] = header
+			p.oldSegments[name] = header
 		}
 	}
 }
 
 // Idle reports whether the peers have listed nothing for this vault in this round.
-func (p *Planner) Idle() bool { return len(p.dues) == 0 }
+func (p *Planner) Idle() bool { return len(p.items) == 0 }
 
 // Plan returns what to rebuild in this round. Shards that the peers listed may still be on
 // their way from a gateway, so unless the round is Idle the vault should first wait a little.
@@ -170,47 +170,47 @@ func (p *Planner) Plan(now time.Time) []*Batch {
 	if retry {
 		p.retried = now
 	}
-	for segment, d := range p.owed {
-		if news := p.dues[segment]; news != nil {
-			d.absorb(news)
-			p.dues[segment] = d
-		} else if retry || p.dead(d) {
-			p.dues[segment] = d
+	for segment, d := range p.incomplete {
+		if listed := p.items[segment]; listed != nil {
+			d.merge(listed)
+			p.items[segment] = d
+		} else if retry || p.prunable(d) {
+			p.items[segment] = d
 		}
 	}
-	var lacking []*due
-	for _, segment := range slices.SortedFunc(maps.Keys(p.dues), shard.Segment.Compare) {
-		d := p.dues[segment]
-		if p.dead(d) || !d.subtract(p.store.Held(segment, d.header.Index)) {
-			delete(p.owed, segment)
+	var toRebuild []*repairItem
+	for _, segment := range slices.SortedFunc(maps.Keys(p.items), shard.Segment.Compare) {
+		d := p.items[segment]
+		if p.prunable(d) || !d.subtract(p.store.Held(segment, d.header.Index)) {
+			delete(p.incomplete, segment)
 			continue
 		}
-		if len(d.blocks) > 0 && p.owed[segment] == nil {
-			p.state.lacking = errRebuilding
+		if len(d.blocks) > 0 && p.incomplete[segment] == nil {
+			p.state.toRebuild = errRebuilding
 		}
-		lacking = append(lacking, d)
+		toRebuild = append(toRebuild, d)
 	}
-	for _, d := range p.owed {
-		p.judge(d)
+	for _, d := range p.incomplete {
+		p.confirmLoss(d)
 	}
-	p.state.Backlog = len(p.owed)
-	for _, d := range lacking {
-		if p.owed[d.header.Segment] == nil {
+	p.state.Backlog = len(p.incomplete)
+	for _, d := range toRebuild {
+		if p.incomplete[d.header.Segment] == nil {
 			p.state.Backlog++
 		}
 	}
-	return p.batches(lacking)
+	return p.batches(toRebuild)
 }
 
-func (p *Planner) dead(d *due) bool {
+func (p *Planner) prunable(d *repairItem) bool {
 	segment, limit := d.header.Segment, d.header.Limit
-	return limit <= p.pruned[segment.Stream.Conn.Lane] || p.store.Prunable(segment, limit)
+	return limit <= p.peerWatermarks[segment.Stream.Conn.Lane] || p.store.Prunable(segment, limit)
 }
 
-// judge declares lost the blocks that an earlier round found beyond repair. A vault that has pruned a segment looks just like
+// confirmLoss declares lost the blocks that an earlier round found beyond repair. A vault that has pruned a segment looks just like
 // one that has lost it, so each vault that had nothing to give must since have said that it knows of no seal that frees it.
-func (p *Planner) judge(d *due) {
-	informed := !slices.ContainsFunc(d.witnesses, func(peer string) bool { return !p.pages[peer].GetInformed() })
+func (p *Planner) confirmLoss(d *repairItem) {
+	informed := !slices.ContainsFunc(d.responders, func(peer string) bool { return !p.pages[peer].GetInformed() })
 	// Without an end mark, the blocks may only have been slow to arrive, which a second attempt shows.
 	if d.missing > 0 && informed && (d.end != 0 || d.failures > 1) {
 		d.lost = d.missing
@@ -219,9 +219,9 @@ func (p *Planner) judge(d *due) {
 
 // Finish takes in what became of a batch. stored says whether the shards that its Rebuild returned are on disk.
 func (p *Planner) Finish(b *Batch, stored bool) {
-	for i, d := range b.dues {
+	for i, d := range b.items {
 		segment := d.header.Segment
-		_, wasOwed := p.owed[segment]
+		_, remembered := p.incomplete[segment]
 		if stored {
 			p.rebuilt = p.rebuilt || len(b.outcomes[i].short) < len(d.blocks)
 			d.record(b.outcomes[i], b.answered)
@@ -233,11 +233,11 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 		// safe: it can be rebuilt only after some peer has gained a shard of it, and that peer will then list it.
 		tornCopy := d.torn() && segment.Stream.Kind == shard.Copies
 		switch {
-		case stored && len(d.blocks) == 0, tornCopy && len(p.owed) >= maxOwed/4:
-			delete(p.owed, segment)
+		case stored && len(d.blocks) == 0, tornCopy && len(p.incomplete) >= maxIncomplete/4:
+			delete(p.incomplete, segment)
 			p.state.Backlog--
-		case wasOwed || len(p.owed) < maxOwed:
-			p.owed[segment] = d
+		case remembered || len(p.incomplete) < maxIncomplete:
+			p.incomplete[segment] = d
 		default:
 			p.overflowed = true
 		}
@@ -250,25 +250,25 @@ func (p *Planner) End() (thorough bool) {
 	for _, page := range p.pages {
 		thorough = thorough && !page.More
 	}
-	maps.DeleteFunc(p.old, func(_ oldTrack, latest shard.Shard) bool { return p.store.Prunable(latest.Segment, latest.Limit) })
+	maps.DeleteFunc(p.oldSegments, func(_ oldStream, latest shard.Shard) bool { return p.store.Prunable(latest.Segment, latest.Limit) })
 
 	s := &p.state
-	s.conditions, s.layouts, s.sound = p.conditions, p.layouts(), map[string]bool{}
+	s.conditions, s.layouts, s.peerCaughtUp = p.conditions, p.layouts(), map[string]bool{}
 	for peer, page := range p.pages {
-		s.sound[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
+		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
-	s.Backlog, s.lost, s.IncompleteLanes = len(p.owed), 0, map[audit.LaneID]bool{}
-	for segment, d := range p.owed {
+	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[audit.LaneID]bool{}
+	for segment, d := range p.incomplete {
 		s.lost += min(d.lost, len(d.blocks))
 		s.IncompleteLanes[segment.Stream.Conn.Lane] = true
 	}
-	s.lacking = p.lacking()
-	if s.lacking == nil {
-		s.complete = p.began
+	s.toRebuild = p.toRebuild()
+	if s.toRebuild == nil {
+		s.caughtUpAt = p.began
 	}
 
 	if thorough && p.overflowed {
-		p.startOver()
+		p.resetCursors()
 		return false
 	}
 	return thorough
@@ -284,22 +284,22 @@ func (p *Planner) layouts() []layout {
 			found[l] = true
 		}
 	}
-	for name := range p.old {
+	for name := range p.oldSegments {
 		found[name.layout] = true
 	}
 	return slices.Collect(maps.Keys(found))
 }
 
-// lacking returns nil if this round shows that the vault holds every shard that was confirmed before the round began.
-func (p *Planner) lacking() error {
-	ahead := p.unplaced
+// toRebuild returns nil if this round shows that the vault holds every shard that was confirmed before the round began.
+func (p *Planner) toRebuild() error {
+	ahead := p.sawLaterRing
 	for _, page := range p.pages {
 		ahead = ahead || page.Ring > p.conditions.Rings.Current()
 	}
 	if ahead {
 		return errAmendment
 	}
-	for _, d := range p.owed {
+	for _, d := range p.incomplete {
 		if !d.torn() {
 			return errWaiting
 		}
@@ -318,7 +318,7 @@ func (p *Planner) lacking() error {
 // With four vaults or fewer, one shard is a whole copy, and one silent peer would make all the others unsure. So a vault
 // that has kept up without a break overlooks one: a write that it missed was confirmed on two others. After a start it cannot.
 func (p *Planner) heardEnough() bool {
-	keptUp := p.began.Sub(p.state.complete) <= MaxLag
+	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag
 	// An old placement may be in use without this vault having heard of it, so every ring counts.
 	rings := p.conditions.Rings
 	for placement := range rings.Placements() {

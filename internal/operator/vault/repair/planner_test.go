@@ -86,17 +86,17 @@ func TestFiveShardsAreALossOnlyIfTheBlockMayHaveBeenConfirmed(t *testing.T) {
 }
 
 func TestMoreLostSegmentsThanCanBeRememberedAreReportedAndTriedAgain(t *testing.T) {
-	s := newScene(disk{}, maxOwed+100)
+	s := newScene(disk{}, maxIncomplete+100)
 	s.marked = true
 	s.round()
-	if r := s.round(); r.Lost != maxOwed || r.Ready() == nil || len(s.owed) != maxOwed || s.attempts[maxOwed+99] != 2 {
-		t.Errorf("%+v, with %d segments remembered and %d attempts at the last", r, len(s.owed), s.attempts[maxOwed+99])
+	if r := s.round(); r.Lost != maxIncomplete || r.Ready() == nil || len(s.incomplete) != maxIncomplete || s.attempts[maxIncomplete+99] != 2 {
+		t.Errorf("%+v, with %d segments remembered and %d attempts at the last", r, len(s.incomplete), s.attempts[maxIncomplete+99])
 	}
 }
 
 // A gateway writes thousands of copies at once, each to a segment of its own, so one that dies can leave all of them torn.
 func TestThousandsOfTornCopiesDoNotKeepAVaultFromBeingReady(t *testing.T) {
-	s := newScene(disk{}, maxOwed+100)
+	s := newScene(disk{}, maxIncomplete+100)
 	s.stream.Kind = shard.Copies
 	s.round()
 	if err := s.round().Ready(); err != nil {
@@ -105,7 +105,7 @@ func TestThousandsOfTornCopiesDoNotKeepAVaultFromBeingReady(t *testing.T) {
 	if s.Request("e").From == nil {
 		t.Error("the vault reads its peers' inventories from the beginning again")
 	}
-	if len(s.owed) == maxOwed {
+	if len(s.incomplete) == maxIncomplete {
 		t.Error("the torn copies leave no room to remember a segment that is really lost")
 	}
 }

@@ -43,13 +43,13 @@ type State struct {
 	Backlog         int                   // segments known to lack shards here
 	IncompleteLanes map[audit.LaneID]bool // the lanes of those that could not be completed
 
-	self       string
-	conditions Conditions // of the last round that ended
-	lacking    error      // nil if that round found nothing lacking
-	complete   time.Time  // when the last such round began
-	sound      map[string]bool
-	layouts    []layout
-	lost       int
+	self         string
+	conditions   Conditions // of the last round that ended
+	toRebuild    error      // nil if that round found nothing lacking
+	caughtUpAt   time.Time  // when the last such round began
+	peerCaughtUp map[string]bool
+	layouts      []layout
+	lost         int
 }
 
 // A Report is what a vault may claim at one moment.
@@ -67,11 +67,11 @@ type Report struct {
 
 // Report returns what the state still proves at a later time, and under the conditions of that time.
 func (s State) Report(now time.Time, c Conditions) Report {
-	r := Report{Behind: s.lacking, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
-	if !c.same(s.conditions) || r.Behind == nil && (now.Sub(s.complete) > MaxLag || s.complete.Before(c.Resumed)) {
+	r := Report{Behind: s.toRebuild, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
+	if !c.same(s.conditions) || r.Behind == nil && (now.Sub(s.caughtUpAt) > MaxLag || s.caughtUpAt.Before(c.Resumed)) {
 		r.Behind = errComparing
 	}
-	holds := func(name string) bool { return s.sound[name] || name == s.self && r.Behind == nil }
+	holds := func(name string) bool { return s.peerCaughtUp[name] || name == s.self && r.Behind == nil }
 	for i, l := range s.layouts {
 		if margin := l.shape.Margin(l.homes(c.Rings), holds); i == 0 || margin < r.Margin {
 			r.Margin = margin

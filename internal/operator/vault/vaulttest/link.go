@@ -60,15 +60,15 @@ func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
 }
 
 // Piece returns an exchange's next piece, with a token for every four bytes of text.
-func (l *Link) Piece(number uint64, text string, ending audit.FinishReason) link.Piece {
-	p := link.Piece{Exchange: number, Text: []byte(text), Finish: ending}
+func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link.Piece {
+	p := link.Piece{Exchange: number, Text: []byte(text), Finish: finish}
 	for rest := len(text); rest > 0; rest -= 4 {
 		p.Steps = p.Steps.Append(1+(rest/16+len(l.open))%300, min(rest, 4))
 	}
-	if l.open[number].size == 0 && !ending.Refusal() {
+	if l.open[number].size == 0 && !finish.Refusal() {
 		p.Model = l.accord.Models[0].Digest
 	}
-	if ending != audit.Open && !ending.Refusal() {
+	if finish != audit.Open && !finish.Refusal() {
 		rand.Read(p.State[:])
 	}
 	return p

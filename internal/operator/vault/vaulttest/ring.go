@@ -210,5 +210,5 @@ func (r *Ring) check(err error) {
 	}
 }
 
-// Puzzled reports whether a running vault would go looking for older seals.
-func (r *Ring) Puzzled(number int) bool { return r.nodes[number].vault.HasUnknownLanes() }
+// HasUnknownLanes reports whether a running vault would go looking for older seals.
+func (r *Ring) HasUnknownLanes(number int) bool { return r.nodes[number].vault.HasUnknownLanes() }

@@ -30,13 +30,13 @@ var errOtherKey = errors.New("it has another retention key, and could open nothi
 type health int32
 
 const (
-	absent health = iota // disconnected, full or stalled
+	unavailable health = iota // disconnected, full or stalled
 	nearlyFull
-	roomy
+	hasSpace
 )
 
 // count returns how many vaults have at least the given health.
-func count(vaults []*vault, least health) (n int) {
+func count(vaults []*vaultQueue, least health) (n int) {
 	for _, v := range vaults {
 		if health(v.health.Load()) >= least {
 			n++
@@ -45,39 +45,39 @@ func count(vaults []*vault, least health) (n int) {
 	return n
 }
 
-// parcel is one shard on its way to one vault.
-type parcel struct {
+// queuedShard is one shard on its way to one vault.
+type queuedShard struct {
 	shard  []byte
 	stripe *stripe
 }
 
-// vault is the queue to one vault. Nothing waits on it but its own goroutine,
+// vaultQueue is the queue to one vault. Nothing waits on it but its own goroutine,
 // so a slow vault delays nobody.
-type vault struct {
+type vaultQueue struct {
 	client *Client
 	name   string
 	ctx    context.Context
 	stop   context.CancelFunc
 	health atomic.Int32
 
-	mu       sync.Mutex
-	pipe     *rpc.Stream // nil until the vault has greeted
-	queued   []parcel
-	backlog  int      // bytes queued
-	sent     []parcel // on the present stream, and not acknowledged
-	flying   int      // bytes in sent
-	behind   bool     // the last flush left some queued
-	progress int64    // the last tick at which the vault acknowledged shards, or owed none
+	mu          sync.Mutex
+	stream      *rpc.Stream // nil until the vault has greeted
+	queued      []queuedShard
+	queuedBytes int           // bytes queued
+	sent        []queuedShard // on the present stream, and not acknowledged
+	sentBytes   int           // bytes in sent
+	behind      bool          // the last flush left some queued
+	progress    int64         // the last tick at which the vault acknowledged shards, or owed none
 }
 
-func (c *Client) connect(name string) *vault {
-	v := &vault{client: c, name: name}
+func (c *Client) connect(name string) *vaultQueue {
+	v := &vaultQueue{client: c, name: name}
 	v.ctx, v.stop = context.WithCancel(c.ctx)
 	go v.run()
 	return v
 }
 
-func (v *vault) enqueue(p parcel) {
+func (v *vaultQueue) enqueue(p queuedShard) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.ctx.Err() != nil {
@@ -85,67 +85,67 @@ func (v *vault) enqueue(p parcel) {
 		return
 	}
 	v.queued = append(v.queued, p)
-	v.backlog += len(p.shard)
-	for v.backlog > maxBacklog && v.queued[0].stripe.settled.Load() {
-		v.backlog -= len(v.queued[0].shard)
-		v.queued[0] = parcel{}
+	v.queuedBytes += len(p.shard)
+	for v.queuedBytes > maxBacklog && v.queued[0].stripe.resolved.Load() {
+		v.queuedBytes -= len(v.queued[0].shard)
+		v.queued[0] = queuedShard{}
 		v.queued = v.queued[1:]
 	}
 }
 
 // flush sends whatever is queued, without waiting. If that fails, the stream learns why.
-func (v *vault) flush() {
+func (v *vaultQueue) flush() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for v.pipe != nil && len(v.queued) > 0 && v.flying < maxUnacknowledged {
-		v.pipe.Post(&vaultpb.Shards{Shards: v.take()})
+	for v.stream != nil && len(v.queued) > 0 && v.sentBytes < maxUnacknowledged {
+		v.stream.Post(&vaultpb.Shards{Shards: v.take()})
 	}
 	v.behind = len(v.queued) > 0
 }
 
 // abandon gives up a parcel after the queue has stopped. If only this vault has
 // left the accord, the stripe's fate lies with the others, while they are enough.
-func (v *vault) abandon(p parcel) {
+func (v *vaultQueue) abandon(p queuedShard) {
 	if err := v.client.ctx.Err(); err != nil {
-		p.stripe.settle(err)
+		p.stripe.resolve(err)
 	} else if p.stripe.spare.Add(-1) < 0 {
-		p.stripe.settle(ErrTooFewVaults)
+		p.stripe.resolve(ErrTooFewVaults)
 	}
 }
 
 // expire fails the writes that have waited too long, and notices a stall.
-func (v *vault) expire(now int64) {
+func (v *vaultQueue) expire(now int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if len(v.sent)+len(v.queued) == 0 {
 		v.progress = now
 	} else if now-v.progress > stallTicks {
-		v.health.Store(int32(absent))
+		v.health.Store(int32(unavailable))
 	}
-	for _, parcels := range [][]parcel{v.sent, v.queued} {
-		for _, p := range parcels {
-			if now-p.stripe.born <= failTicks {
+	for _, shards := range [][]queuedShard{v.sent, v.queued} {
+		for _, p := range shards {
+			if now-p.stripe.queuedAt <= failTicks {
 				break
 			}
-			p.stripe.settle(ErrTooFewVaults)
+			p.stripe.resolve(ErrTooFewVaults)
 		}
 	}
 }
 
-func (v *vault) run() {
+func (v *vaultQueue) run() {
 	for err := error(nil); v.ctx.Err() == nil; {
 		before := err
-		err = v.stream()
-		if health(v.health.Swap(int32(absent))) != absent && v.ctx.Err() == nil {
+		err = v.runStream()
+		if health(v.health.Swap(int32(unavailable))) != unavailable && v.ctx.Err() == nil {
 			v.client.self.Log.Warn("a vault stopped storing", "vault", v.name, "reason", err)
 		} else if err == errOtherKey && before != errOtherKey {
 			v.client.self.Log.Error("a vault cannot be used", "vault", v.name, "reason", err)
 		}
-		v.client.reviewHealth()
+		v.client.updateRefusal()
 
 		v.mu.Lock() // what was not acknowledged is sent again, unchanged
-		v.queued, v.backlog = append(v.sent, v.queued...), v.backlog+v.flying
-		v.pipe, v.sent, v.flying = nil, nil, 0
+		v.queued, v.queuedBytes = append(v.sent, v.queued...), v.queuedBytes+v.sentBytes
+		v.stream, v.sent, v.sentBytes = nil, nil, 0
 		v.mu.Unlock()
 		sleep.For(v.ctx, redial)
 	}
@@ -157,24 +157,24 @@ func (v *vault) run() {
 	v.queued = nil
 }
 
-// stream runs one stream until it breaks.
-func (v *vault) stream() error {
+// runStream runs one stream until it breaks.
+func (v *vaultQueue) runStream() error {
 	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
-	pipe, err := v.client.self.RPC.Stream(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
+	stream, err := v.client.self.RPC.Stream(ctx, v.name, vaultpb.Vault_Write_FullMethodName)
 	for ack := new(vaultpb.Ack); err == nil; {
 		before := ack.Synced
-		err = pipe.RecvMsg(ack)
+		err = stream.RecvMsg(ack)
 		if err == nil && ack.Key != 0 && ack.Key != shard.Fingerprint(v.client.self.Secrets.Retention[:]) {
 			return errOtherKey
 		} else if err == nil {
-			err = v.acknowledged(pipe, ack.Synced-before, ack.NearlyFull)
+			err = v.acknowledged(stream, ack.Synced-before, ack.NearlyFull)
 		}
 	}
 	return err
 }
 
-func (v *vault) acknowledged(pipe *rpc.Stream, n uint64, low bool) error {
+func (v *vaultQueue) acknowledged(stream *rpc.Stream, n uint64, low bool) error {
 	v.mu.Lock()
 	if n > uint64(len(v.sent)) {
 		v.mu.Unlock()
@@ -182,29 +182,29 @@ func (v *vault) acknowledged(pipe *rpc.Stream, n uint64, low bool) error {
 	}
 	for _, p := range v.sent[:n] {
 		p.stripe.synced()
-		v.flying -= len(p.shard)
+		v.sentBytes -= len(p.shard)
 	}
 	v.sent = slices.Delete(v.sent, 0, int(n))
 	v.progress = v.client.now.Load()
-	now := roomy
+	now := hasSpace
 	if low {
 		now = nearlyFull
 	}
 	changed := health(v.health.Swap(int32(now))) != now
-	behind := v.behind || v.pipe == nil
-	v.pipe = pipe // a full vault does not greet, so nothing is sent to it
+	behind := v.behind || v.stream == nil
+	v.stream = stream // a full vault does not greet, so nothing is sent to it
 	v.mu.Unlock()
 	if behind {
 		v.flush()
 	}
 	if changed {
-		v.client.reviewHealth()
+		v.client.updateRefusal()
 	}
 	return nil
 }
 
 // take moves a message's worth of shards from queued to sent. The caller holds mu.
-func (v *vault) take() (shards [][]byte) {
+func (v *vaultQueue) take() (shards [][]byte) {
 	size := 0
 	for _, p := range v.queued {
 		if size >= maxMessage {
@@ -214,6 +214,6 @@ func (v *vault) take() (shards [][]byte) {
 	}
 	v.sent = append(v.sent, v.queued[:len(shards)]...)
 	v.queued = slices.Delete(v.queued, 0, len(shards))
-	v.backlog, v.flying = v.backlog-size, v.flying+size
+	v.queuedBytes, v.sentBytes = v.queuedBytes-size, v.sentBytes+size
 	return shards
 }

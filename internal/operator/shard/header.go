@@ -3,12 +3,12 @@ package shard
 import "hash/crc32"
 
 const (
-	// abridgedMark, plus the padding, is the first byte of an abridged shard.
-	abridgedMark = 0xB0
-	// tiny is the size of data from which a header no longer matters.
-	tiny = 1 << 10
-	// reach is how many blocks may lean on one header, and so be lost with it.
-	reach = 64
+	// shortFormMark, plus the padding, is the first byte of an abridged shard.
+	shortFormMark = 0xB0
+	// smallData is the size of data from which a header no longer matters.
+	smallData = 1 << 10
+	// maxDistance is how many blocks may lean on one header, and so be lost with it.
+	maxDistance = 64
 )
 
 // An HeaderCompressor writes or reads one file's shards, in order. A quiet link's shards
@@ -20,7 +20,7 @@ const (
 // The checksum is still the gateway's, so a shard that is matched with the wrong header
 // is merely damaged. The zero Abridger is at the start of a file.
 type HeaderCompressor struct {
-	whole   [256]Shard // by tag: the last tiny shard that was not abridged, less its data
+	headers [256]Shard // by tag: the last tiny shard that was not abridged, less its data
 	scratch []byte
 }
 
@@ -34,11 +34,11 @@ func (s *Shard) tag() byte {
 	return byte(((h*131+t.Conn.Lane.Number)*131 + uint64(t.Conn.Conn)) * 0x9E3779B97F4A7C15 >> 56)
 }
 
-func (s *Shard) isTiny() bool { return 0 < len(s.Data) && len(s.Data) < tiny }
+func (s *Shard) isSmall() bool { return 0 < len(s.Data) && len(s.Data) < smallData }
 
 func (a *HeaderCompressor) remember(s *Shard) {
-	if s.isTiny() {
-		w := &a.whole[s.tag()]
+	if s.isSmall() {
+		w := &a.headers[s.tag()]
 		*w = *s
 		w.Data = nil
 	}
@@ -46,29 +46,29 @@ func (a *HeaderCompressor) remember(s *Shard) {
 
 // Append appends the next shard of the file, given also its encoding.
 func (a *HeaderCompressor) Append(b []byte, s *Shard, encoded []byte) []byte {
-	if !s.isTiny() {
+	if !s.isSmall() {
 		return append(b, encoded...)
 	}
 	tag := s.tag()
-	w := &a.whole[tag]
-	if w.Segment != s.Segment || w.Limit != s.Limit || w.Shape != s.Shape || w.Placement != s.Placement || w.Index != s.Index || s.Block-w.Block >= reach {
+	w := &a.headers[tag]
+	if w.Segment != s.Segment || w.Limit != s.Limit || w.Shape != s.Shape || w.Placement != s.Placement || w.Index != s.Index || s.Block-w.Block >= maxDistance {
 		a.remember(s)
 		return append(b, encoded...)
 	}
-	b = append(append(b, abridgedMark|byte(s.Padding)), encoded[1:5]...)
+	b = append(append(b, shortFormMark|byte(s.Padding)), encoded[1:5]...)
 	return AppendField(append(b, tag, byte(s.Block-w.Block)), s.Data)
 }
 
 // Parse is like the function Parse, for the next shard of the file in either form.
 func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
-	p, ok := parseAbridged(b)
+	p, ok := parseShortForm(b)
 	if !ok {
 		s, size, err := Parse(b)
 		a.remember(&s)
 		return s, size, err
 	}
-	s := a.whole[p.tag]
-	s.Block, s.Padding, s.Data = s.Block+uint64(p.later), p.padding, p.data
+	s := a.headers[p.tag]
+	s.Block, s.Padding, s.Data = s.Block+uint64(p.distance), p.padding, p.data
 	if s.Padding >= s.Shape.Data || s.Block-s.Segment.Start >= MaxBlocks {
 		return Shard{}, 0, ErrDamaged
 	}
@@ -82,7 +82,7 @@ func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
 // RestoreHeader returns the encoding of a shard that a file holds in either form, given all of its
 // header but the padding. It checks nothing: what was damaged fails its checksum in Parse.
 func RestoreHeader(b []byte, header Shard) []byte {
-	p, ok := parseAbridged(b)
+	p, ok := parseShortForm(b)
 	if !ok {
 		return b
 	}
@@ -92,18 +92,18 @@ func RestoreHeader(b []byte, header Shard) []byte {
 	return whole
 }
 
-type abridged struct {
+type shortForm struct {
 	padding, size  int
-	tag, later     byte
+	tag, distance  byte
 	checksum, data []byte
 }
 
-func parseAbridged(b []byte) (p abridged, ok bool) {
-	if len(b) == 0 || b[0]&0xF0 != abridgedMark {
+func parseShortForm(b []byte) (p shortForm, ok bool) {
+	if len(b) == 0 || b[0]&0xF0 != shortFormMark {
 		return p, false
 	}
 	c := Cursor{Rest: b[1:]}
-	p = abridged{padding: int(b[0] & 15), checksum: c.Take(crc32.Size), tag: c.Byte(), later: c.Byte(), data: c.Field()}
+	p = shortForm{padding: int(b[0] & 15), checksum: c.Take(crc32.Size), tag: c.Byte(), distance: c.Byte(), data: c.Field()}
 	p.size = len(b) - len(c.Rest)
-	return p, !c.Failed && p.later < reach && 0 < len(p.data) && len(p.data) < tiny
+	return p, !c.Failed && p.distance < maxDistance && 0 < len(p.data) && len(p.data) < smallData
 }

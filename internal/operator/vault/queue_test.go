@@ -3,23 +3,23 @@ package vault
 import "testing"
 
 func TestTheOldestEpochIsOpenedFirst(t *testing.T) {
-	var b backlog
+	var b openerQueue
 	for range openers - 1 {
-		b.join(9)
+		b.enqueue(9)
 	}
-	opener := <-b.join(9)
-	late, first, second := b.join(8), b.join(7), b.join(7)
-	for i, p := range []place{first, second, late} {
+	opener := <-b.enqueue(9)
+	late, first, second := b.enqueue(8), b.enqueue(7), b.enqueue(7)
+	for i, p := range []ticket{first, second, late} {
 		if len(p) > 0 {
 			t.Fatalf("waiter %d went out of turn", i)
 		}
-		b.leave(opener)
+		b.giveBack(opener)
 		if len(p) == 0 || <-p != opener {
 			t.Fatalf("waiter %d did not get the opener", i)
 		}
 	}
-	b.leave(opener)
-	if <-b.join(9) == opener {
+	b.giveBack(opener)
+	if <-b.enqueue(9) == opener {
 		t.Fatal("an idle vault kept the plaintext that it had read")
 	}
 }

@@ -12,23 +12,23 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// holdings is what a vault has, and what it may drop. It is the part of a vault that repair looks at,
+// localStore is what a vault has, and what it may drop. It is the part of a vault that repair looks at,
 // here and at the peers. It uses neither the network nor a clock, so that a simulation can run it.
-type holdings struct {
-	store     *store.Store
-	marker    string // the path of an empty file, which is there unless the vault is refilling
-	refilling atomic.Bool
-	life      uint64 // tells this start's cursors from those of earlier ones
-	losses    uint64 // the store's count, as noteRound last saw it
-	horizon   horizon
+type localStore struct {
+	store      *store.Store
+	marker     string // the path of an empty file, which is there unless the vault is refilling
+	refilling  atomic.Bool
+	runID      uint64 // tells this start's cursors from those of earlier ones
+	losses     uint64 // the store's count, as noteRound last saw it
+	watermarks watermarks
 	// uninformed is set from a start until the settled seals have been read. Until then,
 	// the vault may have pruned more before the start than its horizon now accounts for.
 	uninformed atomic.Bool
 }
 
 // open opens the store in a folder, which may be missing, old or damaged.
-func (h *holdings) open(dir string, life uint64) (err error) {
-	h.life, h.marker = life, filepath.Join(dir, "filled")
+func (h *localStore) open(dir string, runID uint64) (err error) {
+	h.runID, h.marker = runID, filepath.Join(dir, "filled")
 	_, absent := os.Stat(h.marker)
 	h.refilling.Store(absent != nil)
 	h.store, err = store.Open(dir)
@@ -37,7 +37,7 @@ func (h *holdings) open(dir string, life uint64) (err error) {
 
 // noteRound updates whether the vault is refilling, before and after each round of repair. The marker
 // only carries that over a restart. It decides whether a loss is reported, and never what is stored, so it is not synced.
-func (h *holdings) noteRound(c repair.Conditions, report repair.Report) {
+func (h *localStore) noteRound(c repair.Conditions, report repair.Report) {
 	if c.Losses != h.losses {
 		h.losses = c.Losses
 		h.refilling.Store(true)
@@ -48,23 +48,23 @@ func (h *holdings) noteRound(c repair.Conditions, report repair.Report) {
 }
 
 // Refilling implements [repair.Store].
-func (h *holdings) Refilling() bool { return h.refilling.Load() }
+func (h *localStore) Refilling() bool { return h.refilling.Load() }
 
 // Held implements [repair.Store].
-func (h *holdings) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
+func (h *localStore) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
 	return h.store.Held(segment, index)
 }
 
 // Prunable implements [repair.Store].
-func (h *holdings) Prunable(segment shard.Segment, limit uint64) bool {
-	return limit <= h.horizon.oldest(segment.Stream.Conn.Lane) || h.store.Dropped(segment)
+func (h *localStore) Prunable(segment shard.Segment, limit uint64) bool {
+	return limit <= h.watermarks.oldest(segment.Stream.Conn.Lane) || h.store.Dropped(segment)
 }
 
 // inventory answers a peer's request, given the vault's present conditions and report.
-func (h *holdings) inventory(request *vaultpb.InventoryRequest, c repair.Conditions, report repair.Report) (*vaultpb.InventoryPage, error) {
+func (h *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Conditions, report repair.Report) (*vaultpb.InventoryPage, error) {
 	var from store.Position
-	life := h.life + h.store.Stats().Returns // peers start again when there may be shards behind their cursors
-	if cursor := request.From; cursor.GetRunId() == life {
+	runID := h.runID + h.store.Stats().Returns // peers start again when there may be shards behind their cursors
+	if cursor := request.From; cursor.GetRunId() == runID {
 		from = store.Position{File: cursor.GetFile(), Offset: cursor.GetOffset()}
 	}
 	found, next, more, err := h.store.Inventory(from)
@@ -72,11 +72,11 @@ func (h *holdings) inventory(request *vaultpb.InventoryRequest, c repair.Conditi
 		return nil, err
 	}
 	page := &vaultpb.InventoryPage{
-		Entries: found, Next: &vaultpb.Cursor{RunId: life, File: next.File, Offset: next.Offset}, More: more,
+		Entries: found, Next: &vaultpb.Cursor{RunId: runID, File: next.File, Offset: next.Offset}, More: more,
 		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !h.uninformed.Load(), Refilling: h.Refilling(),
 	}
 	for _, l := range request.Lanes {
-		oldest := h.horizon.oldest(audit.LaneID{Tap: l.Tap, Number: l.Lane})
+		oldest := h.watermarks.oldest(audit.LaneID{Tap: l.Tap, Number: l.Lane})
 		page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: l.Tap, Lane: l.Lane, Oldest: oldest})
 	}
 	return page, nil

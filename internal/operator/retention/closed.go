@@ -11,13 +11,13 @@ import (
 func (w *Writer) ConnClosed(e link.ClosedConn) {
 	r := w.client.ring.Load()
 	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} { // a large request's limit is exact
-		track := shard.Stream{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
-		mark := shard.Shard{Segment: shard.Segment{Stream: track, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
+		stream := shard.Stream{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
+		mark := shard.Shard{Segment: shard.Segment{Stream: stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
 		marks := make([][]byte, len(r.vaults))
 		for i := range marks {
 			mark.Index = i % r.shape.Width()
 			marks[i] = mark.Append(nil)
 		}
-		w.client.queue(place{shape: r.shape, vaults: r.vaults}, marks, nil)
+		w.client.queue(placement{shape: r.shape, vaults: r.vaults}, marks, nil)
 	}
 }

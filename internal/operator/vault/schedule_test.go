@@ -36,7 +36,7 @@ func TestWhoseTurnItIs(t *testing.T) {
 		quiet := func(v string) bool { return !c.busy || v >= fmt.Sprint(c.alive) }
 		taken, most := map[int]bool{}, 0
 		for _, self := range vaults[:c.alive] {
-			mine := turns{vaults, self, window}.take(draw(), c.elapsed, quiet)
+			mine := revealSchedule{vaults, self, window}.take(draw(), c.elapsed, quiet)
 			for _, s := range mine {
 				taken[s.number] = true
 			}
@@ -49,7 +49,7 @@ func TestWhoseTurnItIs(t *testing.T) {
 }
 
 func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
-	second := turns{[]string{"slow", "second"}, "second", 9 * time.Second}
+	second := revealSchedule{[]string{"slow", "second"}, "second", 9 * time.Second}
 	never := func(string) bool { return false }
 	one := []*share{{}}
 	if len(second.take(one, 2*time.Second, never)) != 0 || len(second.take(one, 3*time.Second, never)) != 1 {
@@ -61,7 +61,7 @@ func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
 func TestVaultsThatTakeEachOtherForQuietDoNotRepeatEachOthersWork(t *testing.T) {
 	begun := map[int]bool{}
 	for _, self := range vaults {
-		mine := turns{vaults, self, window}.take(draw(), window, func(string) bool { return true })
+		mine := revealSchedule{vaults, self, window}.take(draw(), window, func(string) bool { return true })
 		if len(mine) != samples {
 			t.Fatalf("vault %s would leave %d samples to the others", self, samples-len(mine))
 		}

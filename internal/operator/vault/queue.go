@@ -7,28 +7,28 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
-// A backlog lends a few openers to those who wait: the oldest epoch first, and otherwise in order of joining.
+// A openerQueue lends a few openers to those who wait: the oldest epoch first, and otherwise in order of joining.
 // Replicas count work on an epoch in favour of all later ones, so in this order none is missed while it waits.
-type backlog struct {
+type openerQueue struct {
 	mu      sync.Mutex
-	lent    int
+	inUse   int
 	waiting []waiter
 }
 
 type waiter struct {
-	epoch uint64
-	place place
+	epoch  uint64
+	ticket ticket
 }
 
-// A place yields an opener when its turn comes. It must be waited for, and then left.
-type place chan *retention.Opener
+// A ticket yields an opener when its turn comes. It must be waited for, and then left.
+type ticket chan *retention.Opener
 
-func (b *backlog) join(epoch uint64) place {
+func (b *openerQueue) enqueue(epoch uint64) ticket {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	p := make(place, 1)
-	if b.lent < openers {
-		b.lent++
+	p := make(ticket, 1)
+	if b.inUse < openers {
+		b.inUse++
 		p <- new(retention.Opener)
 		return p
 	}
@@ -40,15 +40,15 @@ func (b *backlog) join(epoch uint64) place {
 	return p
 }
 
-// leave passes an opener on. If nobody waits it is dropped, with the plaintext that it remembers.
-func (b *backlog) leave(opener *retention.Opener) {
+// giveBack passes an opener on. If nobody waits it is dropped, with the plaintext that it remembers.
+func (b *openerQueue) giveBack(opener *retention.Opener) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.waiting) == 0 {
-		b.lent--
+		b.inUse--
 		return
 	}
-	b.waiting[0].place <- opener
+	b.waiting[0].ticket <- opener
 	b.waiting[0] = waiter{}
 	b.waiting = b.waiting[1:]
 }
