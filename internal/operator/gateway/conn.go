@@ -16,42 +16,49 @@ import (
 )
 
 const (
-	// A frame of fewer than thinFrame pieces, none of which begins or ends an answer, may wait
-	// thinPatience for more. On a quiet link at a real model's pace, frames of a few tokens
-	// would otherwise cost the vaults more than all the text does.
+	// A frame with fewer than smallFrame pieces, none of which begins or ends an answer, waits up to
+	// smallFrameDelay for more. Without this, a quiet link at a real model's pace would make frames of a few tokens
+	// each, and their overhead would take more space in the vaults than the text does.
 	smallFrame      = 96
 	smallFrameDelay = 10 * time.Millisecond
 
-	// maxRetaining is how many frames may wait for the vaults. Beyond it the next frame grows instead.
+	// maxRetaining is how many frames of a connection may wait for the vaults at once. While that many are waiting,
+	// the next frame keeps growing.
 	maxRetaining = 2
 
-	maxFrame = 16 << 20 // bytes of pieces, after which the rest wait for the next frame
+	// maxFrame is the size in bytes at which a frame is full. The round's remaining pieces go in further frames.
+	maxFrame = 16 << 20
 )
 
 // A conn is one connection from a tap. Three goroutines form its pipeline:
-// receive starts exchanges, cut makes frames of their pieces, and send passes on those that are retained.
+//
+//   - receive retains each request and starts it on the engine, which calls add with the output;
+//   - flushFrames turns the pieces that add has gathered into a frame, and passes the frame to the vaults;
+//   - send waits for the vaults to confirm each frame, and then sends it to the tap.
 type conn struct {
 	*gateway
 	stream     linkpb.Link_ConnectServer
 	writer     *retention.Writer
-	frameDue   chan struct{} // the next frame is due
-	flushTimer *time.Timer   // makes it due at last
-	frames     chan pendingFrame
-	slots      chan struct{} // one for each frame that waits for the vaults
+	frameDue   chan struct{}     // has a value when the next frame should be flushed
+	flushTimer *time.Timer       // makes a small frame due after smallFrameDelay
+	frames     chan pendingFrame // from flushFrames to send
+	slots      chan struct{}     // a semaphore for maxRetaining; flushFrames acquires it and send releases it
 
+	// mu guards the fields below, and the fields of every exchange.
 	mu     sync.Mutex
 	open   map[uint64]*exchange
-	next   []link.Piece // of the next frame; spare capacity keeps old buffers for reuse
+	next   []link.Piece // the next frame's pieces; the spare capacity keeps old buffers for reuse
 	closed bool
 }
 
+// An exchange is the gateway's state for one exchange that has not had its last piece.
 type exchange struct {
-	pieceIndex int    // of its piece in conn.next, if it has one there
-	cancel     func() // nil until the engine has it
+	pieceIndex int    // where its piece is in conn.next; stale unless the piece there has this exchange's number
+	cancel     func() // nil until the engine has started the exchange
 	cancelled  bool
 }
 
-// stop cancels the exchange, now or once the engine has it. The caller holds conn.mu.
+// stop cancels the exchange, either now or as soon as the engine has started it. The caller holds conn.mu.
 func (e *exchange) stop() {
 	e.cancelled = true
 	if e.cancel != nil {
@@ -59,11 +66,12 @@ func (e *exchange) stop() {
 	}
 }
 
+// A pendingFrame is a frame that waits for the vaults' confirmation.
 type pendingFrame struct {
-	data          []byte
-	flushed, sent time.Time // to the vaults
+	data          []byte    // encoded for the tap
+	flushed, sent time.Time // when its flush began, and when its shards had been sent to the vaults
 	confirmed     *retention.Confirmation
-	endsRound     bool // of its round
+	endsRound     bool // it is the last frame of its flush, and so releases the slot
 }
 
 func newConn(g *gateway, stream linkpb.Link_ConnectServer, w *retention.Writer) *conn {
@@ -83,6 +91,7 @@ func (c *conn) markDue() {
 	}
 }
 
+// receive handles the tap's request batches until the connection breaks.
 func (c *conn) receive(ctx context.Context) error {
 	for last := uint64(0); ; {
 		msg, err := c.stream.Recv()
@@ -109,8 +118,8 @@ func (c *conn) receive(ctx context.Context) error {
 	}
 }
 
-// admit retains a request and starts it. A large one starts only once it is
-// retained, so that the frames it shares with others never wait for it.
+// admit retains a request and starts it. An ordinary request starts at once. A large one starts only after the
+// vaults have confirmed it, because the frames that it shares with other exchanges would otherwise wait for it.
 func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 	e := new(exchange)
 	c.mu.Lock()
@@ -129,6 +138,7 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 	}
 }
 
+// start runs an exchange on the engine, or refuses it as unavailable if its request could not be retained.
 func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
 	if retainErr != nil {
 		c.add(e, &link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
@@ -151,7 +161,8 @@ func (c *conn) cancel(number uint64) {
 	}
 }
 
-// add puts what an exchange produced into the next frame.
+// add puts an exchange's new output into the next frame. A frame has one piece for each exchange, so the output
+// extends the exchange's piece if there is one already.
 func (c *conn) add(e *exchange, p *link.Piece) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -172,11 +183,13 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Steps: old.Steps[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
-	if p.Model != (audit.Hash{}) || p.Finish != audit.Open || len(c.next) == smallFrame {
+	beginsAnswer, endsAnswer := p.Model != (audit.Hash{}), p.Finish != audit.Open
+	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}
 }
 
+// flushFrames turns the gathered pieces into frames and retains them, at most once in each round, until ctx ends.
 func (c *conn) flushFrames(ctx context.Context) {
 	var spare []link.Piece
 	for number := uint64(0); ; {
@@ -211,8 +224,9 @@ func (c *conn) flushFrames(ctx context.Context) {
 			pieces = pieces[n:]
 			confirmed, sent := c.writer.Frame(&f), time.Now()
 			c.observeEncoded(start)
+			data := canon.Append(make([]byte, 0, size+12), f.Code)
 			select {
-			case c.frames <- pendingFrame{canon.Append(make([]byte, 0, size+12), f.Code), start, sent, confirmed, len(pieces) == 0}:
+			case c.frames <- pendingFrame{data: data, flushed: start, sent: sent, confirmed: confirmed, endsRound: len(pieces) == 0}:
 				c.retaining.Add(1)
 			case <-ctx.Done():
 				return
@@ -222,8 +236,11 @@ func (c *conn) flushFrames(ctx context.Context) {
 	}
 }
 
-// send is the commit point for the operator: a frame that was never sent can never be drawn,
-// and one that was sent is in the vaults, with every frame before it.
+// send passes confirmed frames to the tap in order, and heartbeats between them.
+//
+// Sending a frame is the operator's commit point. If the gateway dies before it, the tap never records the frame,
+// so the frame can never be drawn and its shards are only wasted space. If the gateway dies after it, the vaults
+// already hold the frame, all earlier frames and their requests.
 func (c *conn) send(ctx context.Context) error {
 	heartbeat := time.NewTicker(link.HeartbeatInterval)
 	defer heartbeat.Stop()
@@ -252,7 +269,7 @@ func (c *conn) send(ctx context.Context) error {
 	}
 }
 
-// close cancels what is still running. It follows the end of cut.
+// close cancels the exchanges that are still running, and closes the writer. flushFrames must have returned.
 func (c *conn) close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -1,6 +1,8 @@
-// Package gateway is the operator's end of a link. It runs each exchange on an engine,
-// gathers what comes out into frames, and sends a frame only once the vaults hold it.
-// So whatever a tap commits, the operator can later open.
+// Package gateway is the operator's end of a link. It runs each exchange on an engine, gathers the engine's output
+// into frames, and sends a frame to the tap only once the vaults have confirmed it. So whatever a tap commits, the
+// operator can later reveal.
+//
+// Read conn.go first: it has the pipeline of one connection. rounds.go decides how often frames are flushed.
 package gateway
 
 import (
@@ -23,6 +25,7 @@ import (
 
 var errStopping = errors.New("the gateway is stopping")
 
+// gateway is the state that all connections from taps share.
 type gateway struct {
 	linkpb.UnimplementedLinkServer
 	self      *node.Self
@@ -31,15 +34,16 @@ type gateway struct {
 	retention *retention.Client
 	rounds    rounds
 
-	observeEncoded, observeRetained func(cut time.Time)
+	// These record the time since a frame was flushed in the histograms of the pipeline's two stages.
+	observeEncoded, observeRetained func(flushed time.Time)
 
 	stopping  atomic.Bool
 	running   atomic.Int64 // exchanges that have not had their last piece
-	retaining atomic.Int64 // frames that were cut but not yet sent
+	retaining atomic.Int64 // frames that have been flushed, and not yet sent to a tap
 }
 
-// Run serves taps until ctx ends, and then gives open exchanges a moment to finish.
-// Each tap keeps at most capacity exchanges open, and turns the rest away itself.
+// Run serves taps until ctx ends, and then gives open exchanges up to self.Drain to finish. Each tap keeps at most
+// capacity exchanges open on this gateway, and refuses further requests itself.
 func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -48,8 +52,8 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int)
 		return err
 	}
 	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), retention: client}
-	g.observeEncoded = self.Stage("gateway_encode", "From cutting a frame to sending its shards and hashing its pieces.")
-	g.observeRetained = self.Stage("gateway_retain", "From cutting a frame to its confirmation by the vaults.")
+	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
+	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
 	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })
 	self.SetReady(g.ready)
 	self.Gauge("gateway_running_exchanges", "Exchanges in the engine.", func() float64 { return float64(g.running.Load()) })
@@ -61,7 +65,8 @@ func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int)
 	return self.RPC.Serve(serving, srv)
 }
 
-// ready returns why taps should take new exchanges elsewhere, if they should.
+// ready returns nil if the gateway accepts new exchanges, and otherwise the reason why taps should use another
+// gateway.
 func (g *gateway) ready() error {
 	if g.stopping.Load() {
 		return errStopping
@@ -69,11 +74,12 @@ func (g *gateway) ready() error {
 	return g.retention.Err()
 }
 
+// drain tells the taps that the gateway is stopping, and waits until it is idle or self.Drain has passed.
 func (g *gateway) drain() {
 	g.stopping.Store(true)
 	for end := time.Now().Add(g.self.Drain); time.Now().Before(end); {
 		idle := g.running.Load()+g.retaining.Load() == 0
-		time.Sleep(2 * link.HeartbeatInterval) // for taps to hear of it, and for the last frames to reach them
+		time.Sleep(2 * link.HeartbeatInterval) // Taps need time to hear of the stop, and to receive the last frames.
 		if idle && g.running.Load()+g.retaining.Load() == 0 {
 			return
 		}
@@ -95,7 +101,7 @@ func (g *gateway) Connect(stream linkpb.Link_ConnectServer) error {
 
 	ctx, fail := context.WithCancelCause(stream.Context())
 	defer fail(nil)
-	go func() { fail(c.receive(ctx)) }() // Recv returns only once this handler has
+	go func() { fail(c.receive(ctx)) }() // Recv blocks until this handler returns, so the handler cannot wait for it.
 	go func() { fail(c.send(ctx)) }()
 	c.flushFrames(ctx)
 	g.self.Log.Info("connection ended", "lane", id.Lane, "conn", id.Conn, "why", context.Cause(ctx))

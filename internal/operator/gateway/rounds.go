@@ -9,24 +9,27 @@ const (
 	shortestRound = 4 * time.Millisecond
 	longestRound  = 3 * shortestRound
 
-	// With this many exchanges running, the model is paced or behind. Processor time is then worth
-	// more than a millisecond is, so a round lasts as long as a whole confirmation.
+	// With manyExchanges running, the model is either paced or overloaded. Saving processor time then matters more
+	// than a few milliseconds of latency, so a round lasts as long as a whole confirmation by the vaults.
 	manyExchanges = 512
 )
 
-// rounds say when frames may be cut: on each connection, once a round. Busy connections all
-// cut as a round begins, and so share their messages to the vaults. This is the one real wait
-// for a batch to fill on a request's path; later stages batch just what has piled up.
+// rounds decides when frames may be flushed. Time is divided into rounds, and each connection flushes at most once
+// in a round. Busy connections all flush as a round begins, so their shards share messages and fsyncs at the
+// vaults. This is the only point on a request's path that waits for a batch to fill. Later stages batch only what
+// has piled up while they were busy.
 //
-// A frame costs the cluster about as much as ten requests do, whatever its size. So rounds are
-// just long enough that the vaults have lately confirmed a frame within maxRetaining of them. While
-// they keep up, rounds are short, and a cluster that is pressed for time gets fewer, larger and cheaper frames.
+// Whatever its size, a frame costs the cluster about as much as ten requests do. So a round is just long enough for
+// the vaults to confirm a frame within maxRetaining rounds, going by recent frames. While the vaults keep up,
+// rounds are short. When they slow down, frames become fewer and larger, which is cheaper.
 type rounds struct {
-	perFrame atomic.Int64 // a moving average; a race between connections loses only one sample
+	// perFrame is a moving average of the round length that recent frames needed, in nanoseconds. Connections
+	// update it without a lock, since a race loses only one measurement.
+	perFrame atomic.Int64
 }
 
-// observe notes how long a frame waited for the vaults. Its encoding does not count:
-// that grows with the round, and would hold a long round long.
+// observe records how long a frame waited for the vaults, and how many exchanges were running. The time to encode
+// the frame must be left out: it grows with the length of the round, so a long round would never shorten again.
 func (r *rounds) observe(took time.Duration, running int64) {
 	if running < manyExchanges {
 		took /= maxRetaining
@@ -35,12 +38,13 @@ func (r *rounds) observe(took time.Duration, running int64) {
 	r.perFrame.Store(int64(mean + (min(took, longestRound)-mean)/16))
 }
 
+// length returns the current length of a round, which is a multiple of shortestRound.
 func (r *rounds) length() time.Duration {
 	return min(time.Duration(r.perFrame.Load()).Truncate(shortestRound)+shortestRound, longestRound)
 }
 
-// after returns when the round after the one that holds t begins. Rounds follow the wall clock, so
-// that gateways whose clocks agree reach a vault together and share its sync. A wrong clock costs only that.
+// after returns the start of the first round after t. Rounds are aligned to the wall clock, so that the shards of
+// gateways whose clocks agree reach a vault together and share an fsync. A wrong clock costs only that sharing.
 func (r *rounds) after(t time.Time) time.Time {
 	length := r.length()
 	return t.Add(length - time.Duration(t.UnixNano())%length)

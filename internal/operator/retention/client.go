@@ -1,13 +1,14 @@
-// Package retention puts exchanges into the operator's vaults, and gets them back.
+// Package retention writes exchanges to the operator's vaults, and reads them back. For writing, read writer.go
+// first, and then segment.go, client.go and queue.go. For reading, start with reader.go. Package shard defines the
+// words stream, segment, block, stripe and limit.
 //
-// A gateway has one [Client], and a [Writer] for each connection from a tap.
-// Each write is compressed, encrypted and erasure-coded once, here, and is
-// confirmed when enough vaults have synced it that it can lose one more and
-// still be read. The other vaults are never waited for; they repair themselves.
+// A gateway has one [Client], and a [Writer] for each connection from a tap. The writer compresses, encrypts and
+// erasure-codes each block. The block is confirmed once a quorum of vaults has fsynced its shards, which is enough
+// to lose one more vault and still read it. The gateway never waits for the remaining vaults, which repair
+// themselves if they miss a shard.
 //
-// The guarantee: once a frame is confirmed, an [Opener] can open every exchange
-// in it, up to that frame, whatever becomes of the gateway. Only confirmed
-// frames are sent to a tap, so nothing else can ever be drawn.
+// The package guarantees that once a frame is confirmed, an [Opener] can open every exchange in it, as far as that
+// frame, whatever becomes of the gateway. Only confirmed frames are sent to a tap, so nothing else can be drawn.
 package retention
 
 import (
@@ -23,20 +24,20 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// Time is counted in ticks that the gateway lived through, so that a pause of
-// its own is not held against the vaults.
+// Timeouts are counted in ticks of the client's own loop, and not by the clock. If the gateway's process is paused,
+// no ticks pass, so the gateway does not blame the vaults for its own absence.
 const (
 	tick        = 250 * time.Millisecond
-	idleTicks   = 4  // without a write, after which a writer ends its segments
-	stallTicks  = 8  // without progress, after which a vault is not counted on
-	rotateTicks = 40 // after which new segments go to other vaults
-	failTicks   = 24 // without a quorum, after which a write fails
+	idleTicks   = 4  // A writer that has had no call for this long ends its segments.
+	stallTicks  = 8  // A vault that acknowledges nothing for this long is unavailable.
+	rotateTicks = 40 // New segments move to another placement this often.
+	failTicks   = 24 // A write that has no quorum after this long fails.
 )
 
 var (
-	// ErrTooFewVaults means that a write cannot be made safe.
+	// ErrTooFewVaults means that a write cannot reach a quorum of vaults.
 	ErrTooFewVaults = errors.New("too few vaults are storing writes")
-	// ErrNearlyFull means that the vaults keep their last room for exchanges under way.
+	// ErrNearlyFull means that the vaults are keeping their remaining space for exchanges that are under way.
 	ErrNearlyFull = errors.New("the vaults are nearly full: add vaults, or find out why epochs are not being revealed")
 )
 
@@ -45,16 +46,17 @@ type Client struct {
 	ctx      context.Context
 	self     *node.Self
 	shapeFor func(vaults int) shard.Shape
-	seed     uint64 // of the places that this gateway picks
+	seed     uint64 // makes this gateway choose other placements than other gateways do
 
 	ring      atomic.Pointer[ring]
-	refusal   atomic.Pointer[error]
-	refusalMu sync.Mutex // orders the updates of refusal
-	now       atomic.Int64
+	refusal   atomic.Pointer[error] // what Err returns
+	refusalMu sync.Mutex            // held while refusal is recomputed, so that an older result cannot overwrite a newer one
+	now       atomic.Int64          // the number of ticks so far
 
-	encoding atomic.Int32 // frames being worked on
-	busy     atomic.Bool  // the last tick's text came faster than quietRate
+	encoding atomic.Int32 // how many frames are being encoded; see beginFrame
+	busy     atomic.Bool  // during the last tick, text arrived faster than quietRate
 
+	// These are exported as metrics. See NewClientWithCode.
 	unconfirmed, copying, copyBlocks, textBytes, shardBytes atomic.Int64
 }
 
@@ -63,8 +65,8 @@ func NewClient(ctx context.Context, self *node.Self) (*Client, error) {
 	return NewClientWithCode(ctx, self, shard.ShapeFor)
 }
 
-// NewClientWithCode is NewClient with another choice of code. Shards name their
-// own shape, so vaults and readers need not be told. None may be wider than [shard.Widest].
+// NewClientWithCode is NewClient with another choice of erasure code. Each shard names its own shape, so vaults and
+// readers need not be told. No shape may be wider than [shard.Widest].
 func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vaults int) shard.Shape) (*Client, error) {
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
@@ -92,6 +94,7 @@ func NewClientWithCode(ctx context.Context, self *node.Self, shapeFor func(vault
 // Err returns nil if the gateway may admit a request, and otherwise why it must refuse.
 func (c *Client) Err() error { return *c.refusal.Load() }
 
+// run does the client's periodic work, once a tick.
 func (c *Client) run() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -107,13 +110,14 @@ func (c *Client) run() {
 		for _, v := range c.ring.Load().vaults {
 			v.expire(now)
 		}
-		c.flush() // what no frame is waiting for
+		c.flush() // Some shards, such as end marks, are queued with no frame to flush them.
 		c.followAccord()
 		c.updateRefusal()
 	}
 }
 
-// ring is the vaults in the accord's order. A segment's shards go to neighbours on it.
+// A ring is the vaults of one version of the accord, in the accord's order. A segment's shards go to consecutive
+// vaults on it. A ring never changes.
 type ring struct {
 	accord *audit.Accord
 	number uint32 // in the accord's history of rings
@@ -121,7 +125,8 @@ type ring struct {
 	vaults []*vaultQueue
 }
 
-// followAccord takes up the vaults that an amendment added or removed.
+// followAccord connects to the vaults that an amendment has added, and stops the queues of those that it has
+// retired.
 func (c *Client) followAccord() {
 	old, accord := c.ring.Load(), c.self.Accord()
 	if old.accord == accord {
@@ -147,17 +152,19 @@ func (c *Client) followAccord() {
 	}
 }
 
-// placement is where a segment's stripes go: shard i to vaults[i].
+// A placement says where a segment's stripes go: shard i of each goes to vaults[i].
 type placement struct {
-	recorded shard.Placement // the record of that, which each shard carries
+	recorded shard.Placement // the same, in the form that each shard carries
 	shape    shard.Shape
 	vaults   []*vaultQueue
 }
 
+// usable reports whether a quorum of the placement's vaults is storing shards.
 func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
 
-// choose returns the first place from the given vault on that has a vault to spare, or else the best there
-// is. It counts only vaults of at least the given health.
+// choose looks for a placement, going around the ring from position first, and returns it with its number of
+// healthy vaults. A vault counts as healthy if it has at least the given health. The search stops at the first
+// placement that has one healthy vault more than a quorum. If there is none, it returns the one that has most.
 func (r *ring) choose(first int, least health) (best placement, healthy int) {
 	n, width := len(r.vaults), r.shape.Width()
 	twice := append(r.vaults[:n:n], r.vaults...)
@@ -172,8 +179,8 @@ func (r *ring) choose(first int, least health) (best placement, healthy int) {
 	return best, healthy
 }
 
-// choosePlacement chooses where a new segment goes. Segments that begin at about the same time
-// go to the same vaults, so that a frame and its requests share their messages.
+// choosePlacement chooses where a new segment goes, and avoids nearly full vaults if it can. Segments that begin at
+// about the same time go to the same vaults, so that a frame and its requests share their messages.
 func (c *Client) choosePlacement() placement {
 	r := c.ring.Load()
 	var seed rand.PCG
@@ -186,6 +193,7 @@ func (c *Client) choosePlacement() placement {
 	return p
 }
 
+// updateRefusal recomputes, from the health of the vaults, whether the gateway may admit requests.
 func (c *Client) updateRefusal() {
 	c.refusalMu.Lock()
 	defer c.refusalMu.Unlock()
@@ -201,9 +209,10 @@ func (c *Client) updateRefusal() {
 	}
 }
 
-// beginFrame begins the work on a frame, and returns the function that ends it. What frames that
-// are cut together have queued goes out when the last of them ends, in one message to each
-// vault and so under one sync. None waits longer than a moment for a larger one.
+// beginFrame notes that a frame is being encoded, and returns the function to call when its shards are queued.
+//
+// Connections flush their frames at the same moment. The shards are sent when the last of those frames is ready, so
+// that each vault gets one message and needs one fsync. A frame waits at most a millisecond for a slower one.
 func (c *Client) beginFrame() (end func()) {
 	c.encoding.Add(1)
 	return func() {
@@ -215,14 +224,15 @@ func (c *Client) beginFrame() (end func()) {
 	}
 }
 
-// flush sends what is queued.
+// flush sends the queued shards to every vault.
 func (c *Client) flush() {
 	for _, v := range c.ring.Load().vaults {
 		v.flush()
 	}
 }
 
-// queue readies a stripe for the next flush, and settles conf once it has a quorum or has timed out.
+// queue queues a stripe's shards for the next flush. It resolves conf, which may be nil, once the stripe has a
+// quorum or has timed out.
 func (c *Client) queue(p placement, shards [][]byte, conf *Confirmation) {
 	s := &stripe{client: c, conf: conf, queuedAt: c.now.Load()}
 	s.needed.Store(int32(p.shape.Quorum()))
@@ -234,22 +244,24 @@ func (c *Client) queue(p placement, shards [][]byte, conf *Confirmation) {
 	}
 }
 
-// stripe counts the vaults that have synced one block.
+// A stripe counts the vaults that have acknowledged their shards of one block.
 type stripe struct {
 	client   *Client
 	conf     *Confirmation // nil for end marks, which nobody waits for
-	queuedAt int64
-	needed   atomic.Int32
-	spare    atomic.Int32 // how many more of its vaults may leave the accord
+	queuedAt int64         // in ticks
+	needed   atomic.Int32  // how many more acknowledgements make a quorum
+	spare    atomic.Int32  // how many more of its vaults can be retired before a quorum is impossible
 	resolved atomic.Bool
 }
 
+// synced counts one vault's acknowledgement.
 func (s *stripe) synced() {
 	if s.needed.Add(-1) == 0 {
 		s.resolve(nil)
 	}
 }
 
+// resolve fixes the outcome of the write. Only the first call has any effect.
 func (s *stripe) resolve(err error) {
 	if s.resolved.CompareAndSwap(false, true) {
 		s.client.unconfirmed.Add(-1)

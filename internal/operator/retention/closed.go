@@ -5,12 +5,16 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// ConnClosed passes on the tap's word that another connection of the lane is over. If that one's
-// gateway died, its last segments have no end marks, and promise limits that an idle lane never
-// reaches. So each of its tracks gets a last mark, at every vault, since nobody knows which have it.
+// ConnClosed tells the vaults that, according to the tap, another connection of the lane has ended.
+//
+// If that connection's gateway died, its last segments have no end marks. They have only the generous limits that
+// they promised, which an idle lane may never reach, so they would never be pruned. ConnClosed therefore writes a
+// [shard.AfterAll] end mark with the exact limit. The mark goes to every vault, because this gateway does not know
+// which vaults hold those segments.
 func (w *Writer) ConnClosed(e link.ClosedConn) {
 	r := w.client.ring.Load()
-	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} { // a large request's limit is exact
+	// Bulk and Copies segments need no mark, because their limits are exact from the start.
+	for _, kind := range []shard.Kind{shard.Frames, shard.Requests} {
 		stream := shard.Stream{Conn: link.ConnID{Lane: w.conn.Lane, Conn: e.Conn}, Kind: kind}
 		mark := shard.Shard{Segment: shard.Segment{Stream: stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: e.Limit, Shape: r.shape}
 		marks := make([][]byte, len(r.vaults))

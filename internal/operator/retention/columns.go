@@ -9,51 +9,54 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A frame is retained as columns, each after its length. At a real model's pace
-// a piece is one token, and only like next to like makes its overhead vanish.
+// A frame is retained as columns, each after its length. At a real model's pace a piece is one token, and its
+// metadata is larger than its text. The metadata compresses to almost nothing only if similar values are adjacent.
 const (
-	headsColumn   = iota // each piece: the step in exchange number, flags, tokens, and its origin if it has one
-	batchesColumn        // runs over the frame's tokens: batch size and count
+	headsColumn   = iota // for each piece: the difference in exchange number, flags, token count, and any origin
+	batchesColumn        // run-length encoding of the tokens' batch sizes: pairs of batch size and count
 	lengthsColumn        // each token's length
-	textColumn
-	hashesColumn // model digests, final states and saved transcripts
+	textColumn           // the text of all the pieces
+	hashesColumn         // model digests, final states and saved transcripts
 	columnCount
 )
 
+// columns is one encoded frame, or one block of a copy.
 type columns [columnCount][]byte
 
-// A piece's flags. The low four bits are its ending.
+// A piece's flags. The low four bits are its finish reason. The flags named "from" give the kind of its origin.
 const (
 	hasModel = 1 << (4 + iota)
 	fromRequest
 	fromBulk
 	fromEarlier
 
-	// fromCopied is a combination that has no other meaning: fromEarlier, with a shortcut.
+	// fromCopied means fromEarlier, with a reference to the answer's copy. No bit was left for it, so it uses a
+	// combination that has no other meaning.
 	fromCopied = fromEarlier | fromBulk
 	fromMask   = fromRequest | fromBulk | fromEarlier
 )
 
-// origin goes with an exchange's first piece in each segment, and says where the
-// rest of the exchange is. These links take the place of an index.
+// An origin says where the earlier part of an exchange is. It is stored with the exchange's first piece in each
+// segment. A reader follows these back-pointers from a drawn frame to the request, so the vaults need no index of
+// exchanges.
 type origin struct {
-	// Kind and Block locate its request or, with Kind Frames, its previous piece.
+	// Kind and Block locate the exchange's request or, if Kind is Frames, the frame with its previous piece.
 	Kind  shard.Kind
 	Block uint64
-	// Transcript goes with Kind Frames: the exchange's hashes before this piece.
-	// With it, a frame's leaves need no earlier frames than its segment's.
+	// Transcript is set if Kind is Frames. It is the encoded state of the exchange's hashes before this piece,
+	// which lets a reader compute a frame's leaves without reading earlier segments of frames.
 	Transcript []byte
-	// Copy goes with Kind Frames too, if the answer is long enough to have a copy.
+	// Copy is set if Kind is Frames and the answer has lasted long enough to have a confirmed copy.
 	Copy copyRef
 }
 
 var originFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
 
-// frameEncoder builds one frame's columns.
+// A frameEncoder builds one frame's columns. Call reset, add for each piece, and then endRun.
 type frameEncoder struct {
 	columns
-	exchange   uint64
-	batch, run int
+	exchange   uint64 // of the previous piece
+	batch, run int    // the batch size and the length of the run that has not been written yet
 }
 
 func (e *frameEncoder) reset() {
@@ -63,7 +66,7 @@ func (e *frameEncoder) reset() {
 	e.exchange, e.run = 0, 0
 }
 
-// add adds a piece whose steps add up to its text.
+// add adds a piece, with its origin unless from is nil. The lengths of the piece's tokens must add up to its text.
 func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	flags, hashes := byte(p.Finish), e.columns[hashesColumn]
 	if p.Model != (audit.Hash{}) {
@@ -102,6 +105,7 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	e.columns[textColumn] = append(e.columns[textColumn], p.Text...)
 }
 
+// endRun writes out the current run of tokens that have the same batch size.
 func (e *frameEncoder) endRun() {
 	if e.run > 0 {
 		e.columns[batchesColumn] = binary.AppendUvarint(binary.AppendUvarint(e.columns[batchesColumn], uint64(e.batch)), uint64(e.run))
@@ -109,12 +113,14 @@ func (e *frameEncoder) endRun() {
 	e.run = 0
 }
 
+// zigzag maps a difference, which may have wrapped below zero, to a number that is small if the difference is
+// small.
 func zigzag(d uint64) uint64   { return d<<1 ^ uint64(int64(d)>>63) }
 func unzigzag(z uint64) uint64 { return z>>1 ^ -(z & 1) }
 
 var errMalformed = errors.New("a retained block is malformed")
 
-// splitFrames cuts a segment's bytes into its frames.
+// splitFrames splits a segment's plaintext into its frames.
 func splitFrames(b []byte) ([]columns, error) {
 	var frames []columns
 	c := shard.Cursor{Rest: b}
@@ -131,8 +137,8 @@ func splitFrames(b []byte) ([]columns, error) {
 	return frames, nil
 }
 
-// each visits the frame's pieces whose exchange is wanted. A piece and its origin,
-// which may be nil, are valid only during the call.
+// each calls visit for each piece of the frame whose exchange is wanted. It calls wanted once for every piece, in
+// order. The piece and its origin, which may be nil, are valid only during the call of visit.
 func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece, *origin)) error {
 	var c [columnCount]shard.Cursor
 	for i := range c {
@@ -159,7 +165,7 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		}
 		text := c[textColumn].Take(size)
 		if !want && flags == 0 {
-			continue // nearly every piece of a paced load
+			continue // An unwanted piece with no flags has nothing more to skip. Nearly every paced piece is like that.
 		}
 
 		p = link.Piece{Exchange: exchange, Text: text, Steps: steps, Finish: audit.FinishReason(flags & 15)}

@@ -5,18 +5,20 @@ import (
 	"sync"
 )
 
-// A Confirmation is the outcome of a write, and of all that it depends on.
+// A Confirmation is the future outcome of a write. It succeeds only if all the writes that it depends on succeed
+// too.
 type Confirmation struct {
 	done     chan struct{}
 	sequence *sequence
-	resolved bool  // its own part is over; guarded by order.mu
-	err      error // fixed once done is closed
+	resolved bool  // the write's own outcome is known, though earlier ones may not be; guarded by sequence.mu
+	err      error // the first failure
 }
 
 // Done is closed once Wait would not block.
 func (c *Confirmation) Done() <-chan struct{} { return c.done }
 
-// Wait returns nil once the write is safe. It fails within seconds if too few vaults store it.
+// Wait returns nil once a quorum of vaults has the write on disk. It fails within seconds if too few vaults store
+// it.
 func (c *Confirmation) Wait(ctx context.Context) error {
 	select {
 	case <-c.done:
@@ -26,50 +28,53 @@ func (c *Confirmation) Wait(ctx context.Context) error {
 	}
 }
 
-// resolvedWith returns a confirmation whose outcome is known.
+// resolvedWith returns a confirmation that is already done, with the given outcome.
 func resolvedWith(err error) *Confirmation {
 	c := new(sequence).add()
 	c.resolve(err)
 	return c
 }
 
-// sequence finishes confirmations in the order of their making, and fails all that
-// follow a failure: a block cannot be read without the ones before it.
+// A sequence completes confirmations in the order in which they were added. Once one has failed, all later ones
+// fail too, because a block cannot be read without the blocks before it. The zero value is ready to use.
 type sequence struct {
 	mu      sync.Mutex
-	waiting []*Confirmation
+	waiting []*Confirmation // those that are not done, oldest first
 	err     error
 }
 
-func (o *sequence) add() *Confirmation {
-	c := &Confirmation{done: make(chan struct{}), sequence: o}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.waiting = append(o.waiting, c)
+// add appends a confirmation, which the caller must resolve.
+func (s *sequence) add() *Confirmation {
+	c := &Confirmation{done: make(chan struct{}), sequence: s}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.waiting = append(s.waiting, c)
 	return c
 }
 
-// after makes everything added from now on wait for another order's confirmation too.
-func (o *sequence) after(other *Confirmation) {
-	c := o.add()
+// after makes every confirmation that is added from now on depend on other, which belongs to another sequence.
+func (s *sequence) after(other *Confirmation) {
+	c := s.add()
 	go func() {
 		<-other.done
 		c.resolve(other.err)
 	}()
 }
 
+// resolve records the write's own outcome, and completes every confirmation that no longer waits for an earlier
+// one.
 func (c *Confirmation) resolve(err error) {
-	o := c.sequence
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	s := c.sequence
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	c.resolved, c.err = true, err
-	for len(o.waiting) > 0 && o.waiting[0].resolved {
-		first := o.waiting[0]
-		o.waiting[0], o.waiting = nil, o.waiting[1:]
-		if o.err == nil {
-			o.err = first.err
+	for len(s.waiting) > 0 && s.waiting[0].resolved {
+		first := s.waiting[0]
+		s.waiting[0], s.waiting = nil, s.waiting[1:]
+		if s.err == nil {
+			s.err = first.err
 		}
-		first.err = o.err
+		first.err = s.err
 		close(first.done)
 	}
 }

@@ -6,14 +6,14 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// An answer is spread over every segment of frames that was written while it lasted, mixed with
-// all the other answers on its connection. Reading a long one from there would cost the link's whole
-// traffic for that time. So the writer retains a second copy of a long answer, on its own, in the
-// track shard.Copies. An opening then reads the copy and at most MaxFrameSegments segments of frames.
+// An answer is spread over every segment of frames that was written while it lasted, mixed with all the other
+// answers on its connection. To read a long answer from the frames, a vault would have to fetch all of the link's
+// output for that time. So the writer retains a second copy of a long answer, on its own, in the stream
+// shard.Copies. An opening then reads the copy and at most MaxFrameSegments segments of frames.
 //
-// No frame waits for a copy. A frame refers to a block of the copy only after that block has been
-// confirmed, so a gateway that dies at any moment leaves nothing but unused blocks. The frames are
-// kept as well, and a reader that cannot get the copy falls back on them.
+// No frame waits for a copy. A frame refers to a block of the copy only after that block has been confirmed, so a
+// gateway that dies at any moment leaves nothing worse than unused blocks. The frames are kept as well, and a
+// reader that cannot get the copy reads the frames instead.
 const (
 	// uncopiedSegments is how many of an answer's first segments of frames are never copied.
 	// Ordinary answers end within a few segments, and so cost no memory and no disk.
@@ -37,13 +37,13 @@ type copyRef struct {
 
 // answerCopy is the writer's state for the copy of one open answer. Writer.framesMu guards it.
 type answerCopy struct {
-	pending  link.Piece // the pieces that no block holds yet, as one
-	after    uint64     // the frame of the last piece before them
-	segments int        // how many segments of frames they came from
+	pending  link.Piece // the pieces that no block holds yet, joined into one
+	after    uint64     // the frame of the last piece before the pending ones
+	segments int        // how many segments of frames the pending pieces came from
 
-	segment   *copySegment // that the next block can continue, if any
-	confirmed copyRef
-	writing   *copyBlock // nil unless a block is waiting for the vaults
+	segment   *copySegment // the segment that the next block can continue, or nil
+	confirmed copyRef      // the latest block that the vaults have confirmed
+	writing   *copyBlock   // nil unless a block is waiting for the vaults
 }
 
 // copySegment is a segment of one answer's copy. Its blocks are written many seconds apart, so unlike other
@@ -61,12 +61,13 @@ type copyBlock struct {
 	copyRef
 	segment *copySegment
 	piece   link.Piece
-	from    *origin // for the first block of a segment
+	from    *origin // set only for the first block of a segment
 	conf    *Confirmation
 }
 
-// advanceCopy is called at an exchange's first piece in each segment of frames but its first one.
-// It starts the next block of the copy if one is due, and returns the latest that is safe to refer to.
+// advanceCopy is called for an exchange's first piece in each segment of frames, except the segment in which the
+// exchange began. It starts the next block of the copy if one is due. It returns the latest confirmed block, which
+// is the latest that a frame may refer to.
 func (w *Writer) advanceCopy(x *exchange, p *link.Piece) copyRef {
 	x.segments++
 	if x.segments < uncopiedSegments {
@@ -86,8 +87,8 @@ func (w *Writer) advanceCopy(x *exchange, p *link.Piece) copyRef {
 	return c.confirmed
 }
 
-// noteOutcome takes in the result of the block being written, if the vaults have given one.
-// A block that failed is not written again: readers get its pieces from the frames.
+// noteOutcome records the outcome of the block that is being written, if it has one yet. A block that failed is not
+// written again: readers get its pieces from the frames.
 func (c *answerCopy) noteOutcome() {
 	if c.writing == nil {
 		return
@@ -105,13 +106,15 @@ func (c *answerCopy) noteOutcome() {
 	c.writing = nil
 }
 
-// nextCopyBlock moves an exchange's pending pieces into a new block.
+// nextCopyBlock moves an exchange's pending pieces into a new block. The block continues the copy's current segment
+// if it can, and otherwise begins a new segment, whose origin points back at the rest of the answer.
 func (w *Writer) nextCopyBlock(x *exchange) *copyBlock {
 	c, ring := x.copy, w.client.ring.Load()
 	b := &copyBlock{copyRef: copyRef{Block: c.confirmed.Block + 1, Through: x.at.Block}, piece: c.pending, conf: new(sequence).add()}
 	b.piece.Exchange = x.number
-	if s := c.segment; s == nil || b.Block%shard.CopyBlocks == 0 || s.ring != ring || !s.placement.usable() {
-		w.copyLimit = max(w.copyLimit, x.number+1) // a limit covers the track's earlier segments too
+	segmentFull := b.Block%shard.CopyBlocks == 0
+	if s := c.segment; s == nil || segmentFull || s.ring != ring || !s.placement.usable() {
+		w.copyLimit = max(w.copyLimit, x.number+1) // A limit covers the stream's earlier segments too.
 		c.segment = &copySegment{name: w.segmentName(shard.Copies, w.copyStart), limit: w.copyLimit, ring: ring, placement: w.client.choosePlacement()}
 		b.Block, b.from = w.copyStart, &origin{Kind: shard.Frames, Block: c.after, Copy: c.confirmed}
 		w.copyStart += shard.CopyBlocks
@@ -140,7 +143,8 @@ func (w *Writer) writeCopies() {
 	}()
 }
 
-// queueCopies sends blocks to the vaults. Its callers take turns, so that copies use one core at most.
+// queueCopies compresses blocks and sends them to the vaults. It holds copyingMu, so that a connection's copies use
+// one core at most.
 func (w *Writer) queueCopies(blocks []*copyBlock) {
 	w.copyingMu.Lock()
 	defer w.copyingMu.Unlock()
@@ -149,7 +153,7 @@ func (w *Writer) queueCopies(blocks []*copyBlock) {
 		e.reset()
 		e.add(&b.piece, b.from)
 		e.endRun()
-		b.piece = link.Piece{} // the exchange keeps b until its next segment of frames
+		b.piece = link.Piece{} // Free the text now, since the exchange keeps b until its next segment of frames.
 		s := w.client.beginSegmentAt(b.segment.placement, b.segment.name, b.segment.limit)
 		s.header.Block = b.Block
 		s.frame(&e.columns)

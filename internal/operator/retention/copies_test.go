@@ -39,7 +39,7 @@ func newBusyLink(t *testing.T, seed uint64) *busyLink {
 }
 
 func (l *busyLink) confirm(b retention.Held) bool {
-	b.Settle(l.store(b))
+	b.Resolve(l.store(b))
 	return true
 }
 
@@ -70,6 +70,7 @@ func (l *busyLink) send(others int, pieces ...link.Piece) []vaulttest.Draw {
 	return l.Draws[:len(l.Draws)-2] // the other answer is drawn by byte and by request
 }
 
+// drain confirms every queued block, except that onCopy decides about the blocks of copies.
 func (l *busyLink) drain() {
 	for {
 		for _, b := range l.valve.Take() {
@@ -96,8 +97,8 @@ func (l *busyLink) drain() {
 	}
 }
 
-// stream sends one answer of that size, spread over that many frames, and returns its draws.
-func (l *busyLink) stream(size, frames, others int) (draws []vaulttest.Draw) {
+// answer sends one answer of that size, spread over that many frames, and returns its draws.
+func (l *busyLink) answer(size, frames, others int) (draws []vaulttest.Draw) {
 	number, _ := l.Ask([]byte("a long story, please"))
 	for range frames - 1 {
 		draws = append(draws, l.send(others, l.Piece(number, l.text(size/frames), audit.Open))...)
@@ -121,7 +122,7 @@ func TestAnOpeningReadsItsOwnAnswerAndABoundedNumberOfSegments(t *testing.T) {
 				t.Parallel()
 				l := newBusyLink(t, 1)
 				var worst retention.Cost
-				for _, d := range l.stream(size, frames, others) {
+				for _, d := range l.answer(size, frames, others) {
 					cost := l.ring.Cost(d)
 					if cost.Segments[shard.Frames] > retention.MaxFrameSegments || cost.Segments[shard.Copies] > 3 ||
 						cost.TotalBytes() > size+retention.MaxFrameSegments*others {
@@ -131,7 +132,7 @@ func TestAnOpeningReadsItsOwnAnswerAndABoundedNumberOfSegments(t *testing.T) {
 						worst = cost
 					}
 				}
-				t.Logf("the dearest opening reads %d bytes: %+v", worst.TotalBytes(), worst)
+				t.Logf("the most expensive opening reads %d bytes: %+v", worst.TotalBytes(), worst)
 				if worst.Segments[shard.Copies] == 0 {
 					t.Error("the answer did not last long enough to have a copy")
 				}
@@ -146,7 +147,7 @@ func TestAnOrdinaryAnswerIsNotCopied(t *testing.T) {
 		t.Error("a copy was written")
 		return l.confirm(b)
 	}
-	l.mustOpen(l.stream(4<<10, retention.MaxFrameSegments, 4<<10))
+	l.mustOpen(l.answer(4<<10, retention.MaxFrameSegments, 4<<10))
 }
 
 // A block that is never stored stands for a gateway that died just then. Every frame is opened as soon
@@ -161,10 +162,10 @@ func TestFramesReferOnlyToCopiesThatWereConfirmed(t *testing.T) {
 				case 0, 1, 2:
 					return false // late
 				case 3:
-					b.Settle(retention.ErrTooFewVaults) // and lost
+					b.Resolve(retention.ErrTooFewVaults) // and lost
 				case 4:
 					l.store(b)
-					b.Settle(retention.ErrTooFewVaults) // but stored all the same
+					b.Resolve(retention.ErrTooFewVaults) // but stored all the same
 				default:
 					l.confirm(b)
 				}
@@ -194,12 +195,12 @@ func TestAnAnswerWhoseCopyIsLostOpensFromTheFrames(t *testing.T) {
 	l.onCopy = func(b retention.Held) bool {
 		blocks++
 		if blocks == 3 {
-			b.Settle(nil)
+			b.Resolve(nil)
 			return true
 		}
 		return l.confirm(b)
 	}
-	draws := l.stream(4<<10, 24, 4<<10)
+	draws := l.answer(4<<10, 24, 4<<10)
 	l.mustOpen(draws)
 	if cost := l.ring.Cost(draws[len(draws)-1]); cost.Failed == 0 || cost.Segments[shard.Copies] != 1 {
 		t.Errorf("want the blocks before the lost one to be used, and none after it: %+v", cost)

@@ -4,14 +4,15 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// A Valve stands between writers and a ring of one vault, so that a test decides the fate of each block.
+// A Valve intercepts the blocks that writers send to a ring of one vault, so that a test decides the outcome of
+// each.
 type Valve struct {
 	Client *Client // for the writers
 	real   *Client
 	queue  *vaultQueue
 }
 
-// A Held is a block that a Valve has stopped.
+// A Held is a block that a Valve has intercepted.
 type Held struct {
 	Header shard.Shard
 	valve  *Valve
@@ -51,5 +52,5 @@ func (h Held) Store() error {
 	return conf.Wait(c.ctx)
 }
 
-// Settle tells the writer the block's outcome.
-func (h Held) Settle(err error) { h.stripe.resolve(err) }
+// Resolve tells the writer the block's outcome.
+func (h Held) Resolve(err error) { h.stripe.resolve(err) }

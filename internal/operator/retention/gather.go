@@ -12,25 +12,25 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// Stripes holds the intact shards found of a track, by block. Block numbers do
-// not repeat within a track.
+// Stripes holds the intact shards that have been found of one stream, by block number.
 type Stripes map[uint64][]shard.Shard
 
-// A Search is for the segments that hold some blocks of a track, each up to its block.
+// A Search asks the vaults for some blocks of a stream, each with the earlier blocks of its segment.
 type Search struct {
 	Stream shard.Stream
 	Blocks []uint64
-	// Enough tells whether what has been found will do.
+	// Enough reports whether the shards found so far suffice, so that the search can stop.
 	Enough func(Stripes) bool
 }
 
-// retryDelay is the wait before a vault that failed or gave nothing is asked again, if another has yet to answer.
-// One whose disk hangs never will, and must not hide that the others are back.
+// retryDelay is the wait before a vault that failed, or had nothing, is asked again. Retries go on for as long as
+// some other vault has not answered. A vault whose disk hangs never answers, and without retries the search would
+// wait for it even after the vaults that were down had come back.
 const retryDelay = 500 * time.Millisecond
 
-// Gather returns as soon as it has enough, so a slow vault is not waited for, or else when
-// every vault has answered or ctx ends. Asking all of them means that nobody need remember
-// where a segment went.
+// Gather asks every vault, so that nobody needs to remember where a segment went. It returns as soon as it has
+// enough shards, without waiting for slow vaults. Otherwise it returns what it has once every vault has answered or
+// failed at least once, or when ctx ends.
 func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -38,7 +38,7 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	names := self.Accord().Names(audit.Vault)
 	type answer struct {
 		shards []shard.Shard
-		first  bool
+		first  bool // this is the vault's first answer, and not that of a retry
 	}
 	answers := make(chan answer)
 	for _, name := range names {
@@ -49,7 +49,8 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 				case answers <- answer{shards, first}:
 				case <-ctx.Done():
 				}
-				if err == io.EOF && len(shards) > 0 || !sleep.For(ctx, retryDelay) {
+				gaveShards := err == io.EOF && len(shards) > 0
+				if gaveShards || !sleep.For(ctx, retryDelay) {
 					return
 				}
 			}
@@ -78,7 +79,7 @@ func (s Search) Gather(ctx context.Context, self *node.Self) Stripes {
 	return stripes
 }
 
-// readVault returns what one vault gives, and io.EOF if that is all that it has.
+// readVault returns the intact shards that one vault sends. The error is io.EOF if the vault sent all that it has.
 func readVault(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards []shard.Shard, err error) {
 	call, err := vault.Read(ctx, request)
 	for err == nil {

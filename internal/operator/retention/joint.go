@@ -8,8 +8,9 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Locate returns the exchange that a sample by byte falls in, and whether the sampled piece is its first.
-// It reads one segment of frames and no request. The answer is not checked against the record until it is opened.
+// Locate returns the exchange that a sample by byte falls in, and whether the sampled piece is that exchange's
+// first. It reads one segment of frames and no request. It does not verify the frame against the record; Open does
+// that.
 func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (exchange uint64, first bool, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	defer func() { r.clearCachesAfter(err) }()
@@ -33,10 +34,12 @@ func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Samp
 // A Source opens further samples of an exchange from one opening of it, without reading or hashing the request again.
 type Source struct {
 	opening *link.Opening
-	extents map[audit.Hash]link.Extent // by the exchange's digest after each token and at the end; made when first needed
+	// extents maps the exchange's digest after each token, and at its end, to the length of the answer at that
+	// point. It is built when it is first needed.
+	extents map[audit.Hash]link.Extent
 }
 
-// NewSource returns the source for every sample that reaches no further into the answer than o does.
+// NewSource returns a source for the samples of o's exchange that reach no further into the answer than o does.
 func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 
 // OpenFrom is like Open for a sample that falls in the source's exchange. For a sample by byte it reads

@@ -15,18 +15,21 @@ import (
 )
 
 const (
-	// maxBacklog bounds the shards kept for a vault that the others did not need.
-	// It gets the rest by repair.
+	// maxBacklog bounds the bytes that are queued for one vault after their writes have an outcome. Beyond it the
+	// oldest such shards are dropped, and the vault gets them by repair.
 	maxBacklog = 4 << 20
+	// maxMessage is the size in bytes at which a message to a vault is full.
 	maxMessage = 1 << 20
-	// maxUnacknowledged is the bytes beyond which a vault is sent no more.
+	// maxUnacknowledged is how many bytes a vault may have been sent, and not have acknowledged, before sending
+	// stops.
 	maxUnacknowledged = 8 << 20
-	// redial is the wait before a new stream to a vault that ended the last one.
+	// redial is the wait before a broken stream to a vault is opened again.
 	redial = 50 * time.Millisecond
 )
 
 var errOtherKey = errors.New("it has another retention key, and could open nothing: make all gateways' and vaults' keys from the same operator.key")
 
+// health is a gateway's view of a vault. A higher value is better.
 type health int32
 
 const (
@@ -45,31 +48,32 @@ func count(vaults []*vaultQueue, least health) (n int) {
 	return n
 }
 
-// queuedShard is one shard on its way to one vault.
+// A queuedShard is one encoded shard on its way to one vault.
 type queuedShard struct {
 	shard  []byte
 	stripe *stripe
 }
 
-// vaultQueue is the queue to one vault. Nothing waits on it but its own goroutine,
-// so a slow vault delays nobody.
+// A vaultQueue sends shards to one vault, and sends them again if the stream breaks before they are acknowledged.
+// None of its methods blocks on the network except run, on its own goroutine, so a slow vault delays no other.
 type vaultQueue struct {
 	client *Client
 	name   string
 	ctx    context.Context
-	stop   context.CancelFunc
+	stop   context.CancelFunc // called when the vault is retired
 	health atomic.Int32
 
 	mu          sync.Mutex
-	stream      *rpc.Stream // nil until the vault has greeted
-	queued      []queuedShard
-	queuedBytes int           // bytes queued
-	sent        []queuedShard // on the present stream, and not acknowledged
-	sentBytes   int           // bytes in sent
-	behind      bool          // the last flush left some queued
-	progress    int64         // the last tick at which the vault acknowledged shards, or owed none
+	stream      *rpc.Stream   // nil until the vault has sent its first Ack
+	queued      []queuedShard // not sent yet, oldest first
+	queuedBytes int           // the size of queued
+	sent        []queuedShard // sent on the current stream and not acknowledged, oldest first
+	sentBytes   int           // the size of sent
+	behind      bool          // the last flush could not send everything
+	progress    int64         // the last tick at which the vault acknowledged shards, or had none outstanding
 }
 
+// connect starts the queue to the named vault.
 func (c *Client) connect(name string) *vaultQueue {
 	v := &vaultQueue{client: c, name: name}
 	v.ctx, v.stop = context.WithCancel(c.ctx)
@@ -77,6 +81,7 @@ func (c *Client) connect(name string) *vaultQueue {
 	return v
 }
 
+// enqueue queues a shard for the next flush. It never drops a shard whose write is still waiting for a quorum.
 func (v *vaultQueue) enqueue(p queuedShard) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -93,7 +98,7 @@ func (v *vaultQueue) enqueue(p queuedShard) {
 	}
 }
 
-// flush sends whatever is queued, without waiting. If that fails, the stream learns why.
+// flush sends what is queued, without waiting. If sending fails, runStream gets the error from its next receive.
 func (v *vaultQueue) flush() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -103,8 +108,8 @@ func (v *vaultQueue) flush() {
 	v.behind = len(v.queued) > 0
 }
 
-// abandon gives up a parcel after the queue has stopped. If only this vault has
-// left the accord, the stripe's fate lies with the others, while they are enough.
+// abandon gives up on a shard after the queue has stopped. If the whole client has stopped, the write fails. If
+// only this vault has been retired, the write fails only when too few vaults are left for a quorum.
 func (v *vaultQueue) abandon(p queuedShard) {
 	if err := v.client.ctx.Err(); err != nil {
 		p.stripe.resolve(err)
@@ -113,7 +118,7 @@ func (v *vaultQueue) abandon(p queuedShard) {
 	}
 }
 
-// expire fails the writes that have waited too long, and notices a stall.
+// expire fails the writes that have waited longer than failTicks, and marks a stalled vault as unavailable.
 func (v *vaultQueue) expire(now int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -132,6 +137,7 @@ func (v *vaultQueue) expire(now int64) {
 	}
 }
 
+// run keeps a stream to the vault open until the queue is stopped.
 func (v *vaultQueue) run() {
 	for err := error(nil); v.ctx.Err() == nil; {
 		before := err
@@ -143,7 +149,8 @@ func (v *vaultQueue) run() {
 		}
 		v.client.updateRefusal()
 
-		v.mu.Lock() // what was not acknowledged is sent again, unchanged
+		v.mu.Lock()
+		// Shards that were not acknowledged are sent again. A vault can safely store a shard twice.
 		v.queued, v.queuedBytes = append(v.sent, v.queued...), v.queuedBytes+v.sentBytes
 		v.stream, v.sent, v.sentBytes = nil, nil, 0
 		v.mu.Unlock()
@@ -157,7 +164,7 @@ func (v *vaultQueue) run() {
 	v.queued = nil
 }
 
-// runStream runs one stream until it breaks.
+// runStream opens one stream to the vault, and handles its acknowledgements until it breaks.
 func (v *vaultQueue) runStream() error {
 	ctx, cancel := context.WithCancel(v.ctx)
 	defer cancel()
@@ -174,7 +181,8 @@ func (v *vaultQueue) runStream() error {
 	return err
 }
 
-func (v *vaultQueue) acknowledged(stream *rpc.Stream, n uint64, low bool) error {
+// acknowledged handles an Ack, which covers the n oldest shards in sent.
+func (v *vaultQueue) acknowledged(stream *rpc.Stream, n uint64, lowOnSpace bool) error {
 	v.mu.Lock()
 	if n > uint64(len(v.sent)) {
 		v.mu.Unlock()
@@ -187,12 +195,12 @@ func (v *vaultQueue) acknowledged(stream *rpc.Stream, n uint64, low bool) error 
 	v.sent = slices.Delete(v.sent, 0, int(n))
 	v.progress = v.client.now.Load()
 	now := hasSpace
-	if low {
+	if lowOnSpace {
 		now = nearlyFull
 	}
 	changed := health(v.health.Swap(int32(now))) != now
 	behind := v.behind || v.stream == nil
-	v.stream = stream // a full vault does not greet, so nothing is sent to it
+	v.stream = stream // A full vault sends no first Ack, so nothing is ever sent to it.
 	v.mu.Unlock()
 	if behind {
 		v.flush()

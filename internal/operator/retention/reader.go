@@ -19,23 +19,28 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// An Opener remembers the segments that it read last. In a small epoch many samples share one, and
-// opening them in falling order of lane, connection and frame reads each about once. It is for one goroutine.
+// An Opener reads sampled exchanges from the vaults. The zero value is ready to use. It is not safe for concurrent
+// use.
+//
+// It caches the segments that it read last. In a small epoch many samples share a segment. A segment is read only
+// as far as the wanted block, so opening samples in descending order of lane, connection and frame reads each
+// segment about once.
 type Opener struct {
-	// Patience, if set, is how long the vaults have to give one segment. There is no limit on a whole
-	// opening: starting over would lose the work done, and on a starved machine none would ever finish.
+	// Timeout, if set, limits the time to fetch one segment. There is deliberately no limit on a whole opening:
+	// starting over would lose the work done so far, and on an overloaded machine no long opening would ever
+	// finish.
 	Timeout time.Duration
 	// Cost adds up what is fetched from the vaults, until the caller resets it.
 	Cost Cost
 
 	cache         []*decodedSegment     // the most recently used last
-	requestHashes map[exchangeID][]byte // the transcripts of large requests, encoded, as they stood before any answer
+	requestHashes map[exchangeID][]byte // the encoded transcripts of large requests, before any of the answer was added
 }
 
-// A Cost is what openings fetched.
+// A Cost counts what openings have fetched from the vaults.
 type Cost struct {
-	Segments, Bytes [shard.Copies + 1]int // for each kind of track; the bytes are compressed
-	Failed          int                   // segments that were asked for in vain
+	Segments, Bytes [shard.Copies + 1]int // by kind of stream; the bytes are counted before decompression
+	Failed          int                   // segments that could not be fetched
 }
 
 // TotalBytes returns the bytes of all kinds together.
@@ -46,15 +51,16 @@ func (c Cost) TotalBytes() (total int) {
 	return total
 }
 
-// An Opener keeps so many segments, or more if they are small: on a quiet link the samples of one epoch fall in dozens of small ones.
+// These bound an Opener's cache. It keeps cachedSegments segments, or up to maxCachedSegments if they fit in
+// cachedBytes, because on a quiet link the samples of one epoch fall in dozens of small segments.
 const (
 	cachedSegments    = 16
 	maxCachedSegments = 256
 	cachedBytes       = 4 << 20
-	maxCachedBytes    = 20 << 20 // however few segments that is: one can hold a whole prompt of 8 MiB
+	maxCachedBytes    = 20 << 20 // applies however few the segments are, since one can hold a prompt of 8 MiB
 )
 
-// The leaves of a frame need the request of every exchange that began near it. An Opener remembers
+// The leaves of a frame need the request of every exchange that began near it. An Opener caches
 // the hash state of large ones, which would otherwise be read and hashed again for each sampled frame.
 const (
 	largeRequest      = 64 << 10
@@ -66,7 +72,8 @@ type exchangeID struct {
 	number uint64
 }
 
-// decodedSegment is a segment, from its first block through some other.
+// A decodedSegment is the plaintext of a segment's blocks from first through last. Depending on the stream's kind,
+// it has either frames or requests.
 type decodedSegment struct {
 	stream      shard.Stream
 	first, last uint64
@@ -75,11 +82,11 @@ type decodedSegment struct {
 	requests    []link.Exchange
 }
 
-// Open returns the opening of a sample, given the record that holds it. It reads
-// a few segments of frames and, if the answer was long, the answer's own copy. So its cost depends
-// neither on how much else is retained nor on how long the stream lasted.
-// What it returns has been checked against the record.
-// After a failure it reads everything afresh, unless it was only cancelled.
+// Open returns the opening of a sample, given the record that holds the sample. The opening has been verified
+// against the record.
+//
+// Open reads a few segments of frames, the request and, if the answer was long, the answer's copy. So its cost
+// depends neither on how much else is retained nor on how long the answer lasted.
 func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (*link.Opening, error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	o, err := r.open(sample, record)
@@ -87,13 +94,15 @@ func (op *Opener) Open(ctx context.Context, self *node.Self, sample audit.Sample
 	return o, err
 }
 
-// clearCachesAfter drops what the opener remembers if a read failed, unless it was only cancelled.
+// clearCachesAfter empties the opener's caches after a failure, so that a retry fetches everything afresh. A
+// cancellation says nothing about the cached data, and leaves it alone.
 func (r *reader) clearCachesAfter(err error) {
 	if err != nil && r.ctx.Err() == nil {
 		r.cache, r.requestHashes = nil, nil
 	}
 }
 
+// open does the work of Open. For a sample by byte, the frame's leaves say which exchange the sample falls in.
 func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening, error) {
 	frames, err := r.frames(record.Frame)
 	if err != nil {
@@ -122,7 +131,7 @@ func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening,
 
 var errNotRecorded = errors.New("what was retained is not what the tap recorded")
 
-// reader reads one connection's tracks for one opening.
+// A reader reads one connection's streams during one call of an Opener.
 type reader struct {
 	*Opener
 	ctx  context.Context
@@ -138,7 +147,8 @@ var decoders = sync.Pool{New: func() any {
 	return d
 }}
 
-// read returns the plaintext of the segment that holds a block, through that block, and where it starts.
+// read fetches the segment that holds a block, from its start through that block. It returns the plaintext and the
+// number of the segment's first block.
 func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start uint64, err error) {
 	ctx := r.ctx
 	if r.Timeout > 0 {
@@ -156,7 +166,7 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 	var compressed []byte
 	for b := name.Start; b <= block; b++ {
 		if stream.Kind == shard.Copies && b > name.Start {
-			compressed = append(compressed, lastBlock...) // each block of a copy is a stream of its own
+			compressed = append(compressed, lastBlock...) // Each block of a copy is a zstd stream of its own.
 		}
 		if compressed, err = coder.Join(compressed, stripes[b]); err != nil {
 			return nil, 0, err
@@ -168,8 +178,8 @@ func (r *reader) read(stream shard.Stream, block uint64) (plain []byte, start ui
 	return plain, name.Start, err
 }
 
-// lastBlock is an empty zstd block that ends a stream. A segment has none of its
-// own, since it can be read up to any block.
+// lastBlock is an empty zstd block that ends a zstd stream. The writer never ends a segment's zstd stream, because
+// a segment can be read up to any block. The reader appends lastBlock wherever it stops.
 var lastBlock = []byte{1, 0, 0}
 
 func decompress(compressed []byte) ([]byte, error) {
@@ -182,7 +192,7 @@ func decompress(compressed []byte) ([]byte, error) {
 	return plain, nil
 }
 
-// segment returns the segment that holds a block, through that block at least.
+// segment returns the segment that holds a block, at least through that block, from the cache or from the vaults.
 func (r *reader) segment(kind shard.Kind, block uint64) (*decodedSegment, error) {
 	stream := shard.Stream{Conn: r.conn, Kind: kind}
 	for i, s := range r.cache {
@@ -207,22 +217,27 @@ func (r *reader) segment(kind shard.Kind, block uint64) (*decodedSegment, error)
 	return s, nil
 }
 
+// addToCache caches a segment, and evicts the least recently used ones that no longer fit.
 func (op *Opener) addToCache(s *decodedSegment) {
 	op.cache = append(op.cache, s)
 	size := 0
 	for _, s := range op.cache {
 		size += s.size
 	}
-	for len(op.cache) > maxCachedSegments || len(op.cache) > cachedSegments && size > cachedBytes || size > maxCachedBytes {
+	overfull := func() bool {
+		overUsualSize := len(op.cache) > cachedSegments && size > cachedBytes
+		return overUsualSize || len(op.cache) > maxCachedSegments || size > maxCachedBytes
+	}
+	for overfull() {
 		size -= op.cache[0].size
 		op.cache = slices.Delete(op.cache, 0, 1)
 	}
 }
 
-// frames returns a frame, after the earlier ones of its segment.
+// frames returns the frames of a segment, from its first through the given one.
 func (r *reader) frames(last uint64) ([]columns, error) { return r.blocks(shard.Frames, last) }
 
-// blocks is like frames, and also reads a copy, whose blocks have the same columns.
+// blocks is like frames, but can also read the blocks of a copy, which have the same columns.
 func (r *reader) blocks(kind shard.Kind, last uint64) ([]columns, error) {
 	s, err := r.segment(kind, last)
 	if err != nil {
@@ -231,7 +246,7 @@ func (r *reader) blocks(kind shard.Kind, last uint64) ([]columns, error) {
 	return s.frames[:last-s.first+1], nil
 }
 
-// request returns an exchange's request. Asking in falling order of block reads each segment once.
+// request returns an exchange's request. Asking in descending order of block reads each segment once.
 func (r *reader) request(number uint64, at origin) (*link.Exchange, error) {
 	s, err := r.segment(at.Kind, at.Block)
 	if err != nil {
@@ -258,11 +273,11 @@ func splitRequests(b []byte) ([]link.Exchange, error) {
 	return requests, nil
 }
 
-// part is what one segment holds of one exchange.
+// A part is what one segment holds of one exchange's answer.
 type part struct {
 	from   origin
-	pieces link.Piece // as one
-	found  bool
+	pieces link.Piece // joined into one
+	found  bool       // a piece with an origin has been added, so from is valid
 }
 
 func (p *part) add(piece *link.Piece, from *origin) {
@@ -288,7 +303,7 @@ func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error
 	if !p.found {
 		return nil, errNotRecorded
 	}
-	p.from.Transcript = nil // it would keep the segment in memory
+	p.from.Transcript = nil // It points into the segment, and would keep all of that in memory.
 	return p, nil
 }
 
@@ -296,7 +311,7 @@ func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error
 // segment of frames at a time, and takes the answer's copy instead wherever that reaches.
 func (r *reader) parts(number, frame uint64) ([]*part, error) {
 	var parts []*part
-	var next copyRef // the latest that has been seen and not yet taken
+	var next copyRef // the latest block of the copy that has been referred to and not yet read
 	for {
 		var p *part
 		var err error
@@ -304,7 +319,7 @@ func (r *reader) parts(number, frame uint64) ([]*part, error) {
 			p, err = r.part(number, shard.Copies, next.Block)
 			next = copyRef{}
 		}
-		if p == nil { // if the copy could not be read, the frames have the same pieces
+		if p == nil { // No copy ends here, or it could not be read. The frames have the same pieces.
 			p, err = r.part(number, shard.Frames, frame)
 		}
 		if err != nil {
@@ -343,7 +358,9 @@ func (r *reader) readExchange(o *link.Opening, number, frame uint64) error {
 	return nil
 }
 
-// leaves returns the leaves of the last of a segment's frames, and each one's exchange.
+// leaves returns the Merkle leaves of the last of a segment's frames, and the exchange that each leaf belongs to. A
+// leaf is the digest of its exchange so far, so this replays the segment's earlier pieces of each of those
+// exchanges.
 func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 	var (
 		leaves    []audit.Leaf
@@ -355,16 +372,17 @@ func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 		leaves, numbers = append(leaves, audit.Leaf{Size: uint32(len(p.Text))}), append(numbers, p.Exchange)
 	})
 	parts := make([]part, len(leaves))
-	var place int
+	var position int // of the piece that is being visited, among the last frame's pieces
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = frames[i].each(
-			func(n uint64) (ok bool) { place, ok = positions[n]; return ok },
-			func(p *link.Piece, from *origin) { parts[place].add(p, from) })
+			func(n uint64) (ok bool) { position, ok = positions[n]; return ok },
+			func(p *link.Piece, from *origin) { parts[position].add(p, from) })
 	}
 	if err != nil {
 		return nil, nil, err
 	}
 
+	// Read the requests in descending order of block, so that each segment of requests is fetched once.
 	slices.SortFunc(parts, func(a, b part) int {
 		return cmp.Or(cmp.Compare(b.from.Kind, a.from.Kind), cmp.Compare(b.from.Block, a.from.Block))
 	})
@@ -380,7 +398,8 @@ func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 	return leaves, numbers, nil
 }
 
-// transcript returns an exchange's hashes as they stood before a part.
+// transcript returns the state of an exchange's hashes before a part. The part's origin has that state, unless the
+// exchange began in this segment, in which case the request must be read and hashed.
 func (r *reader) transcript(p *part) (*link.Transcript, error) {
 	id, t := exchangeID{r.conn.Lane, p.pieces.Exchange}, new(link.Transcript)
 	if p.from.Kind == shard.Frames {

@@ -5,22 +5,25 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// handOverSize is how much of requests gathers before it is worth waking a goroutine
-// for: one zstd block. Less than this is left to compress when a frame needs it.
+// handOverSize is how many bytes of requests gather before they are handed to the compressing goroutine. It is one
+// zstd block. A smaller amount is not worth waking the goroutine for, until a frame needs those requests.
 const handOverSize = 64 << 10
 
-// requestSegment is a segment of requests that is compressed on a goroutine of its own.
-// Prompts are most of what is retained, and a busy link has more of them than one core can
-// compress. This way a segment is still being worked on while the next ones fill.
+// A requestSegment is a segment of requests that is compressed on a goroutine of its own. Prompts are most of what
+// is retained, and a busy link has more of them than one core can compress. With a goroutine for each segment, one
+// segment can still be compressing while the next ones fill.
+//
+// Writer.requestsMu guards the fields. Only the goroutine touches the underlying segment.
 type requestSegment struct {
-	segmentState // runs ahead of the goroutine's own
-	jobs         chan func(*segment)
+	segmentState                     // includes what the goroutine has yet to process
+	jobs         chan func(*segment) // run in order by the goroutine
 
 	gathered []*link.Exchange // not yet handed over
-	handed   int              // the size when some last were
-	pending  bool             // a request has come since the last cut
+	handed   int              // the value of size at the last hand-over
+	pending  bool             // a request has been added since the last block was flushed
 }
 
+// newRequestSegment starts the goroutine that owns s from now on.
 func newRequestSegment(s *segment) *requestSegment {
 	r := &requestSegment{segmentState: s.segmentState, jobs: make(chan func(*segment), 2*segmentSize/handOverSize)}
 	go func() {
@@ -40,7 +43,7 @@ func (r *requestSegment) add(x *link.Exchange) {
 	}
 }
 
-// handOver has the gathered requests written, and then calls andThen on the same goroutine.
+// handOver has the goroutine compress the gathered requests, and then call andThen.
 func (r *requestSegment) handOver(andThen func(*segment)) {
 	requests := r.gathered
 	r.gathered, r.handed = nil, r.size
@@ -53,7 +56,7 @@ func (r *requestSegment) handOver(andThen func(*segment)) {
 	}
 }
 
-// flushBlock ends the block. The result is closed once its shards are queued.
+// flushBlock ends the current block. The returned channel is closed once the block's shards are queued.
 func (r *requestSegment) flushBlock(conf *Confirmation) <-chan struct{} {
 	queued := make(chan struct{})
 	r.blocks, r.pending = r.blocks+1, false
@@ -64,7 +67,7 @@ func (r *requestSegment) flushBlock(conf *Confirmation) <-chan struct{} {
 	return queued
 }
 
-// end follows the last cut.
+// end ends the segment and its goroutine. The last block must have been flushed.
 func (r *requestSegment) end(limit uint64) {
 	r.jobs <- func(s *segment) { s.end(limit) }
 	close(r.jobs)

@@ -13,17 +13,19 @@ import (
 )
 
 const (
-	// segmentSize is the uncompressed size at which a segment ends. Larger ones
-	// compress no better, and an opening reads half of one on average.
+	// segmentSize is the uncompressed size at which a segment ends. Larger segments compress no better, and an
+	// opening reads half a segment on average.
 	segmentSize = 1 << 20
-	// segmentBlocks ends a segment of tiny blocks, each of which costs a read.
+	// segmentBlocks is the number of blocks at which a segment ends. However small, each block costs a vault a
+	// read.
 	segmentBlocks = shard.MaxBlocks / 4
-	// segmentAge, or a quarter of a shorter epoch, ends a quiet connection's segment.
-	// Until it ends it keeps every file that it has a shard in, with all else in them.
+	// segmentAge, or a quarter of an epoch if that is shorter, is the age at which a quiet connection's segment
+	// ends. A vault prunes whole files, and cannot prune any file that holds a shard of an unfinished segment.
 	segmentAge = 10 * time.Second
 )
 
-// A quiet gateway has time to compress harder, and needs to: its small blocks have more overhead.
+// A quiet gateway uses the thorough encoders. It has the time, and its small blocks have more overhead to make up
+// for.
 var fastEncoders, thoroughEncoders = encoders(zstd.SpeedFastest), encoders(zstd.SpeedDefault)
 
 // quietRate is the bytes of text a second below which a gateway is quiet: about 700 requests.
@@ -40,32 +42,35 @@ func encoders(level zstd.EncoderLevel) *sync.Pool {
 	}}
 }
 
-// segmentState is what decides when a segment ends.
+// segmentState is what a writer needs to decide when a segment should end.
 type segmentState struct {
 	placement placement
 	began     time.Time
-	limit     uint64 // above every exchange number in it
+	limit     uint64 // promised to be above every exchange number in the segment
 	size      int    // uncompressed
 	blocks    int
 }
 
-// shouldEnd reports whether the segment should end, given a size that it should reach
-// first if it can.
-func (e *segmentState) shouldEnd(c *Client, least int) bool {
+// shouldEnd reports whether the segment should end. Its size and age are no reason to end it until it has at least
+// minSize bytes.
+func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	maxAge := min(segmentAge, c.self.Accord().Policy.Epoch.Duration/4)
-	return e.blocks >= segmentBlocks || !e.placement.usable() ||
-		e.size >= least && (e.full() || time.Since(e.began) > maxAge)
+	if e.blocks >= segmentBlocks || !e.placement.usable() {
+		return true
+	}
+	return e.size >= minSize && (e.full() || time.Since(e.began) > maxAge)
 }
 
-// full reports whether the segment has grown large enough. A busy connection's end sooner: their
-// blocks are large enough to compress well anyway, and they are the ones that most samples fall in.
+// full reports whether the segment has grown large enough. A segment that fills within one tick ends at a quarter
+// of the usual size. Such a busy connection has blocks that compress well anyway, and most samples fall in them, so
+// smaller segments make openings cheaper.
 func (e *segmentState) full() bool {
 	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < tick
 }
 
-// segment is one zstd stream, flushed at the end of each block. So even a block
-// of a few bytes is compressed against all that the segment held before.
-// Its methods cannot fail, because the stream is written to memory.
+// A segment is a segment that is being written. It is one zstd stream, flushed at the end of each block, so even a
+// block of a few bytes is compressed against everything earlier in the segment. Its methods cannot fail, because
+// the encoder writes to memory. It is not safe for concurrent use.
 type segment struct {
 	segmentState
 	client  *Client
@@ -73,18 +78,23 @@ type segment struct {
 	last    *Confirmation // of the latest block, which succeeds only if the earlier ones did
 	coder   *shard.Coder
 	encoder *zstd.Encoder
-	pool    *sync.Pool   // of the encoder
-	block   bytes.Buffer // compressed
+	pool    *sync.Pool   // where the encoder is returned to
+	block   bytes.Buffer // the compressed bytes of the block being filled
 	encoded []byte       // scratch
 	length  [binary.MaxVarintLen64]byte
 }
 
-// limitChooser chooses the limits that a track's segments promise. One that is too low only
-// ends its segment early. One that is too high matters if the gateway dies and the tap's
-// word of that is lost: the segment and its files then stay until the lane's numbers get that far.
-type limitChooser struct{ bound uint64 } // when the last segment began
+// A limitChooser chooses the limit that each new segment of a stream promises (see [shard.Shard]).
+//
+// A limit that is too low only ends its segment early. A limit that is too high is normally corrected by the end
+// mark. It matters only if the gateway dies and the tap's notice of that is lost too: the segment and its files
+// then stay until the lane's exchange numbers reach the limit.
+type limitChooser struct {
+	bound uint64 // the argument of the last call of next
+}
 
-// next returns a limit, given one above every exchange number so far.
+// next returns the limit for a new segment, given a bound that is above every exchange number so far. It leaves
+// room for several times as many exchanges as arrived during the previous segment.
 func (l *limitChooser) next(bound uint64) uint64 {
 	const least, growth = 1024, 4
 	used := bound - cmp.Or(l.bound, bound)
@@ -97,7 +107,7 @@ func (c *Client) beginSegment(name shard.Segment, limit uint64) *segment {
 	return c.beginSegmentAt(c.choosePlacement(), name, limit)
 }
 
-// beginSegmentAt is begin for a segment whose place has been chosen already.
+// beginSegmentAt is beginSegment for a segment whose placement has been chosen already.
 func (c *Client) beginSegmentAt(p placement, name shard.Segment, limit uint64) *segment {
 	s := &segment{
 		segmentState: segmentState{placement: p, began: time.Now(), limit: limit},
@@ -133,10 +143,10 @@ func (s *segment) frame(f *columns) {
 	}
 }
 
-// flushEncoder gives what follows its own entropy tables.
+// flushEncoder ends the current zstd block, so that the following bytes get entropy tables of their own.
 func (s *segment) flushEncoder() { _ = s.encoder.Flush() }
 
-// flushBlock ends the block and queues it for the vaults.
+// flushBlock ends the current block and queues its shards for the vaults. conf is resolved with the outcome.
 func (s *segment) flushBlock(conf *Confirmation) {
 	s.flushEncoder()
 	s.client.queue(s.placement, s.coder.Split(s.header, s.block.Bytes()), conf)
@@ -146,24 +156,25 @@ func (s *segment) flushBlock(conf *Confirmation) {
 	s.blocks++
 }
 
-// end follows the last cut. It tells the vaults the segment's exact limit, so
-// that they need not wait for the lane to reach the cautious one that begin promised.
+// end ends a segment whose last block has been flushed. It sends the vaults an end mark with the exact limit, so
+// that they can prune the segment without waiting for the lane to reach the generous limit that was promised.
 //
-// The end mark is also the vaults' proof that the segment was confirmed, by which they tell lost data from
-// the torn end of a failed write. So it is sent only after the confirmation. After a failure the gateway
-// drops the connection, and [Writer.Ended] gives the vaults the limit.
+// The end mark is also the vaults' proof that the whole segment was confirmed. Repair uses it to tell lost data
+// from the torn end of a failed write, so it is sent only after the confirmation. If the write fails, the gateway
+// drops the connection, and [Writer.ConnClosed] gives the vaults the limit instead.
 func (s *segment) end(limit uint64) {
 	mark := s.header
 	mark.Block, mark.Limit = mark.Block-1, min(limit, mark.Limit)
-	client, place, last := s.client, s.placement, s.last
+	client, placement, last := s.client, s.placement, s.last
 	go func() {
 		if last.Wait(client.ctx) == nil {
-			client.queue(place, shard.EndMarks(mark), nil)
+			client.queue(placement, shard.EndMarks(mark), nil)
 		}
 	}()
 	s.release()
 }
 
+// release returns the encoder to its pool. The segment cannot be written afterwards.
 func (s *segment) release() {
 	s.encoder.Reset(nil)
 	s.pool.Put(s.encoder)

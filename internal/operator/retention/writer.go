@@ -18,83 +18,93 @@ const (
 	blockSize = 256 << 10
 	// bulkSize is the prompt size from which a request is retained on its own.
 	bulkSize = 64 << 10
-	// sizePerExchange stretches a segment of frames for each open exchange, which
-	// costs it a saved transcript of about a hundred bytes.
+	// A segment of frames grows to at least sizePerExchange bytes for each open exchange. Every segment saves a
+	// transcript of about a hundred bytes for each of them, and this keeps that overhead to about a tenth.
 	sizePerExchange = 1024
-	// ownTablesSize is the size from which a column is worth its own entropy tables.
+	// ownTablesSize is the size from which a column is worth zstd entropy tables of its own.
 	ownTablesSize = 512
 )
 
 var errClosed = errors.New("the writer is closed")
 
-// Writer retains one connection's requests and frames. Its methods compute, but
-// never wait for a vault. Once a write has failed, all later ones fail, and the
-// gateway must drop the connection.
+// A Writer retains one connection's requests and frames. It is safe for concurrent use. Its methods compress and
+// encode, but never wait for a vault.
+//
+// The blocks of frames and of ordinary requests share one sequence of confirmations. A frame is added to the
+// sequence after the blocks that hold its requests, so its confirmation covers everything that is needed to open
+// it. Once one write has failed, all later ones fail, and the gateway must drop the connection.
 type Writer struct {
 	client   *Client
 	conn     link.ConnID
 	sequence sequence
 	bound    atomic.Uint64 // above every exchange number so far
-	used     atomic.Int64  // the tick of the last call
+	used     atomic.Int64  // the tick of the last call of Request or Frame
 	closed   chan struct{}
 
-	// requestsMu guards the next group. It may be taken while framesMu is held.
+	// requestsMu guards the fields of this group. It may be taken while framesMu is held, but not the other way
+	// round.
 	requestsMu    sync.Mutex
-	requests      *requestSegment
+	requests      *requestSegment // nil between segments
 	requestLimits limitChooser
-	requestBlock  uint64 // the next to be cut
-	bulkBlock     uint64
-	arrived       []*exchange       // since the last frame
-	compressing   []<-chan struct{} // blocks cut since the last frame
+	requestBlock  uint64            // the number of the block of requests that is being filled
+	bulkBlock     uint64            // the first block of the next large request
+	arrived       []*exchange       // exchanges that have begun since the last frame, which will move them to open
+	compressing   []<-chan struct{} // for each block of requests flushed since the last frame, closed once it is queued
 
+	// framesMu guards the fields of this group, and the exchanges in open.
 	framesMu    sync.Mutex
-	frames      *segment
+	frames      *segment // nil between segments
 	frameLimits limitChooser
 	framed      uint64 // above every exchange number in a frame so far
 	open        map[uint64]*exchange
 	encoder     frameEncoder
-	saved       []byte
-	unhashed    []*exchange  // that the frame being written leaves open, in its order
-	dueCopies   []*copyBlock // that the frame being written has started
-	copyStart   uint64       // of the next segment of copies
+	saved       []byte       // scratch space for an encoded transcript
+	unhashed    []*exchange  // the exchanges that the current frame leaves open, in the order of its pieces
+	dueCopies   []*copyBlock // the blocks of copies that the current frame has started
+	copyStart   uint64       // the first block of the next segment of copies
 	copyLimit   uint64       // above every exchange number that has a copy
 
 	copyingMu sync.Mutex // held by the goroutine that is writing copies
 }
 
-// exchange is what a writer remembers of an open exchange.
+// An exchange is the writer's state for one open exchange.
 type exchange struct {
-	number   uint64
-	at       origin        // its request, then its latest frame; zero if it was not retained
-	retained *Confirmation // of a large request
+	number uint64
+	// at locates the exchange's request at first, and later its latest frame. It is zero if the request was not
+	// retained.
+	at       origin
+	retained *Confirmation // set only for a large request, which has a sequence of its own
 
-	segments int         // of frames that it has a piece in, not counting the latest
+	segments int         // how many segments of frames have a piece of it, not counting the latest
 	copy     *answerCopy // nil until it has lasted long enough to need one
 
 	once       sync.Once
-	request    *link.Exchange // until it is hashed
+	request    *link.Exchange // nil once the transcript has been made from it
 	transcript *link.Transcript
 }
 
-// hashes returns the transcript, which an exchange that ends in its first piece never needs.
+// hashes returns the exchange's transcript, and hashes the request on the first call. That is put off because an
+// exchange that ends in its first piece never needs a transcript here.
 func (x *exchange) hashes(a *audit.Accord) *link.Transcript {
 	x.once.Do(func() { x.transcript, x.request = link.NewTranscript(a, x.request), nil })
 	return x.transcript
 }
 
-// Writer returns the writer for a connection, which must have no other, ever.
+// Writer returns the writer for a connection. A connection must never have a second writer, which would reuse its
+// block numbers.
 func (c *Client) Writer(conn link.ConnID) *Writer {
 	w := &Writer{client: c, conn: conn, open: map[uint64]*exchange{}, closed: make(chan struct{})}
 	go w.endWhenIdle()
 	return w
 }
 
-// Request retains a request, which must not change afterwards. It must come before
-// any frame with a piece of it, and that frame's confirmation covers it.
+// Request retains a request, which must not change afterwards. It must be called before any frame has a piece of
+// the exchange, and that frame's confirmation then covers the request.
 //
-// The result is usually nil. Otherwise the gateway must refuse the request if the
-// result fails, and should not start it sooner: a large request is retained on the
-// side, and its first frame, and so all later ones, would wait for it.
+// The result is nil for an ordinary request, which can start at once. It is not nil for a large request, or when
+// the vaults are refusing. The gateway should then wait for the result, and must refuse the request if it fails. If
+// a large request started sooner, its first frame would wait for the whole prompt to be stored, and so would every
+// later frame of the connection.
 func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
@@ -102,8 +112,11 @@ func (w *Writer) Request(request *link.Exchange) (retained *Confirmation) {
 		return nil
 	}
 	w.used.Store(w.client.now.Load())
-	if s := w.requests; s != nil && (request.Number >= s.limit || !s.pending && s.shouldEnd(w.client, 0)) {
-		w.endRequests()
+	if s := w.requests; s != nil {
+		beyondLimit, betweenBlocks := request.Number >= s.limit, !s.pending
+		if beyondLimit || betweenBlocks && s.shouldEnd(w.client, 0) {
+			w.endRequests()
+		}
 	}
 	w.bound.Store(max(w.bound.Load(), request.Number+1))
 	x := &exchange{number: request.Number, request: request}
@@ -131,6 +144,7 @@ func (w *Writer) segmentName(kind shard.Kind, start uint64) shard.Segment {
 	return shard.Segment{Stream: shard.Stream{Conn: w.conn, Kind: kind}, Start: start}
 }
 
+// flushRequests ends the current block of requests, unless it is empty. The caller holds requestsMu.
 func (w *Writer) flushRequests() {
 	if w.requests.pending {
 		w.compressing = append(w.compressing, w.requests.flushBlock(w.sequence.add()))
@@ -138,14 +152,15 @@ func (w *Writer) flushRequests() {
 	}
 }
 
+// endRequests ends the current segment of requests. The caller holds requestsMu.
 func (w *Writer) endRequests() {
 	w.flushRequests()
 	w.requests.end(w.bound.Load())
 	w.requests = nil
 }
 
-// bulk retains a large request as a segment of its own. It goes out block by
-// block as it is compressed, so other blocks pass between them.
+// bulk retains a large request as a segment of its own, in the background. Each block is sent as soon as it is
+// compressed, so that other exchanges' blocks can pass between them. The caller holds requestsMu.
 func (w *Writer) bulk(x *exchange) *Confirmation {
 	request, name, limit := x.request, w.segmentName(shard.Bulk, w.bulkBlock), w.bound.Load()
 	var own sequence
@@ -171,11 +186,11 @@ func (w *Writer) bulk(x *exchange) *Confirmation {
 	return x.retained
 }
 
-// Frame retains a frame, and keeps none of its memory. The result succeeds once
-// the frame, those before it and their requests are safe.
+// Frame retains a frame. The caller may reuse the frame's memory once Frame returns. The result succeeds once the
+// vaults have confirmed the frame, all earlier frames and their requests.
 //
-// A frame that only ends exchanges that had no output can never be drawn. It is
-// confirmed at once, so a gateway can refuse requests while it has no vaults.
+// A frame that only ends exchanges which had no output can never be drawn. It is not stored, and is confirmed at
+// once, so that a gateway can refuse requests even while it has no vaults.
 func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	w.framesMu.Lock()
 	defer w.framesMu.Unlock()
@@ -183,7 +198,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return resolvedWith(errClosed)
 	}
 	w.used.Store(w.client.now.Load())
-	openExchanges := len(w.open) // those that arrive now would cost a new segment nothing
+	openExchanges := len(w.open) // Exchanges that begin in this frame need no saved transcript, so they do not count.
 	w.admitArrived()
 	if !slices.ContainsFunc(f.Pieces, w.hasOutput) {
 		for i := range f.Pieces {
@@ -192,12 +207,17 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 		return resolvedWith(nil)
 	}
 
+	// Hashing and copying are needed only by later segments, so they are put off until the shards have been sent.
 	defer w.writeCopies()
-	defer w.hash(f) // after the shards have left: only a later segment needs it
-	defer w.client.beginFrame()()
+	defer w.hash(f)
+	endFrame := w.client.beginFrame()
+	defer endFrame()
 	bound := w.bound.Load()
-	if s := w.frames; s != nil && (f.Number != s.header.Block || bound > s.limit || s.shouldEnd(w.client, sizePerExchange*openExchanges)) {
-		w.endFrames()
+	if s := w.frames; s != nil {
+		skippedFrame := f.Number != s.header.Block // A segment's blocks must be consecutive.
+		if skippedFrame || bound > s.limit || s.shouldEnd(w.client, sizePerExchange*openExchanges) {
+			w.endFrames()
+		}
 	}
 	start := f.Number
 	if w.frames != nil {
@@ -222,6 +242,7 @@ func (w *Writer) Frame(f *link.Frame) *Confirmation {
 	return conf
 }
 
+// admitArrived moves the exchanges that have begun since the last frame to open. The caller holds framesMu.
 func (w *Writer) admitArrived() {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
@@ -231,7 +252,8 @@ func (w *Writer) admitArrived() {
 	w.arrived = slices.Delete(w.arrived, 0, len(w.arrived))
 }
 
-// hasOutput reports whether p's exchange has output, or may yet.
+// hasOutput reports whether p's exchange has had output, or may still have some. Only such an exchange can be
+// drawn.
 func (w *Writer) hasOutput(p link.Piece) bool {
 	if len(p.Text) > 0 || p.Finish == audit.Open {
 		return true
@@ -240,8 +262,8 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 	return x != nil && x.at.Kind == shard.Frames && x.at.Block > 0
 }
 
-// encode fills the columns with a frame of the segment that begins at start, and
-// returns how many blocks of requests it needs.
+// encode fills w.encoder with a frame of the segment that begins at frame start. It returns how many of the
+// stream's blocks of requests must be confirmed for the frame's requests to be covered. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	accord := w.client.self.Accord()
 	w.encoder.reset()
@@ -255,7 +277,9 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			return 0, err
 		}
 		if !w.hasOutput(*p) {
-			x.at = origin{} // it is never opened, so its leaf can do with its transcript
+			// The exchange is never opened, and its request may not have been retained. An empty origin makes the
+			// frame carry its transcript, from which a reader can still compute its leaf.
+			x.at = origin{}
 		} else if x.at.Kind == shard.Frames && x.at.Block == 0 {
 			return 0, errors.New("a frame has output for a request that was not retained")
 		}
@@ -265,9 +289,11 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			requestBlocks = max(requestBlocks, x.at.Block+1)
 		case x.at.Kind == shard.Bulk:
 			w.sequence.after(x.retained)
+		// The previous piece is in an earlier segment.
 		case x.at.Block < start:
 			w.saved = canon.Append(w.saved[:0], x.hashes(accord).Code)
 			from.Transcript, from.Copy = w.saved, w.advanceCopy(x, p)
+		// The previous piece is in this segment, so no origin is needed.
 		default:
 			from = nil
 		}
@@ -284,9 +310,11 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 	return requestBlocks, nil
 }
 
-// sequenceFrame gives a frame its place in the order, after that many blocks of requests, and returns what to
-// wait on until all blocks before it are queued. These are one step: a block that came between
-// them would miss the frame's flush, and hold up its confirmation for a whole round.
+// sequenceFrame adds a frame's confirmation to the sequence, after flushing the current block of requests if the
+// frame needs it. It also returns channels that are closed once the earlier blocks of requests are queued.
+//
+// All this happens under one hold of requestsMu. Otherwise a block of requests could enter the sequence before the
+// frame without being waited for. It would miss the frame's flush, and delay the confirmation by a whole round.
 func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, requests []<-chan struct{}) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()
@@ -321,7 +349,7 @@ func (w *Writer) endFrames() {
 	w.frames = nil
 }
 
-// endWhenIdle lets the vaults drop everything once a connection has gone quiet.
+// endWhenIdle ends the segments of a connection that has gone quiet, so that the vaults can prune them.
 func (w *Writer) endWhenIdle() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
@@ -337,6 +365,7 @@ func (w *Writer) endWhenIdle() {
 	}
 }
 
+// endSegments ends the current segments of requests and frames, and calls andThen while it still holds both locks.
 func (w *Writer) endSegments(andThen func()) {
 	w.framesMu.Lock()
 	defer w.framesMu.Unlock()
@@ -351,7 +380,7 @@ func (w *Writer) endSegments(andThen func()) {
 	andThen()
 }
 
-// Close ends the writer. Confirmations already given still settle.
+// Close ends the writer. Confirmations that it has returned already still get their outcomes.
 func (w *Writer) Close() {
 	w.endSegments(func() {
 		if !w.isClosed() {

@@ -25,7 +25,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	}
 	request(1)
 
-	// A block of requests is cut just as the frame asks for its compressor.
+	// A block of requests is flushed just as the frame asks for its compressor.
 	var late *Confirmation
 	usual := thoroughEncoders
 	thoroughEncoders = &sync.Pool{New: func() any {
@@ -38,7 +38,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 	piece := link.Piece{Exchange: 1, Text: []byte("hi"), Steps: link.Steps{}.Append(1, 2), Finish: audit.Length}
 	frame := w.Frame(&link.Frame{Number: 1, Pieces: []link.Piece{piece}})
 	if late == nil || late == frame {
-		t.Fatal("no block of requests was cut")
+		t.Fatal("no block of requests was flushed")
 	}
 
 	for _, conf := range unconfirmed() {

@@ -2,8 +2,8 @@ package shard
 
 import "encoding/binary"
 
-// Cursor reads the varint encoding that shards and blocks use where every byte
-// counts. After a read fails, Failed stays set and reads return zeros.
+// A Cursor reads the compact varint encoding that shards and blocks use. After a read fails, Failed stays set and
+// further reads return zeros, so a caller needs to check only once, at the end.
 type Cursor struct {
 	Rest   []byte
 	Failed bool

@@ -3,28 +3,37 @@ package shard
 import "hash/crc32"
 
 const (
-	// shortFormMark, plus the padding, is the first byte of an abridged shard.
+	// shortFormMark, plus the shard's padding, is the first byte of a shard in the short form.
 	shortFormMark = 0xB0
-	// smallData is the size of data from which a header no longer matters.
+	// A shard with fewer than smallData bytes of data may use the short form. For larger ones the saving does not
+	// matter.
 	smallData = 1 << 10
-	// maxDistance is how many blocks may lean on one header, and so be lost with it.
+	// maxDistance limits how many blocks later than a full header a short form may be. It therefore also limits how
+	// many shards are lost if that header is damaged.
 	maxDistance = 64
 )
 
-// An HeaderCompressor writes or reads one file's shards, in order. A quiet link's shards
-// are hardly longer than their headers, which repeat: so a tiny shard that follows
-// another of its segment leans on that one's header, and has eight bytes of its own.
-// These are a mark with the padding, the whole shard's checksum, a tag for the earlier
-// header, how many blocks later this is, and the data's length.
+// A HeaderCompressor writes or reads the shards of one file, in order. The zero value is at the start of a file.
 //
-// The checksum is still the gateway's, so a shard that is matched with the wrong header
-// is merely damaged. The zero Abridger is at the start of a file.
+// The shards of a quiet link are hardly longer than their headers, and the headers within a segment are nearly
+// identical. So a small shard that follows another of the same segment is written in a short form, which refers to
+// the earlier shard's header. The short form has about eight bytes besides the data:
+//
+//   - shortFormMark plus the padding;
+//   - the checksum of the shard's full encoding;
+//   - the tag under which the earlier header was remembered;
+//   - how many blocks later than that header this shard is;
+//   - the length of the data.
+//
+// The checksum is still the one that the gateway computed. If damage makes a reader pair a short form with the
+// wrong header, the checksum fails, so the result is a missing shard and never a wrong one.
 type HeaderCompressor struct {
-	headers [256]Shard // by tag: the last tiny shard that was not abridged, less its data
+	headers [256]Shard // by tag: the last small shard that was written in full, without its data
 	scratch []byte
 }
 
-// tag tells tracks apart, mostly. Two that share one just abridge less.
+// tag hashes the shard's stream to one byte. Two streams with the same tag overwrite each other's remembered
+// header, which only makes the compression worse.
 func (s *Shard) tag() byte {
 	t := s.Segment.Stream
 	h := uint64(t.Kind)
@@ -36,6 +45,7 @@ func (s *Shard) tag() byte {
 
 func (s *Shard) isSmall() bool { return 0 < len(s.Data) && len(s.Data) < smallData }
 
+// remember notes the header of a shard that is in the file in full, so that later shards can refer to it.
 func (a *HeaderCompressor) remember(s *Shard) {
 	if s.isSmall() {
 		w := &a.headers[s.tag()]
@@ -44,14 +54,15 @@ func (a *HeaderCompressor) remember(s *Shard) {
 	}
 }
 
-// Append appends the next shard of the file, given also its encoding.
+// Append appends the file's next shard to b, in the short form if possible. encoded must be the full encoding of s.
 func (a *HeaderCompressor) Append(b []byte, s *Shard, encoded []byte) []byte {
 	if !s.isSmall() {
 		return append(b, encoded...)
 	}
 	tag := s.tag()
 	w := &a.headers[tag]
-	if w.Segment != s.Segment || w.Limit != s.Limit || w.Shape != s.Shape || w.Placement != s.Placement || w.Index != s.Index || s.Block-w.Block >= maxDistance {
+	sameHeader := w.Segment == s.Segment && w.Limit == s.Limit && w.Shape == s.Shape && w.Placement == s.Placement && w.Index == s.Index
+	if !sameHeader || s.Block-w.Block >= maxDistance { // The difference wraps around for an earlier block.
 		a.remember(s)
 		return append(b, encoded...)
 	}
@@ -59,7 +70,7 @@ func (a *HeaderCompressor) Append(b []byte, s *Shard, encoded []byte) []byte {
 	return AppendField(append(b, tag, byte(s.Block-w.Block)), s.Data)
 }
 
-// Parse is like the function Parse, for the next shard of the file in either form.
+// Parse is like the function [Parse], but decodes the file's next shard in either the full or the short form.
 func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
 	p, ok := parseShortForm(b)
 	if !ok {
@@ -79,8 +90,9 @@ func (a *HeaderCompressor) Parse(b []byte) (Shard, int, error) {
 	return s, p.size, nil
 }
 
-// RestoreHeader returns the encoding of a shard that a file holds in either form, given all of its
-// header but the padding. It checks nothing: what was damaged fails its checksum in Parse.
+// RestoreHeader returns the full encoding of a shard that a file holds in either form. It is for reading from the
+// middle of a file, where the caller knows the header, except for the padding, from the file's index. It checks
+// nothing: a damaged shard fails its checksum when the result is parsed.
 func RestoreHeader(b []byte, header Shard) []byte {
 	p, ok := parseShortForm(b)
 	if !ok {
@@ -92,12 +104,14 @@ func RestoreHeader(b []byte, header Shard) []byte {
 	return whole
 }
 
+// A shortForm is a decoded shard in the short form. size is the length of its encoding.
 type shortForm struct {
 	padding, size  int
 	tag, distance  byte
 	checksum, data []byte
 }
 
+// parseShortForm decodes the front of b, and reports whether it is a well-formed short form.
 func parseShortForm(b []byte) (p shortForm, ok bool) {
 	if len(b) == 0 || b[0]&0xF0 != shortFormMark {
 		return p, false

@@ -7,18 +7,20 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A Placement records where a gateway sent a stripe: shard i went to the vault at position First+i
-// of the numbered ring. Every shard carries it, so nobody has to infer which shard belongs where.
+// A Placement records where a gateway sent a stripe: shard i went to the vault at position First+i of the numbered
+// ring, wrapping around at the ring's end. Every shard carries its placement, so no vault has to infer which shard
+// belongs where.
 type Placement struct{ Ring, First uint32 }
 
-// Rings is the history of the accord's list of vaults. Ring 0 is the first list, and each amendment
-// that changes the list begins the next ring. A Rings never changes, and the zero value has no ring.
+// Rings is the history of the accord's list of vaults. Ring 0 is the first list, and each amendment that changes
+// the list begins the next ring. A Rings never changes, and the zero value has no ring.
 //
-// It gives every shard exactly one home. A shard's home changes only when that vault is retired, so vaults
-// that know different numbers of amendments still agree on the home of every shard that they both can place.
+// Rings gives every shard exactly one home, which is the vault that should hold it. A shard's home changes only
+// when that vault is retired. So two vaults that know different numbers of amendments never disagree about a shard
+// whose home is still in the accord.
 type Rings struct {
 	vaults []string     // of the current ring
-	homes  [][][]string // by ring, then by first position, then by the shard's index
+	homes  [][][]string // indexed by Placement.Ring, then by Placement.First, then by the shard's index
 }
 
 // RingsOf returns the history of an accord's vaults.
@@ -59,9 +61,12 @@ func (r *Rings) Next(vaults []string) *Rings {
 	return next
 }
 
-// rehome gives the shard of each retired vault to one that has no shard of the stripe. A vault that the same
-// amendment added is preferred, so that a replacement takes over everything and its readiness covers it all.
-// Otherwise it is the nearest on the ring, which keeps the number of each vault's peers small.
+// rehome returns a stripe's homes after an amendment, given the new list of vaults and those in it that are new.
+//
+// The shard of each retired vault goes to a vault that has no other shard of the stripe. A vault that the same
+// amendment added is preferred. A replacement then takes over all of the retired vault's shards, and its readiness
+// shows that all of them have been rebuilt. Otherwise the shard goes to the nearest vault on the ring, which keeps
+// the number of each vault's peers small.
 func rehome(homes, vaults, added []string) []string {
 	homes = slices.Clone(homes)
 	after := slices.Index(vaults, homes[len(homes)-1])
@@ -114,8 +119,8 @@ func (r *Rings) Peers(name string) []string {
 	return slices.DeleteFunc(slices.Compact(peers), func(peer string) bool { return peer == name })
 }
 
-// Margin returns how many more of its homes a stripe can lose and still be read, if only those for which
-// holds is true can be counted on. It is -1 if those are already too few.
+// Margin returns how many more of its homes a stripe can lose and still be read, counting only the homes for which
+// holds returns true. It returns -1 if those homes are already too few.
 func (s Shape) Margin(homes []string, holds func(vault string) bool) int {
 	margin := -s.Data
 	for _, name := range homes {
@@ -139,5 +144,5 @@ func (r *Rings) Placements() iter.Seq[Placement] {
 	}
 }
 
-// Shape returns the code that gateways use on the ring of a placement that r knows.
+// Shape returns the erasure code that gateways use on a placement's ring, which must be one that r knows.
 func (r *Rings) Shape(p Placement) Shape { return ShapeFor(len(r.homes[p.Ring])) }

@@ -1,14 +1,16 @@
-// Package shard is the form in which the operator's data is sent to vaults and
-// lies on their disks. It does no I/O.
+// Package shard defines the form in which the operator's data is sent to the vaults and stored on their disks. It
+// does no I/O. Read shard.go first, for the names and the encoding. stripe.go has the encryption and the erasure
+// code, placement.go says which vault holds which shard, and header.go shortens the headers of small shards on
+// disk.
 //
-// What a connection retains is split into tracks. A track is a series of
-// numbered blocks, cut into segments; a block can be read only together with
-// the earlier blocks of its segment. Each block is encrypted and erasure-coded
-// into a stripe of shards.
+// What a gateway retains for one connection is split into four streams, one for each [Kind]. A stream is a series
+// of numbered blocks. Consecutive blocks are compressed together as a segment, so a block can be read only together
+// with the earlier blocks of its segment. Each block is encrypted and then erasure-coded into a stripe of shards,
+// one shard for each of up to nine vaults.
 //
-// A shard is immutable, checksummed from the gateway to the reader, and
-// describes itself fully, down to where it belongs and when it may be dropped. Vaults therefore need
-// no agreement, and any intact shard found anywhere is of use.
+// A shard is immutable, and its checksum goes with it from the gateway to the reader. Its header says what it is
+// part of, which vault should hold it and when it may be pruned. The vaults therefore need no consensus: any intact
+// shard, found anywhere, can be used.
 package shard
 
 import (
@@ -21,48 +23,52 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Kind says what a track holds. Requests lie apart from frames so that opening
-// a long stream does not read everybody else's prompts.
+// Kind says what a stream holds. Requests are kept apart from frames so that opening a long answer, which reads
+// several segments of frames, does not also read everybody else's prompts.
 type Kind uint8
 
 const (
-	Frames   Kind = iota // a block for each frame, under the frame's number
+	Frames   Kind = iota // one block for each frame; the block's number is the frame's number
 	Requests             // ordinary requests, many to a block
-	Bulk                 // large requests, a segment for each
+	Bulk                 // large requests, each in a segment of its own
 	Copies               // second copies of long answers; each segment belongs to one exchange
 )
 
-// Stream names one of a connection's four series of blocks.
+// A Stream names one of a connection's four series of blocks. Block numbers do not repeat within a stream.
 type Stream struct {
 	Conn link.ConnID
 	Kind Kind
 }
 
-// Segment names the run of a track's blocks that begins at block Start.
+// A Segment names the run of a stream's blocks that begins at block Start.
 type Segment struct {
 	Stream Stream
 	Start  uint64
 }
 
-// Compare orders segments by track, and within a track by start.
+// Compare orders segments by stream, and within a stream by their first block.
 func (s Segment) Compare(other Segment) int {
 	a, b := s.Stream, other.Stream
 	return cmp.Or(a.Conn.Lane.Compare(b.Conn.Lane), cmp.Compare(a.Conn.Conn, b.Conn.Conn), cmp.Compare(a.Kind, b.Kind), cmp.Compare(s.Start, other.Start))
 }
 
-// Shard is one vault's part of one block. With no Data it is an end mark: it
-// says that Block was the segment's last and that all of its blocks were
-// confirmed, and it gives the exact Limit.
+// A Shard is one vault's part of one block.
+//
+// A shard with no Data is an end mark. It says that Block was the segment's last block and that every block of the
+// segment was confirmed, and it gives the segment's exact Limit.
 type Shard struct {
 	Segment Segment
 	Block   uint64
-	// Limit is the writer's promise that every exchange in this segment, and in
-	// the track's earlier ones, has a lower number. The lowest Limit seen holds.
+	// Limit is the gateway's promise that every exchange in this segment, and in the stream's earlier segments, has
+	// a lower number. A vault may prune the segment once the lane's GC watermark has reached Limit.
+	//
+	// A gateway must often choose the limit before it knows what the segment will hold, so it promises a generous
+	// one, and gives the exact one in the end mark. The lowest Limit that a vault has seen for a segment applies.
 	Limit     uint64
 	Shape     Shape
 	Placement Placement
-	Index     int // place in the stripe
-	Padding   int // bytes added to the block to make it divide evenly
+	Index     int // the shard's position in its stripe
+	Padding   int // bytes added to the block so that it divides evenly into Shape.Data parts
 	Data      []byte
 }
 
@@ -73,11 +79,12 @@ const (
 	MaxSize = 64 << 20
 	// MaxBlocks bounds the blocks of a segment.
 	MaxBlocks = 1 << 14
-	// CopyBlocks is how many block numbers each segment of a Copies track reserves. Many of
-	// them grow at the same time, and each starts at a multiple of this.
+	// CopyBlocks is how many block numbers each segment of a Copies stream reserves. Unlike other segments, many of
+	// these grow at the same time, so each starts at its own multiple of CopyBlocks.
 	CopyBlocks = 32
-	// AfterAll is the start of a segment that follows all others and has only an end mark.
-	// Its limit covers a whole track whose writer can no longer end its last segment itself.
+	// AfterAll is the start of a pseudo-segment that follows all the real segments of a stream and has only an end
+	// mark. Since a limit also covers earlier segments, that mark gives an exact limit to the whole stream. Another
+	// gateway writes it when the stream's own gateway has died without ending its last segment.
 	AfterAll = 1 << 62
 )
 
@@ -86,9 +93,16 @@ var ErrDamaged = errors.New("damaged shard")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// Append appends the shard's encoding, in which numbers are varints: Version, a
-// CRC-32C of all that follows it, track, start, block less start, limit, ring and first
-// position, a byte for the shape, a byte for index and padding, and the data after its length.
+// Append appends the shard's encoding, which consists of:
+//
+//   - the byte Version;
+//   - a big-endian CRC-32C of everything that follows it;
+//   - the stream (see [Stream.Append]);
+//   - as varints, the segment's start, the block minus that start, the limit, and the placement's ring and first
+//     position;
+//   - one byte with the numbers of data and parity shards, and one with the index and the padding, at four bits
+//     each;
+//   - the data, after its length as a varint.
 func (s *Shard) Append(b []byte) []byte {
 	at := len(b)
 	b = append(b, Version, 0, 0, 0, 0)
@@ -122,14 +136,19 @@ func Parse(b []byte) (Shard, int, error) {
 	s.Shape, s.Index, s.Padding = Shape{Data: shape >> 4, Parity: shape & 15}, indexAndPadding>>4, indexAndPadding&15
 	s.Data = c.Field()
 	size := len(b) - len(c.Rest)
-	if c.Failed || size > MaxSize || max(ring, first) > math.MaxUint32 || offset >= MaxBlocks || !s.Shape.Valid() || s.Index >= s.Shape.Width() || s.Padding >= s.Shape.Data ||
-		binary.BigEndian.Uint32(b[1:]) != crc32.Checksum(b[5:size], castagnoli) {
+	inRange := size <= MaxSize && max(ring, first) <= math.MaxUint32 && offset < MaxBlocks
+	fitsShape := s.Shape.Valid() && s.Index < s.Shape.Width() && s.Padding < s.Shape.Data
+	if c.Failed || !inRange || !fitsShape {
+		return Shard{}, 0, ErrDamaged
+	}
+	if binary.BigEndian.Uint32(b[1:]) != crc32.Checksum(b[5:size], castagnoli) {
 		return Shard{}, 0, ErrDamaged
 	}
 	return s, size, nil
 }
 
-// Append appends the track's encoding.
+// Append appends the stream's encoding: the tap's name after its length, the lane's and the connection's numbers as
+// varints, and a byte for the kind.
 func (t Stream) Append(b []byte) []byte {
 	b = AppendField(b, []byte(t.Conn.Lane.Tap))
 	b = binary.AppendUvarint(b, t.Conn.Lane.Number)
@@ -137,12 +156,12 @@ func (t Stream) Append(b []byte) []byte {
 	return append(b, byte(t.Kind))
 }
 
-// ParseStream is the inverse of Track.Append.
+// ParseStream is the inverse of [Stream.Append].
 func ParseStream(b []byte) (Stream, error) {
 	c := Cursor{Rest: b}
 	t := c.stream()
 	if c.Failed || len(c.Rest) > 0 {
-		return Stream{}, errors.New("malformed track")
+		return Stream{}, errors.New("malformed stream name")
 	}
 	return t, nil
 }

@@ -62,7 +62,7 @@ func TestAnySixOfNineGiveTheBlockAndTheOtherShards(t *testing.T) {
 	}
 }
 
-func TestABlockOpensOnlyWithItsKeyAndInItsPlace(t *testing.T) {
+func TestABlockOpensOnlyWithItsKeyAndUnderItsOwnName(t *testing.T) {
 	shards := parseAll(t, NewCoder(key, header.Segment).Split(header, []byte("text")))
 	elsewhere := header.Segment
 	elsewhere.Stream.Conn.Conn++
@@ -88,7 +88,7 @@ func TestEveryFlippedBitIsNoticed(t *testing.T) {
 	}
 }
 
-// Tracks share tags, blocks come out of order, and one byte of the file is damaged.
+// Streams share tags, blocks come out of order, and one byte of the file is damaged.
 func TestAFileGivesBackItsShardsOrFewerButNoOthers(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))

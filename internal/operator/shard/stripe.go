@@ -15,16 +15,15 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Shape is a Reed-Solomon code: any Data of a stripe's shards give the block.
+// A Shape is a Reed-Solomon code. A stripe has Data+Parity shards, and any Data of them rebuild the block.
 type Shape struct{ Data, Parity int }
 
 // Widest is the most vaults that ShapeFor spreads a stripe over.
 const Widest = audit.WidestStripe
 
-// ShapeFor returns the code used over that many vaults. From four vaults on it
-// has three parity shards: one for the loss that a confirmed write must
-// survive, one for a vault that is down, and one so that the slowest of the
-// rest is not waited for.
+// ShapeFor returns the erasure code for a ring of that many vaults. With four vaults or more it has three parity
+// shards: one for the loss that a confirmed write must survive, one for a vault that is down during the write, and
+// one so that the gateway need not wait for the slowest of the rest.
 func ShapeFor(vaults int) Shape {
 	width := min(vaults, Widest)
 	data := max(1, width-3)
@@ -34,8 +33,8 @@ func ShapeFor(vaults int) Shape {
 // Width is the number of shards in a stripe.
 func (s Shape) Width() int { return s.Data + s.Parity }
 
-// Quorum is how many shards must be on disk before a block is confirmed: enough
-// to lose one more, if the code allows that at all.
+// Quorum returns how many shards must be on disk before a block is confirmed. That is one more than is needed to
+// read the block, unless the code has no parity at all.
 func (s Shape) Quorum() int { return min(s.Data+1, s.Width()) }
 
 // maxWidth is what the four bits of a shard's index allow.
@@ -61,9 +60,9 @@ func (s Shape) code() reedsolomon.Encoder {
 // ErrTooFew means that the shards at hand do not suffice for a block.
 var ErrTooFew = errors.New("too few shards")
 
-// Coder turns the blocks of one segment into stripes and back. Each segment has
-// its own AES-256-GCM key and each block a random nonce, so not even a reused
-// name repeats one. A Coder is for one goroutine at a time.
+// A Coder turns the blocks of one segment into stripes and back. Each segment has its own AES-256-GCM key. Each
+// block has a random nonce, so a nonce is not repeated even if a segment's name were used twice. A Coder is not
+// safe for concurrent use.
 type Coder struct {
 	aead    cipher.AEAD
 	scratch []byte
@@ -76,12 +75,12 @@ func NewCoder(key []byte, segment Segment) *Coder {
 	return &Coder{aead: must(cipher.NewGCMWithRandomNonce(must(aes.NewCipher(derived))))}
 }
 
-// Fingerprint tells retention keys apart, and gives nothing of one away.
+// Fingerprint returns a short identifier of a retention key, which reveals nothing about the key.
 func Fingerprint(key []byte) uint64 {
 	return binary.BigEndian.Uint64(must(hkdf.Key(sha256.New, key, nil, "tapseal retention fingerprint", 8)))
 }
 
-// must is for calls that fail only on sizes that are constant here.
+// must is for calls that fail only on a bad key or output size. Those sizes are constants here.
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -89,10 +88,11 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// blockLabel returns the associated data of a block's encryption, which binds the ciphertext to the block's number.
 func blockLabel(block uint64) []byte { return binary.BigEndian.AppendUint64(nil, block) }
 
-// Split encrypts a block and returns its stripe, encoded. The shards take their
-// Segment, Block, Limit, Shape and Placement from s.
+// Split encrypts a block and returns the encoded shards of its stripe. The shards take their Segment, Block, Limit,
+// Shape and Placement from s.
 func (c *Coder) Split(s Shard, block []byte) [][]byte {
 	sealed := len(block) + c.aead.Overhead()
 	each := (sealed + s.Shape.Data - 1) / s.Shape.Data
@@ -107,11 +107,11 @@ func (c *Coder) Split(s Shard, block []byte) [][]byte {
 	return s.stripe(parts)
 }
 
-// EndMarks returns the stripe of end marks for the segment whose last block and
-// exact limit s gives.
+// EndMarks returns a segment's encoded end marks, one for each of its vaults. s.Block must be the segment's last
+// block, and s.Limit its exact limit.
 func EndMarks(s Shard) [][]byte { return s.stripe(make([][]byte, s.Shape.Width())) }
 
-// stripe encodes a shard like s around each part, in one allocation.
+// stripe replaces each part with the encoding of a shard that has the header s and that part as its data.
 func (s Shard) stripe(parts [][]byte) [][]byte {
 	all := make([]byte, 0, len(parts)*(len(parts[0])+40))
 	for i, part := range parts {
@@ -123,7 +123,7 @@ func (s Shard) stripe(parts [][]byte) [][]byte {
 	return parts
 }
 
-// Join appends to dst the block that some shards of one stripe came from.
+// Join rebuilds and decrypts a block from some shards of its stripe, and appends it to dst.
 func (c *Coder) Join(dst []byte, shards []Shard) ([]byte, error) {
 	parts, err := arrange(shards)
 	if err != nil {
@@ -164,7 +164,7 @@ func Rebuild(shards []Shard, index int) ([]byte, error) {
 	return s.Append(nil), nil
 }
 
-// arrange puts shards' data at their places in the stripe.
+// arrange returns the shards' data by index in the stripe, with nil for each shard that is missing.
 func arrange(shards []Shard) ([][]byte, error) {
 	if !Enough(shards) {
 		return nil, ErrTooFew
@@ -180,7 +180,7 @@ func arrange(shards []Shard) ([][]byte, error) {
 	return parts, nil
 }
 
-// Enough reports whether some shards of one stripe suffice for its block.
+// Enough reports whether some shards of one stripe suffice to rebuild its block. Duplicates count once.
 func Enough(shards []Shard) bool {
 	var seen [maxWidth]bool
 	distinct := 0

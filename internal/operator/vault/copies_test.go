@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Unlike other tracks, the copies of long answers have many segments that grow at the same time, and no
+// Unlike other streams, the copies of long answers have many segments that grow at the same time, and no
 // end marks. An opening would succeed without them, so this test looks at what it fetched.
 func TestCopiesOfLongAnswersAreRepaired(t *testing.T) {
 	t.Parallel()

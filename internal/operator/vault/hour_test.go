@@ -35,7 +35,7 @@ var (
 	hourSpread = flag.Duration("hour.spread", 18*time.Second, "over how long its samples are opened")
 )
 
-// The Accord's load, as one vault sees it.
+// These describe the reference deployment's load, as one vault sees it.
 const (
 	hourVaults, hourLinks, hourSamples = 27, 64, 3000
 
@@ -54,7 +54,7 @@ func hourIndex(tap int, block uint64) int {
 	return int(rand.NewPCG(uint64(tap), block/turn).Uint64() % hourVaults)
 }
 
-// appendRound appends what the vault gets in the numbered round: a block of each track of a third of the links.
+// appendRound appends what the vault gets in the numbered round: a block of each stream of a third of the links.
 func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 	for tap := range hourLinks {
 		index := hourIndex(tap, block)
@@ -78,8 +78,8 @@ func appendRound(shards [][]byte, block uint64, data []byte) [][]byte {
 	return shards
 }
 
-// mirror stands in for a peer, with the vault's own store from some file on. So the
-// process both sends and receives as many inventories as a vault among its peers.
+// A mirror stands in for a peer, and serves the vault's own store from some file on. The process therefore sends
+// and receives as many inventories as a vault among real peers does.
 type mirror struct {
 	server
 	from uint64
@@ -92,7 +92,7 @@ func (m mirror) Inventory(ctx context.Context, request *vaultpb.InventoryRequest
 	return m.server.Inventory(ctx, request)
 }
 
-// BenchmarkTheEndOfAnHour times the appends of one vault that holds an hour of the Accord's load: at rest, while
+// BenchmarkTheEndOfAnHour times the appends of one vault that holds an hour of the reference load: at rest, while
 // it serves a draw and then a neighbour's repair from a cold disk, and while it drops the epoch.
 //
 //	go test ./internal/operator/vault -run '^$' -bench EndOfAnHour -benchtime 1x -cpu 2

@@ -12,72 +12,77 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// localStore is what a vault has, and what it may drop. It is the part of a vault that repair looks at,
-// here and at the peers. It uses neither the network nor a clock, so that a simulation can run it.
+// localStore is the shards that a vault has, together with the watermarks that say which it may prune. It is the
+// part of a vault that repair looks at, both locally and at the peers. It uses neither the network nor a clock, so
+// that a simulation can run it.
 type localStore struct {
 	store      *store.Store
-	marker     string // the path of an empty file, which is there unless the vault is refilling
-	refilling  atomic.Bool
-	runID      uint64 // tells this start's cursors from those of earlier ones
-	losses     uint64 // the store's count, as noteRound last saw it
+	marker     string      // the path of an empty file, which exists unless the vault is refilling
+	refilling  atomic.Bool // the vault began with an empty disk or has lost shards, and has not caught up since
+	runID      uint64      // tells inventory cursors of this run from those of earlier runs
+	losses     uint64      // the store's count of losses, as noteRound last saw it
 	watermarks watermarks
-	// uninformed is set from a start until the settled seals have been read. Until then,
-	// the vault may have pruned more before the start than its horizon now accounts for.
+	// uninformed is set from the start of the process until it has read the settled seals. Watermarks are kept only
+	// in memory, so until then the vault may have pruned more, in an earlier run, than its watermarks account for.
 	uninformed atomic.Bool
 }
 
 // open opens the store in a folder, which may be missing, old or damaged.
-func (h *localStore) open(dir string, runID uint64) (err error) {
-	h.runID, h.marker = runID, filepath.Join(dir, "filled")
-	_, absent := os.Stat(h.marker)
-	h.refilling.Store(absent != nil)
-	h.store, err = store.Open(dir)
+func (l *localStore) open(dir string, runID uint64) (err error) {
+	l.runID, l.marker = runID, filepath.Join(dir, "filled")
+	_, statErr := os.Stat(l.marker)
+	l.refilling.Store(statErr != nil)
+	l.store, err = store.Open(dir)
 	return err
 }
 
-// noteRound updates whether the vault is refilling, before and after each round of repair. The marker
-// only carries that over a restart. It decides whether a loss is reported, and never what is stored, so it is not synced.
-func (h *localStore) noteRound(c repair.Conditions, report repair.Report) {
-	if c.Losses != h.losses {
-		h.losses = c.Losses
-		h.refilling.Store(true)
-		_ = os.Remove(h.marker)
-	} else if report.Behind == nil && h.refilling.Swap(false) {
-		_ = os.WriteFile(h.marker, nil, 0o600)
+// noteRound updates whether the vault is refilling. It is called before and after each round of repair.
+//
+// The marker file carries the flag over a restart. It is not fsynced, because the flag affects only whether a loss
+// is reported, and never what is stored.
+func (l *localStore) noteRound(c repair.Conditions, report repair.Report) {
+	if c.Losses != l.losses {
+		l.losses = c.Losses
+		l.refilling.Store(true)
+		_ = os.Remove(l.marker)
+	} else if report.Behind == nil && l.refilling.Swap(false) {
+		_ = os.WriteFile(l.marker, nil, 0o600)
 	}
 }
 
 // Refilling implements [repair.Store].
-func (h *localStore) Refilling() bool { return h.refilling.Load() }
+func (l *localStore) Refilling() bool { return l.refilling.Load() }
 
 // Held implements [repair.Store].
-func (h *localStore) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
-	return h.store.Held(segment, index)
+func (l *localStore) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
+	return l.store.Held(segment, index)
 }
 
 // Prunable implements [repair.Store].
-func (h *localStore) Prunable(segment shard.Segment, limit uint64) bool {
-	return limit <= h.watermarks.oldest(segment.Stream.Conn.Lane) || h.store.Dropped(segment)
+func (l *localStore) Prunable(segment shard.Segment, limit uint64) bool {
+	return limit <= l.watermarks.oldest(segment.Stream.Conn.Lane) || l.store.Dropped(segment)
 }
 
-// inventory answers a peer's request, given the vault's present conditions and report.
-func (h *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Conditions, report repair.Report) (*vaultpb.InventoryPage, error) {
+// inventory answers a peer's Inventory call, given the vault's current conditions and report.
+func (l *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Conditions, report repair.Report) (*vaultpb.InventoryPage, error) {
 	var from store.Position
-	runID := h.runID + h.store.Stats().Returns // peers start again when there may be shards behind their cursors
+	// When a missing file returns, it may lie behind a peer's cursor. Changing the run id makes every peer start
+	// again.
+	runID := l.runID + l.store.Stats().Returns
 	if cursor := request.From; cursor.GetRunId() == runID {
 		from = store.Position{File: cursor.GetFile(), Offset: cursor.GetOffset()}
 	}
-	found, next, more, err := h.store.Inventory(from)
+	found, next, more, err := l.store.Inventory(from)
 	if err != nil {
 		return nil, err
 	}
 	page := &vaultpb.InventoryPage{
 		Entries: found, Next: &vaultpb.Cursor{RunId: runID, File: next.File, Offset: next.Offset}, More: more,
-		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !h.uninformed.Load(), Refilling: h.Refilling(),
+		Ring: c.Rings.Current(), CaughtUp: report.Behind == nil, Informed: !l.uninformed.Load(), Refilling: l.Refilling(),
 	}
-	for _, l := range request.Lanes {
-		oldest := h.watermarks.oldest(audit.LaneID{Tap: l.Tap, Number: l.Lane})
-		page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: l.Tap, Lane: l.Lane, Oldest: oldest})
+	for _, lane := range request.Lanes {
+		oldest := l.watermarks.oldest(audit.LaneID{Tap: lane.Tap, Number: lane.Lane})
+		page.Watermarks = append(page.Watermarks, &vaultpb.Watermark{Tap: lane.Tap, Lane: lane.Lane, Oldest: oldest})
 	}
 	return page, nil
 }

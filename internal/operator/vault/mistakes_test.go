@@ -34,14 +34,14 @@ func TestAVaultRefusesTheFolderOfAnotherAccord(t *testing.T) {
 // complaints counts the log's lines about the retention key.
 type complaints struct{ atomic.Int32 }
 
-func (c *complaints) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), "retention key") {
+func (c *complaints) Write(order []byte) (int, error) {
+	if strings.Contains(string(order), "retention key") {
 		c.Add(1)
 	}
-	return len(line), nil
+	return len(order), nil
 }
 
-// Vaults store what they cannot read, so nothing else would show this before the first draw.
+// Vaults store shards without decrypting them, so without this check a wrong key would show only at the first draw.
 func TestAGatewayWithAnotherRetentionKeyRefusesRequests(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 3)

@@ -13,13 +13,16 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// epochWork is a vault's work on one epoch. Shares that are its turn go through three stages:
-// gather finds the samples of each exchange, open builds one blob for them, and post sends it to the ledger.
+// epochWork is a vault's work on one epoch. The shares that the vault takes go through three stages:
+//
+//   - gather groups the samples by exchange;
+//   - open reads an exchange, and builds one encrypted blob for all of its samples;
+//   - post sends the blobs to the ledger.
 type epochWork struct {
 	*revealer
 	epoch        uint64
-	step, window time.Duration // see turns
-	ready        chan posting  // has room for every challenge; revealer.unposted bounds the bytes
+	step, window time.Duration // see revealSchedule
+	ready        chan posting  // never blocks, as its capacity is the number of challenges; unposted bounds the bytes
 	running      sync.WaitGroup
 }
 
@@ -27,11 +30,14 @@ type epochWork struct {
 type posting struct {
 	tasks   []*task
 	blob    []byte
-	release func() // stops counting it in revealer.unposted
+	release func() // stops counting the blob in revealer.unposted
 }
 
-// timeout returns how long the vaults have to give one segment. A first attempt soon gives way to other samples,
-// unless they are as slow: work that is thrown away only slows the rest. Later ones wait a whole window and more.
+// timeout returns how long an attempt may wait for one segment.
+//
+// A first attempt gives up soon, so that one unreadable sample does not hold up the others. Its timeout grows if
+// recent attempts were slow too, because on overloaded vaults, abandoned work only adds to the load. A retry waits
+// for a whole window, and each further retry twice as long.
 func (w *epochWork) timeout(attempt int) time.Duration {
 	if attempt == 0 {
 		return min(max(2*w.step, 2*time.Duration(w.attemptTime.Load())), w.window/2)
@@ -39,22 +45,23 @@ func (w *epochWork) timeout(attempt int) time.Duration {
 	return w.window << min(attempt-1, 10)
 }
 
-// recordAttempt notes how long an attempt has taken since it began, and what its opener fetched.
+// recordAttempt records how long an attempt took, and how much its opener fetched.
 func (w *epochWork) recordAttempt(opener *retention.Opener, began time.Time) {
 	w.fetched.Add(int64(opener.Cost.TotalBytes()))
 	opener.Cost = retention.Cost{}
 	w.attemptTime.Store(max(int64(time.Since(began)), w.attemptTime.Load()/2))
 }
 
+// noteFailure counts a failed attempt, and logs it unless it was a retry.
 func (w *epochWork) noteFailure(t *task, attempt int, err error) {
 	w.failed.Add(1)
 	if attempt == 0 {
-		w.self.Log.Warn("cannot open a sample; trying on", "epoch", t.Epoch, "index", t.Index, "err", err)
+		w.self.Log.Warn("cannot open a sample; retrying", "epoch", t.Epoch, "index", t.Index, "err", err)
 	}
 }
 
-// gather starts an opening for each exchange of some shares, and paces them to take no longer than spread.
-// Samples that cannot be located at first are tried again in the background, since missing shards may come back.
+// gather starts an opening for each exchange of some shares, and spreads those openings over at most the given
+// time. Samples that cannot be located are retried in the background, since missing shards may come back.
 func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Duration) {
 	began, samples, started := time.Now(), 0, 0
 	for _, s := range shares {
@@ -78,7 +85,7 @@ func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Dur
 	}
 }
 
-// group makes one attempt at [share.group], reading frames to locate the samples by byte.
+// group makes one attempt at [share.group], reading frames from the vaults to locate the samples by byte.
 func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*task)) (unlocated []*task) {
 	opener, lastEmitted := new(retention.Opener), time.Now()
 	locate := func(t *task) error {
@@ -106,22 +113,23 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 	})
 }
 
-// start queues the opening of one exchange. Its opener rests afterwards until the given time.
+// start queues the opening of one exchange. After the opening, its opener stays idle until restUntil, which is how
+// a draw's openings are spread over time.
 func (w *epochWork) start(ctx context.Context, tasks []*task, restUntil time.Time) {
 	first := w.queue.enqueue(w.epoch)
 	w.running.Go(func() { w.open(ctx, tasks, first, restUntil) })
 }
 
-// open answers the challenges on one exchange, which are in their share's order, with one blob if it can.
-// It tries until they are settled, since missing shards may come back.
+// open answers the challenges on one exchange, with one blob if it can. The tasks must be in their share's order.
+// It retries until each task has a blob or is settled, since missing shards may come back.
 func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restUntil time.Time) {
 	w.pending.Add(int64(len(tasks)))
 	defer w.pending.Add(-int64(len(tasks)))
 	for attempt := 0; len(tasks) > 0; attempt++ {
 		opener, giveBack := w.acquireOpener(ctx, attempt, first, restUntil)
 		opener.Timeout = w.timeout(attempt)
-		// A first attempt that fails in part is dropped, as it may only have been impatient. After that,
-		// what can be opened is, so that a lost frame costs the operator only the samples that need it.
+		// A first attempt that fails in part is dropped whole, as its short timeout may be to blame. A retry keeps
+		// what it could open, so that a lost frame costs the operator only the samples that need that frame.
 		opened, err := w.read(opener, tasks, attempt > 0)
 		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
 		giveBack()
@@ -136,20 +144,24 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restU
 	}
 }
 
-// acquireOpener waits for a first attempt's place in the backlog, or for a slot for a later attempt. Reading stops
-// while too much is unposted. Nobody keeps an opener meanwhile, since an earlier epoch may need it.
-func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket, restUntil time.Time) (acquireOpener *retention.Opener, giveBack func()) {
+// acquireOpener waits for an opener, which the caller must give back. A first attempt gets one through its ticket.
+// A retry waits for one of the slots in w.retries instead.
+//
+// It also waits while too many bytes of openings are unposted. It holds no opener during that wait. The bytes may
+// be stuck until an earlier epoch is finished, and that epoch needs an opener, so holding one could deadlock.
+func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket, restUntil time.Time) (opener *retention.Opener, giveBack func()) {
 	for {
 		if attempt > 0 {
 			w.retries <- struct{}{}
-			acquireOpener, giveBack = new(retention.Opener), func() { <-w.retries }
+			opener, giveBack = new(retention.Opener), func() { <-w.retries }
 		} else {
-			lent := <-first
-			acquireOpener, giveBack = lent, func() { time.AfterFunc(time.Until(restUntil), func() { w.queue.giveBack(lent) }) }
+			borrowed := <-first
+			opener = borrowed
+			giveBack = func() { time.AfterFunc(time.Until(restUntil), func() { w.queue.giveBack(borrowed) }) }
 		}
 		freed := w.unposted.full(w.epoch)
 		if freed == nil || ctx.Err() != nil {
-			return acquireOpener, giveBack
+			return opener, giveBack
 		}
 		restUntil = time.Time{}
 		giveBack()
@@ -163,19 +175,20 @@ func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket
 	}
 }
 
-// read opens the unsettled tasks of one exchange, reading its request and answer once. Tasks with the same
-// record get the same opening. After a failure it returns nothing, unless partial results are wanted.
+// read opens the unsettled tasks of one exchange. It reads the request and the answer once, for the first task,
+// which reaches furthest into the answer. Tasks with the same record get the same opening. After a failure it
+// returns no openings, unless partial is set.
 //
-// It leaves the remaining tasks for another blob if this one has no room for their frames' leaves,
-// or if they are taking so long that the vaults might be silent for a whole deadline.
+// It leaves the remaining tasks for another blob in two cases: this blob has no space for their frames' leaves, or
+// reading is taking so long that the vaults might post nothing for a whole deadline.
 func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) (opened map[*task]*link.Opening, failure error) {
 	began := time.Now()
 	defer w.recordAttempt(opener, began)
 	var (
 		source   *retention.Source
 		stopAt   time.Time
-		room     = link.MaxPrefixBytes
-		byRecord = map[audit.Record]*link.Opening{} // nil for one that failed
+		space    = link.MaxPrefixBytes
+		byRecord = map[audit.Record]*link.Opening{} // nil for a record that could not be opened
 	)
 	opened = map[*task]*link.Opening{}
 	for _, t := range tasks {
@@ -188,7 +201,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 			switch {
 			case source == nil:
 				o, err = opener.Open(t.unsettled, w.self, t.Sample, &t.Record)
-			case link.PrefixSize(&t.Record) > room || time.Now().After(stopAt):
+			case link.PrefixSize(&t.Record) > space || time.Now().After(stopAt):
 				return opened, failure
 			default:
 				o, err = opener.OpenFrom(t.unsettled, w.self, source, t.Sample, &t.Record)
@@ -202,7 +215,7 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 				source, stopAt = retention.NewSource(o), time.Now().Add(max(w.window/4, time.Since(began)))
 			}
 			if o != nil {
-				room -= link.PrefixSize(&t.Record)
+				space -= link.PrefixSize(&t.Record)
 			}
 		}
 		if o != nil {
@@ -225,7 +238,8 @@ func blobSize(opened map[*task]*link.Opening) int {
 	return exchange + prefixes
 }
 
-// encrypt joins and encrypts the openings of one exchange, and hands the blob on to be posted.
+// encrypt joins the openings of one exchange into an encrypted blob, and passes the blob to post. release is called
+// once the blob has been posted, or at once if there is no blob.
 func (w *epochWork) encrypt(ctx context.Context, opened map[*task]*link.Opening, release func()) error {
 	if w.options.Reveal != nil {
 		opened = w.intercept(ctx, opened)
@@ -251,18 +265,18 @@ func (w *epochWork) encrypt(ctx context.Context, opened map[*task]*link.Opening,
 	return nil
 }
 
-// intercept shows each opening to Options.Reveal, and returns those that it leaves alone.
-// An opening that it replaces is posted in a blob of its own.
+// intercept passes each opening to Options.Reveal, and returns the openings that come back unchanged. A replacement
+// is posted in a blob of its own.
 func (w *epochWork) intercept(ctx context.Context, opened map[*task]*link.Opening) map[*task]*link.Opening {
 	var (
 		mu    sync.Mutex
 		calls sync.WaitGroup
 		kept  = map[*task]*link.Opening{}
 	)
-	for t, truth := range opened {
+	for t, original := range opened {
 		calls.Go(func() {
-			o := w.options.Reveal(ctx, t.Challenge, truth)
-			if o == truth {
+			o := w.options.Reveal(ctx, t.Challenge, original)
+			if o == original {
 				mu.Lock()
 				defer mu.Unlock()
 				kept[t] = o

@@ -8,18 +8,19 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// minPause is the shortest stop of the process that counts as a pause. Shorter ones are
-// no worse than a slow disk, and the gateways send again what a vault misses in that time.
+// minPause is the shortest stop of the process that counts as a pause. A shorter one is no worse than a slow disk:
+// the gateways still have the shards that the vault has not acknowledged, so it misses none.
 const minPause = 1500 * time.Millisecond
 
-// pauseDetector notices when the process was not running, as under SIGSTOP or in a suspended machine.
+// A pauseDetector notices when the process was not running, as under SIGSTOP or in a suspended virtual machine. A
+// vault may have missed writes during a pause, so it must not say that it is ready until it has checked again.
 type pauseDetector struct {
 	mu            sync.Mutex
 	seen, resumed time.Time
 }
 
-// check notes that the process is running, and returns when it last came back from a pause.
-// Whoever calls first after a pause finds it, so no report can slip out before the watcher has woken.
+// check notes that the process is running now, and returns when it last resumed from a pause. The first caller
+// after a pause detects it, so a readiness check cannot get a stale answer by running before watch wakes up.
 func (p *pauseDetector) check(now time.Time) (resumed time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -30,6 +31,7 @@ func (p *pauseDetector) check(now time.Time) (resumed time.Time) {
 	return p.resumed
 }
 
+// watch calls check often enough that only a real pause leaves a gap of minPause.
 func (p *pauseDetector) watch(ctx context.Context) {
 	for sleep.For(ctx, maintenanceInterval) {
 		p.check(time.Now())

@@ -16,7 +16,7 @@ func awaitBelow(t *testing.T, ring *vaulttest.Ring, bytes int64) {
 	nodetest.Eventually(t, "the vaults to prune", func() bool { return ring.Bytes() < bytes })
 }
 
-// A stream is open at a cut, and ends before the vaults prune that epoch. Going
+// An answer is open at a cut, and ends before the vaults prune that epoch. Going
 // by what is open then would drop its request, which the next epoch draws.
 func TestAStreamOpenAtACutSurvivesThatEpochsPruning(t *testing.T) {
 	t.Parallel()
@@ -39,7 +39,7 @@ func TestAStreamOpenAtACutSurvivesThatEpochsPruning(t *testing.T) {
 	awaitBelow(t, ring, 1) // the writer is idle, not closed
 }
 
-// A dead tap's last batch sits on a replica that is cut off, and turns up epochs
+// A dead tap's last batch sits on a replica that is partitioned, and turns up epochs
 // later. Until a seal closes the lane, its tail must stay, however much else goes.
 func TestADeadTapsTailIsKeptUntilItsLaneIsClosed(t *testing.T) {
 	t.Parallel()
@@ -66,8 +66,8 @@ func TestADeadTapsTailIsKeptUntilItsLaneIsClosed(t *testing.T) {
 	awaitBelow(t, ring, 1)
 }
 
-// A gateway dies in the middle of a segment. Its connection's end says nothing of the records before it:
-// they stay until a settled cut is past them, however soon the vaults hear of that end.
+// A gateway dies in the middle of a segment, and another gateway tells the vaults that the connection has ended.
+// The connection's data must still stay until a settled cut is past its records.
 func TestAnEndedConnectionIsKeptUntilItsRecordsAreSettled(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 11)
@@ -128,7 +128,8 @@ func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
 	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.HasUnknownLanes(0) })
 }
 
-// A probe comes some time after a burst, and is open at the cut. It must share no segment with the burst, nor raise one's limit.
+// A probe arrives some time after a burst, and is open at the cut. It must not share a segment with the burst or
+// raise the limit of one, since either would keep the burst's files from being pruned.
 func TestALateRequestDoesNotKeepTheFilesBeforeIt(t *testing.T) {
 	t.Parallel()
 	const epoch = 2 * time.Second

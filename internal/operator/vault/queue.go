@@ -7,12 +7,15 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
-// A openerQueue lends a few openers to those who wait: the oldest epoch first, and otherwise in order of joining.
-// Replicas count work on an epoch in favour of all later ones, so in this order none is missed while it waits.
+// An openerQueue shares a few openers among the first attempts at openings. The oldest epoch goes first, and within
+// an epoch the order is first come, first served.
+//
+// Replicas extend the deadlines of later epochs while reveals of an earlier one are arriving. So with this order,
+// no challenge is missed merely because it waited in the queue. The zero value is ready to use.
 type openerQueue struct {
 	mu      sync.Mutex
 	inUse   int
-	waiting []waiter
+	waiting []waiter // in the order in which they will be served
 }
 
 type waiter struct {
@@ -20,35 +23,38 @@ type waiter struct {
 	ticket ticket
 }
 
-// A ticket yields an opener when its turn comes. It must be waited for, and then left.
+// A ticket delivers an opener when its holder reaches the front of the queue. The holder must receive the opener,
+// and later pass it to giveBack.
 type ticket chan *retention.Opener
 
-func (b *openerQueue) enqueue(epoch uint64) ticket {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	p := make(ticket, 1)
-	if b.inUse < openers {
-		b.inUse++
-		p <- new(retention.Opener)
-		return p
+// enqueue joins the queue on behalf of an epoch. It does not block.
+func (q *openerQueue) enqueue(epoch uint64) ticket {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	t := make(ticket, 1)
+	if q.inUse < openers {
+		q.inUse++
+		t <- new(retention.Opener)
+		return t
 	}
-	at := len(b.waiting)
-	for at > 0 && b.waiting[at-1].epoch > epoch {
+	at := len(q.waiting)
+	for at > 0 && q.waiting[at-1].epoch > epoch {
 		at--
 	}
-	b.waiting = slices.Insert(b.waiting, at, waiter{epoch, p})
-	return p
+	q.waiting = slices.Insert(q.waiting, at, waiter{epoch, t})
+	return t
 }
 
-// giveBack passes an opener on. If nobody waits it is dropped, with the plaintext that it remembers.
-func (b *openerQueue) giveBack(opener *retention.Opener) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.waiting) == 0 {
-		b.inUse--
+// giveBack passes an opener, with its cache, to the next waiter. If nobody is waiting, the opener is dropped, so
+// that an idle vault holds no plaintext.
+func (q *openerQueue) giveBack(opener *retention.Opener) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
+		q.inUse--
 		return
 	}
-	b.waiting[0].ticket <- opener
-	b.waiting[0] = waiter{}
-	b.waiting = b.waiting[1:]
+	q.waiting[0].ticket <- opener
+	q.waiting[0] = waiter{}
+	q.waiting = q.waiting[1:]
 }

@@ -17,28 +17,30 @@ import (
 )
 
 const (
-	// arrivalDelay is the wait between seeing a shard at a peer and missing its
-	// sibling here, which is most likely on its way. It also paces the rounds.
+	// arrivalDelay is the wait between seeing a stripe at a peer and concluding that this vault's shard of it is
+	// missing. The shard is most likely still on its way from the gateway. It is also the pause between idle
+	// rounds.
 	arrivalDelay = 500 * time.Millisecond
-	// eagerPause paces the rounds that find nothing new while the vault is not ready, so that it soon is.
+	// eagerPause is the pause between idle rounds while the vault is not ready, so that it becomes ready sooner.
 	eagerPause = 100 * time.Millisecond
-	// peerTimeout bounds the wait for the peers in one step.
+	// peerTimeout bounds the wait for the peers' inventories, and for their shards of one batch.
 	peerTimeout = 2 * time.Second
-	// hedgeAfter is how long the peers that should suffice for a batch have, before the others are asked too.
+	// hedgeAfter is how long the first peers have to send a batch's shards before the other peers are asked too.
 	hedgeAfter = 500 * time.Millisecond
-	// repairWorkers is how many batches are rebuilt at once. Each mostly waits, for peers and then for a sync.
+	// repairWorkers is how many batches are rebuilt at once. Each mostly waits, for peers and then for an fsync.
 	repairWorkers = 3
-	// repairRate is the most bytes a second that a vault rebuilds. Its peers read and send six times that.
+	// repairRate is the rate limit on rebuilt shards, in bytes a second. The peers read and send six times as much.
 	repairRate = 24 << 20
-	// roundSize bounds the holdings taken from one peer in one round.
+	// roundSize bounds the index entries that are read from one peer in one round.
 	roundSize = 4096
 )
 
-// repairer does the I/O that a [repair.Planner] asks for. It always runs.
+// A repairer does the I/O that a [repair.Planner] asks for. It runs all the time, and not only after a failure.
 type repairer struct {
 	*Vault
 	limiter *rate.Limiter
 
+	// mu guards planner while a round has several goroutines. Between those phases, only run touches planner.
 	mu      sync.Mutex
 	planner *repair.Planner
 
@@ -54,6 +56,7 @@ func newRepairer(v *Vault) *repairer {
 	return r
 }
 
+// run does one round of repair after another, until ctx ends.
 func (r *repairer) run(ctx context.Context) {
 	for {
 		r.noteRound(r.conditions(), r.report())
@@ -94,7 +97,7 @@ func (r *repairer) publish() {
 	}
 }
 
-// readInventories gives the planner what each peer has stored since it was last asked.
+// readInventories gives the planner a list of what each peer has stored since it was last asked.
 func (r *repairer) readInventories(ctx context.Context, peers []string) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -120,7 +123,8 @@ func (r *repairer) readInventories(ctx context.Context, peers []string) {
 	asking.Wait()
 }
 
-// rebuildAll works on few batches at a time, each one small append, so that gateways' writes never queue behind much of it.
+// rebuildAll rebuilds a round's batches. It works on only a few at a time, each of which is one small append, so
+// that the gateways' writes never wait behind much repair.
 func (r *repairer) rebuildAll(ctx context.Context, batches []*repair.Batch) {
 	var workers errgroup.Group
 	workers.SetLimit(repairWorkers)
@@ -134,10 +138,11 @@ func (r *repairer) rebuildAll(ctx context.Context, batches []*repair.Batch) {
 			return nil
 		})
 	}
-	_ = workers.Wait() // they return no errors
+	_ = workers.Wait() // The workers return no errors.
 }
 
-// rebuild stores as much of a batch as the peers' shards allow, and reports whether the disk took it.
+// rebuild stores as much of a batch as the peers' shards allow. It returns false if the disk is full or the write
+// fails.
 func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 	if spaceState(r.space.Load()) == full || ctx.Err() != nil {
 		return false
@@ -153,11 +158,12 @@ func (r *repairer) rebuild(ctx context.Context, b *repair.Batch) (stored bool) {
 	for _, s := range shards {
 		size += len(s)
 	}
-	_ = r.limiter.WaitN(ctx, min(size, r.limiter.Burst())) // it fails only when ctx ends
+	_ = r.limiter.WaitN(ctx, min(size, r.limiter.Burst())) // It fails only when ctx ends.
 	return true
 }
 
-// fetch asks just enough of a batch's sources, and the others only if those fall short or are slow.
+// fetch gets a batch's shards from the peers. It asks only as many peers as a stripe needs, and asks the rest if
+// those are slow or have too little.
 func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
@@ -193,7 +199,7 @@ func (r *repairer) fetch(ctx context.Context, b *repair.Batch) {
 	}
 }
 
-// readShards returns what one vault gives. With an error, that may not be all that it has.
+// readShards returns the shards that one vault sends. If there is an error, the vault may have more.
 func readShards(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.ReadRequest) (shards [][]byte, err error) {
 	call, err := vault.Read(ctx, request)
 	for err == nil {
@@ -207,7 +213,7 @@ func readShards(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb
 	return shards, err
 }
 
-// conditions returns the rings by the latest accord, the count of the disk's losses, and the end of the last pause.
+// conditions returns the current facts on which the findings of repair depend.
 func (v *Vault) conditions() repair.Conditions {
 	accord, known := v.self.Accord(), v.rings.Load()
 	if known == nil || known.accord != accord {

@@ -28,7 +28,8 @@ func TestEveryVaultCanBeLostInTurn(t *testing.T) {
 	}
 }
 
-// The vaults that remain had nothing to do with some stripes, and had long since gone past them.
+// The vaults that inherit a retired vault's shards had no part in some of those stripes, and their inventory
+// cursors passed them long ago.
 func TestVaultsCanBeRetiredInTurn(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 13, shortSegments)
@@ -42,8 +43,9 @@ func TestVaultsCanBeRetiredInTurn(t *testing.T) {
 	mustOpen(t, ring, draws)
 }
 
-// Each harm is followed by the loss of three other vaults, so that every block needs the harmed one.
-func TestAHarmedVaultMendsItself(t *testing.T) {
+// After each kind of damage and its repair, three other vaults are lost, so that every block needs the repaired
+// vault.
+func TestADamagedVaultRepairsItself(t *testing.T) {
 	eachFile := func(t *testing.T, dir, pattern string, edit func([]byte) []byte) {
 		files, _ := filepath.Glob(filepath.Join(dir, pattern))
 		for _, file := range files {
@@ -62,7 +64,7 @@ func TestAHarmedVaultMendsItself(t *testing.T) {
 	noticed := func(t *testing.T, ring *vaulttest.Ring) {
 		nodetest.Eventually(t, "the damage to be noticed", func() bool { return ring.Gauge(0, "damaged_files") > 0 })
 	}
-	for name, harm := range map[string]func(*testing.T, *vaulttest.Ring, string){
+	for name, damage := range map[string]func(*testing.T, *vaulttest.Ring, string){
 		"an old copy": func(t *testing.T, ring *vaulttest.Ring, old string) {
 			ring.Wipe(0)
 			if err := os.CopyFS(ring.Folder(0), os.DirFS(old)); err != nil {
@@ -79,7 +81,7 @@ func TestAHarmedVaultMendsItself(t *testing.T) {
 			eachFile(t, ring.Folder(0), "*", flip)
 			ring.Restart(0)
 		},
-		"files cut short": func(t *testing.T, ring *vaulttest.Ring, _ string) {
+		"truncated files": func(t *testing.T, ring *vaulttest.Ring, _ string) {
 			ring.Stop(0)
 			eachFile(t, ring.Folder(0), "*.shards", func(b []byte) []byte { return b[:len(b)/2] })
 			ring.Restart(0)
@@ -106,7 +108,7 @@ func TestAHarmedVaultMendsItself(t *testing.T) {
 			chat(t, l, 2, 10, 4000)
 			ring.AwaitRepair(ring.All()...)
 
-			harm(t, ring, old)
+			damage(t, ring, old)
 			ring.AwaitRepair(0)
 			ring.Wipe(1, 2, 3)
 			mustOpen(t, ring, l.Draws)

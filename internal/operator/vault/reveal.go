@@ -16,34 +16,39 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// openers is how many openings a vault builds at once. A draw comes as a burst,
-// and must not take the processors that writes need.
+// openers is how many first attempts at an opening a vault makes at once, and also how many retries. A draw comes
+// as a burst, and must not take the processors that writes need.
 const openers = 2
 
-// The vaults take some time over a fresh draw by choice: so much for each sample, within bounds. Opened
-// flat out, the samples would hit vaults, replicas and checkers all at once, and requests would queue behind them.
+// The vaults deliberately spread a fresh draw's openings over some time: sampleSpread for each sample, within these
+// bounds. Otherwise the samples would load the vaults, replicas and checkers all at once, and delay users'
+// requests.
 const (
 	sampleSpread = 6 * time.Millisecond
 	minSpread    = 3 * time.Second
 	maxSpread    = 20 * time.Second
 )
 
-// postEvery is how long openings gather for one call to the ledger. Whatever its size, a call
-// and the votes that follow it cost each replica six syncs, which requests would wait behind.
+// postEvery is how long openings are batched for one call to the ledger. Whatever its size, a call and the votes
+// that follow it cost each replica six fsyncs, behind which users' requests would wait.
 const postEvery = 300 * time.Millisecond
 
-// revealer answers draws. It keeps nothing on disk: its work is the challenges
-// that have no reveal in the ledger.
+// A revealer answers draws. It keeps nothing on disk. Its work is always the challenges that have no reveal in the
+// ledger, so after a crash it, or another vault, simply starts on those again.
+//
+// The commit point of a reveal is the ledger's write of the reveal fact. The ledger keeps the first one for each
+// challenge, so posting an opening twice is harmless.
 type revealer struct {
 	self        *node.Self
 	ledger      *ledger.Client
 	options     Options
-	queue       openerQueue   // first attempts
-	retries     chan struct{} // slots for later ones, so that lost data holds up nothing else
-	attemptTime atomic.Int64  // how long attempts take: it rises at once, and falls by halves
+	queue       openerQueue   // for first attempts
+	retries     chan struct{} // a semaphore for retries, which are kept apart so that lost data delays no other sample
+	attemptTime atomic.Int64  // how long recent attempts took, in nanoseconds; it rises at once, and falls by halves
 
 	unposted unposted
 
+	// These are exported as metrics. See newRevealer.
 	pending, posted, failed, fetched atomic.Int64
 }
 
@@ -86,8 +91,8 @@ func (r *revealer) run(ctx context.Context) {
 	}
 }
 
-// revealEpoch reveals this vault's share of an epoch, and what others leave undone,
-// until ctx ends. status is the ledger's, as of now.
+// revealEpoch reveals this vault's shares of an epoch, and takes over those that other vaults leave undone, until
+// ctx ends. status must be the ledger's current status.
 func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.Status) {
 	began := time.Now()
 	drawn, err := r.ledger.Challenges(ctx, epoch)
@@ -95,25 +100,27 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		if errors.Is(err, ledger.ErrFrozen) || !sleep.For(ctx, ledgerRetry) {
 			return
 		}
-		r.self.Log.Warn("cannot read a draw; trying on", "epoch", epoch, "err", err)
+		r.self.Log.Warn("cannot read a draw; retrying", "epoch", epoch, "err", err)
 		drawn, err = r.ledger.Challenges(ctx, epoch)
 	}
 	tasks := make([]*task, len(drawn.Samples))
 	for i := range tasks {
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
-	turns := revealSchedule{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
-	untaken := divide(tasks, len(turns.vaults))
+	schedule := revealSchedule{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
+	untaken := divide(tasks, len(schedule.vaults))
 
-	spread := min(max(sampleSpread*time.Duration(len(tasks)), minSpread), maxSpread, min(turns.window, r.self.Accord().Policy.Epoch.Duration)/3)
+	available := min(schedule.window, r.self.Accord().Policy.Epoch.Duration)
+	spread := min(max(sampleSpread*time.Duration(len(tasks)), minSpread), maxSpread, available/3)
 	if status.Published > epoch {
-		spread = 0 // the next draw is waiting for this one
+		spread = 0 // The next epoch's draw is waiting for these reveals.
 	}
 
-	w := &epochWork{revealer: r, epoch: epoch, step: turns.step(), window: turns.window, ready: make(chan posting, len(tasks))}
+	w := &epochWork{revealer: r, epoch: epoch, step: schedule.step(), window: schedule.window, ready: make(chan posting, len(tasks))}
 	defer w.running.Wait()
 	w.running.Go(func() { w.post(ctx) })
-	// Shares are gathered in the order in which they were taken, so those of other vaults come after this one's own.
+	// One goroutine gathers shares in the order in which they were taken, so this vault's own come before those
+	// that it takes over.
 	gathering := make(chan func(), len(untaken))
 	defer close(gathering)
 	w.running.Go(func() {
@@ -122,23 +129,26 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		}
 	})
 	for poll := 0; ; poll++ {
-		active, err := r.poll(ctx, epoch, tasks)
+		active, err := r.pollReveals(ctx, epoch, tasks)
+		// The first poll has nothing to compare with, and a failed poll shows nothing, so neither finds a vault
+		// quiet.
 		quiet := func(vault string) bool { return poll > 0 && err == nil && !active[vault] }
 		elapsed := status.Time - drawn.Draw.At + time.Since(began)
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
-		if mine := turns.take(untaken, elapsed, quiet); len(mine) > 0 {
+		if mine := schedule.take(untaken, elapsed, quiet); len(mine) > 0 {
 			untaken = slices.DeleteFunc(untaken, func(s *share) bool { return slices.Contains(mine, s) })
 			until := time.Now().Add(spread - elapsed)
 			gathering <- func() { w.gather(ctx, mine, time.Until(until)) }
 		}
-		if !sleep.For(ctx, turns.step()) {
+		if !sleep.For(ctx, schedule.step()) {
 			return
 		}
 	}
 }
 
-// poll marks the tasks that have been settled since the last look, and returns who settled them.
-func (r *revealer) poll(ctx context.Context, epoch uint64, tasks []*task) (map[string]bool, error) {
+// pollReveals settles the tasks that have gained a reveal in the ledger since the last poll. It returns the names
+// of the nodes that signed those reveals.
+func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task) (map[string]bool, error) {
 	reveals, err := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled() })
 	active := map[string]bool{}
 	for _, reveal := range reveals {
@@ -150,8 +160,9 @@ func (r *revealer) poll(ctx context.Context, epoch uint64, tasks []*task) (map[s
 	return active, err
 }
 
-// post sends the first blob at once, and then what has become ready since its last call. When calls
-// are slow it sends less in each, since any opening that gets through keeps the deadline away.
+// post sends blobs to the ledger until ctx ends. It sends the first at once, and after that whatever has become
+// ready since the last call. When calls are slow it makes them smaller, because each reveal that gets through
+// extends the deadline of the rest.
 func (w *epochWork) post(ctx context.Context) {
 	var waiting []posting
 	slow := 2 * w.step
@@ -175,7 +186,8 @@ func (w *epochWork) post(ctx context.Context) {
 		} else {
 			limit = min(max(limit, 2*len(batch)), ledger.MaxBatch)
 		}
-		nearLimit := w.unposted.bytes(w.epoch) > unpostedBytes/4 // Waiting to fill a batch would keep the openers waiting for room.
+		// Near the limit on unposted bytes, waiting to fill a batch would stall the openers.
+		nearLimit := w.unposted.bytes(w.epoch) > unpostedBytes/4
 		for _, p := range batch {
 			if !slices.ContainsFunc(p.tasks, func(t *task) bool { return again[t] }) {
 				p.release()
@@ -184,20 +196,21 @@ func (w *epochWork) post(ctx context.Context) {
 				waiting = append(waiting, p)
 			}
 		}
-		waiting = slices.Clone(waiting[len(batch):]) // so that the posted blobs can leave memory
+		waiting = slices.Clone(waiting[len(batch):]) // The clone lets the posted blobs be freed.
 		if err != nil {
 			if !sleep.For(ctx, ledgerRetry) {
 				return
 			}
-			w.self.Log.Warn("cannot post openings; trying on", "epoch", w.epoch, "err", err)
+			w.self.Log.Warn("cannot post openings; retrying", "epoch", w.epoch, "err", err)
 		} else if len(waiting) == 0 && !nearLimit {
 			sleep.For(ctx, min(postEvery, slow/4)-time.Since(began))
 		}
 	}
 }
 
-// send offers the ledger a reveal for each unsettled challenge of some postings. It returns those
-// that must be offered again and why, and whether the ledger answered at all.
+// send submits a reveal for each unsettled challenge of some postings. It returns the tasks that must be submitted
+// again, whether the ledger answered at all, and the reason for submitting again. A challenge that another reveal
+// has settled first needs nothing more.
 func (w *epochWork) send(ctx context.Context, batch []posting) (again map[*task]bool, answered bool, err error) {
 	var tasks []*task
 	var openings []ledger.Opening
@@ -216,7 +229,7 @@ func (w *epochWork) send(ctx context.Context, batch []posting) (again map[*task]
 			again[t] = true
 		case results[i] == nil:
 			w.posted.Add(1)
-		case errors.Is(results[i], ledger.ErrRejected): // perhaps by a replica that lags
+		case errors.Is(results[i], ledger.ErrRejected): // The replica may only be lagging.
 			again[t], err = true, results[i]
 		}
 	}

@@ -25,13 +25,14 @@ type Challenge struct {
 type Options struct {
 	// Capacity is about the most bytes that the vault may use, or 0 for its whole file system.
 	Capacity int64
-	// Reveal, if set, sees each sample's opening before it is encrypted, on a goroutine of its
-	// own. It must not change it, and returns what to post: nil for nothing. ctx ends when the epoch is settled.
+	// Reveal, if set, lets a drill tamper with reveals. It is called on a goroutine of its own with each sample's
+	// opening, before encryption, and must not modify that opening. It returns the opening to post, or nil to post
+	// nothing. ctx ends when the epoch is settled.
 	Reveal func(ctx context.Context, c Challenge, o *link.Opening) *link.Opening
 }
 
-// Run runs a vault until ctx ends. Storing does not depend on the ledger:
-// while that is away, nothing is revealed and nothing dropped.
+// Run runs a vault until ctx ends. Storing shards does not depend on the ledger. While the ledger is unreachable,
+// the vault only stops revealing and pruning.
 func Run(ctx context.Context, self *node.Self, options Options) error {
 	v, err := Open(self, options.Capacity)
 	if err != nil {
@@ -49,20 +50,22 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 	return v.Serve(ctx)
 }
 
-// Settled tells the vault that the reveals of a seal's epoch, and of all before it,
-// are settled, so that it may drop what the cut covers.
+// Settled tells the vault that the reveals of a seal's epoch, and of all earlier epochs, are settled, so that it
+// may prune what the seal's cut covers.
 func (v *Vault) Settled(seal *audit.Seal) { v.watermarks.advance(seal) }
 
-// HasUnknownLanes reports whether the vault holds shards, or lacks some that it cannot rebuild, of a lane
-// that was in no seal that it has been told of. Only such a seal can say that they are not needed.
+// HasUnknownLanes reports whether the vault holds shards of a lane that is in none of the seals given to Settled,
+// or is trying to rebuild some. Only a seal with that lane can show that the shards are no longer needed.
 func (v *Vault) HasUnknownLanes() bool {
 	return !v.watermarks.knows(v.store.Lanes()) || !v.watermarks.knows(v.repairState.Load().IncompleteLanes)
 }
 
-// followSeals passes every seal from the last settled one on. A closed lane is in
-// no later seal, so it also goes back, for as long as the vault is puzzled.
+// followSeals applies the latest settled seal, and each later one as it is settled.
+//
+// A closed lane appears in no later seal. If one was closed while this vault was down, its shards would never be
+// pruned. So followSeals also reads back through older seals for as long as the vault has unknown lanes.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
-	pass := func(epoch uint64) {
+	apply := func(epoch uint64) {
 		for {
 			p, err := client.Seal(ctx, epoch)
 			if err == nil {
@@ -74,9 +77,9 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 		}
 	}
 	if status, ok := await(ctx, client, func(ledger.Status) bool { return true }); ok && status.Settled == 0 {
-		v.uninformed.Store(false) // nothing can have been pruned
+		v.uninformed.Store(false) // With no settled epoch, nothing can have been pruned.
 	}
-	var first, last uint64 // the epochs passed
+	var first, last uint64 // the range of epochs whose seals have been applied
 	for {
 		status, ok := await(ctx, client, func(s ledger.Status) bool { return s.Settled > last })
 		if !ok {
@@ -87,21 +90,22 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 			last = first - 1
 		}
 		for ; last < status.Settled && ctx.Err() == nil; last++ {
-			pass(last + 1)
+			apply(last + 1)
 		}
 		for n := 0; n < lookBack && first > 1 && v.HasUnknownLanes(); n++ {
 			first--
-			pass(first)
+			apply(first)
 		}
 		v.uninformed.Store(ctx.Err() != nil)
 	}
 }
 
-// lookBack bounds the old seals read for each new one. A lane that is newer than
-// the last settled seal looks just like a long-closed one, until the next.
+// lookBack bounds how many old seals are read after each new one. A lane that was opened after the last settled
+// seal is unknown too, and looking back for it would read the whole history in vain.
 const lookBack = 256
 
-// await returns false only if ctx ends.
+// await waits until the ledger's status satisfies done, and retries after errors. It returns false only if ctx
+// ends.
 func await(ctx context.Context, client *ledger.Client, done func(ledger.Status) bool) (ledger.Status, bool) {
 	for {
 		status, err := client.Await(ctx, done)

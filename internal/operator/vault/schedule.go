@@ -6,50 +6,56 @@ import (
 	"time"
 )
 
-// revealSchedule decides which vault reveals a share, with no coordination: the ledger
-// takes the first reveal, so two vaults doing the same work only waste it.
+// A revealSchedule decides which vault reveals each share, without any coordination. That is safe because the
+// ledger keeps the first reveal of each challenge: two vaults that do the same work only waste effort.
 //
-// Each share has its own order of the vaults. The first goes at once. A later
-// one steps in when all before it have gone quiet, so that a dead vault's shares are
-// spread over the rest within a step or two, while vaults that are merely busy do
-// not pile onto each other's work. Whatever they seem to be doing, the second in
-// line starts when a third of the time is gone, the third at half, and so on.
+// Each share has its own order of the vaults, and the first vault starts at once. A later one takes over in either
+// of two cases:
+//
+//   - Every vault before it is quiet, which means that it revealed nothing during the last step. A dead vault's
+//     shares are thus spread over the others within a step or two, while vaults that are merely busy are left
+//     alone.
+//   - Much of the time has gone, whatever the others seem to be doing. The second vault starts after a third of the
+//     window, the third after half of it, the fourth after three fifths, and so on.
 type revealSchedule struct {
 	vaults []string
 	self   string
 	window time.Duration // from the draw to the deadline
 }
 
-// step is how often a vault looks at what the others have revealed.
-func (t revealSchedule) step() time.Duration { return min(t.window/16, 2*time.Second) }
+// step returns how often a vault checks what the others have revealed.
+func (r revealSchedule) step() time.Duration { return min(r.window/16, 2*time.Second) }
 
-// take returns those of some shares at which it is this vault's turn. quiet tells whether a vault revealed
-// nothing during the last step.
+// take returns the shares that this vault should start on, given the time that has elapsed since the draw.
 //
-// They keep their order, except that those for which it is earlier in line come first. Vaults that are
-// all slow take each other for quiet, and must not then all set about the same samples.
-func (t revealSchedule) take(shares []*share, elapsed time.Duration, quiet func(vault string) bool) []*share {
-	byRank := make([][]*share, len(t.vaults))
+// The shares for which this vault is earlier in the order come first. That matters when all the vaults are slow:
+// each then sees the others as quiet and takes every share, and they must not all begin with the same one.
+func (r revealSchedule) take(shares []*share, elapsed time.Duration, quiet func(vault string) bool) []*share {
+	byRank := make([][]*share, len(r.vaults))
 	for _, s := range shares {
-		line := t.order(s)
-		rank := slices.Index(line, t.self)
+		order := r.order(s)
+		rank := slices.Index(order, r.self)
 		if rank < 0 {
-			return nil // an amendment has removed this vault
+			return nil // An amendment has retired this vault.
 		}
-		allQuiet := !slices.ContainsFunc(line[:rank], func(vault string) bool { return !quiet(vault) })
-		if n := time.Duration(rank); allQuiet && elapsed >= n*t.step() || elapsed >= t.window/(n+2)*n {
+		allQuiet := !slices.ContainsFunc(order[:rank], func(vault string) bool { return !quiet(vault) })
+		n := time.Duration(rank)
+		othersStopped := allQuiet && elapsed >= n*r.step()
+		timeIsShort := elapsed >= r.window/(n+2)*n
+		if othersStopped || timeIsShort {
 			byRank[rank] = append(byRank[rank], s)
 		}
 	}
 	return slices.Concat(byRank...)
 }
 
-// order returns the order of the vaults for a share.
-func (t revealSchedule) order(s *share) []string {
-	first := int((s.epoch + uint64(s.number)) % uint64(len(t.vaults)))
-	line := slices.Concat(t.vaults[first:], t.vaults[:first])
-	rand.New(rand.NewPCG(s.epoch, uint64(s.number))).Shuffle(len(line)-1, func(i, j int) {
-		line[1+i], line[1+j] = line[1+j], line[1+i]
+// order returns the order of the vaults for a share. First places are dealt out round-robin. The rest are shuffled,
+// with a seed that every vault knows, so that no single vault inherits all the shares of a dead one.
+func (r revealSchedule) order(s *share) []string {
+	first := int((s.epoch + uint64(s.number)) % uint64(len(r.vaults)))
+	order := slices.Concat(r.vaults[first:], r.vaults[:first])
+	rand.New(rand.NewPCG(s.epoch, uint64(s.number))).Shuffle(len(order)-1, func(i, j int) {
+		order[1+i], order[1+j] = order[1+j], order[1+i]
 	})
-	return line
+	return order
 }

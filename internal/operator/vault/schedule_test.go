@@ -19,7 +19,7 @@ func draw() (shares []*share) {
 	return shares
 }
 
-func TestWhoseTurnItIs(t *testing.T) {
+func TestWhichVaultTakesEachShare(t *testing.T) {
 	for _, c := range []struct {
 		name       string
 		elapsed    time.Duration
@@ -57,7 +57,7 @@ func TestAVaultThatOnlySeemsBusyIsCoveredInTime(t *testing.T) {
 	}
 }
 
-// On a starved machine a look comes late, and finds every vault quiet. Each then takes every sample.
+// On a starved machine a poll comes late, and finds every vault quiet. Each then takes every sample.
 func TestVaultsThatTakeEachOtherForQuietDoNotRepeatEachOthersWork(t *testing.T) {
 	begun := map[int]bool{}
 	for _, self := range vaults {

@@ -15,16 +15,17 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// Gateways write and never read. Nobody but another vault reads, and then only ciphertext.
+// access says who may call what. Gateways can write but not read. Only vaults can read, and they get ciphertext.
 var access = rpc.Access{
 	vaultpb.Vault_Write_FullMethodName:     {audit.Gateway},
 	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
 	vaultpb.Vault_Inventory_FullMethodName: {audit.Vault},
 }
 
-// readMessage is the size at which an answer to Read goes on in another message.
+// readMessage is the size in bytes at which the answer to a Read continues in another message.
 const readMessage = 1 << 20
 
+// server implements the gRPC service of a vault.
 type server struct {
 	vaultpb.UnimplementedVaultServer
 	*Vault
@@ -32,33 +33,37 @@ type server struct {
 
 var errFull = status.Error(codes.ResourceExhausted, "the vault is out of space")
 
+// Write stores a gateway's shards, and acknowledges them once they are fsynced. That fsync is the commit point. If
+// the vault crashes before the gateway gets the Ack, the gateway sends the shards again, and duplicates are
+// harmless.
 func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	ctx, fail := context.WithCancelCause(call.Context())
 	defer fail(nil)
-	var mu sync.Mutex
+	var mu sync.Mutex // guards last, and orders the Acks
 	var last *vaultpb.Ack
-	// acknowledge counts more shards as synced, and tells the gateway if anything has changed.
-	// A count covers every shard before it, so none may be added after a failure.
+	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. The count covers every
+	// earlier shard of the call too, so no Ack may be sent after a write has failed.
 	acknowledge := func(shards int) {
 		mu.Lock()
 		defer mu.Unlock()
-		room := spaceState(s.space.Load())
-		if room == full {
+		space := spaceState(s.space.Load())
+		if space == full {
 			fail(errFull)
 		}
-		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: room == nearlyFull}
+		ack := &vaultpb.Ack{Synced: last.GetSynced() + uint64(shards), NearlyFull: space == nearlyFull}
 		if last == nil {
 			ack.Key = shard.Fingerprint(s.self.Secrets.Retention[:])
 		}
-		if ctx.Err() == nil && (last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull) {
+		changed := last == nil || shards > 0 || ack.NearlyFull != last.NearlyFull
+		if ctx.Err() == nil && changed {
 			if err := call.Send(ack); err != nil {
 				fail(err)
 			}
 			last = ack
 		}
 	}
-	// stored runs on the store's goroutine, in order. Sending an ack does not hold that up:
-	// a pipe queues far more of them than a gateway leaves unanswered.
+	// stored runs on the store's goroutine, in the order of the appends. Sending an Ack does not block that
+	// goroutine, because an rpc.Stream buffers far more Acks than a gateway can have messages outstanding.
 	stored := func(shards int, err error) {
 		if err != nil {
 			s.writeFailed(err)
@@ -77,12 +82,14 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 			}
 		}
 	}()
+	// Send the first Ack at once, and afterwards tell an idle gateway when the vault's free space changes state.
 	for pause := time.Duration(0); sleep.For(ctx, pause); pause = maintenanceInterval {
 		acknowledge(0)
 	}
 	return context.Cause(ctx)
 }
 
+// Read sends the requested shards as they are on disk. The caller verifies their checksums.
 func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer) error {
 	stream, err := shard.ParseStream(request.Stream)
 	if err != nil {
@@ -105,6 +112,7 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 	return call.Send(&vaultpb.Shards{Shards: shards})
 }
 
+// Inventory lists one page of the vault's shards, for a peer's repair.
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	page, err := s.inventory(request, s.conditions(), s.report())
 	if err != nil {

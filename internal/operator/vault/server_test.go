@@ -13,7 +13,8 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// A peer that is being repaired may go past the file while it is away.
+// While a file is missing, a peer's inventory cursor may move past it. The peer must still learn of the file's
+// shards.
 func TestAFileThatComesBackIsOfferedToPeersAgain(t *testing.T) {
 	t.Parallel()
 	self := nodetest.New(t, nodetest.Counts{audit.Vault: 1}).Self("vault-0")

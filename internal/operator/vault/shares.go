@@ -10,10 +10,10 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// task is the state of one challenge in this vault.
+// A task is this vault's state for one challenge.
 type task struct {
 	Challenge
-	unsettled context.Context // ends when the ledger has a reveal for it, or the work on its epoch stops
+	unsettled context.Context // ends when the ledger has a reveal for the challenge, or the work on its epoch stops
 	settle    context.CancelFunc
 
 	// exchange is the number of the exchange that the sample falls in, or 0 until a sample by byte
@@ -33,23 +33,25 @@ func newTask(ctx context.Context, c Challenge) *task {
 
 func (t *task) settled() bool { return t.unsettled.Err() != nil }
 
-// A share is the unit in which the vaults divide an epoch's challenges among themselves. Every vault
-// computes the same shares from the draw, and all the samples of one exchange are in the same share.
+// A share is the unit in which the vaults divide an epoch's challenges among themselves. Every vault computes the
+// same shares from the draw. All the samples of one exchange are in the same share, so that one blob can open them.
 //
-// The draw does not say which exchange a sample by byte falls in, but it does say which connection, and an
-// exchange stays on one connection. So a share is a connection's samples. A connection with many is divided
-// further by exchange number, and then each of its shares must locate all its samples by byte to find its own.
+// The draw does not say which exchange a sample by byte falls in. It does say which connection, and an exchange
+// stays on one connection, so a share is normally all the samples of a connection. A connection with many samples
+// is divided into several shares by exchange number. Each of those must then locate all the connection's samples by
+// byte, to find out which are its own.
 type share struct {
 	epoch       uint64
-	number      int     // among the epoch's shares
-	tasks       []*task // all those of the connection, from its last frame to its first
+	number      int     // its position among the epoch's shares
+	tasks       []*task // all of the connection's tasks, from its last frame to its first
 	part, parts uint64  // which of the connection's shares this is, and how many there are
 }
 
-// smallestShare is the fewest samples for which dividing a connection is worth another vault's reading its frames.
+// smallestShare is the fewest samples in each share of a divided connection. Dividing makes one more vault read the
+// connection's frames, which is not worth it for fewer.
 const smallestShare = 32
 
-// divide returns an epoch's shares, the largest first, so that dealing them out in turn is fair.
+// divide returns an epoch's shares. The largest come first, so that dealing them out round-robin is fair.
 func divide(tasks []*task, vaults int) []*share {
 	byConn := map[link.ConnID][]*task{}
 	for _, t := range tasks {
@@ -58,10 +60,12 @@ func divide(tasks []*task, vaults int) []*share {
 	}
 	var shares []*share
 	for _, ofConn := range byConn {
-		// This is the order that retention.Opener is quickest in, and it puts each exchange's longest opening first.
+		// Descending order of frame makes the best use of an opener's cache, and puts each exchange's longest
+		// opening first.
 		slices.SortFunc(ofConn, func(a, b *task) int {
 			return cmp.Or(cmp.Compare(b.Record.Frame, a.Record.Frame), cmp.Compare(a.By, b.By), cmp.Compare(a.Index, b.Index))
 		})
+		// The connection deserves the same fraction of the vaults as it has of the samples, rounded up.
 		fairParts := (len(ofConn)*vaults + len(tasks) - 1) / len(tasks)
 		parts := uint64(max(1, min(fairParts, len(ofConn)/smallestShare)))
 		for part := range parts {
@@ -80,21 +84,25 @@ func divide(tasks []*task, vaults int) []*share {
 // size is about how many samples the share has.
 func (s *share) size() int { return len(s.tasks) / int(s.parts) }
 
-// needs reports whether a task is unsettled, and either is this share's or has yet to be located.
+// needs reports whether the share still has work to do on a task: the task is unsettled, and it either belongs to
+// this share or has not been located yet.
 func (s *share) needs(t *task) bool {
-	// A connection may get every second exchange of its lane, so the numbers are scrambled first.
 	exchange := t.exchange.Load()
-	return !t.settled() && (exchange == 0 || exchange*0x9e3779b97f4a7c15>>32%s.parts == s.part)
+	// A connection may get every second exchange of its lane, so the number is hashed before it is divided.
+	hash := (exchange * 0x9e3779b97f4a7c15) >> 32
+	return !t.settled() && (exchange == 0 || hash%s.parts == s.part)
 }
 
+// settled reports whether the share has no work left.
 func (s *share) settled() bool { return !slices.ContainsFunc(s.tasks, s.needs) }
 
-// group sorts the share's part of some tasks by exchange, and returns those that it could not locate.
-// The tasks must be in the share's order, and each group keeps it.
+// group passes the share's tasks to emit, in one group for each exchange, and returns the tasks that it could not
+// locate. The tasks must be in the share's order, and each group keeps that order.
 //
-// A group is emitted as soon as no later task can be in it, which is known once the tasks have passed its exchange's
-// first frame. Whenever impatient says so, the oldest group is emitted as it stands. That costs a second copy
-// of its request if it had more samples, but the vaults must not be silent for a whole deadline.
+// The tasks go backwards through the frames. Once they have passed an exchange's first frame, no further task can
+// fall in that exchange, so its group is emitted then. In addition, whenever overdue returns true, the oldest group
+// is emitted as it is. If that exchange has more samples, its request is then stored twice. That is better than
+// posting nothing until the deadline has passed.
 func (s *share) group(tasks []*task, locate func(*task) error, overdue func() bool, emit func([]*task)) (unlocated []*task) {
 	type group struct {
 		exchange, firstFrame uint64

@@ -9,14 +9,14 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A drawnTraffic is samples of overlapping streams, with the exchange that each truly falls in.
+// A drawnTraffic is samples of overlapping answers, with the exchange that each truly falls in.
 type drawnTraffic struct {
 	tasks     []*task
 	exchanges map[*task]uint64
 }
 
-// streamFrames is how many frames each stream lasts. Exchange n starts in frame n.
-const streamFrames = 20
+// answerFrames is how many frames each answer lasts. Exchange n starts in frame n.
+const answerFrames = 20
 
 func drawTraffic(t *testing.T, seed uint64, samples, exchanges, conns int) drawnTraffic {
 	random, d := rand.New(rand.NewPCG(seed, 0)), drawnTraffic{exchanges: map[*task]uint64{}}
@@ -24,9 +24,9 @@ func drawTraffic(t *testing.T, seed uint64, samples, exchanges, conns int) drawn
 		n := 1 + random.Uint64N(uint64(exchanges))
 		c := Challenge{audit.Sample{Index: uint32(i), By: audit.Basis(i % 2)}, audit.Record{Conn: uint32(n) % uint32(conns)}}
 		if c.By == audit.ByRequest {
-			c.Record.Number, c.Record.First, c.Record.Frame = n, n, n+streamFrames-1
+			c.Record.Number, c.Record.First, c.Record.Frame = n, n, n+answerFrames-1
 		} else {
-			c.Record.Frame = n + random.Uint64N(streamFrames)
+			c.Record.Frame = n + random.Uint64N(answerFrames)
 		}
 		d.tasks = append(d.tasks, newTask(t.Context(), c))
 		d.exchanges[d.tasks[i]] = n

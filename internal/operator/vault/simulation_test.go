@@ -32,8 +32,8 @@ const (
 
 // TestSimulation runs random schedules of writes, pruning, amendments, wipes, old copies, lost files, pauses and partitions.
 //
-// With an even seed, the operator harms one disk at a time and goes only by readiness. Then nothing may be lost, or be
-// called lost. With an odd seed it harms disks at any time, and what is lost must be reported. In both, no vault may
+// With an even seed, the operator damages one disk at a time and goes only by readiness. Then nothing may be lost, or be
+// called lost. With an odd seed it damages disks at any time, and what is lost must be reported. In both, no vault may
 // claim more than is true, and repair must end with every surviving stripe whole.
 func TestSimulation(t *testing.T) {
 	if *oneSeed >= 0 {
@@ -71,7 +71,7 @@ func TestASeedGivesOneSchedule(t *testing.T) {
 type schedule struct {
 	*world
 	careful   bool
-	awaited   []*simVault // a careful operator harms no disk until it has seen each of these ready
+	awaited   []*simVault // a careful operator damages no disk until it has seen each of these ready
 	lastFault time.Time
 	noLedger  bool // the vaults hear of no seal and no amendment
 }
@@ -102,6 +102,7 @@ func simulate(t *testing.T, seed int, logf func(string, ...any)) {
 	s.pruneAll()
 }
 
+// storm runs random writes and faults for the given simulated time.
 func (s *schedule) storm(length time.Duration) {
 	s.flaky = []float64{0, 0.02, 0.1}[s.rand.IntN(3)]
 	settling := []float64{0.003, 0.03}[s.rand.IntN(2)]
@@ -159,7 +160,7 @@ func (s *schedule) ready(v *simVault) bool {
 
 func (s *schedule) anyVault() *simVault { return s.vaults[s.rand.IntN(len(s.vaults))] }
 
-// changeAvailability begins or ends an absence. No disk suffers.
+// changeAvailability begins or ends an absence. It damages no disk.
 func (s *schedule) changeAvailability() {
 	s.lastFault = s.now
 	switch v := s.anyVault(); s.rand.IntN(13) {
@@ -288,8 +289,8 @@ func (s *schedule) shardsOn(stripe *simStripe, vaults []*simVault) int {
 	return len(indexes)
 }
 
-// promised reports whether a vault that was caught up at some time has promised to hold its shard of a stripe, or count it.
-// Its callers also leave out a stripe that losses have left on one vault alone, which can be read only on the smallest rings.
+// promised reports whether a vault that said it was caught up at the given time must hold its shard of a stripe.
+// Callers also skip a stripe that losses have left on a single vault, which is readable only on the smallest rings.
 func (s *schedule) promised(v *simVault, stripe *simStripe, at time.Time) bool {
 	return !stripe.broken && at.Sub(stripe.confirmed) > repair.MaxLag &&
 		slices.Contains(s.history[v.knows].Homes(stripe.header.Placement, stripe.header.Shape), v.name)

@@ -23,15 +23,15 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// laggard waits before it passes on each thing that it is sent.
-type laggard struct{ io.Writer }
+// A slowWriter delays each write.
+type slowWriter struct{ io.Writer }
 
-func (l laggard) Write(p []byte) (int, error) {
+func (l slowWriter) Write(p []byte) (int, error) {
 	time.Sleep(100 * time.Millisecond)
 	return l.Writer.Write(p)
 }
 
-// slowDown restarts a ring's only vault behind a laggard.
+// slowDown restarts a ring's only vault behind a slowWriter.
 func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 	ring.Stop(0)
 	self := ring.Self("vault-0")
@@ -51,7 +51,7 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 				defer in.Close()
 				if out, err := net.Dial("tcp", self.RPC.Bind); err == nil {
 					defer out.Close()
-					go io.Copy(laggard{out}, in)
+					go io.Copy(slowWriter{out}, in)
 					io.Copy(in, out)
 				}
 			}()
@@ -65,7 +65,8 @@ func slowDown(t *testing.T, ring *vaulttest.Ring) (stop func()) {
 	return stop
 }
 
-// A limit on the whole opening once made starved vaults start every long one over, until the reveal was missed.
+// If the timeout applied to a whole opening, overloaded vaults would restart every long one until its reveal was
+// missed.
 func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	t.Parallel()
 	const segments, timeout = 40, 3 * time.Second
@@ -99,7 +100,8 @@ func TestALongOpeningFromASlowVaultIsFinishedAndReadOnce(t *testing.T) {
 	}
 }
 
-// Retries take turns. When each was only twice as patient as the last, none of many samples got long enough before the deadline.
+// Retries run only a few at a time. If each had just twice the timeout of the attempt before, then with many
+// samples none would get a long enough timeout before the deadline.
 func TestARetryWaitsForASlowVault(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 1)
@@ -115,7 +117,7 @@ func TestARetryWaitsForASlowVault(t *testing.T) {
 	if failed := vault.Attempts(t.Context(), reader, c, 1, time.Millisecond, time.Minute); failed > 1 {
 		t.Errorf("%d attempts were abandoned", failed)
 	}
-	// Every first attempt was once abandoned, and on starved vaults that took the time that the retries needed.
+	// If every first attempt were abandoned, overloaded vaults would spend on them the time that the retries need.
 	if failed := vault.Attempts(t.Context(), reader, c, 20, time.Millisecond, time.Minute); failed > 10 {
 		t.Errorf("first attempts do not learn that the vaults are slow: %d of 20 were abandoned", failed)
 	}
@@ -133,7 +135,8 @@ func (h hung) Read(_ *vaultpb.ReadRequest, stream vaultpb.Vault_ReadServer) erro
 	return nil
 }
 
-// After one failure, a revealer's patience lasts until the deadline.
+// A retry's timeout lasts until the deadline, so a search must not just wait for a hung vault while it misses
+// others.
 func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 	t.Parallel()
 	t.Run("from being down", func(t *testing.T) {
@@ -161,7 +164,7 @@ func TestAHungVaultDoesNotHideThatOthersAreBack(t *testing.T) {
 	})
 }
 
-// openPastAHungVault needs vault 5, which is away until the hung one has been asked.
+// openPastAHungVault opens a sample that needs vault 5, which is away until the hung vault has been asked.
 func openPastAHungVault(t *testing.T, away func(*vaulttest.Ring) (back func())) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 9)

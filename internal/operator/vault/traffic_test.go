@@ -42,7 +42,7 @@ func mustOpen(t *testing.T, ring *vaulttest.Ring, draws []vaulttest.Draw) {
 	}
 }
 
-// chat sends frames of overlapping streams, some cancelled, refused or left open,
+// chat sends frames of overlapping answers, some cancelled, refused or left open,
 // with prompts of up to that size. It returns once they are confirmed.
 func chat(t *testing.T, l *vaulttest.Link, seed uint64, frames, prompt int) {
 	t.Helper()
@@ -86,7 +86,7 @@ func filler(t *testing.T, l *vaulttest.Link, exchanges int) {
 	}
 }
 
-// spread chats through one new gateway after another, until every vault has shards.
+// spread sends traffic through one new gateway after another, until every vault has shards.
 func spread(t *testing.T, ring *vaulttest.Ring, frames int) (draws []vaulttest.Draw) {
 	t.Helper()
 	empty := func(i int) bool { return ring.Gauge(i, "bytes") == 0 }

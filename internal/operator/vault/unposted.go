@@ -5,17 +5,18 @@ import (
 	"sync"
 )
 
-// unpostedBytes is how much of the openings that a vault has read may wait for the ledger before it reads no more.
+// unpostedBytes is the backpressure limit on openings: a vault reads no more while this many bytes wait for the
+// ledger. Reads that are under way still finish, so the total can exceed it by one opening for each of them.
 const unpostedBytes = 16 << 20
 
 // unposted counts the bytes of openings that have been read and not yet posted. The zero value is ready to use.
 //
-// An epoch waits for its own openings and for those of earlier epochs, but never for later ones. Replicas
-// that are short of space take only the oldest epoch's, so waiting for a later epoch could be waiting for ever.
+// An epoch waits for its own openings and those of earlier epochs, but never for those of later ones. Replicas that
+// are short of space accept only the oldest epoch's openings, so waiting for a later epoch could deadlock.
 type unposted struct {
 	mu      sync.Mutex
 	byEpoch map[uint64]int
-	freed   chan struct{} // closed when some bytes are given back; nil while nobody waits
+	freed   chan struct{} // closed when some bytes are released; nil while nobody waits
 }
 
 // through returns the bytes held for an epoch and those before it. The caller holds u.mu.
@@ -35,7 +36,8 @@ func (u *unposted) bytes(epoch uint64) int {
 	return u.through(epoch)
 }
 
-// full returns nil if more of an epoch may be read, or else what to wait on before asking again.
+// full returns nil if more of an epoch's openings may be read. Otherwise it returns a channel to wait on before
+// asking again.
 func (u *unposted) full(epoch uint64) <-chan struct{} {
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -48,7 +50,7 @@ func (u *unposted) full(epoch uint64) <-chan struct{} {
 	return u.freed
 }
 
-// hold counts some bytes until release is called or ctx ends.
+// hold counts some bytes until release is called or ctx ends. It never blocks.
 func (u *unposted) hold(ctx context.Context, epoch uint64, bytes int) (release func()) {
 	u.add(epoch, bytes)
 	stop := context.AfterFunc(ctx, func() { u.add(epoch, -bytes) })

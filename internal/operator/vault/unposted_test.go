@@ -30,7 +30,7 @@ func TestOpeningsThatCannotBePostedHoldUpOnlyTheirOwnEpochAndLaterOnes(t *testin
 		}
 		want := func(n int, when string) {
 			t.Helper()
-			time.Sleep(time.Second) // of the bubble's own clock
+			time.Sleep(time.Second) // This is synctest's fake clock.
 			if len(read) != n {
 				t.Fatalf("%s, %d openings have been read, want %d", when, len(read), n)
 			}

@@ -1,20 +1,22 @@
-// Package vault is the operator's store of exchanges, and its side of the audit.
+// Package vault is the operator's store of exchanges, and the operator's side of the audit. Read vault.go first,
+// and then the files of the job that interests you. A vault has four:
 //
-// A vault syncs the shards that gateways send it, rebuilds from its peers those
-// that it should have and lacks, reveals what is drawn, and drops what can no
-// longer be drawn. It guarantees that
+//   - It stores the shards that gateways send (server.go, and package store).
+//   - It rebuilds from its peers the shards that it should have and does not (repair.go, and package repair).
+//   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go and open.go).
+//   - It prunes what can no longer be drawn (run.go and watermarks.go).
 //
-//   - a shard is acknowledged only once it is on disk;
-//   - nothing is opened but the samples of a draw that the vault has verified,
-//     and an opening leaves it only encrypted to the checkers;
-//   - nothing is dropped before every draw that could need it has been settled.
-//     No clock has a say in that.
+// It guarantees that:
 //
-// A vault stores and gives shards from the moment that it starts: one with an
-// old or empty disk has fewer shards to offer, never wrong ones, and every
-// opening is checked against the tap's record before it is posted. But it says
-// that it is ready only once it has caught up, and one more vault can be lost.
-// Only people and their tools wait for that, so it cannot stop the service.
+//   - a shard is acknowledged only after it is fsynced;
+//   - it opens only the samples of a draw that it has verified, and an opening leaves it only encrypted to the
+//     checkers;
+//   - nothing is pruned until every draw that could need it has been settled, however long that takes.
+//
+// A vault stores and serves shards from the moment that it starts. That is safe because a vault with an old or
+// empty disk has fewer shards but never wrong ones, and every opening is verified against the tap's record before
+// it is posted. A vault reports that it is ready only once it has caught up and one more vault can be lost. Only
+// people and their tools wait for readiness, so it cannot stop the service.
 package vault
 
 import (
@@ -41,14 +43,16 @@ import (
 )
 
 const (
+	// maintenanceInterval is how often a vault prunes, saves indexes and checks its free space.
 	maintenanceInterval = 250 * time.Millisecond
 	// scrubRate is how many bytes a second a vault reads back, to find damage before a reveal does.
 	scrubRate = 8 << 20
-	// scrubPause is the pause between two rounds of that.
+	// scrubPause is the pause between two passes of the scrub.
 	scrubPause = 2 * time.Second
 )
 
-// Vault stores and repairs shards. It knows the audit only through its horizon.
+// A Vault stores, repairs and prunes shards. It does not talk to the ledger itself: [Run] tells it of settled
+// seals, and runs the revealer beside it.
 type Vault struct {
 	localStore
 	self        *node.Self
@@ -57,9 +61,9 @@ type Vault struct {
 	rings       atomic.Pointer[accordRings]
 	repairState atomic.Pointer[repair.State] // what repair last found
 
-	pruned  atomic.Uint64
-	space   atomic.Int32
-	refused atomic.Bool // a write has failed since room was last reviewed
+	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
+	space   atomic.Int32  // a spaceState
+	refused atomic.Bool   // a write has failed since the last call of updateSpace
 }
 
 // accordRings caches the rings of one version of the accord.
@@ -71,19 +75,20 @@ type accordRings struct {
 // Folder returns where in a node's data folder a vault keeps its shards.
 func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
 
-// claimFolder marks a data folder as the accord's, by the name of an empty file, unless it is another's.
-// Each accord numbers its lanes from 1, so another's shards would be mixed with these, and have them pruned.
+// claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's
+// id. It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords'
+// shards would have the same names, and the limits of one could get the other's pruned.
 func claimFolder(dataDir string, a *audit.Accord) error {
 	const prefix = "accord-"
 	mark := prefix + a.ID().String()
-	entries, _ := os.ReadDir(dataDir) // the store says what is wrong with the folder
+	entries, _ := os.ReadDir(dataDir) // If the folder is unreadable, opening the store reports that.
 	for _, e := range entries {
 		if id, ok := strings.CutPrefix(e.Name(), prefix); ok && len(e.Name()) == len(mark) && e.Name() != mark {
 			return fmt.Errorf("%s belongs to another accord, %s: check the data folder, or empty it", dataDir, id)
 		}
 	}
 	_ = os.MkdirAll(dataDir, 0o700)
-	_ = os.WriteFile(filepath.Join(dataDir, mark), nil, 0o600) // a full disk must still give its shards
+	_ = os.WriteFile(filepath.Join(dataDir, mark), nil, 0o600) // A vault with a full disk must still start and serve its shards.
 	return nil
 }
 
@@ -150,6 +155,7 @@ func (v *Vault) Serve(ctx context.Context) error {
 	return v.self.RPC.Serve(ctx, srv)
 }
 
+// maintain prunes, saves indexes and checks the free space, until ctx ends.
 func (v *Vault) maintain(ctx context.Context) {
 	var failing bool
 	for sleep.For(ctx, maintenanceInterval) {
@@ -160,13 +166,14 @@ func (v *Vault) maintain(ctx context.Context) {
 		}
 		err = errors.Join(err, v.store.SaveIndexes())
 		if err != nil && !failing {
-			v.self.Log.Warn("cannot tidy the store; trying on", "err", err)
+			v.self.Log.Warn("cannot prune the store or save its indexes; retrying", "err", err)
 		}
 		failing = err != nil
 		v.updateSpace()
 	}
 }
 
+// scrub reads every file back at a limited rate, over and over, so that repair replaces damaged shards early.
 func (v *Vault) scrub(ctx context.Context) {
 	limiter := rate.NewLimiter(scrubRate, store.ScrubStep)
 	for next := uint64(0); ctx.Err() == nil; {
@@ -180,11 +187,12 @@ func (v *Vault) scrub(ctx context.Context) {
 			sleep.For(ctx, scrubPause)
 		} else if v.store.Stats().Losses > losses {
 			v.self.Log.Warn("a file is damaged or gone; its shards will be rebuilt", "file", next-1)
-			limiter.SetLimit(rate.Inf) // damage seldom comes alone
+			limiter.SetLimit(rate.Inf) // The next file is likely to be damaged too, so check it at full speed.
 		}
 	}
 }
 
+// reread keeps retrying the files that were missing or unreadable, since such failures may be temporary.
 func (v *Vault) reread(ctx context.Context) {
 	for sleep.For(ctx, scrubPause) {
 		if err := v.store.Reread(); err != nil {
@@ -193,15 +201,17 @@ func (v *Vault) reread(ctx context.Context) {
 	}
 }
 
+// A spaceState says whether a vault's disk can take more shards.
 type spaceState int32
 
 const (
-	hasSpace spaceState = iota
-	nearlyFull
-	full
+	hasSpace   spaceState = iota
+	nearlyFull            // gateways admit no new requests on this vault's account, but finish those under way
+	full                  // the vault accepts no writes
 )
 
-// updateSpace leaves some of the disk unused, and before that some for exchanges under way.
+// updateSpace recomputes the vault's spaceState. The vault is full while a little of the disk is still free. It is
+// nearly full well before that, so that exchanges under way have space to finish.
 func (v *Vault) updateSpace() {
 	free, total, err := v.store.Free()
 	if v.capacity > 0 {
@@ -219,7 +229,7 @@ func (v *Vault) updateSpace() {
 	}
 }
 
-// writeFailed keeps gateways away for a moment, after which they try again.
+// writeFailed marks the vault as full for a moment. That ends the gateways' streams, and they retry shortly.
 func (v *Vault) writeFailed(err error) {
 	v.refused.Store(true)
 	if spaceState(v.space.Swap(int32(full))) != full {

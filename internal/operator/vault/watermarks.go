@@ -8,48 +8,53 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// watermarks holds, for each lane, the lowest exchange number that a draw may still need.
-// It is kept only in memory: a vault that knows nothing drops nothing.
+// watermarks holds each lane's GC watermark, which is the lowest exchange number that a draw may still need. A
+// segment can be pruned once its limit is at or below its lane's watermark.
+//
+// Watermarks are kept only in memory. An unknown lane's is 0, so a vault that has just started prunes nothing. The
+// zero value is ready to use, and it is safe for concurrent use.
 type watermarks struct {
 	mu    sync.Mutex
 	lanes map[audit.LaneID]uint64
-	epoch atomic.Uint64 // the latest that has passed
+	epoch atomic.Uint64 // the latest epoch whose seal has been applied
 }
 
-// advance takes in the seal of an epoch whose reveals, and those of all earlier
-// epochs, are settled. Seals may come in any order.
+// advance applies the seal of an epoch whose reveals, and those of all earlier epochs, are settled. Seals may be
+// applied in any order.
 //
-// What counts is the oldest exchange that was open at the cut, not what is open
-// now: one that ended since is in the next draw. A lane's tail beyond the cut has
-// higher numbers, and so stays until a seal covers it or closes the lane.
-func (h *watermarks) advance(seal *audit.Seal) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.lanes == nil {
-		h.lanes = map[audit.LaneID]uint64{}
+// A lane's watermark becomes the oldest exchange that was open at the cut, and not the oldest that is open now. For
+// example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must
+// stay. Whatever the lane recorded after the cut has numbers at or above the watermark too. It stays until a later
+// seal covers it or closes the lane.
+func (w *watermarks) advance(seal *audit.Seal) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.lanes == nil {
+		w.lanes = map[audit.LaneID]uint64{}
 	}
 	for _, e := range seal.Cut {
 		oldest := e.Head.Counters.Oldest
 		if e.Closed {
 			oldest = math.MaxUint64
 		}
-		h.lanes[e.Head.Lane] = max(h.lanes[e.Head.Lane], oldest)
+		w.lanes[e.Head.Lane] = max(w.lanes[e.Head.Lane], oldest)
 	}
-	h.epoch.Store(max(h.epoch.Load(), seal.Epoch))
+	w.epoch.Store(max(w.epoch.Load(), seal.Epoch))
 }
 
-func (h *watermarks) oldest(lane audit.LaneID) uint64 {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.lanes[lane]
+// oldest returns a lane's watermark.
+func (w *watermarks) oldest(lane audit.LaneID) uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.lanes[lane]
 }
 
-// knows reports whether every one of the lanes was in some seal that has passed.
-func (h *watermarks) knows(lanes map[audit.LaneID]bool) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+// knows reports whether each of the lanes was in some seal that has been applied.
+func (w *watermarks) knows(lanes map[audit.LaneID]bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for lane := range lanes {
-		if _, ok := h.lanes[lane]; !ok {
+		if _, ok := w.lanes[lane]; !ok {
 			return false
 		}
 	}

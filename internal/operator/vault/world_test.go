@@ -15,7 +15,7 @@ import (
 )
 
 // A world is some vaults and a gateway, run from one seed on one goroutine. Each vault has the
-// real store, horizon, inventory and planner. The world plays the network, the clock and the ledger.
+// real store, watermarks, inventory and planner. The world plays the network, the clock and the ledger.
 type world struct {
 	rand   *rand.Rand
 	now    time.Time
@@ -23,22 +23,22 @@ type world struct {
 	fatalf func(format string, args ...any)
 	logf   func(format string, args ...any)
 
-	history     []*shard.Rings // after each amendment
-	vaults      []*simVault    // those of the current ring
-	partitioned map[[2]string]bool
+	history     []*shard.Rings     // after each amendment
+	vaults      []*simVault        // those of the current ring
+	partitioned map[[2]string]bool // by caller and callee
 	stripes     []*simStripe
 	late        []func() // shards that the gateway has sent, and that are still on their way
 	settled     uint64   // no draw needs an exchange below this
 
 	// The gateway.
-	gatewayKnows int // its index into history
+	gatewayKnows int // the latest version of history that the gateway has heard of
 	conn         uint32
 	block        uint64
-	exchange     uint64 // the next number; each block holds one exchange
-	open         *shard.Shard
-	openFrom     int    // the first of stripes that belongs to the open segment
-	torn         uint64 // the limit of the last segment that was left torn
-	flaky        float64
+	exchange     uint64       // the next number; each block holds one exchange
+	open         *shard.Shard // the header of the segment being written, or nil
+	openFrom     int          // the first of stripes that belongs to the open segment
+	torn         uint64       // the limit of the last segment that was left torn
+	flaky        float64      // the probability that a message is lost or late, or that a disk is full
 }
 
 var simLane = audit.LaneID{Tap: "tap-0", Number: 1}
@@ -53,7 +53,7 @@ type simStripe struct {
 	header    shard.Shard
 	shards    [][]byte
 	confirmed time.Time
-	needed    uint64 // a draw may need it while the settled horizon is below this
+	needed    uint64 // a draw may need it while the watermark, world.settled, is below this
 	broken    bool   // at some time, the disks had too few of its shards
 }
 
@@ -61,7 +61,7 @@ func (s *simStripe) name() stripeName { return stripeName{s.header.Segment.Strea
 
 type simVault struct {
 	name, dir string
-	knows     int  // its index into history
+	knows     int  // the latest version of world.history that it has heard of
 	paused    bool // it neither acts nor answers
 	backup    string
 	disk      map[stripeName]map[int]string // the shards that its files hold, by index
@@ -332,7 +332,7 @@ func (w *world) closeSegment() {
 	w.open = nil
 }
 
-// dropConnection leaves a segment torn, and sends the mark that the tap's word would cause.
+// dropConnection leaves a segment torn, and sends the mark that retention's Writer.ConnClosed would send.
 func (w *world) dropConnection() {
 	mark := shard.Shard{Segment: shard.Segment{Stream: w.open.Segment.Stream, Start: shard.AfterAll}, Block: shard.AfterAll, Limit: w.exchange, Shape: w.open.Shape}
 	for _, v := range w.vaults {

@@ -207,7 +207,7 @@ func TestOnlyVaultsMayRead(t *testing.T) {
 	}
 }
 
-// The other vaults have all answered, so no queue is left in which the write could time out.
+// The remaining vaults have all acknowledged the write, so it is in no queue in which it could time out.
 func TestAWriteFailsIfTheVaultsThatItWaitsForAreRetired(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 9)

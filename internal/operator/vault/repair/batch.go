@@ -10,99 +10,104 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// A batch is fetched with one call to each peer, and stored with one sync. It ends
-// at so many segments, or once it has so many blocks, each of which costs a peer a read.
+// A batch is fetched with one call to each peer, and stored with one fsync. It is full at BatchSegments segments or
+// at BatchBlocks blocks, each of which costs a peer a read.
 const (
 	BatchSegments = 16
 	BatchBlocks   = 256
 )
 
-// repairItem is what this vault should hold of a segment, judging by its peers, and does not.
+// A repairItem is what this vault should hold of one segment, judging by its peers' inventories, and does not hold.
 type repairItem struct {
-	header shard.Shard // with the index that belongs here, and the lowest limit seen
-	blocks []uint32    // less the segment's start
-	// end is one past the segment's last block, if a peer has its end mark. A gateway sends that mark only once
-	// all of the segment is confirmed, so it proves that the blocks existed even when no shard of them is left.
+	header shard.Shard // has the index of the shard that belongs on this vault, and the lowest limit seen
+	blocks []uint32    // the blocks to rebuild, as offsets from the segment's start
+	// end is one past the segment's last block if a peer has the end mark, and otherwise 0. A gateway sends that
+	// mark only after the whole segment is confirmed, so it proves that the blocks existed even if no shard of them
+	// is left.
 	end    uint64
 	marked bool // the end mark is on this vault's disk
 
-	// These describe the last attempt to rebuild the blocks.
-	waiting    bool     // some may yet be rebuilt, when absent peers return or the disk has room
-	missing    int      // so many may have been confirmed, and have too few shards even counting the absent peers
-	failures   int      // how many attempts in a row found some missing
-	responders []string // the peers that answered
-	lost       int      // so many were missing, and had not been pruned
+	// The remaining fields describe the last attempt to rebuild the blocks.
+	waiting    bool     // some blocks may yet be rebuilt, when absent peers return or the disk has space
+	missing    int      // how many of the unrecoverable ones may have been confirmed
+	failures   int      // consecutive attempts that found blocks missing
+	responders []string // the peers that answered in full
+	lost       int      // missing blocks that confirmLoss has found were not pruned
 }
 
 // torn reports whether the last attempt showed that the remaining blocks belong to a write that was never confirmed.
-func (d *repairItem) torn() bool { return !d.waiting && d.missing == 0 }
+func (item *repairItem) torn() bool { return !item.waiting && item.missing == 0 }
 
-// addItem adds d to dues.
-func addItem(items map[shard.Segment]*repairItem, d *repairItem) {
-	if existing := items[d.header.Segment]; existing != nil {
-		existing.merge(d)
+// addItem adds item to items, merging it with any item for the same segment.
+func addItem(items map[shard.Segment]*repairItem, item *repairItem) {
+	if existing := items[item.header.Segment]; existing != nil {
+		existing.merge(item)
 	} else {
-		items[d.header.Segment] = d
+		items[item.header.Segment] = item
 	}
 }
 
-// merge adds what another peer has of the same segment.
-func (d *repairItem) merge(other *repairItem) {
-	d.header.Limit, d.end = min(d.header.Limit, other.header.Limit), max(d.end, other.end)
-	if !slices.Equal(d.blocks, other.blocks) {
-		d.blocks = append(d.blocks, other.blocks...)
-		slices.Sort(d.blocks)
-		d.blocks = slices.Compact(d.blocks)
+// merge adds what another inventory entry says about the same segment.
+func (item *repairItem) merge(other *repairItem) {
+	item.header.Limit, item.end = min(item.header.Limit, other.header.Limit), max(item.end, other.end)
+	if !slices.Equal(item.blocks, other.blocks) {
+		item.blocks = append(item.blocks, other.blocks...)
+		slices.Sort(item.blocks)
+		item.blocks = slices.Compact(item.blocks)
 	}
 }
 
-// subtract takes from d what is here already, and reports whether anything is left.
-func (d *repairItem) subtract(held []uint32, ended bool) bool {
-	if start := d.header.Segment.Start; d.end != 0 && start != shard.AfterAll {
-		d.blocks = d.blocks[:0]
-		for block := range uint32(d.end - start) {
-			d.blocks = append(d.blocks, block)
+// subtract removes the blocks that the vault holds already, and reports whether any block or the end mark is still
+// needed. If the end mark is known, every block up to it is needed, including those that no peer has listed.
+func (item *repairItem) subtract(held []uint32, ended bool) bool {
+	if start := item.header.Segment.Start; item.end != 0 && start != shard.AfterAll {
+		item.blocks = item.blocks[:0]
+		for block := range uint32(item.end - start) {
+			item.blocks = append(item.blocks, block)
 		}
 	}
-	d.blocks = slices.DeleteFunc(d.blocks, func(b uint32) bool {
+	item.blocks = slices.DeleteFunc(item.blocks, func(b uint32) bool {
 		_, ok := slices.BinarySearch(held, b)
 		return ok
 	})
-	d.marked = ended
-	return len(d.blocks) > 0 || d.end != 0 && !d.marked
+	item.marked = ended
+	return len(item.blocks) > 0 || item.end != 0 && !item.marked
 }
 
-// outcome is what an attempt to rebuild a segment left undone.
+// An outcome is what an attempt to rebuild a segment left undone.
 type outcome struct {
 	short         []uint32 // the blocks with too few shards
 	unrecoverable int      // how many of those would have too few even with a shard from each peer that did not answer
 	missing       int      // how many of those may have been confirmed
 }
 
-func (d *repairItem) record(o outcome, answered map[string]bool) {
-	d.blocks, d.waiting, d.missing = o.short, len(o.short) > o.unrecoverable, o.missing
-	d.responders = slices.Sorted(maps.Keys(answered))
-	d.failures++
-	if d.missing == 0 {
-		d.failures = 0
+// record updates the item with the outcome of an attempt, and with the peers that answered.
+func (item *repairItem) record(o outcome, answered map[string]bool) {
+	item.blocks, item.waiting, item.missing = o.short, len(o.short) > o.unrecoverable, o.missing
+	item.responders = slices.Sorted(maps.Keys(answered))
+	item.failures++
+	if item.missing == 0 {
+		item.failures = 0
 	}
 }
 
-// A Batch is some segments of one track that lie on the same vaults. The vault sends Request to the first Needed
-// of Sources, and to the rest if those fall short. It passes the answers to Add, and stores what Rebuild returns.
-// Different batches may be worked on at once, and beside calls of the planner.
+// A Batch is some segments of one stream that lie on the same vaults. The vault sends Request to the first Needed
+// of Sources, and to the rest if those are not Enough. It passes the answers to Add, and stores what Rebuild
+// returns.
+//
+// Different batches may be worked on concurrently, with each other and with calls of the planner.
 type Batch struct {
 	Sources []string // the other homes of the stripes, the most promising first
-	Needed  int
+	Needed  int      // how many shards rebuild a stripe
 
 	items     []*repairItem
 	refilling int                      // how many of the homes may have lost a shard that they acknowledged
 	stripes   map[uint64][]shard.Shard // by block
 	answered  map[string]bool          // the sources that gave all that they have
-	outcomes  []outcome                // for each due, once Rebuild has run
+	outcomes  []outcome                // for each item, once Rebuild has run
 }
 
-// batches divides dues, which are in order of segment.
+// batches divides items, which must be sorted by segment, into batches.
 func (p *Planner) batches(items []*repairItem) (batches []*Batch) {
 	for len(items) > 0 {
 		b := &Batch{items: firstBatch(items), stripes: map[uint64][]shard.Shard{}, answered: map[string]bool{}}
@@ -119,24 +124,24 @@ func (p *Planner) batches(items []*repairItem) (batches []*Batch) {
 	return batches
 }
 
-// firstBatch returns the leading dues that can be fetched together.
+// firstBatch returns the leading items that can be fetched together.
 func firstBatch(items []*repairItem) []*repairItem {
 	first, blocks := items[0].header, 0
 	if first.Segment.Stream.Kind == shard.Bulk {
-		return items[:1] // which is large enough
+		return items[:1] // One large request is enough for a batch.
 	}
-	for n, d := range items {
-		alike := d.header.Segment.Stream == first.Segment.Stream && d.header.Placement == first.Placement && d.header.Shape == first.Shape
+	for n, item := range items {
+		alike := item.header.Segment.Stream == first.Segment.Stream && item.header.Placement == first.Placement && item.header.Shape == first.Shape
 		if n == BatchSegments || blocks >= BatchBlocks || !alike {
 			return items[:n]
 		}
-		blocks += len(d.blocks)
+		blocks += len(item.blocks)
 	}
 	return items
 }
 
-// sources orders a stripe's other homes: those that are caught up, those that at least
-// answered in this round, and the rest. Equals take turns, to spread the reading.
+// sources returns a stripe's other homes, the most promising first: those that are caught up, then those that at
+// least answered in this round, and then the rest. Equally good homes are rotated by turn, to spread the reads.
 func (p *Planner) sources(header shard.Shard, turn int) []string {
 	homes := p.conditions.Rings.Homes(header.Placement, header.Shape)
 	turn %= max(len(homes), 1)
@@ -157,15 +162,15 @@ func (p *Planner) sources(header shard.Shard, turn int) []string {
 // Request returns what to ask the sources.
 func (b *Batch) Request() *vaultpb.ReadRequest {
 	request := &vaultpb.ReadRequest{Stream: b.items[0].header.Segment.Stream.Append(nil)}
-	for _, d := range b.items {
-		if len(d.blocks) > 0 {
-			request.Blocks = append(request.Blocks, d.header.Segment.Start+uint64(slices.Max(d.blocks)))
+	for _, item := range b.items {
+		if len(item.blocks) > 0 {
+			request.Blocks = append(request.Blocks, item.header.Segment.Start+uint64(slices.Max(item.blocks)))
 		}
 	}
 	return request
 }
 
-// Add takes in the encoded shards that a source gave. complete says that its answer was not cut short.
+// Add adds the encoded shards that a source sent. complete says that the source sent everything that it has.
 func (b *Batch) Add(source string, encoded [][]byte, complete bool) {
 	for _, e := range encoded {
 		s, _, err := shard.Parse(e)
@@ -180,9 +185,9 @@ func (b *Batch) Add(source string, encoded [][]byte, complete bool) {
 
 // Enough reports whether every block can be rebuilt from what has been added.
 func (b *Batch) Enough() bool {
-	for _, d := range b.items {
-		for _, block := range d.blocks {
-			if !shard.Enough(b.stripes[d.header.Segment.Start+uint64(block)]) {
+	for _, item := range b.items {
+		for _, block := range item.blocks {
+			if !shard.Enough(b.stripes[item.header.Segment.Start+uint64(block)]) {
 				return false
 			}
 		}
@@ -190,41 +195,44 @@ func (b *Batch) Enough() bool {
 	return true
 }
 
-// Rebuild returns the encoded shards and end marks that can be stored. An end mark is
-// stored even if its blocks cannot be, since it may become the only record that they existed.
+// Rebuild returns the encoded shards and end marks that the vault should store. An end mark is returned even if its
+// blocks cannot be rebuilt, since it may become the only evidence that they existed.
 func (b *Batch) Rebuild() (shards, marks [][]byte) {
 	absent := len(b.Sources) - len(b.answered)
 	b.outcomes = make([]outcome, len(b.items))
-	for i, d := range b.items {
+	for i, item := range b.items {
 		o := &b.outcomes[i]
-		for _, block := range d.blocks {
-			stripe := b.stripes[d.header.Segment.Start+uint64(block)]
-			if s, err := shard.Rebuild(stripe, d.header.Index); err == nil {
+		for _, block := range item.blocks {
+			stripe := b.stripes[item.header.Segment.Start+uint64(block)]
+			if s, err := shard.Rebuild(stripe, item.header.Index); err == nil {
 				shards = append(shards, s)
 				continue
 			}
 			o.short = append(o.short, block)
 			possible := distinct(stripe) + absent
-			if possible >= d.header.Shape.Data {
+			if possible >= item.header.Shape.Data {
 				continue
 			}
 			o.unrecoverable++
-			// A gateway that dies leaves its last segment without an end mark. A block of that one cannot have
-			// been confirmed, unless the vaults that have lost shards could have made up its quorum.
-			if d.end != 0 || possible+b.refilling >= d.header.Shape.Quorum() {
+			// With an end mark, the block was confirmed. Without one, it may be the torn last write of a dead
+			// gateway. A confirmed block had a quorum of shards, and only refilling vaults can have lost theirs.
+			// For example, with a quorum of seven, a block that has five shards was never confirmed unless two of
+			// its homes are refilling.
+			if item.end != 0 || possible+b.refilling >= item.header.Shape.Quorum() {
 				o.missing++
 			}
 		}
-		if d.end != 0 && !d.marked {
-			mark := d.header
-			mark.Block = d.end - 1
+		if item.end != 0 && !item.marked {
+			mark := item.header
+			mark.Block = item.end - 1
 			marks = append(marks, mark.Append(nil))
 		}
 	}
-	b.stripes = nil // a round has many batches, and only those being worked on may hold their data
+	b.stripes = nil // A round has many batches, and they must not all hold their data until it ends.
 	return shards, marks
 }
 
+// distinct counts the different shards among some of one stripe.
 func distinct(stripe []shard.Shard) int {
 	var indexes uint
 	for _, s := range stripe {

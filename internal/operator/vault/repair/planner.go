@@ -1,19 +1,22 @@
-// Package repair decides what a vault must rebuild, and what it may claim about the stored data.
-// It does no I/O and reads no clock: the vault carries its questions to the peers, and brings the answers back.
+// Package repair decides what a vault must rebuild, and what it may say about the stored data. It does no I/O and
+// reads no clock: package vault sends its requests to the peers, and brings the answers back. Read planner.go
+// first. batch.go rebuilds shards, and state.go turns a round's findings into readiness.
 //
-// Repair works in rounds. In each, a vault reads what its peers have stored since the last round, and rebuilds
-// the shards whose home it is and which it lacks. It is the same loop whether one shard is missing or all are.
-// After a start, a loss or a change of the ring, it reads the peers' inventories from the beginning.
+// Repair works in rounds. In each round a vault reads a list of what its peers have stored since the last round,
+// and rebuilds the shards that belong on it and that it does not have. The loop is the same whether one shard is
+// missing or all are. After a start, a loss on the disk or a change of the ring, the vault reads the peers'
+// inventories from the beginning.
 //
-// Four rules make it safe:
+// Four rules make repair safe:
 //
-//   - A vault rebuilds only the shard that the stripe's recorded placement gives it (see [shard.Rings]). What other
-//     vaults hold, and whether they answer, has no say in that, so no shard is ever rebuilt in two places.
+//   - A vault rebuilds only the shard that the stripe's recorded placement assigns to it (see [shard.Rings]). That
+//     does not depend on what other vaults hold or on whether they answer, so no shard is rebuilt in two places.
 //   - Repair never moves or deletes a shard.
-//   - A vault is caught up only after a recent round in which it lacked nothing, and heard from so many peers
-//     that one of them must hold each stripe that can still be read.
-//   - Data is called lost only if it could not be read even with the vaults that did not answer, if those that did
-//     answer say that they have not pruned it, and if it is not the torn end of a write that was never confirmed.
+//   - A vault is caught up only after a recent round in which it found nothing missing. In that round it must have
+//     heard from so many peers that every readable stripe has a shard on one of them.
+//   - A block is reported as lost only if three things hold: it could not be read even if each vault that did not
+//     answer has a shard, the vaults that did answer have not pruned it, and it may have been confirmed. A write
+//     that was never confirmed, because its gateway died, is called torn, and is not a loss.
 package repair
 
 import (
@@ -27,16 +30,17 @@ import (
 )
 
 const (
-	// maxIncomplete bounds the segments remembered as not yet repairable. The rest are found again by another pass.
+	// maxIncomplete bounds the segments that are remembered because they cannot be rebuilt yet. If there are more,
+	// the planner finds them again by reading the peers' inventories from the beginning.
 	maxIncomplete = 4096
-	// retryEvery is the time between attempts at those segments.
+	// retryEvery is the time between attempts to rebuild the remembered segments.
 	retryEvery = 2 * time.Second
 )
 
 // A Store is what the planner needs to know of the vault's own disk.
 type Store interface {
-	// Held returns, in order and less the segment's start, the blocks of which the vault
-	// has the shard with that index, and whether it has the segment's end mark.
+	// Held returns the blocks of a segment for which the vault has the shard with that index, as sorted offsets
+	// from the segment's start. ended reports whether the vault has the segment's end mark.
 	Held(segment shard.Segment, index int) (blocks []uint32, ended bool)
 	// Dead reports whether no draw can need a segment with that limit any more.
 	Prunable(segment shard.Segment, limit uint64) bool
@@ -44,43 +48,50 @@ type Store interface {
 	Refilling() bool
 }
 
-// Conditions are the facts that a round depends on. If Rings or Losses changes, what earlier rounds found no longer holds.
+// Conditions are the facts that a round's findings depend on. If Rings or Losses changes, the findings of earlier
+// rounds no longer hold.
 type Conditions struct {
 	Rings  *shard.Rings
 	Losses uint64 // counts the times that the vault's disk lost shards
-	// Resumed is when the vault's process last came back from a pause. It may have missed writes that no earlier round knows of.
+	// Resumed is when the vault's process last resumed from a pause, during which it may have missed writes.
 	Resumed time.Time
 }
 
+// same reports whether findings that were made under other still hold under c, pauses aside.
 func (c Conditions) same(other Conditions) bool {
 	return other.Rings != nil && c.Rings.Current() == other.Rings.Current() && c.Losses == other.Losses
 }
 
-// A Planner is one vault's repair, from its start. It is not safe for concurrent use.
-// A round is Begin; Request and Heard for each page of each peer; Plan; Finish for each batch; and End.
+// A Planner plans one vault's repair for one run of its process. It is not safe for concurrent use.
+//
+// A round is a call of Begin; Request and AddPage for each page of each peer's inventory; Plan; Finish for each
+// batch; and End.
+//
+// Between rounds, each segment that a peer listed before its cursor, and that has a shard whose home is this vault,
+// is either held here, prunable, in incomplete, or a torn copy. If it is none of these, overflowed is set.
 type Planner struct {
 	self  string
 	store Store
 
 	conditions   Conditions
 	peers        []string
-	cursors      map[string]*vaultpb.Cursor    // everything before these is held here, dead, or in owed
-	incomplete   map[shard.Segment]*repairItem // the segments that could not be completed
-	overflowed   bool                          // since the cursors were reset, some segment did not fit in owed
-	sawLaterRing bool                          // since then, a peer has listed a stripe of a ring that is unknown here
-	oldSegments  map[oldStream]shard.Shard     // the latest live segment of each, to know which old placements still matter
-	retried      time.Time
+	cursors      map[string]*vaultpb.Cursor    // how far each peer's inventory has been read
+	incomplete   map[shard.Segment]*repairItem // the segments that could not be rebuilt in full
+	overflowed   bool                          // since the cursors were reset, some segment did not fit in incomplete
+	sawLaterRing bool                          // since the cursors were reset, a peer has listed a ring that is unknown here
+	oldSegments  map[oldStream]shard.Shard     // the latest unpruned segment of each, which shows that its placement is in use
+	retried      time.Time                     // when the incomplete segments were last retried
 	state        State
 
 	// These describe the round in progress.
 	began          time.Time
-	pages          map[string]*vaultpb.InventoryPage // each peer's last
-	items          map[shard.Segment]*repairItem
-	peerWatermarks map[audit.LaneID]uint64 // the highest horizon of any peer, for the lanes in owed
-	rebuilt        bool
+	pages          map[string]*vaultpb.InventoryPage // the last page from each peer that has answered
+	items          map[shard.Segment]*repairItem     // what the peers have listed for this vault
+	peerWatermarks map[audit.LaneID]uint64           // the highest that any peer has, for the lanes in incomplete
+	rebuilt        bool                              // some shard has been rebuilt
 }
 
-// oldStream names the segments of a track that were placed alike, on an earlier ring.
+// An oldStream names those segments of a stream that have the same placement on an earlier ring.
 type oldStream struct {
 	layout
 	stream shard.Stream
@@ -95,7 +106,7 @@ func New(self string, store Store) *Planner {
 func (p *Planner) Begin(now time.Time, c Conditions) (peers []string) {
 	if !c.same(p.conditions) {
 		p.conditions, p.peers = c, c.Rings.Peers(p.self)
-		p.state.caughtUpAt, p.state.toRebuild = time.Time{}, errComparing
+		p.state.caughtUpAt, p.state.behind = time.Time{}, errComparing
 		p.resetCursors()
 	}
 	p.began, p.rebuilt = now, false
@@ -103,6 +114,7 @@ func (p *Planner) Begin(now time.Time, c Conditions) (peers []string) {
 	return p.peers
 }
 
+// resetCursors makes the next round read the peers' inventories from the beginning.
 func (p *Planner) resetCursors() {
 	p.cursors, p.oldSegments = map[string]*vaultpb.Cursor{}, map[oldStream]shard.Shard{}
 	p.overflowed, p.sawLaterRing = false, false
@@ -117,44 +129,47 @@ func (p *Planner) Request(peer string) *vaultpb.InventoryRequest {
 	return request
 }
 
-// AddPage takes in a peer's answer to Request.
+// AddPage adds a peer's answer to Request.
 func (p *Planner) AddPage(peer string, page *vaultpb.InventoryPage) {
 	p.pages[peer], p.cursors[peer] = page, page.Next
-	for _, h := range page.Watermarks {
-		lane := audit.LaneID{Tap: h.Tap, Number: h.Lane}
-		p.peerWatermarks[lane] = max(p.peerWatermarks[lane], h.Oldest)
+	for _, e := range page.Watermarks {
+		lane := audit.LaneID{Tap: e.Tap, Number: e.Lane}
+		p.peerWatermarks[lane] = max(p.peerWatermarks[lane], e.Oldest)
 	}
-	for _, h := range page.Entries {
-		p.addEntry(h)
+	for _, e := range page.Entries {
+		p.addEntry(e)
 	}
 }
 
-// addEntry adds a peer's holding to the round's dues, if this vault is home to one of its shards.
-func (p *Planner) addEntry(h *vaultpb.IndexEntry) {
-	stream, err := shard.ParseStream(h.Stream)
+// addEntry adds a peer's index entry to the round's items, if this vault is the home of one of the segment's
+// shards.
+func (p *Planner) addEntry(e *vaultpb.IndexEntry) {
+	stream, err := shard.ParseStream(e.Stream)
 	header := shard.Shard{
-		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Limit,
-		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Placement: shard.Placement{Ring: h.Ring, First: h.First},
+		Segment: shard.Segment{Stream: stream, Start: e.Start}, Limit: e.Limit,
+		Shape: shard.Shape{Data: int(e.Data), Parity: int(e.Parity)}, Placement: shard.Placement{Ring: e.Ring, First: e.First},
 	}
-	if err != nil || !header.Shape.Valid() || h.End != 0 && h.End-h.Start > shard.MaxBlocks {
+	tooLong := e.End != 0 && e.End-e.Start > shard.MaxBlocks
+	if err != nil || !header.Shape.Valid() || tooLong {
 		return
 	}
-	d := &repairItem{header: header, blocks: slices.Clone(h.Blocks), end: h.End}
-	if h.Start == shard.AfterAll { // it has no blocks, and every vault needs it to prune
-		addItem(p.items, d)
+	item := &repairItem{header: header, blocks: slices.Clone(e.Blocks), end: e.End}
+	if e.Start == shard.AfterAll { // This mark has no placement: every vault needs it in order to prune.
+		addItem(p.items, item)
 		return
 	}
 	rings := p.conditions.Rings
-	p.sawLaterRing = p.sawLaterRing || h.Ring > rings.Current()
-	d.header.Index = slices.Index(rings.Homes(header.Placement, header.Shape), p.self)
-	if d.header.Index < 0 {
+	p.sawLaterRing = p.sawLaterRing || e.Ring > rings.Current()
+	item.header.Index = slices.Index(rings.Homes(header.Placement, header.Shape), p.self)
+	if item.header.Index < 0 {
 		return
 	}
-	addItem(p.items, d)
-	if h.Ring < rings.Current() {
+	addItem(p.items, item)
+	if e.Ring < rings.Current() {
 		name := oldStream{layout{header.Placement, header.Shape}, stream}
 		latest, ok := p.oldSegments[name]
-		if !ok || h.Start > latest.Segment.Start || h.Start == latest.Segment.Start && h.Limit < latest.Limit {
+		lowerLimit := e.Start == latest.Segment.Start && e.Limit < latest.Limit
+		if !ok || e.Start > latest.Segment.Start || lowerLimit {
 			p.oldSegments[name] = header
 		}
 	}
@@ -163,88 +178,93 @@ func (p *Planner) addEntry(h *vaultpb.IndexEntry) {
 // Idle reports whether the peers have listed nothing for this vault in this round.
 func (p *Planner) Idle() bool { return len(p.items) == 0 }
 
-// Plan returns what to rebuild in this round. Shards that the peers listed may still be on
-// their way from a gateway, so unless the round is Idle the vault should first wait a little.
+// Plan returns what to rebuild in this round. This vault's shards of the stripes that the peers listed may still be
+// on their way from a gateway, so unless the round is Idle, the vault should wait a little before it calls Plan.
 func (p *Planner) Plan(now time.Time) []*Batch {
 	retry := now.Sub(p.retried) >= retryEvery
 	if retry {
 		p.retried = now
 	}
-	for segment, d := range p.incomplete {
+	for segment, item := range p.incomplete {
 		if listed := p.items[segment]; listed != nil {
-			d.merge(listed)
-			p.items[segment] = d
-		} else if retry || p.prunable(d) {
-			p.items[segment] = d
+			item.merge(listed)
+			p.items[segment] = item
+		} else if retry || p.prunable(item) {
+			p.items[segment] = item
 		}
 	}
 	var toRebuild []*repairItem
 	for _, segment := range slices.SortedFunc(maps.Keys(p.items), shard.Segment.Compare) {
-		d := p.items[segment]
-		if p.prunable(d) || !d.subtract(p.store.Held(segment, d.header.Index)) {
+		item := p.items[segment]
+		if p.prunable(item) || !item.subtract(p.store.Held(segment, item.header.Index)) {
 			delete(p.incomplete, segment)
 			continue
 		}
-		if len(d.blocks) > 0 && p.incomplete[segment] == nil {
-			p.state.toRebuild = errRebuilding
+		if len(item.blocks) > 0 && p.incomplete[segment] == nil {
+			p.state.behind = errRebuilding
 		}
-		toRebuild = append(toRebuild, d)
+		toRebuild = append(toRebuild, item)
 	}
-	for _, d := range p.incomplete {
-		p.confirmLoss(d)
+	for _, item := range p.incomplete {
+		p.confirmLoss(item)
 	}
 	p.state.Backlog = len(p.incomplete)
-	for _, d := range toRebuild {
-		if p.incomplete[d.header.Segment] == nil {
+	for _, item := range toRebuild {
+		if p.incomplete[item.header.Segment] == nil {
 			p.state.Backlog++
 		}
 	}
 	return p.batches(toRebuild)
 }
 
-func (p *Planner) prunable(d *repairItem) bool {
-	segment, limit := d.header.Segment, d.header.Limit
+// prunable reports whether this vault or a peer knows that no draw can need the item's segment.
+func (p *Planner) prunable(item *repairItem) bool {
+	segment, limit := item.header.Segment, item.header.Limit
 	return limit <= p.peerWatermarks[segment.Stream.Conn.Lane] || p.store.Prunable(segment, limit)
 }
 
-// confirmLoss declares lost the blocks that an earlier round found beyond repair. A vault that has pruned a segment looks just like
-// one that has lost it, so each vault that had nothing to give must since have said that it knows of no seal that frees it.
-func (p *Planner) confirmLoss(d *repairItem) {
-	informed := !slices.ContainsFunc(d.responders, func(peer string) bool { return !p.pages[peer].GetInformed() })
+// confirmLoss declares an item's missing blocks lost, if they cannot have been pruned.
+//
+// A vault that has pruned a segment looks just like one that has lost it. So each peer that answered the last
+// attempt must have sent its watermarks in this round, after reading the settled seals. If one of those watermarks
+// covered the segment, Plan would have dropped the item before calling confirmLoss.
+func (p *Planner) confirmLoss(item *repairItem) {
+	informed := !slices.ContainsFunc(item.responders, func(peer string) bool { return !p.pages[peer].GetInformed() })
 	// Without an end mark, the blocks may only have been slow to arrive, which a second attempt shows.
-	if d.missing > 0 && informed && (d.end != 0 || d.failures > 1) {
-		d.lost = d.missing
+	if item.missing > 0 && informed && (item.end != 0 || item.failures > 1) {
+		item.lost = item.missing
 	}
 }
 
-// Finish takes in what became of a batch. stored says whether the shards that its Rebuild returned are on disk.
+// Finish records the outcome of a batch. stored says whether the shards that its Rebuild returned are on disk.
 func (p *Planner) Finish(b *Batch, stored bool) {
-	for i, d := range b.items {
-		segment := d.header.Segment
+	for i, item := range b.items {
+		segment := item.header.Segment
 		_, remembered := p.incomplete[segment]
 		if stored {
-			p.rebuilt = p.rebuilt || len(b.outcomes[i].short) < len(d.blocks)
-			d.record(b.outcomes[i], b.answered)
+			p.rebuilt = p.rebuilt || len(b.outcomes[i].short) < len(item.blocks)
+			item.record(b.outcomes[i], b.answered)
 		} else {
-			d.waiting = true
+			item.waiting = true
 		}
 		// A gateway that dies can leave thousands of copies torn, each in a segment of its own. Remembering them all
 		// would overflow the list, and the vault would not be ready until their epoch was settled. Forgetting one is
 		// safe: it can be rebuilt only after some peer has gained a shard of it, and that peer will then list it.
-		tornCopy := d.torn() && segment.Stream.Kind == shard.Copies
+		tornCopy := item.torn() && segment.Stream.Kind == shard.Copies
 		switch {
-		case stored && len(d.blocks) == 0, tornCopy && len(p.incomplete) >= maxIncomplete/4:
+		case stored && len(item.blocks) == 0, tornCopy && len(p.incomplete) >= maxIncomplete/4:
 			delete(p.incomplete, segment)
 			p.state.Backlog--
 		case remembered || len(p.incomplete) < maxIncomplete:
-			p.incomplete[segment] = d
+			p.incomplete[segment] = item
 		default:
 			p.overflowed = true
 		}
 	}
 }
 
-// End ends the round. It reports whether the round read to the end of the inventory of every peer that answered.
+// End ends the round and updates the state. It reports whether the round was thorough: it read the whole inventory
+// of every peer that answered, and no segment had to be left for another pass.
 func (p *Planner) End() (thorough bool) {
 	thorough = len(p.pages) > 0
 	for _, page := range p.pages {
@@ -258,12 +278,12 @@ func (p *Planner) End() (thorough bool) {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[audit.LaneID]bool{}
-	for segment, d := range p.incomplete {
-		s.lost += min(d.lost, len(d.blocks))
+	for segment, item := range p.incomplete {
+		s.lost += min(item.lost, len(item.blocks))
 		s.IncompleteLanes[segment.Stream.Conn.Lane] = true
 	}
-	s.toRebuild = p.toRebuild()
-	if s.toRebuild == nil {
+	s.behind = p.whyBehind()
+	if s.behind == nil {
 		s.caughtUpAt = p.began
 	}
 
@@ -274,7 +294,8 @@ func (p *Planner) End() (thorough bool) {
 	return thorough
 }
 
-// layouts returns the placements that give this vault a shard: all on the current ring, and the older ones that are still in use.
+// layouts returns the placements that assign this vault a shard. These are all such placements on the current ring,
+// and those on earlier rings that still have unpruned data.
 func (p *Planner) layouts() []layout {
 	rings := p.conditions.Rings
 	found := map[layout]bool{}
@@ -290,8 +311,9 @@ func (p *Planner) layouts() []layout {
 	return slices.Collect(maps.Keys(found))
 }
 
-// toRebuild returns nil if this round shows that the vault holds every shard that was confirmed before the round began.
-func (p *Planner) toRebuild() error {
+// whyBehind returns nil if this round shows that the vault holds its shard of every stripe that was confirmed
+// before the round began. Otherwise it returns the reason why the vault is not caught up.
+func (p *Planner) whyBehind() error {
 	ahead := p.sawLaterRing
 	for _, page := range p.pages {
 		ahead = ahead || page.Ring > p.conditions.Rings.Current()
@@ -299,8 +321,8 @@ func (p *Planner) toRebuild() error {
 	if ahead {
 		return errAmendment
 	}
-	for _, d := range p.incomplete {
-		if !d.torn() {
+	for _, item := range p.incomplete {
+		if !item.torn() {
 			return errWaiting
 		}
 	}
@@ -313,10 +335,12 @@ func (p *Planner) toRebuild() error {
 	return nil
 }
 
-// heardEnough reports whether every stripe that can be read must have a shard on a peer whose inventory was read to its end.
+// heardEnough reports whether every readable stripe must have a shard on a peer whose whole inventory has been
+// read. For example, a readable stripe of nine has six shards, so at most five of its other homes may be unheard.
 //
-// With four vaults or fewer, one shard is a whole copy, and one silent peer would make all the others unsure. So a vault
-// that has kept up without a break overlooks one: a write that it missed was confirmed on two others. After a start it cannot.
+// With four vaults or fewer, one shard is a whole copy, so a single silent peer would keep every other vault from
+// being caught up. A vault that has been caught up without a break may therefore ignore one silent peer: any write
+// that the vault missed was confirmed on two others. After a start it may not.
 func (p *Planner) heardEnough() bool {
 	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag
 	// An old placement may be in use without this vault having heard of it, so every ring counts.

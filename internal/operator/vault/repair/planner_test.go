@@ -8,7 +8,7 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// The simulation in package vault tests the planner as a whole. These are the cases that it is too small or too quick for.
+// The simulation in package vault tests the planner as a whole. These are the cases that it is too small or too short to reach.
 
 // disk is a Store that holds no shards.
 type disk struct{ refilling bool }
@@ -19,7 +19,8 @@ func (d disk) Refilling() bool                        { return d.refilling }
 
 var nine = Conditions{Rings: new(shard.Rings).Next([]string{"a", "b", "c", "d", "e", "f", "g", "h", "i"})}
 
-// A scene is vault "a" among peers that all answer. The last five have a shard of each of some one-block segments.
+// A scene is the planner of vault "a", among eight peers that all answer. Only the last five peers have shards: one
+// of each of some segments, which have one block each. That is one shard too few to rebuild them.
 type scene struct {
 	*Planner
 	now       time.Time

@@ -9,8 +9,8 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
-// MaxLag is how long a round's findings are believed. A vault whose repair hangs for
-// longer is not caught up until it has looked again. It allows for two rounds that each wait for a hung peer.
+// MaxLag is how long a round's findings stay valid. A vault whose repair hangs for longer is not caught up until it
+// has finished another round. MaxLag allows for two rounds that each wait for a hung peer.
 const MaxLag = 7 * time.Second
 
 // These say why a vault is not caught up. docs/runbook.md explains each.
@@ -21,16 +21,18 @@ var (
 	errAmendment  = errors.New("catching up: other nodes know of a change of vaults that it has not heard of")
 )
 
-// The questions that any node of the accord may ask a vault, each of which has a yes or no answer.
+// These are the questions that any node of the accord may ask a vault. The answers are only yes or no, so that they
+// cannot carry users' text to the office.
 const (
-	AskCaughtUp = "caught-up" // does it hold every shard that it should?
-	AskIntact   = "intact"    // does it know of no lost data?
+	AskCaughtUp = "caught-up" // Does the vault hold every shard that it should?
+	AskIntact   = "intact"    // Does the vault know of no lost data?
 )
 
-// AskBears is the question whether the stripes that a vault shares can bear the loss of so many more vaults.
+// AskBears returns the question whether every stripe that a vault has a shard of can survive the loss of that many
+// more vaults.
 func AskBears(losses int) string { return fmt.Sprint("bears-", losses) }
 
-// layout is what stripes that lie on the same vaults have in common.
+// A layout identifies the stripes that lie on the same vaults.
 type layout struct {
 	placement shard.Placement
 	shape     shard.Shape
@@ -40,35 +42,38 @@ func (l layout) homes(rings *shard.Rings) []string { return rings.Homes(l.placem
 
 // State is what a vault's repair has found. The zero State knows nothing.
 type State struct {
-	Backlog         int                   // segments known to lack shards here
-	IncompleteLanes map[audit.LaneID]bool // the lanes of those that could not be completed
+	Backlog         int                   // how many segments are known to have shards missing here
+	IncompleteLanes map[audit.LaneID]bool // the lanes of the segments that could not be rebuilt in full
 
 	self         string
 	conditions   Conditions // of the last round that ended
-	toRebuild    error      // nil if that round found nothing lacking
-	caughtUpAt   time.Time  // when the last such round began
+	behind       error      // why the vault is not caught up, or nil
+	caughtUpAt   time.Time  // the start of the last round that found nothing missing
 	peerCaughtUp map[string]bool
-	layouts      []layout
-	lost         int
+	layouts      []layout // see Planner.layouts
+	lost         int      // see Report.Lost
 }
 
-// A Report is what a vault may claim at one moment.
+// A Report is what a vault may say about itself and the stored data at one moment.
 type Report struct {
-	// Behind is nil if the vault holds its shard of every stripe that was confirmed more than MaxLag ago, and otherwise says why not.
+	// Behind is nil if the vault holds its shard of every stripe that was confirmed more than MaxLag ago. Otherwise
+	// it says why the vault is not caught up.
 	Behind error
-	// Margin is how many more vaults the worst of the stripes that this vault shares can lose, or -1 if it may be unreadable
-	// already. It is a lower bound: a vault that is absent or not caught up is counted as holding nothing.
+	// Margin is how many more vaults can be lost before some stripe that this vault has a shard of becomes
+	// unreadable, or -1 if one may be unreadable already. It is a lower bound, because a vault that is absent or
+	// not caught up is counted as holding nothing.
 	Margin int
-	// Lost is how many confirmed blocks, of those that this vault should have a shard of, can no longer be rebuilt.
+	// Lost counts the confirmed blocks that should have a shard on this vault and can no longer be rebuilt.
 	Lost int
 
-	redundant bool // the current ring's code can bear a loss at all
+	redundant bool // the current ring has more than one vault, so it can survive a loss at all
 }
 
 // Report returns what the state still proves at a later time, and under the conditions of that time.
 func (s State) Report(now time.Time, c Conditions) Report {
-	r := Report{Behind: s.toRebuild, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
-	if !c.same(s.conditions) || r.Behind == nil && (now.Sub(s.caughtUpAt) > MaxLag || s.caughtUpAt.Before(c.Resumed)) {
+	r := Report{Behind: s.behind, Lost: s.lost, Margin: -1, redundant: len(c.Rings.Vaults()) > 1}
+	stale := now.Sub(s.caughtUpAt) > MaxLag || s.caughtUpAt.Before(c.Resumed)
+	if !c.same(s.conditions) || r.Behind == nil && stale {
 		r.Behind = errComparing
 	}
 	holds := func(name string) bool { return s.peerCaughtUp[name] || name == s.self && r.Behind == nil }
@@ -98,7 +103,7 @@ func (r Report) Ready() error {
 	return nil
 }
 
-// Answer answers one of the questions above. To any other, the answer is no.
+// Answer answers AskCaughtUp, AskIntact or a question from AskBears. To any other question the answer is no.
 func (r Report) Answer(question string) bool {
 	for losses := range r.Margin + 1 {
 		if question == AskBears(losses) {

@@ -16,8 +16,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A Link is a lane with one connection. It retains as a gateway does, and makes
-// the records that a tap would, by hashing for itself. It is for one goroutine.
+// A Link is a lane with one connection. It retains exchanges as a gateway does, and makes the records that a tap
+// would, with hashes that it computes independently. It is not safe for concurrent use.
 type Link struct {
 	*retention.Writer
 	Lane audit.LaneID
@@ -118,7 +118,7 @@ func (l *Link) Cut() (audit.Entry, []Draw) {
 	return audit.Entry{Head: audit.Head{Lane: l.Lane, Counters: audit.Counters{Totals: l.totals, Oldest: oldest}}}, draws
 }
 
-// Cost opens a draw with a reader that remembers nothing, and returns what that fetched.
+// Cost opens a draw with an empty cache, and returns what the opening fetched.
 func (r *Ring) Cost(d Draw) retention.Cost {
 	r.t.Helper()
 	var opener retention.Opener

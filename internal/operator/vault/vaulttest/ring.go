@@ -96,7 +96,7 @@ func (r *Ring) Wipe(numbers ...int) {
 }
 
 // Retire amends the accord to leave vaults out, one by one, and stops them. Where
-// the ring may not shrink, each gives its place to a vault that never starts.
+// the ring may not shrink, each is replaced by a vault that never starts.
 func (r *Ring) Retire(numbers ...int) {
 	r.t.Helper()
 	for _, number := range numbers {
@@ -173,7 +173,8 @@ func (r *Ring) gauge(self *node.Self, name string) float64 {
 	return 0 // not registered yet
 }
 
-// AwaitRepair waits until the vaults have compared themselves with their peers afresh, and lack nothing.
+// AwaitRepair waits until each of the vaults has finished a round of repair that began after the call, and has no
+// shard left to rebuild.
 func (r *Ring) AwaitRepair(numbers ...int) {
 	r.t.Helper()
 	var before []float64
