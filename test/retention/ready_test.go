@@ -26,7 +26,7 @@ func startUndrawn(t *testing.T) (c *harness.Cluster, folders []string) {
 func forgetBacklogs(c *harness.Cluster) {
 	c.Stop("gateway-0", "gateway-1")
 	c.Restart("gateway-0", "gateway-1")
-	c.WaitReady("gateway-0", "gateway-1")
+	c.WaitReady("gateway-0", "gateway-1", "tap-0") // The tap refuses requests until it has reconnected to a gateway.
 }
 
 // storedData returns the line of "tapseal status" about the stored data, whether it shows every vault as well, and its exit status.
