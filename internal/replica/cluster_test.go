@@ -150,7 +150,7 @@ func (c *cluster) finding(cause audit.Cause, subject string) (found audit.Findin
 	return found
 }
 
-// A tap writes a script to a lane.
+// A tap plays a real tap's part: it writes made-up records to one lane.
 type tap struct {
 	rulestest.Lane
 	c      *cluster
@@ -202,7 +202,7 @@ func (c *cluster) releaseStatus(r audit.Release) ledger.ReleaseStatus {
 	return standings[0]
 }
 
-// sealed waits until a release is in a published epoch, and returns that.
+// sealed waits until a release is in a published epoch, and returns that epoch.
 func (c *cluster) sealed(r audit.Release) uint64 {
 	c.t.Helper()
 	var s ledger.ReleaseStatus
@@ -216,7 +216,7 @@ func (c *cluster) sealed(r audit.Release) uint64 {
 	return s.Epoch
 }
 
-// drawThrough plays the office.
+// drawThrough plays the office, and draws every epoch up to last.
 func (c *cluster) drawThrough(last uint64) {
 	for epoch := c.status().Drawn + 1; epoch <= last; epoch++ {
 		c.await(func(s ledger.Status) bool { return s.Published >= epoch })

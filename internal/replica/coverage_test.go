@@ -9,19 +9,19 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
 
-// A sampler feeds a watcher with one tap's lane, four times a second.
-type sampler struct {
+// A feeder feeds a watcher with one tap's lane, four times a second.
+type feeder struct {
 	watcher
 	next snapshot
 	lane laneSize
 }
 
-func newSampler(t *testing.T) *sampler {
-	return &sampler{next: snapshot{wall: time.Unix(1e9, 0), epoch: 1, terms: rulestest.New(t, 1).Accord}, lane: laneSize{1, 1}}
+func newFeeder(t *testing.T) *feeder {
+	return &feeder{next: snapshot{wall: time.Unix(1e9, 0), epoch: 1, terms: rulestest.New(t, 1).Accord}, lane: laneSize{1, 1}}
 }
 
 // run lets time pass, with the ledger advancing or not, and the tap appending or not.
-func (s *sampler) run(d time.Duration, ticking, appending bool) {
+func (s *feeder) run(d time.Duration, ticking, appending bool) {
 	for range d / snapshotEvery {
 		s.next.uptime, s.next.wall = s.next.uptime+snapshotEvery, s.next.wall.Add(snapshotEvery)
 		if ticking {
@@ -38,26 +38,26 @@ func (s *sampler) run(d time.Duration, ticking, appending bool) {
 func TestAWatchCoversOnlyWhatTheReplicaSaw(t *testing.T) {
 	const second = time.Second
 	for name, c := range map[string]struct {
-		event           func(*sampler)
+		event           func(*feeder)
 		watches         int
 		silent, covered time.Duration // covered is on top of the 20 s before and after the event
 	}{
-		"nothing happens":        {func(s *sampler) { s.run(10*second, true, true) }, 1, 0, 10 * second},
-		"the tap is away":        {func(s *sampler) { s.run(10*second, true, false) }, 3, 10 * second, 10 * second},
-		"the tap soon restarts":  {func(s *sampler) { s.run(second, true, false); s.lane = laneSize{2, 0} }, 3, second, second},
-		"an election":            {func(s *sampler) { s.run(second, false, true) }, 1, 0, second},
-		"the ledger stalls":      {func(s *sampler) { s.run(10*second, false, true) }, 2, 0, 0},
-		"the machine is asleep":  {func(s *sampler) { s.next.wall = s.next.wall.Add(time.Hour) }, 2, 0, 0},
-		"the clock is set back":  {func(s *sampler) { s.next.wall = s.next.wall.Add(-time.Hour) }, 1, 0, 0},
-		"more than an hour runs": {func(s *sampler) { s.run(90*time.Minute, true, true) }, 2, 0, 90 * time.Minute},
-		"the clock keeps jumping": {func(s *sampler) {
+		"nothing happens":        {func(s *feeder) { s.run(10*second, true, true) }, 1, 0, 10 * second},
+		"the tap is away":        {func(s *feeder) { s.run(10*second, true, false) }, 3, 10 * second, 10 * second},
+		"the tap soon restarts":  {func(s *feeder) { s.run(second, true, false); s.lane = laneSize{2, 0} }, 3, second, second},
+		"an election":            {func(s *feeder) { s.run(second, false, true) }, 1, 0, second},
+		"the ledger stalls":      {func(s *feeder) { s.run(10*second, false, true) }, 2, 0, 0},
+		"the machine is asleep":  {func(s *feeder) { s.next.wall = s.next.wall.Add(time.Hour) }, 2, 0, 0},
+		"the clock is set back":  {func(s *feeder) { s.next.wall = s.next.wall.Add(-time.Hour) }, 1, 0, 0},
+		"more than an hour runs": {func(s *feeder) { s.run(90*time.Minute, true, true) }, 2, 0, 90 * time.Minute},
+		"the clock keeps jumping": {func(s *feeder) {
 			for range 30 {
 				s.next.wall = s.next.wall.Add(time.Hour)
 				s.run(second, true, true)
 			}
 		}, 2, 0, 30 * second},
 	} {
-		s := newSampler(t)
+		s := newFeeder(t)
 		s.run(10*second, true, true)
 		c.event(s)
 		s.run(10*second, true, true)
@@ -75,7 +75,7 @@ func TestAWatchCoversOnlyWhatTheReplicaSaw(t *testing.T) {
 }
 
 func TestAWatchEndsAtEachSeal(t *testing.T) {
-	s := newSampler(t)
+	s := newFeeder(t)
 	s.run(10*time.Second, true, true)
 	s.next.epoch++
 	s.run(10*time.Second, true, true)
@@ -87,7 +87,7 @@ func TestAWatchEndsAtEachSeal(t *testing.T) {
 // Of two honest replicas, one sees the last tick before an outage, and the other sees it only afterwards.
 // If their watches did not leave a common hole, the third could make a majority with each in turn.
 func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testing.T) {
-	early, late := newSampler(t), newSampler(t)
+	early, late := newFeeder(t), newFeeder(t)
 	early.run(10*time.Second, true, true)
 	early.run(time.Minute, false, true)
 	early.run(10*time.Second, true, true)
@@ -100,7 +100,7 @@ func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testi
 		Epoch: 1, To: early.next.ledger, Length: early.next.ledger, Start: end.Add(-early.next.ledger), End: end,
 		Signed: audit.Signed{Signer: "replica-2"},
 	}}
-	for signer, s := range map[string]*sampler{"replica-0": early, "replica-1": late} {
+	for signer, s := range map[string]*feeder{"replica-0": early, "replica-1": late} {
 		for _, w := range s.unsaved {
 			w.Signer = signer
 			watches = append(watches, w)
@@ -112,7 +112,7 @@ func TestOneReplicaCannotBridgeAnOutageThatTheOthersSawAtDifferentTicks(t *testi
 }
 
 func TestATapThatNeverAppendsIsNeverRecording(t *testing.T) {
-	s := newSampler(t)
+	s := newFeeder(t)
 	s.run(10*time.Second, true, false)
 	if len(s.unsaved) != 1 || !slices.Equal(s.unsaved[0].Silent, []string{"tap-0"}) {
 		t.Errorf("the watches are %+v", s.unsaved)

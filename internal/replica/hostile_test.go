@@ -27,7 +27,7 @@ func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
 		want(t, err, ledger.ErrRejected)
 	}
-	// An empty blob must be had like any other, or it would never be voted on.
+	// A checker must be able to fetch an empty blob too, or its challenge would never get a vote.
 	_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(nil)})
 	must(t, err)
 }

@@ -37,12 +37,12 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 	unsealed := map[audit.LaneID]int{} // each lane's index in edges
 	var edges []rules.Edge
 	for i, release := range releases {
-		q := releaseLookup{release: release, Location: state.Locate(release.Lane, release.Index, seal)}
-		if _, ok := unsealed[release.Lane]; !ok && q.Unsealed() {
+		lookup := releaseLookup{release: release, Location: state.Locate(release.Lane, release.Index, seal)}
+		if _, ok := unsealed[release.Lane]; !ok && lookup.Unsealed() {
 			unsealed[release.Lane] = len(edges)
-			edges = append(edges, rules.Edge{Previous: q.Head})
+			edges = append(edges, rules.Edge{Previous: lookup.Head})
 		}
-		lookups[i] = q
+		lookups[i] = lookup
 	}
 	var heads []audit.Head
 	if len(edges) > 0 {
@@ -55,57 +55,57 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readers())
 	for i := range lookups {
-		q := &lookups[i]
-		if q.Unsealed() {
-			q.Head = heads[unsealed[q.release.Lane]]
+		lookup := &lookups[i]
+		if lookup.Unsealed() {
+			lookup.Head = heads[unsealed[lookup.release.Lane]]
 		}
-		g.Go(func() error { return r.compare(ctx, q, published) })
+		g.Go(func() error { return r.compare(ctx, lookup, published) })
 	}
 	return lookups, g.Wait()
 }
 
 // compare reads the record at a release's index, and sets the lookup's status.
-func (r *replica) compare(ctx context.Context, q *releaseLookup, published uint64) error {
-	q.status.State = ledger.Missing
-	if q.Expired {
-		q.status.State = ledger.Expired
+func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published uint64) error {
+	lookup.status.State = ledger.Missing
+	if lookup.Expired {
+		lookup.status.State = ledger.Expired
 	}
-	if q.Expired || q.release.Index >= q.Head.Size {
+	if lookup.Expired || lookup.release.Index >= lookup.Head.Size {
 		return nil
 	}
-	p, err := r.lanes.Record(ctx, q.Head, q.release.Index)
+	p, err := r.lanes.Record(ctx, lookup.Head, lookup.release.Index)
 	switch {
 	case errors.Is(err, lanes.ErrPruned):
-		q.status.State = ledger.Expired
+		lookup.status.State = ledger.Expired
 	case err != nil:
 		return err
-	case !q.release.Matches(&p.Record):
-		q.proof = &p
-	case q.Epoch > 0 && q.Epoch <= published:
-		q.status = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: q.Epoch}
+	case !lookup.release.Matches(&p.Record):
+		lookup.proof = &p
+	case lookup.Epoch > 0 && lookup.Epoch <= published:
+		lookup.status = ledger.ReleaseStatus{State: ledger.Sealed, Epoch: lookup.Epoch}
 	default:
-		q.status.State = ledger.Committed
+		lookup.status.State = ledger.Committed
 	}
 	return nil
 }
 
 // complain turns a missing release into a finding. If the lane is still open and merely too short, there is no
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
-func (r *replica) complain(ctx context.Context, state rules.State, q *releaseLookup) error {
-	id, evidence := q.release.Lane, &audit.NonInclusionProof{Release: q.release}
-	if state.HasFinding(id, audit.ReceiptMissing) || q.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
+func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
+	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release}
+	if state.HasFinding(id, audit.ReceiptMissing) || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
 		return nil
 	}
 	switch {
-	case q.proof != nil:
-		evidence.Head, evidence.Record, evidence.Path = &q.Head, q.proof.Record, q.proof.Path
-	case q.ClosedBy > 0 && q.ClosedBy <= state.LastPublished():
+	case lookup.proof != nil:
+		evidence.Head, evidence.Record, evidence.Path = &lookup.Head, lookup.proof.Record, lookup.proof.Path
+	case lookup.ClosedBy > 0 && lookup.ClosedBy <= state.LastPublished():
 		var err error
-		if evidence.Closing, _, err = r.published(ctx, state, q.ClosedBy); err != nil {
+		if evidence.Closing, _, err = r.published(ctx, state, lookup.ClosedBy); err != nil {
 			return err
 		}
-	case !q.Unopened:
-		return r.commit(ctx, state.Complain(&q.release)...)
+	case !lookup.Unopened:
+		return r.commit(ctx, state.Complain(&lookup.release)...)
 	}
 	if err := evidence.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
@@ -121,8 +121,8 @@ func (r *replica) pursueComplaints(ctx context.Context, state rules.State) error
 		if err != nil {
 			return err
 		}
-		if q := &lookups[0]; q.status.State == ledger.Missing {
-			if err := r.complain(ctx, state, q); err != nil {
+		if lookup := &lookups[0]; lookup.status.State == ledger.Missing {
+			if err := r.complain(ctx, state, lookup); err != nil {
 				return err
 			}
 		}

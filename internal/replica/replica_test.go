@@ -164,7 +164,7 @@ func TestAReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
 	c.Sign(&unopened, "tap-2")
 	complain(unopened)
 
-	// The same key can sign for any number of such lanes, and findings are kept for ever.
+	// The same key can sign for any number of such lanes. Findings are kept for ever, so only the first may make one.
 	unopened.Lane.Number = 1 << 60
 	c.Sign(&unopened, "tap-2")
 	complain(unopened)
@@ -263,8 +263,8 @@ func TestReplicasThatAreAllWipedNeverPublishASecondEpochOne(t *testing.T) {
 	}
 }
 
-// The replicas tick briskly, and answer the client's checks, but for a whole deadline
-// get to none of the vaults' calls, and for another cannot say what was drawn.
+// The replicas keep ticking, and pass the client's health checks. But for one whole window they get
+// to none of the vaults' calls, and for a second window they cannot serve the draw's proofs.
 func TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 6*time.Second })

@@ -57,8 +57,8 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 		settled uint64
 	}{{200 * time.Second, 0}, {41 * time.Second, short}} {
 		w.Skip(c.wait)
-		w.Commit(w.State().EnforceDeadlines()...) // the note
-		w.Commit(w.State().EnforceDeadlines()...) // the misses
+		w.Commit(w.State().EnforceDeadlines()...) // records that the deadline has passed
+		w.Commit(w.State().EnforceDeadlines()...) // writes the misses
 		state := w.State()
 		if missed := state.Reveal(short, 0) != nil; missed != (c.settled > 0) || state.LastSettled(0) != c.settled {
 			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", state.Now(), state.LastSettled(0), missed)
@@ -102,11 +102,13 @@ func TestAFloodThatKeepsTheDeadlineAwayStopsService(t *testing.T) {
 	w.WantFindings(audit.RevealsOverdue)
 }
 
-// A race is what came of running epochs of 2 s against a vault, with an office that draws as soon as it may.
+// A race is the outcome of running epochs of 2 s against a vault, with an office that draws as soon as it may.
 type race struct {
-	served, missed int           // epochs with output, and challenges
-	held, pending  time.Duration // the longest from a draw to the next, when that was ready; and to its own settling
-	findings       map[audit.Cause]int
+	served   int           // epochs in which taps could serve
+	missed   int           // challenges
+	held     time.Duration // the longest that a draw was held back
+	pending  time.Duration // the longest from a draw until its epoch was settled
+	findings map[audit.Cause]int
 }
 
 // runRace serves for 45 epochs, with 10 samples an epoch due in 20 s, and then lets the backlog drain.

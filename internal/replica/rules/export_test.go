@@ -23,3 +23,8 @@ func (c *VoteCountCache) Remembers(epoch uint64) bool { return c.byEpoch[epoch] 
 func (s State) ForceSeal(seal *audit.Seal) kv.Txn {
 	return create(s.signed(seal), sealTimes.at(seal.Epoch).entry(s.Now()))
 }
+
+// DeadlinePassed reports whether an epoch is drawn, and takes no more openings.
+func (s State) DeadlinePassed(epoch uint64) bool {
+	return s.Draw(epoch) != nil && s.progress(epoch).closed()
+}

@@ -40,7 +40,7 @@ func TestNobodyIsLateForWhatFullReplicasRefuse(t *testing.T) {
 	w.VoteAll(epoch, audit.Replayed, 0, 1, 2)
 	w.Archive(epoch)
 	if w.View.Count(fmt.Sprintf("full/%010d", epoch)) > 0 {
-		t.Error("the note outlives its epoch")
+		t.Error("the record of having no room outlives its epoch")
 	}
 }
 

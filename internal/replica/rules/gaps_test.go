@@ -76,9 +76,9 @@ func TestAShortPauseIsNoGap(t *testing.T) {
 
 func TestReplicasThatWakeToALongSilenceFenceNothing(t *testing.T) {
 	w, id := crashed(t)
-	w.Skip(rules.LongestTick) // however long they slept
+	w.Skip(rules.LongestTick) // One tick is all that passes, however long they slept.
 	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
-	w.LastHeard = nil // and if they restarted
+	w.LastHeard = nil // The same holds if they restarted.
 	w.Watch([]audit.LaneID{id}, []time.Duration{time.Hour})
 	if w.State().View.Count("gap/") > 0 {
 		t.Fatal("our own outage was taken for the tap's")
@@ -115,7 +115,7 @@ func TestProbesThatAnybodyCouldHaveAlteredNeitherAccuseNorAcquit(t *testing.T) {
 	for checker := range audit.Checkers {
 		w.Probe(checker, id, audit.ProbeUnproven)
 	}
-	w.Probe(0, w.Open("tap-0"), audit.ProbeBypass) // the one that lies
+	w.Probe(0, w.Open("tap-0"), audit.ProbeBypass) // This checker lies.
 	w.Pass(10 * time.Second)
 	for _, f := range w.WantFindings(audit.BypassUnproven, audit.TapSilent) {
 		if f.Kind() != "unexplained-gap" {

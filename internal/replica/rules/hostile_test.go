@@ -87,7 +87,8 @@ func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 	}
 }
 
-// FuzzSignedOffers is FuzzAdmit for a caller that has its key: whatever it gets in, the replicas' work goes on.
+// FuzzSignedOffers is like FuzzAdmit, but the caller has a key and signs its input. Whatever one
+// node gets into the ledger, sealing must go on, and no verdict, term or finding may change.
 func FuzzSignedOffers(f *testing.F) {
 	base := rulestest.New(f, 2)
 	lane, epoch := audit.LaneID{Tap: "tap-0", Number: 1}, base.DrawnEpoch()

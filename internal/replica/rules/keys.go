@@ -8,7 +8,7 @@ import (
 
 // This file lists the ledger's whole key space. Each declaration fixes a key's name, the type of its
 // value and that value's encoding; keytypes.go has the machinery. Names and encodings are a stored
-// format, which TestTheKeySpaceIsAStoredFormat pins.
+// format, so they must not change. testdata/keys.txt shows a whole ledger.
 //
 // EPOCH and LANE are numbers padded with zeros, so that keys sort in numerical order.
 // Every time.Duration here is a moment in ledger time.

@@ -1,14 +1,17 @@
 package rules_test
 
 import (
+	"bytes"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/longtest"
 )
 
 // TestTheSimulationCatchesPlantedFaults breaks one rule at a time, in a copy of the source,
-// and requires that random schedules alone notice.
+// and requires that the simulation's random schedules notice.
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
@@ -25,6 +28,55 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}
+
+// TestTheScenariosCatchPlantedFaults breaks one rule at a time, in a copy of the source,
+// and requires that the scenario file which documents that rule gives a different output.
+func TestTheScenariosCatchPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, scenario, file, right, wrong string }{
+		{"miss at the deadline itself", "deadline_silence", "deadline.go", "case s.Now() > deadline:", "case s.Now() >= deadline:"},
+		{"take openings after the deadline", "deadline_silence", "admit.go", "if s.progress(r.Epoch).closed() {", "if false {"},
+		{"never move the deadline", "deadline_example", "deadline.go", "quietSince: s.Now(), awaited: unrevealed", "quietSince: p.quietSince, awaited: unrevealed"},
+		{"never stop service", "deadline_example", "deadline.go", "s.awaitsOpenings(epoch) && s.quietSince", "false && s.quietSince"},
+		{"stop service for silence", "deadline_slow", "deadline.go", "&& s.quietSince(epoch) > s.overdueAt(epoch)", "&& s.Now() > s.overdueAt(epoch)"},
+		{"allow no tick to notice an opening", "deadline_slow", "deadline.go", "due+LongestTick", "due"},
+		{"ignore draws that pile up", "deadline_slow", "deadline.go", "drawsPileUp && slowerThanEpochs", "drawsPileUp && slowerThanEpochs && false"},
+		{"ignore an opening that is not recorded", "deadline_races", "deadline.go", "if s.Unrevealed(epoch) < int(p.awaited) {", "if false {"},
+		{"let a paused coordinator close an epoch", "deadline_races", "deadline.go", "t.Unchanged = []kv.Entry{progressKey(epoch).unchanged(s)}", ""},
+		{"write to an archived epoch", "deadline_races", "state.go", ", summaries.at(epoch).name)", ")"},
+		{"restart only the epoch's own window", "deadline_order", "deadline.go", "case openingCame:", "case openingCame && unrevealed < p.awaited:"},
+		{"miss an epoch before an earlier one", "deadline_order", "deadline.go", "max(deadline, s.Deadline(epoch))", "s.Deadline(epoch)"},
+		{"blame checkers for an earlier epoch's window", "deadline_order", "deadline.go", "quietSince: deadline - s.window(epoch)", "quietSince: p.quietSince"},
+		{"give a long epoch no more time", "deadline_order", "draw.go", "stretch*float64", "min(stretch, 1)*float64"},
+		{"let an extension shorten a deadline", "deadline_extension", "deadline.go", " || extended <= s.quietSince(epoch)", ""},
+		{"stop service with no finding", "deadline_extension", "deadline.go", "if extended > s.overdueAt(epoch) {", "if false {"},
+		{"miss what there was no room for", "deadline_full", "deadline.go", "max(p.quietSince, s.noRoomAt(epoch))", "p.quietSince"},
+		{"report what there was no room for", "deadline_full", "deadline.go", "max(s.Draw(epoch).At, s.noRoomAt(epoch))", "s.Draw(epoch).At"},
+		{"write a draw with a stale time", "deadline_draws", "draw.go", "return s.duringThisTick(", "return ("},
+		{"let a silent vault hold the draws", "deadline_draws", "draw.go", "s.Draw(epoch-1).At + halfEpoch", "s.Draw(epoch-1).Due"},
+		{"hold a draw beyond due", "deadline_draws", "draw.go", "+halfEpoch, due)", "+halfEpoch, 2*due)"},
+		{"forget at archiving what held a draw", "deadline_draws", "archive.go", "archive{s.revealsBlockedUntil(epoch), stored}", "archive{0, stored}"},
+		{"count an outage", "ledger_time", "clock.go", "max(1, min(elapsed, LongestTick)*LongestTick/max(latency, LongestTick))", "elapsed"},
+		{"seal a forgotten epoch again", "seal_rivals", "seal.go", "unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now())))", "create(sealTimes.at(epoch).entry(s.Now()))"},
+		{"never close a lane", "seal_lanes", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
+		{"cosign a seal that does not follow", "seal_cosign", "seal.go", "return seal.Follows(s.Seal(seal.Epoch - 1))", "return nil"},
+		{"publish without a majority", "seal_cosign", "state.go", "< s.Accord.Majority()", "< 2"},
+		{"count time beyond the service limit", "seal_length", "seal.go", "min(age, ServiceLimit(s.policy(epoch)))", "age"},
+		{"ignore what was served after a cut", "seal_length", "seal.go", "seal.Length += s.servedAfterCut(previous, previousAge)", ""},
+		{"rename a key", "keys", "keys.go", `+ "pace"`, `+ "progress"`},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(p.file)
+			must(t, err)
+			overlay := longtest.Overlay(t, map[string]string{path: longtest.Changed(t, path, p.right, p.wrong)})
+			out, _ := exec.Command("go", "test", "-overlay", overlay, "-vet=off", "-run", "^TestScenarios$/^"+p.scenario+"$", ".").CombinedOutput()
+			if !bytes.Contains(out, []byte("testdata/"+p.scenario+".txt:")) || !bytes.Contains(out, []byte("--- FAIL")) {
+				t.Errorf("not caught:\n%s", out)
+			}
 		})
 	}
 }

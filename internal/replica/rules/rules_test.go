@@ -154,11 +154,11 @@ func TestAnOfficeBackFromAnOutageCannotDrawEveryEpochAtOnce(t *testing.T) {
 	want(t, w.Draw(2), rules.ErrNotYet)
 	must(t, w.Draw(1))
 	want(t, w.Draw(2), rules.ErrNotYet)
-	w.RevealAll(1) // as fast as the vault goes,
+	w.RevealAll(1) // Draws may go as fast as the vault does.
 	must(t, w.Draw(2))
 	w.Skip(29 * time.Second)
 	want(t, w.Draw(3), rules.ErrNotYet)
-	w.Skip(time.Second) // but a vault that stalls cannot hold the draws up
+	w.Skip(time.Second) // A vault that stalls holds them for only half an epoch.
 	must(t, w.Draw(3))
 	w.Commit(w.State().ReportOverdueDraw()...)
 	w.WantFindings(audit.DrawOverdue)
@@ -272,7 +272,7 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 			t.Errorf("%s: got %v, want %q and no change", name, err, c.want)
 		}
 	}
-	must(t, w.Vote(0, epoch, 0, audit.Replayed)) // but the same fact again is no fault
+	must(t, w.Vote(0, epoch, 0, audit.Replayed)) // Offering the same fact again is no error.
 
 	relayed := &audit.Vote{Epoch: 1, Blob: blob, Reason: audit.Replayed}
 	w.SignAs(relayed, "checker-1")

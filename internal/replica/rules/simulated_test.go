@@ -10,19 +10,19 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
 
-// A simReplica does what the methods on replica do, with the waits turned into events.
+// A simReplica does what package replica does around the rules, with each wait turned into an event.
 type simReplica struct {
 	*process
 	name      string
 	lanes     map[audit.LaneID]*simCopy
 	deafUntil time.Duration // it hears no tap before this
 
-	// These go at a restart.
+	// A restart loses the fields below.
 	view        *kv.View
 	lastHeard   rules.LastHeard
 	awake       time.Duration // for how long it has run
 	ticked      time.Duration // when it first saw the last tick
-	sealSeen    time.Duration // and the last seal
+	sealSeen    time.Duration // when it first saw the last seal
 	previousAge time.Duration
 }
 
@@ -30,7 +30,7 @@ type simReplica struct {
 type simCopy struct {
 	size           uint64
 	fenced, closed bool
-	heard          time.Duration // by the replica's awake
+	heard          time.Duration // the replica's awake when it last heard the tap
 }
 
 func (r *simReplica) copyOf(id audit.LaneID) *simCopy {
@@ -46,6 +46,7 @@ func (s *schedule) local(r *simReplica) rules.State {
 	return state
 }
 
+// learn gives a replica a later view of the ledger, and has it close the lanes that new seals have closed.
 func (s *schedule) learn(r *simReplica, view *kv.View) {
 	was := s.local(r)
 	if view.Revision() <= was.View.Revision() {
@@ -90,11 +91,11 @@ func (s *schedule) start(r *simReplica) {
 	for _, c := range r.lanes {
 		c.heard = r.awake
 	}
-	// A round does not wait for the one before, so a replica is even its own rival.
-	every := func(pause time.Duration, duty func(*simReplica, rules.State)) {
+	// A round does not wait for the previous one, so a replica even races against itself.
+	every := func(pause time.Duration, task func(*simReplica, rules.State)) {
 		var round func()
 		round = s.on(p, func() {
-			duty(r, s.local(r))
+			task(r, s.local(r))
 			s.in(pause/2+s.upTo(pause), round)
 		})
 		s.in(s.upTo(pause), round)
@@ -136,7 +137,8 @@ func (s *schedule) ask(r *simReplica, answer func(*simReplica) any, then func([]
 	}
 }
 
-// cut is lanes.Store.Cut: the highest head of a majority that has fenced what it was asked to, once a majority holds it.
+// cut models lanes.Store.Cut. It fences the lanes on a majority, takes each lane's highest
+// head among that majority, and goes on once a majority holds those heads.
 func (s *schedule) cut(r *simReplica, edges []rules.Edge, then func([]audit.Head)) {
 	s.ask(r, func(other *simReplica) any {
 		copies := make([]simCopy, len(edges))
@@ -228,11 +230,11 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 	})
 }
 
-// A simWriter is one shift of a tap.
+// A simWriter is one session of a tap, which writes one lane.
 type simWriter struct {
 	*process
 	id       audit.LaneID
-	acked    []uint64 // by each replica
+	acked    []uint64 // how many records each replica has acknowledged
 	released uint64
 	replaced bool
 }

@@ -21,9 +21,10 @@ import (
 )
 
 // The simulation runs the real rules for ledger time, lane claims, fencing, gaps, seals and cosignatures.
-// Each replica applies them to its own lagging view, and its transactions arrive late or never. Two things
-// are models: the ledger is one list of transactions, and a replica's lanes are sizes and fences that
-// survive. The simulations of internal/replica/lanes and the tests of internal/replica/raftkv show that they may be.
+// Each replica runs them on its own lagging view, and its transactions arrive late or never.
+//
+// Two things are only modelled. The ledger is a single list of transactions, and a replica's lanes are just
+// sizes and fences that survive a restart. The tests of packages raftkv and lanes show that the real ones behave so.
 
 var (
 	oneSeed   = flag.Int("seed", -1, "run only this schedule of the simulation, and log its events")
@@ -128,6 +129,7 @@ func (s *schedule) log(format string, args ...any) {
 	}
 }
 
+// in schedules an event for d from now.
 func (s *schedule) in(d time.Duration, do func()) {
 	at := s.now + d
 	s.events = slices.Insert(s.events, sort.Search(len(s.events), func(i int) bool { return s.events[i].at <= at }), event{at, do})
@@ -151,6 +153,7 @@ func (s *schedule) upTo(d time.Duration) time.Duration {
 
 func pick[T any](s *schedule, from ...T) T { return from[s.rand.IntN(len(from))] }
 
+// span returns a random length for a fault, which may be a moment or several epochs.
 func (s *schedule) span() time.Duration {
 	return s.upTo(pick(s, 300*time.Millisecond, 2*time.Second, 8*time.Second))
 }
@@ -172,7 +175,7 @@ type process struct {
 	resumes time.Duration
 }
 
-// on returns do, made to wait out p's pauses and to vanish with it.
+// on wraps do so that it waits while p is paused, and never runs if p has died.
 func (s *schedule) on(p *process, do func()) func() {
 	return func() {
 		switch {
@@ -201,7 +204,8 @@ func (s *schedule) propose(txns []kv.Txn, then func([]kv.Result)) {
 	})
 }
 
-// injectFaults injects faults. Each schedule draws its own mix, since a bug often needs one kind and not another.
+// injectFaults runs the schedule for d, with faults. Each schedule picks its own
+// mix of them, because one kind of fault often hides a bug that another kind shows.
 func (s *schedule) injectFaults(d time.Duration) {
 	s.loss, s.delayed = pick(s, 0, 0.01, 0.1), pick(s, 0, 0.02, 0.1, 0.3)
 	writer := func() *simWriter { return s.writers[max(0, len(s.writers)-1-s.rand.IntN(2))] }
@@ -234,7 +238,7 @@ func (s *schedule) injectFaults(d time.Duration) {
 	}
 }
 
-// check holds each change of the ledger to the promises.
+// check tests one change of the ledger against the promises.
 func (s *schedule) check(before, state rules.State) {
 	if state.Now() < before.Now() || state.Now() > s.now {
 		s.fatalf("ledger time went from %v to %v", before.Now(), state.Now())
@@ -308,6 +312,7 @@ func (s *schedule) recover() {
 	}
 }
 
+// unsettled says what has yet to happen before the run is over, or returns nil.
 func (s *schedule) unsettled() error {
 	state := s.State()
 	if state.LastPublished() != state.LastSealed() || state.View.Count("gap/") > 0 {

@@ -119,25 +119,30 @@ func (w *World) Findings() (findings []*audit.Finding) {
 func (w *World) Pass(d time.Duration) {
 	for ; d > 0; d -= rules.TickEvery {
 		w.Skip(rules.TickEvery)
-		b := w.State()
-		ids := b.LiveLanes()
-		silences := make([]time.Duration, len(ids))
-		for i, id := range ids {
-			if s := w.Lanes[id]; s.Dead {
-				silences[i] = b.Now() - s.heard
-			}
-		}
-		w.Watch(ids, silences)
+		w.Listen()
 	}
+}
+
+// Listen does one round of watching the lanes, in which a majority hears every tap that is not dead.
+func (w *World) Listen() {
+	state := w.State()
+	ids := state.LiveLanes()
+	silences := make([]time.Duration, len(ids))
+	for i, id := range ids {
+		if lane := w.Lanes[id]; lane.Dead {
+			silences[i] = state.Now() - lane.heard
+		}
+	}
+	w.Watch(ids, silences)
 }
 
 // Watch does one round of watching the lanes, given how long each has been silent.
 func (w *World) Watch(ids []audit.LaneID, silences []time.Duration) {
-	b := w.State()
-	w.LastHeard = b.UpdateLastHeard(w.LastHeard, ids, silences)
-	w.Commit(append(b.ReportBypasses(), b.ExplainGaps(w.LastHeard)...)...)
-	for _, edge := range b.LanesToFence(w.LastHeard) {
-		w.Commit(b.OpenGap(w.Head(edge.Previous.Lane), w.LastHeard[edge.Previous.Lane]))
+	state := w.State()
+	w.LastHeard = state.UpdateLastHeard(w.LastHeard, ids, silences)
+	w.Commit(append(state.ReportBypasses(), state.ExplainGaps(w.LastHeard)...)...)
+	for _, edge := range state.LanesToFence(w.LastHeard) {
+		w.Commit(state.OpenGap(w.Head(edge.Previous.Lane), w.LastHeard[edge.Previous.Lane]))
 	}
 }
 
