@@ -63,7 +63,7 @@ func (s State) AdmitDraw(d *audit.Draw) ([]audit.Sample, error) {
 	case isNew && s.NoRoomFor(d.Epoch):
 		return nil, fmt.Errorf("%w: the replicas have no room for epoch %d", ErrNotYet, d.Epoch)
 	case isNew && s.Now() < s.DrawHeldUntil(d.Epoch):
-		return nil, fmt.Errorf("%w: the reveals of epoch %d are not settled", ErrNotYet, d.Epoch-1)
+		return nil, fmt.Errorf("%w: the vaults are still answering the epochs before %d", ErrNotYet, d.Epoch)
 	}
 	picked, err := d.Samples(s.Accord, s.Seal(d.Epoch))
 	if err != nil {
