@@ -51,7 +51,7 @@ A `Loss` has no exported fields. It comes from `Load`, `LoadRange` and `Decode` 
 decoder made of it. `disk.Discard`, `SetAside`, `KeepDamaged` and `logstore.Store.Forget` take a `Loss`, and panic on the zero value.
 
 `TestStoresUseOnlyTheFileLayer` refuses a store that imports `os` or `syscall`, or that tests for `fs.ErrNotExist` itself. It also refuses a call to `Remove`, `Rename` or
-`Truncate` outside nine named functions, each listed with the reason why it loses nothing.
+`Truncate` outside ten named functions, each listed with the reason why it loses nothing.
 
 ## Tests
 

@@ -19,6 +19,7 @@ var storeFiles = []string{
 	"internal/replica/lanes/blob/*.go",
 	"internal/replica/raftkv/*.go",
 	"internal/replica/handover/*.go",
+	"internal/operator/vault/*.go",
 	"internal/operator/vault/store/*.go",
 	"internal/office/accepted.go",
 }
@@ -39,6 +40,7 @@ var mayDestroy = map[string]string{
 	"blob.removeUnneeded": "the blobs have expired, were never acknowledged, or are in other packs",
 	"raftkv.rewrite":      "a draft replaces the file or is abandoned, and a full disk drops the copy kept for diagnosis",
 	"handover.Discard":    "the note is spent",
+	"vault.noteRound":     "the marker is an empty file",
 	"store.remove":        "every segment in the file has expired",
 	"store.removeIndex":   "a scan of the file rebuilds its index",
 	"store.create":        "the new file is still empty",

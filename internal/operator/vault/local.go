@@ -1,11 +1,10 @@
 package vault
 
 import (
-	"os"
-	"path/filepath"
 	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 	"github.com/tapseal/tapseal/internal/operator/vault/store"
@@ -17,7 +16,7 @@ import (
 // that a simulation can run it.
 type localStore struct {
 	store      *store.Store
-	marker     string      // the path of an empty file, which exists unless the vault is refilling
+	folder     disk.Disk   // where the store keeps its files
 	refilling  atomic.Bool // the vault began with an empty disk or has lost shards, and has not caught up since
 	runID      uint64      // tells inventory cursors of this run from those of earlier runs
 	losses     uint64      // the store's count of losses, as noteRound last saw it
@@ -27,10 +26,13 @@ type localStore struct {
 	uninformed atomic.Bool
 }
 
+// filledMarker names an empty file beside the shards. It exists while the vault is not refilling.
+const filledMarker = "filled"
+
 // open opens the store in a folder, which may be missing, old or damaged.
 func (l *localStore) open(dir string, runID uint64) (err error) {
-	l.runID, l.marker = runID, filepath.Join(dir, "filled")
-	_, statErr := os.Stat(l.marker)
+	l.runID, l.folder = runID, disk.Folder(dir)
+	_, statErr := l.folder.Size(filledMarker)
 	l.refilling.Store(statErr != nil)
 	l.store, err = store.Open(dir)
 	return err
@@ -44,9 +46,9 @@ func (l *localStore) noteRound(c repair.Conditions, report repair.Report) {
 	if c.Losses != l.losses {
 		l.losses = c.Losses
 		l.refilling.Store(true)
-		_ = os.Remove(l.marker)
+		_ = l.folder.Remove(filledMarker)
 	} else if report.Behind == nil && l.refilling.Swap(false) {
-		_ = os.WriteFile(l.marker, nil, 0o600)
+		_ = disk.WriteUnsynced(l.folder, filledMarker, nil)
 	}
 }
 

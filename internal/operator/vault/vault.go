@@ -24,7 +24,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -34,6 +33,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/shard"
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
@@ -78,17 +78,21 @@ func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
 // claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's
 // id. It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords'
 // shards would have the same names, and the limits of one could get the other's pruned.
-func claimFolder(dataDir string, a *audit.Accord) error {
+func claimFolder(folder disk.Disk, a *audit.Accord) error {
 	const prefix = "accord-"
 	mark := prefix + a.ID().String()
-	entries, _ := os.ReadDir(dataDir) // If the folder is unreadable, opening the store reports that.
-	for _, e := range entries {
-		if id, ok := strings.CutPrefix(e.Name(), prefix); ok && len(e.Name()) == len(mark) && e.Name() != mark {
-			return fmt.Errorf("%s belongs to another accord, %s: check the data folder, or empty it", dataDir, id)
+	names, err := folder.List()
+	if err != nil && disk.Classify(err) != disk.Absent {
+		return fmt.Errorf("cannot tell which accord it belongs to: %w", err)
+	}
+	for _, name := range names {
+		if id, ok := strings.CutPrefix(name, prefix); ok && len(name) == len(mark) && name != mark {
+			return fmt.Errorf("it belongs to another accord, %s: check the data folder, or empty it", id)
 		}
 	}
-	_ = os.MkdirAll(dataDir, 0o700)
-	_ = os.WriteFile(filepath.Join(dataDir, mark), nil, 0o600) // A vault with a full disk must still start and serve its shards.
+	// Errors are ignored, since a vault with a full disk must still start and serve its shards.
+	_ = folder.Mkdir()
+	_ = disk.WriteUnsynced(folder, mark, nil)
 	return nil
 }
 
@@ -98,8 +102,8 @@ func Open(self *node.Self, capacity int64) (*Vault, error) {
 	if self.Secrets.Retention == (audit.Key{}) {
 		return nil, errors.New("this node's secrets have no retention key")
 	}
-	if err := claimFolder(self.Dir, self.Accord()); err != nil {
-		return nil, err
+	if err := claimFolder(disk.Folder(self.Dir), self.Accord()); err != nil {
+		return nil, fmt.Errorf("%s: %w", self.Dir, err)
 	}
 	v := &Vault{self: self, capacity: capacity}
 	if err := v.open(Folder(self.Dir), rand.Uint64()); err != nil {

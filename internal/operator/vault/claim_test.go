@@ -1,0 +1,26 @@
+package vault
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/disk/disktest"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func TestAFolderThatCannotBeListedIsNotTakenForUnclaimed(t *testing.T) {
+	ours, theirs := nodetest.New(t, nil).Accord, disktest.New()
+	if err := disk.WriteUnsynced(theirs, "accord-"+audit.Hash{1}.String(), nil); err != nil {
+		t.Fatal(err)
+	}
+	disktest.EveryReadFailure(t, theirs, func(d *disktest.Disk, _ error, endFault func()) error {
+		err := claimFolder(d, ours)
+		endFault()
+		if names, _ := d.List(); err == nil || len(names) != 1 {
+			return fmt.Errorf("another accord's folder was claimed, and has %v", names)
+		}
+		return nil
+	})
+}
