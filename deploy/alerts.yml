@@ -99,7 +99,7 @@ groups:
           summary: "{{ $labels.instance }} is nearly full"
           runbook: docs/runbook.md#vaults-are-filling
       - alert: TapsealRepairLagging
-        expr: tapseal_vault_repair_backlog > 0
+        expr: tapseal_vault_repair_backlog > tapseal_vault_repair_unconfirmed
         for: 30m
         labels: {severity: ticket}
         annotations:

@@ -224,7 +224,13 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	for _, vault := range r.locks.repairing() {
 		from := vault.Gauge("tapseal_vault_repair_rounds")
 		ok = ok && r.await(ctx, "a vault is repaired", func() error {
-			return unless(vault.Gauge("tapseal_vault_repair_rounds") > from+1 && vault.Gauge("tapseal_vault_repair_backlog") == 0, "%s lacks shards", vault)
+			// The torn end of a write that was never confirmed stays in the backlog until it is
+			// pruned. That is soon, unless a very long answer keeps its whole lane from being pruned.
+			allowed := 0.0
+			if r.Heavy {
+				allowed = max(0, vault.Gauge("tapseal_vault_repair_unconfirmed"))
+			}
+			return unless(vault.Gauge("tapseal_vault_repair_rounds") > from+1 && vault.Gauge("tapseal_vault_repair_backlog") == allowed, "%s lacks shards", vault)
 		})
 	}
 	r.longest("longest calm, ms", time.Since(began))

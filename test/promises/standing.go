@@ -105,7 +105,7 @@ func (r *run) checkWholeLife(ctx context.Context) bool {
 // stopAll pauses or stops the whole cluster, for longer than the inspection may be down.
 func (f *fault) stopAll() {
 	f.hold = f.between(longOutage, 3*longOutage)
-	f.measureOutage(func() {
+	f.measureOutage(f.hold, func() {
 		all := f.take(f.rig.Nodes, len(f.rig.Nodes))
 		switch f.rng.IntN(3) {
 		case 0:
@@ -120,8 +120,10 @@ func (f *fault) stopAll() {
 
 // darkLink pauses or kills a tap, for longer than its budget for gaps.
 func (f *fault) darkLink() {
-	f.hold = gapBudget + 2*time.Second
-	f.measureOutage(func() {
+	// Replicas look at the lanes four times a second, or every two seconds at worst, so they time a gap only that closely.
+	const resolution = 2 * time.Second
+	f.hold = gapBudget + 2*resolution
+	f.measureOutage(f.hold-resolution, func() {
 		if f.rng.IntN(2) == 0 {
 			f.pause(f.pick("tap"))
 		} else {
@@ -130,8 +132,9 @@ func (f *fault) darkLink() {
 	})
 }
 
-// measureOutage injects an outage that lasts f.hold. Once service is back, it checks the standing over a period that holds little else.
-func (f *fault) measureOutage(inject func()) {
+// measureOutage injects an outage that must show as at least the given length.
+// Once service is back, it checks the standing over a period that holds little else.
+func (f *fault) measureOutage(least time.Duration, inject func()) {
 	// A clock that was ahead has dated findings in the future, and those fall in every recent period.
 	if f.total(clockChanges) == 0 && !f.Cheat && !f.Withhold {
 		f.await(f.ctx, "an honest operator is compliant", func() error {
@@ -157,7 +160,7 @@ func (f *fault) measureOutage(inject func()) {
 			return errors.New("tapseal standing fails, or is slow")
 		}
 		f.note("an outage of %v shows as %.1f s", f.hold, s.Claims.Coverage.Unrecorded)
-		if err := (truth{outages: []time.Duration{f.hold}}).contradiction(s); err != nil {
+		if err := (truth{outages: []time.Duration{least}}).contradiction(s); err != nil {
 			f.violate("standing", "over the last %v it is %+v, but %v", last, s, err)
 		}
 		return nil

@@ -133,6 +133,9 @@ func TestRepairWaitsForPeersThatAreAway(t *testing.T) {
 	if ring.Open(l.Draws[0]) == nil {
 		t.Fatal("five shards opened a sample")
 	}
+	if n := ring.Gauge(0, "repair_unconfirmed"); n != 0 {
+		t.Errorf("%v segments that wait for absent peers count as never confirmed", n)
+	}
 	ring.Restart(1)
 	ring.AwaitRepair(0)
 	ring.Stop(1)

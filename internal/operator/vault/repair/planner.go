@@ -278,7 +278,11 @@ func (p *Planner) End() (thorough bool) {
 		s.peerCaughtUp[peer] = page.CaughtUp && page.Ring == p.conditions.Rings.Current()
 	}
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[audit.LaneID]bool{}
+	s.Unconfirmed = 0
 	for segment, item := range p.incomplete {
+		if !item.waiting && item.missing == 0 {
+			s.Unconfirmed++
+		}
 		s.lost += min(item.lost, len(item.blocks))
 		s.IncompleteLanes[segment.Stream.Conn.Lane] = true
 	}

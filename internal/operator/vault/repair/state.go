@@ -43,6 +43,7 @@ func (l layout) homes(rings *shard.Rings) []string { return rings.Homes(l.placem
 // State is what a vault's repair has found. The zero State knows nothing.
 type State struct {
 	Backlog         int                   // how many segments are known to have shards missing here
+	Unconfirmed     int                   // how many of those lack only the torn end of a write that was never confirmed
 	IncompleteLanes map[audit.LaneID]bool // the lanes of the segments that could not be rebuilt in full
 
 	self         string
