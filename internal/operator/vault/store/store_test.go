@@ -89,9 +89,9 @@ func blocks(s *Store, through uint64) (found []uint64) {
 
 func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
 	whole, ends := fileOf(t, sample(0, 5), sample(1, 5), sample(2, 5))
-	for cut := range len(whole) {
+	for length := range len(whole) {
 		dir := t.TempDir()
-		if err := os.WriteFile(filepath.Join(dir, "000000000004.v2.shards"), whole[:cut], 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, "000000000004.v2.shards"), whole[:length], 0o600); err != nil {
 			t.Fatal(err)
 		}
 		if report, err := Check(dir); err != nil || len(report.Damage) > 0 {
@@ -99,9 +99,9 @@ func TestACrashAtAnyByteKeepsTheShardsBeforeIt(t *testing.T) {
 		}
 		s := open(t, dir)
 		put(t, s, 3, 4, 5)
-		kept, _ := slices.BinarySearch(ends, cut+1)
+		kept, _ := slices.BinarySearch(ends, length+1)
 		if got, want := blocks(s, 3), append([]uint64{0, 1, 2}[:kept], 3); !slices.Equal(got, want) {
-			t.Fatalf("cut at %d: got blocks %v, want %v", cut, got, want)
+			t.Fatalf("torn at %d: got blocks %v, want %v", length, got, want)
 		}
 		s.Close()
 	}
@@ -207,7 +207,7 @@ func TestAStartCountsDamageAndTrustsNoIndexOfAnotherLength(t *testing.T) {
 	}{
 		"a flipped bit": {func(b []byte) []byte { b[len(b)/2] ^= 1; return b }, true, 4, 1},
 		"a torn tail":   {func(b []byte) []byte { return b[:len(b)-1] }, true, 4, 0},
-		"cut short":     {func(b []byte) []byte { return b[:len(b)-1] }, false, 4, 1},
+		"truncated":     {func(b []byte) []byte { return b[:len(b)-1] }, false, 4, 1},
 		"an old index":  {func(b []byte) []byte { return append(b, sample(5, 2000)...) }, false, 6, 0},
 	} {
 		dir, shards, index := firstFile(t)
