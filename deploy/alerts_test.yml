@@ -108,3 +108,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="TapsealTapRefusing",instance="no-replicas"}', value: 1}
           - {labels: '{alertname="TapsealTapRefusing",instance="busy"}', value: 1}
+
+  - name: a backlog is reported unless it holds only torn writes that were never confirmed
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_vault_repair_backlog{instance="torn"}', values: 1x35}
+      - {series: 'tapseal_vault_repair_unconfirmed{instance="torn"}', values: 1x35}
+      - {series: 'tapseal_vault_repair_backlog{instance="lagging"}', values: 2x35}
+      - {series: 'tapseal_vault_repair_unconfirmed{instance="lagging"}', values: 1x35}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
+        eval_time: 35m
+        exp_samples: [{labels: '{alertname="TapsealRepairLagging",instance="lagging"}', value: 1}]
