@@ -58,6 +58,8 @@ func (inc *incarnation) join(ctx context.Context) error {
 	}
 	for _, r := range sources {
 		inc.mergeIncarnations(r.Incarnations)
+		// A number that an earlier run registered cannot be used again. The source may instead just
+		// have heard of it from another source. That looks the same, and the next attempt takes a higher number.
 		if len(r.Prior) != inc.replicas || r.Prior[inc.me] >= number {
 			return fmt.Errorf("incarnation number %d is taken", number)
 		}
