@@ -39,6 +39,11 @@ exchange number. Only then do several vaults read the same frames to locate its 
 
 A vault goes through a share from the last frame to the first, and opens an exchange as soon as it has passed that exchange's first frame.
 
+A small epoch on one link is then a single share, and so one vault's work. On an overloaded machine that vault was slow, and others took the share over. They all
+opened the same exchanges in the same order, so they only added to the load: in `TestLongPacedAnswersOnABusyLinkAreRevealedInTime`, at a load average of about 350 on 32 cores,
+17 epochs in a row were overdue, and the replicas kept refusing openings that another vault was already storing. A vault that takes over now begins with a quarter of
+the exchanges, a different quarter for each rank. Smaller shares would spread the work too, but every vault would then read the frames in every epoch, and not only in a slow one.
+
 ### When a request is stored more than once
 
 - A stream that is drawn in several epochs is stored in each of them.

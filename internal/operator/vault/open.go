@@ -67,11 +67,15 @@ func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Dur
 	for _, s := range shares {
 		samples += s.size()
 	}
+	lastStarted := began
+	start := func(tasks []*task) {
+		started, lastStarted = min(started+1, samples), time.Now()
+		w.start(ctx, tasks, began.Add(spread*time.Duration(started)/time.Duration(samples)))
+	}
 	for _, s := range shares {
-		unlocated := w.group(s, s.tasks, 0, func(tasks []*task) {
-			started = min(started+1, samples)
-			w.start(ctx, tasks, began.Add(spread*time.Duration(started)/time.Duration(samples)))
-		})
+		emit, flush := s.stagger(start, func() bool { return time.Since(lastStarted) > w.step })
+		unlocated := w.group(s, s.tasks, 0, emit)
+		flush()
 		if len(unlocated) == 0 {
 			continue
 		}

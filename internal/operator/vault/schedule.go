@@ -43,6 +43,7 @@ func (r revealSchedule) take(shares []*share, elapsed time.Duration, quiet func(
 		othersStopped := allQuiet && elapsed >= n*r.step()
 		timeIsShort := elapsed >= r.window/(n+2)*n
 		if othersStopped || timeIsShort {
+			s.rank = rank
 			byRank[rank] = append(byRank[rank], s)
 		}
 	}

@@ -45,6 +45,7 @@ type share struct {
 	number      int     // its position among the epoch's shares
 	tasks       []*task // all of the connection's tasks, from its last frame to its first
 	part, parts uint64  // which of the connection's shares this is, and how many there are
+	rank        int     // this vault's position in the share's order of vaults; set by revealSchedule.take
 }
 
 // smallestShare is the fewest samples in each share of a divided connection. Dividing makes one more vault read the
@@ -89,8 +90,34 @@ func (s *share) size() int { return len(s.tasks) / int(s.parts) }
 func (s *share) needs(t *task) bool {
 	exchange := t.exchange.Load()
 	// A connection may get every second exchange of its lane, so the number is hashed before it is divided.
-	hash := (exchange * 0x9e3779b97f4a7c15) >> 32
-	return !t.settled() && (exchange == 0 || hash%s.parts == s.part)
+	return !t.settled() && (exchange == 0 || hashExchange(exchange)%s.parts == s.part)
+}
+
+// hashExchange returns a 32-bit hash of an exchange's number.
+func hashExchange(number uint64) uint64 { return (number * 0x9e3779b97f4a7c15) >> 32 }
+
+// stagger changes the order in which a vault opens the groups of a share that it has taken over.
+//
+// The vaults before it may be slow and not dead, and a share can be a whole epoch. If every vault opened the groups
+// in the same order, they would all build the same blobs at the same time, and finish no sooner than one would. So
+// emit passes only a quarter of the groups to start at once, a different quarter for each rank, and flush passes
+// the rest. While idle returns true, nothing is held back, so that the vault does not fall silent.
+func (s *share) stagger(start func([]*task), idle func() bool) (emit func([]*task), flush func()) {
+	var held [][]*task
+	emit = func(tasks []*task) {
+		quarter := int(hashExchange(tasks[0].exchange.Load()) >> 30)
+		if s.rank == 0 || quarter == s.rank%4 || idle() {
+			start(tasks)
+		} else {
+			held = append(held, tasks)
+		}
+	}
+	flush = func() {
+		for _, tasks := range held {
+			start(tasks)
+		}
+	}
+	return emit, flush
 }
 
 // settled reports whether the share has no work left.

@@ -84,6 +84,33 @@ func TestOneBusyConnectionIsDividedAmongAllTheVaults(t *testing.T) {
 	}
 }
 
+// Sixty samples on one connection are a single share. When its vault is slow, others take it over one after another.
+func TestVaultsThatTakeOverTheSameShareBeginWithDifferentExchanges(t *testing.T) {
+	const samples, vaultsAtWork, first = 60, 4, 10
+	begun := map[uint64]bool{}
+	for rank := range vaultsAtWork {
+		d := drawTraffic(t, 1, samples, 1_000_000, 1)
+		s := divide(d.tasks, len(vaults))[0]
+		schedule := revealSchedule{vaults: vaults, window: window}
+		schedule.self = schedule.order(s)[rank]
+		schedule.take([]*share{s}, window, func(string) bool { return false })
+
+		var started []uint64
+		emit, flush := s.stagger(func(tasks []*task) { started = append(started, d.exchanges[tasks[0]]) }, func() bool { return false })
+		s.group(s.tasks, d.locate, neverOverdue, emit)
+		flush()
+		if len(started) != samples {
+			t.Fatalf("the vault of rank %d opens %d of %d exchanges", rank, len(started), samples)
+		}
+		for _, exchange := range started[:first] {
+			begun[exchange] = true
+		}
+	}
+	if len(begun) < 3*first {
+		t.Errorf("the first %d openings of %d vaults cover only %d exchanges", first, vaultsAtWork, len(begun))
+	}
+}
+
 func TestGroupsAreEmittedWhileSamplesAreStillBeingLocated(t *testing.T) {
 	for name, c := range map[string]struct {
 		exchanges int
