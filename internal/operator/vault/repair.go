@@ -225,7 +225,7 @@ func (v *Vault) conditions() repair.Conditions {
 	return repair.Conditions{Rings: known.rings, Losses: v.store.Stats().Losses, Resumed: v.pauses.check(time.Now())}
 }
 
-// report returns what the vault can claim now about itself and the stored data.
+// report returns what the vault can say now about itself and the stored data.
 func (v *Vault) report() repair.Report {
 	return v.repairState.Load().Report(time.Now(), v.conditions())
 }
