@@ -280,7 +280,7 @@ func (p *Planner) End() (thorough bool) {
 	s.Backlog, s.lost, s.IncompleteLanes = len(p.incomplete), 0, map[audit.LaneID]bool{}
 	s.Unconfirmed = 0
 	for segment, item := range p.incomplete {
-		if !item.waiting && item.missing == 0 {
+		if item.torn() {
 			s.Unconfirmed++
 		}
 		s.lost += min(item.lost, len(item.blocks))
