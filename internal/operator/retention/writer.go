@@ -289,12 +289,10 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			requestBlocks = max(requestBlocks, x.at.Block+1)
 		case x.at.Kind == shard.Bulk:
 			w.sequence.after(x.retained)
-		// The previous piece is in an earlier segment.
-		case x.at.Block < start:
+		case x.at.Block < start: // The previous piece is in an earlier segment.
 			w.saved = canon.Append(w.saved[:0], x.hashes(accord).Code)
 			from.Transcript, from.Copy = w.saved, w.advanceCopy(x, p)
-		// The previous piece is in this segment, so no origin is needed.
-		default:
+		default: // The previous piece is in this segment, so no origin is needed.
 			from = nil
 		}
 		w.encoder.add(p, from)
