@@ -28,7 +28,7 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"copy no fences", "antientropy.go", "inc.logStore.RaiseFlags(s.Head.Lane, s.Flags)", "inc.logStore.RaiseFlags(s.Head.Lane, logstore.Flags{End: s.End, Pruned: s.Pruned})"},
 		{"take batches through a fence", "logstore/put.go", "if l.Fenced {", "if l.End != nil {"},
 		{"cut at the lowest head", "cut.go", "cmp.Compare(y.head.Size, x.head.Size)", "cmp.Compare(x.head.Size, y.head.Size)"},
-		{"cut at a head that one replica holds", "cut.go", "case inc.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)):", "case count(replies, j, pb.HeadStatus_HELD) > 0:"},
+		{"cut at a head that one replica holds", "cut.go", "case inc.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)):", "case countStatus(replies, j, pb.HeadStatus_HELD) > 0:"},
 		{"snapshot without syncing tiles", "logstore/snapshot.go", "dirty[t.File] = true", "_ = t"},
 		{"trust a second sync after a failed one", "logstore/repair.go", "if l.expired(t) {", "if true {"},
 		{"repair without a snapshot", "logstore/repair.go", "return s.writeSnapshot(generation, func() error { return errors.Join(s.checkTiles(), checkRest()) })", "return errors.Join(s.checkTiles(), checkRest())"},
