@@ -1,1 +1,51 @@
-# Layout
+# A layout and words that a stranger can follow
+
+**The problem.** An experienced Go engineer read the whole project, and found three things in the way.
+
+- **Folders hid the weight.** The replica looked like 2,656 lines and was 8,444, because its storage lived in packages that looked shared.
+- **There was one binary.** The sealed tap, which two governments must read and trust, contained every other role, the cheats, and a server that
+  could be told to skip the audit with `--bare`.
+- **The code had a private language.** About 55 words stood for things that already have names: a *shelf* was a log store, a *ration* a quota.
+  Some words had four or five meanings. The documents never said quorum, fsync or backpressure.
+
+## What changed
+
+Each role's storage moved under the role, and everything that exists only to test or measure moved to `lab/`. `node` became three packages: `node` for identity,
+`rpc` for connections, and `sleep`. The replica's rules became [a package with no I/O](rules.md), and all the stores got [one file layer](file-layer.md).
+[CONTRIBUTING.md](../CONTRIBUTING.md) has the map, and [the journal's index](README.md#words-that-have-changed) a key to the old words.
+
+No signed format changed in these steps: `docs/vectors.json` and the example bundle were left alone, and still verify.
+
+## The tap's binary
+
+The tap used the lane package for 432 lines of writer, and so imported the replicas' whole storage engine. Now the writer is `tap/lanewriter`, and the two sides
+share only `merkle`. The simulation still runs both sides together, which is why the writer's rules, `Sender`, are exported.
+
+| Our own code in the binary that a tap runs, without generated code | Lines | Without comments and blank lines |
+|---|---|---|
+| Before: `tapseal` | 32,876 | 26,804 |
+| Before: only the packages that the tap's role imported | 12,796 | 10,290 |
+| Now: `tapseal-tap` | 11,913 | 9,039 |
+
+```sh
+go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
+```
+
+The tap itself and its writer are 1,300 of those lines. The largest parts are `audit` (4,000), the HTTP server (2,000), `rpc` (1,400) and the replicas' client (1,100).
+A tap uses well under half of `audit` and of that client: it never verifies a bundle or computes a standing. Splitting them would cut the reading further, but `audit` is a public package
+that outsiders find easy to use as it is, so we left it whole. A test lists the packages that the binary may hold, so it cannot grow unnoticed.
+
+## Options that we did not take
+
+| Option | Why not |
+|---|---|
+| Put the stand-in model in `lab/` | It is the only engine there is, so `tapseald` could then run neither a gateway nor a replayer. It belongs there once an outside engine can be audited. |
+| Keep one binary, and leave the lab out with a build tag | A reader would have to check the tags of every file to know what is in the box. With a program of its own, `go list -deps` says. |
+| A stock linter for side effects in `if` headers | Those that we know of ban every initialiser, including `if err := f(); err != nil`. Our rule is ten lines in `test/lint`. It found 246 cases, counting tests and experiments. |
+
+## Wrong guesses
+
+- **We expected the linker to drop the drills' code from `tapseald`**, since nothing there calls it. It did not: the model's `Gradient` and `Edited` were exported methods,
+  and the linker keeps those when a program uses reflection. They are now plain functions, and a test reads the binaries' function tables.
+- **We expected rewording to be free of surprises.** Reading every line closely enough to explain it found real bugs: a read error that made a store discard intact data, an alert that could never
+  fire, and a vault that stayed unready after a gateway died. Each has a regression test.
