@@ -70,8 +70,8 @@ func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 func TestAPartyThatUsesUpItsSlotsHoldsUpOnlyItself(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nodetest.Counts{audit.Gateway: 2}, nil)
-	links := func(name string, patience time.Duration) error {
-		ctx, cancel := context.WithTimeout(c.ctx, patience)
+	links := func(name string, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		_, err := c.client(name).Pinned("replica-0").Links(ctx)
 		return err

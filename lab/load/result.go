@@ -49,7 +49,7 @@ type GroupResult struct {
 	Timeline []*Second `json:"timeline"`
 }
 
-// A Second is one second of a Tally.
+// A Second is one second of a GroupResult.
 type Second struct {
 	Counts
 	Total Latency `json:"total"`

@@ -36,7 +36,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	for _, habit := range []struct {
 		prompt, tokens int
 		stream         bool
-		patience       time.Duration
+		timeout        time.Duration
 	}{
 		{100, 70, true, time.Minute},             // spans several epochs
 		{100, 500, true, 700 * time.Millisecond}, // is cancelled
@@ -45,7 +45,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	} {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				ask(ctx, c.Links[0], harness.Request(noise(habit.prompt), habit.tokens, habit.stream), habit.patience)
+				ask(ctx, c.Links[0], harness.Request(noise(habit.prompt), habit.tokens, habit.stream), habit.timeout)
 			}
 		})
 	}
@@ -76,13 +76,13 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 	awaitEpochs(t, c, 3)
 
 	office, reader, replica := c.As("office-0"), c.As(vault(2)), c.As("replica-1")
-	book, stored := ledger.New(office), disk(c)
+	replicas, stored := ledger.New(office), disk(c)
 	endings, spanning, frames := map[audit.FinishReason]int{}, 0, 0
-	status, err := book.Status(t.Context())
+	status, err := replicas.Status(t.Context())
 	check(t, err)
 	last := status.Published
 	for epoch := status.Drawn + 1; epoch <= last; epoch++ { // the real office may have drawn one before it stopped
-		published, err := book.Seal(t.Context(), epoch)
+		published, err := replicas.Seal(t.Context(), epoch)
 		check(t, err)
 		var challenges errgroup.Group
 		challenges.SetLimit(4)
@@ -112,7 +112,7 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 
 		draw, err := audit.NewDraw(office.Accord(), &published.Seal, office.Secrets.Draw)
 		check(t, err)
-		harness.Eventually(t, "the draw", func() bool { _, err := book.Draw(t.Context(), draw); return err == nil })
+		harness.Eventually(t, "the draw", func() bool { _, err := replicas.Draw(t.Context(), draw); return err == nil })
 		for _, i := range []int{0, 2, 3, 4} {
 			harness.Eventually(t, "pruning", func() bool { return c.Metric(vault(i), "vault_pruned_epoch") >= float64(epoch) })
 		}
@@ -140,9 +140,9 @@ func noise(size int) string {
 	return b.String()
 }
 
-// ask sends a request and hangs up after its patience, whatever has come of it.
-func ask(ctx context.Context, link, body string, patience time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// ask sends a request and hangs up after its timeout, whatever has come of it.
+func ask(ctx context.Context, link, body string, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body))
 	response, err := http.DefaultClient.Do(request)
