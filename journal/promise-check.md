@@ -245,12 +245,56 @@ it in the background exited while a node was paused. That had also happened duri
 
 Six more runs, before 8869897, were stopped early, to move to a later commit or configuration, and so lack the final checks. With their 1,226 faults they had no violation.
 
+## Scenarios, and the standing
+
+A review of `81159ce` lost data, left clusters down and got "in compliance" where nothing had been checked, although the soak had passed for hours. The soak had three blind spots.
+Vaults prune within seconds, so data that repair had mishandled was gone before anyone needed it. Every fault was undone before progress was checked, so nothing had to recover
+beside a replica that stayed dead. And the standing was checked only for false accusations, never for unearned praise.
+
+The first two cannot be fixed by adding faults to the storms. "No request fails" is true only if nothing else goes wrong at the same time. So each round can now play one
+[scenario](../docs/promises.md#scenarios) alone. The vaults' scenarios keep the office down, so that nothing new is pruned, and read the shard files with a second parser.
+
+We planted four bugs by hand, once each, to see the new checks fail.
+
+| Bug | Scenario | What caught it |
+|---|---|---|
+| A vault is ready before it has caught up | `replace-vaults` | It lacked its shard of all 1,294 stripes |
+| Any token from a clean stop is accepted | `bare-majority` | The replica resumed from its old copy, and Raft panicked |
+| Replicas ignore that a majority of disks is lost | `lost-majority` | Clients got text |
+| Time for which the inspection was down counts as recorded | `stop-all` | The standing was `compliant` |
+
+The runs were on a 32-core machine shared with other jobs, at a load average of 20 to 520, while the packages were being reorganised. Minutes are those of the rounds.
+
+| Commit | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|---|
+| Before the new repair | `--seed 301 --amend` | 9 | 253 | 58,657 | 4,462 | 0 |
+| The first with scenarios | `--seed 302 --scenarios all --storm 0s` | 4 | 21 | 23,244 | 2,104 | 10: the check's own mistake |
+| Soon after | `--seed 303 --replicas 5 --cheat --scenarios all --heavy` | 9 | 170 | 54,443 | 4,497 | 11: the same |
+| 53099bd | `--seed 304 --amend --scenarios all --heavy --timeout 150s` | 8 | 90 | 45,597 | 3,029 | 1: a backlog of repairs |
+| 434a576 | `--seed 7 --withhold --deadline 5s` | 4 | 94 | 25,889 | 2,531 | 0 |
+| 9ed765c | `--seed 305 --replicas 5 --cheat --amend --scenarios all --heavy --storm 10s` | 8 | 107 | 46,822 | 3,955 | 1: a gap timed short |
+| 665c222 | `--seed 304 --amend --scenarios all --heavy --storm 10s` | 8 | 88 | 43,703 | 3,543 | 0 |
+
+**The check's own mistake.** The office's alarm that history was contradicted had always been a violation. After `lost-majority` that alarm is right. It is now required there, and still forbidden at any other time.
+
+**A backlog that needed no repair.** Five vaults each had one segment in their repair backlog for the whole timeout, though all nine were ready, with a loss margin of 3 and no lost blocks.
+In that state the backlog can hold only blocks that repair judges to have never been confirmed. They stay until they are pruned, and an answer of 32,768 tokens was keeping one lane from being pruned.
+The disks were gone before we could confirm that the segment was of that lane. No data was at risk, but with hourly epochs any torn write would have raised `TapsealRepairLagging`.
+A new gauge counts such segments, and the alert leaves them out (`TestATornWriteIsCountedApartInTheBacklog`). The soak excuses them only with `--heavy`.
+
+**A gap that was timed short.** A tap that was away for 32 s showed as 31.85 s unrecorded. Replicas look at the lanes every 250 ms, so a link's gap can come out up to about half a second short, and more on a starved machine.
+This is not fixed. The `dark-link` check now allows 2 s for it. Outages of the inspection itself get no allowance, and showed as 0.3 to 3 s longer than the time for which the soak held them.
+
+**Clean stops had loosened the soak.** When replicas learnt to resume after a clean stop, the soak began to excuse every replica that got SIGTERM from catching up. It now excuses one only if it exited cleanly,
+and enough peers were there to witness the stop and have not died since. Half of the clean restarts now also back the disk up, so that some old disks are copies of a clean stop.
+
 ## What it does not show
 
 - The hours ran at 100 requests a second, and thousands only for minutes. A fault at full load is tested elsewhere, and only one at a time.
 - ext4 forgives some missing syncs, since one file's sync commits every earlier rename and creation. The lanes' simulation has a harsher disk.
 - The second verifier replays nothing, so a match rests on the checkers. It does not check the evidence of concealment, for which no run gives grounds.
 - Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
+- The scenarios, and the code since `81159ce`, have been soaked for minutes, and not for hours. No run takes a cluster through `tapseal loss`, or restores a majority from old copies.
 - The hours' deadline is two minutes. Short ones have been run only for minutes.
 - Failing calls are those of `syscall`, on the data folder. Memory never runs out, and no read returns wrong bytes only once.
 - No node is started while it is short of descriptors, or starved: one that exits stays down until the fault ends.
