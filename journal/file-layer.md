@@ -75,6 +75,10 @@ Moving the code showed three more places that drew a conclusion from a failed re
 - The Raft store's scrub reported damage, and replaced the copy kept for diagnosis, when it had merely run out of descriptors.
 - A vault that could not list its data folder took it to belong to no other accord, and marked it as its own.
 
+A later reading found one more, which the types could not have stopped because nothing was discarded. When a vault could not read a shard, it left the shard out of its
+answer to a peer, with no error. The peer's repair took the answer for complete, and could have concluded that a confirmed block was a torn write, or was lost. The answer now ends
+with an error (`TestAReadThatFailsDoesNotPassForAllThatTheStoreHas`).
+
 ## Cost
 
 A commit makes the same system calls as before. For 1,000 commits, `strace -c` counts 1,000 `fdatasync`, 16 `fsync` and 57 `openat` in the vault, and 1,003, 2 and 2,079

@@ -89,7 +89,10 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	return context.Cause(ctx)
 }
 
+var errUnreadable = status.Error(codes.Unavailable, "the vault cannot read one of its files")
+
 // Read sends the requested shards as they are on disk. The caller verifies their checksums.
+// If a read from the disk fails, it sends the other shards and then fails, so that the caller knows there may be more.
 func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer) error {
 	stream, err := shard.ParseStream(request.Stream)
 	if err != nil {
@@ -97,7 +100,12 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 	}
 	var shards [][]byte
 	var size int
-	for b := range s.store.Read(stream, request.Blocks...) {
+	var incomplete error
+	for b, err := range s.store.Read(stream, request.Blocks...) {
+		if err != nil {
+			incomplete = errUnreadable
+			continue
+		}
 		if size >= readMessage {
 			if err := call.Send(&vaultpb.Shards{Shards: shards}); err != nil {
 				return err
@@ -106,17 +114,19 @@ func (s server) Read(request *vaultpb.ReadRequest, call vaultpb.Vault_ReadServer
 		}
 		shards, size = append(shards, b), size+len(b)
 	}
-	if len(shards) == 0 {
-		return nil
+	if len(shards) > 0 {
+		if err := call.Send(&vaultpb.Shards{Shards: shards}); err != nil {
+			return err
+		}
 	}
-	return call.Send(&vaultpb.Shards{Shards: shards})
+	return incomplete
 }
 
 // Inventory lists one page of the vault's shards, for a peer's repair.
 func (s server) Inventory(_ context.Context, request *vaultpb.InventoryRequest) (*vaultpb.InventoryPage, error) {
 	page, err := s.inventory(request, s.conditions(), s.report())
 	if err != nil {
-		return nil, status.Error(codes.Unavailable, "the vault cannot read one of its files")
+		return nil, errUnreadable
 	}
 	return page, nil
 }

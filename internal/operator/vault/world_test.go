@@ -230,7 +230,12 @@ func (w *world) rebuild(v *simVault, b *repair.Batch) {
 		case peer == nil || w.chance(w.flaky):
 			b.Add(name, nil, false)
 		default:
-			b.Add(name, slices.Collect(peer.store.Read(stream, request.Blocks...)), true)
+			var shards [][]byte
+			complete := true
+			for encoded, err := range peer.store.Read(stream, request.Blocks...) {
+				shards, complete = append(shards, encoded), complete && err == nil
+			}
+			b.Add(name, shards, complete)
 		}
 	}
 	shards, marks := b.Rebuild()

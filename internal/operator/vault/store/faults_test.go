@@ -74,6 +74,31 @@ func TestAFailureAtEveryReadLosesNothing(t *testing.T) {
 	})
 }
 
+// Repair counts the shards that its peers send. If a peer left some out silently, repair would
+// conclude that a confirmed block was a torn write, or that it was lost.
+func TestAReadThatFailsDoesNotPassForAllThatTheStoreHas(t *testing.T) {
+	intact := disktest.New()
+	stored := putTwoFiles(intact)
+	disktest.EveryReadFailure(t, intact, func(d *disktest.Disk, _ error, _ func()) error {
+		s, err := openOn(d)
+		if err != nil {
+			return nil
+		}
+		defer s.Close()
+		got := 0
+		for _, err := range s.Read(stream, 5) {
+			if err != nil {
+				return nil
+			}
+			got++
+		}
+		if got < stored && s.Stats().Losses == 0 { // a vault that counts a loss tells its peers that it may lack shards
+			return fmt.Errorf("it gave %d shards of %d, and no error", got, stored)
+		}
+		return nil
+	})
+}
+
 func TestAFailureAtEveryWriteKeepsWhatWasAcknowledged(t *testing.T) {
 	disktest.EveryWriteFailure(t, func(d *disktest.Disk, losePower func()) error {
 		acknowledged := putTwoFiles(d)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io"
 	"iter"
 	"maps"
@@ -51,13 +52,16 @@ type fileEntry struct {
 }
 
 // latestSegment returns the entries, from all files, of the last segment in a section that starts at or before block.
-func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry) {
+// If there is an error, some file's index could not be read, and there may be more entries.
+func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry, failed error) {
 	s.mu.Lock()
 	files := slices.Clone(s.filesBySection[name])
 	s.mu.Unlock()
 	for _, f := range files {
 		s.mu.Lock()
-		for _, h := range slices.Backward(s.section(f, name)) {
+		entries, err := s.section(f, name)
+		failed = errors.Join(failed, unlessGone(err))
+		for _, h := range slices.Backward(entries) {
 			if h.Start > block || len(found) > 0 && h.Start < found[0].Start {
 				continue
 			}
@@ -68,28 +72,37 @@ func (s *Store) latestSegment(name sectionName, block uint64) (found []fileEntry
 		}
 		s.mu.Unlock()
 	}
-	return found
+	return found, failed
 }
 
-// section returns the entries in a section of a file, or none if they cannot be read. The caller holds mu, and may
-// use the entries only while it does. section releases mu while it reads from the disk.
-func (s *Store) section(f *file, name sectionName) []*vaultpb.IndexEntry {
+// unlessGone returns the error of a read, or nil if it shows that the data is not there: for example,
+// because the file was pruned just now.
+func unlessGone(err error) error {
+	if _, gone := disk.ProvenLoss(err); gone || err == io.EOF || disk.Classify(err) == disk.Absent {
+		return nil
+	}
+	return err
+}
+
+// section returns the entries in a section of a file. The caller holds mu, and may use the entries only
+// while it does. section releases mu while it reads from the disk.
+func (s *Store) section(f *file, name sectionName) (found []*vaultpb.IndexEntry, err error) {
 	sec := f.index.sections[name]
 	if sec == nil {
-		return nil
+		return nil, nil
 	} else if !f.index.saved {
-		return sec.entries
+		return sec.entries, nil
 	}
 	found, ok := s.cache.sections[sec]
 	if !ok {
 		s.mu.Unlock()
-		found, _ = s.entriesSince(f, name, 0)
+		found, err = s.entriesSince(f, name, 0)
 		s.mu.Lock()
 		if len(found) > 0 {
 			s.cache.add(sec, found)
 		}
 	}
-	return found
+	return found, err
 }
 
 // A sectionCache holds saved sections that were read recently. Repair asks for each section many times in a row,
@@ -112,10 +125,17 @@ func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
 // Read yields, for each of the blocks, the encoded shards that the store has of that block's segment, from the
 // segment's start through the block. It does not verify them: the caller must.
 // If the store has nothing of that segment, it may yield the shards of an earlier one.
-func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
+//
+// When a read from the disk fails, Read yields the error and goes on with the other shards. After an error,
+// a shard that was not yielded must not be taken for one that the store lacks.
+func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
 		for _, block := range blocks {
-			for _, h := range s.locate(stream, block) {
+			entries, err := s.locate(stream, block)
+			if err != nil && !yield(nil, err) {
+				return
+			}
+			for _, h := range entries {
 				if !s.readShards(stream, h, block, yield) {
 					return
 				}
@@ -126,32 +146,35 @@ func (s *Store) Read(stream shard.Stream, blocks ...uint64) iter.Seq[[]byte] {
 
 // locate returns the entries of the last segment that starts at or before block, unless that segment is known
 // to end before the block. A long segment may start several sections earlier.
-func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry) {
+func (s *Store) locate(stream shard.Stream, block uint64) (found []fileEntry, err error) {
 	name := sectionOf(shard.Segment{Stream: stream, Start: block})
+	found, err = s.latestSegment(name, block)
 	if stream.Kind == shard.Copies { // an earlier segment would be another exchange's, and has no end mark to say so
-		return slices.DeleteFunc(s.latestSegment(name, block), func(h fileEntry) bool { return block-h.Start >= shard.CopyBlocks })
+		return slices.DeleteFunc(found, func(h fileEntry) bool { return block-h.Start >= shard.CopyBlocks }), err
 	}
-	for back := 0; back <= shard.MaxBlocks/sectionBlocks && len(found) == 0; back, name.number = back+1, name.number-1 {
-		found = s.latestSegment(name, block)
+	for back := 0; back < shard.MaxBlocks/sectionBlocks && len(found) == 0; back++ {
+		name.number--
+		earlier, earlierErr := s.latestSegment(name, block)
+		found, err = earlier, errors.Join(err, earlierErr)
 	}
 	if slices.ContainsFunc(found, func(h fileEntry) bool { return h.End != 0 && h.End <= block }) {
-		return nil
+		return nil, err
 	}
-	return found
+	return found, err
 }
 
 // readShards yields an entry's shards up to and including the block through. It returns false if yield did.
-func (s *Store) readShards(stream shard.Stream, h fileEntry, through uint64, yield func([]byte) bool) bool {
+func (s *Store) readShards(stream shard.Stream, h fileEntry, through uint64, yield func([]byte, error) bool) bool {
 	handle, err := s.disk.Open(h.file.name(shardsSuffix), disk.ReadRandom)
 	if err != nil {
-		return true // pruned just now, or lost, which Scrub will notice
+		return unlessGone(err) == nil || yield(nil, err)
 	}
 	defer handle.Close()
 	return h.read(handle, stream, through, yield)
 }
 
-// read is readShards on an open file. It skips any shard that the disk fails to return.
-func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, through uint64, yield func([]byte) bool) bool {
+// read is readShards on an open file. In place of a shard that the disk fails to return, it yields the error.
+func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, through uint64, yield func([]byte, error) bool) bool {
 	header := shard.Shard{
 		Segment: shard.Segment{Stream: stream, Start: h.Start}, Limit: h.Promised,
 		Shape: shard.Shape{Data: int(h.Data), Parity: int(h.Parity)}, Index: int(h.Index),
@@ -173,10 +196,13 @@ func (h fileEntry) read(file io.ReaderAt, stream shard.Stream, through uint64, y
 		at, end := int64(h.Offsets[i]), h.end(i)
 		if at < runAt || end > runAt+int64(len(run)) {
 			run, runAt = make([]byte, max(min(h.runEnd(i), last), end)-at), at
-			n, _ := file.ReadAt(run, at) // a bad sector shortens the run, and the next shard starts a new one
+			n, err := file.ReadAt(run, at) // a bad sector shortens the run, and the next shard starts a new one
 			run = run[:n]
+			if end > runAt+int64(n) && unlessGone(err) != nil && !yield(nil, err) {
+				return false
+			}
 		}
-		if end <= runAt+int64(len(run)) && !yield(shard.RestoreHeader(run[at-runAt:end-runAt:end-runAt], header)) {
+		if end <= runAt+int64(len(run)) && !yield(shard.RestoreHeader(run[at-runAt:end-runAt:end-runAt], header), nil) {
 			return false
 		}
 	}
@@ -207,8 +233,10 @@ func (h fileEntry) runEnd(i int) int64 {
 
 // Held returns the blocks of a segment for which the store has the shard with the given index. They are in order, and
 // relative to the segment's start. It also reports whether the store has the segment's end mark.
+// A shard whose index cannot be read is left out, so that repair fetches it again.
 func (s *Store) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
-	for _, h := range s.latestSegment(sectionOf(segment), segment.Start) {
+	entries, _ := s.latestSegment(sectionOf(segment), segment.Start)
+	for _, h := range entries {
 		if h.Start != segment.Start {
 			continue
 		}

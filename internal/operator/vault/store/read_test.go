@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/tapseal/tapseal/internal/operator/shard"
@@ -22,7 +23,11 @@ func (r *countingReader) ReadAt(b []byte, at int64) (int, error) {
 	if at < r.end {
 		readable = r.file[:r.bad]
 	}
-	return bytes.NewReader(readable).ReadAt(b, at)
+	n, err := bytes.NewReader(readable).ReadAt(b, at)
+	if err != nil && at < r.end {
+		err = syscall.EIO
+	}
+	return n, err
 }
 
 // With a call for each shard, vaults on slow disks finished no opening within a short deadline.
@@ -46,7 +51,12 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 				disk.file = slices.Concat(disk.file, b, make([]byte, c.between))
 			}
 			var got []uint64
-			h.read(disk, stream, 5, func(b []byte) bool {
+			var failed int
+			h.read(disk, stream, 5, func(b []byte, err error) bool {
+				if err != nil {
+					failed++
+					return true
+				}
 				s, _, err := shard.Parse(b)
 				if err != nil {
 					t.Fatal(err)
@@ -54,6 +64,9 @@ func TestShardsThatLieCloseAreReadTogether(t *testing.T) {
 				got = append(got, s.Block)
 				return true
 			})
+			if len(got)+failed != 6 {
+				t.Errorf("%d blocks and %d errors do not account for six blocks", len(got), failed)
+			}
 			if !slices.Equal(got, c.want) || disk.calls != c.calls {
 				t.Errorf("got blocks %v in %d calls, want %v in %d", got, disk.calls, c.want, c.calls)
 			}

@@ -294,7 +294,10 @@ func TestTinyShardsAreReadAsTheyWereWritten(t *testing.T) {
 		t.Errorf("%d bytes of shards take %d", uncompressed, got)
 	}
 	for _, from := range []string{"memory", "the indexes", "a scan"} {
-		got := slices.Collect(s.Read(stream, 9))
+		var got [][]byte
+		for b := range s.Read(stream, 9) {
+			got = append(got, b)
+		}
 		for block := range uint64(10) {
 			if !slices.ContainsFunc(got, func(b []byte) bool { return bytes.Equal(b, sample(block, 5)) }) {
 				t.Errorf("by way of %s, block %d is lost", from, block)
