@@ -17,7 +17,7 @@ const CoverageLag = 5 * time.Second
 // restartGrace is how long a link may appear to be silent now before that makes the claim unconfirmed.
 // A quick restart shows up in the watches only after it is over, when the tap is already recording
 // again. The time still counts as not recorded.
-const restartGrace = 2 * time.Second
+const restartGrace = 2500 * time.Millisecond
 
 // CoverageEvidence is the input to [AssessCoverage]. The caller must have verified every signature in
 // it. The lists cover the inspection's whole life, whatever the period.

@@ -75,7 +75,7 @@ The first version could still be made greener in four ways. Each has a test in `
 - The true date of a finding. The replica that makes one could backdate it out of a recent period. It still counts for the whole life, and the console lists it as earlier.
 - Checkers that are all away for less than a whole epoch. Their reports do not say when in the epoch they probed.
 - A pause of less than 1.5 s in one lane, or of less than 2 s in the ledger. Only the routine probes cover those.
-- A link's gap to better than about half a second. The soak saw one of 32 s show as 31.85 s.
+- A link's gap to better than three snapshots, or 0.75 s. The soak saw one of 32 s show as 31.85 s, so gaps are now rounded up (`TestAGapIsNeverShownShorterThanItWas`).
 - An outage across which two replicas' clocks were both set back.
 - A tap that is recording while traffic goes around it. That is for probes.
 - The last one to five seconds. The claim says until when it holds, and the console's bars end there.

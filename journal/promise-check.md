@@ -282,8 +282,8 @@ In that state the backlog can hold only blocks that repair judges to have never 
 The disks were gone before we could confirm that the segment was of that lane. No data was at risk, but with hourly epochs any torn write would have raised `TapsealRepairLagging`.
 A new gauge counts such segments, and the alert leaves them out (`TestATornWriteIsCountedApartInTheBacklog`). The soak excuses them only with `--heavy`.
 
-**A gap that was timed short.** A tap that was away for 32 s showed as 31.85 s unrecorded. Replicas look at the lanes every 250 ms, so a link's gap can come out up to about half a second short, and more on a starved machine.
-This is not fixed. The `dark-link` check now allows 2 s for it. Outages of the inspection itself get no allowance, and showed as 0.3 to 3 s longer than the time for which the soak held them.
+**A gap that was timed short.** A tap that was away for 32 s showed as 31.85 s unrecorded. Replicas look at the lanes every 250 ms, so a link's gap could come out up to about half a second short, and more on a starved machine.
+The `dark-link` check was first given an allowance of 2 s. Then the replicas were changed to round a gap up, and the allowance was taken away again. Outages of the inspection itself showed as 0.3 to 3 s longer than the time for which the soak held them.
 
 **Clean stops had loosened the soak.** When replicas learnt to resume after a clean stop, the soak began to excuse every replica that got SIGTERM from catching up. It now excuses one only if it exited cleanly,
 and enough peers were there to witness the stop and have not died since. Half of the clean restarts now also back the disk up, so that some old disks are copies of a clean stop.

@@ -46,27 +46,44 @@ type snapshot struct {
 type laneSize struct{ number, size uint64 }
 
 // A tapActivity follows the growth of one tap's lanes.
+//
+// A silence is noticed only after quietAfter, and a quick restart only once it is over. So the first part of every
+// gap has already been counted as recorded. To make up for that, the tap still counts as silent for as long again
+// after it is back. Where the snapshots leave the exact times open, the gap is taken to be as long as it could
+// have been. It may thus be shown a few snapshots too long, but never too short.
 type tapActivity struct {
 	last laneSize
-	grew time.Duration // the uptime at which a lane last grew
+	seen time.Duration // the uptime of the latest snapshot
 	lane uint64        // the lane that grew, or 0 if none has grown since this process began to look
 
-	// silentUntil is the uptime before which the tap still counts as silent, though it is back. A silence is
-	// noticed only after quietAfter, and a quick restart only once it is over. So that each gap
-	// has its real length, the part that was missed at its start is added to its end.
-	silentUntil time.Duration
+	grewBy   time.Duration // the uptime of the latest snapshot that showed growth
+	unproven time.Duration // the time counted as recorded since the snapshot before that one, when the gap may have begun
+	owed     time.Duration // how much longer the tap counts as silent, though it is back
 }
 
-// recording notes a lane's size, and reports whether its tap counts as recording.
+// recording notes a lane's size, and reports whether its tap counts as recording since the previous snapshot.
 func (p *tapActivity) recording(now laneSize, uptime time.Duration) bool {
-	if now != p.last && now.size > 0 {
-		if quiet := uptime - p.grew; p.lane > 0 && (quiet > quietAfter || now.number != p.lane) {
-			p.silentUntil = max(p.silentUntil, uptime) + min(quiet, quietAfter)
-		}
-		p.grew, p.lane = uptime, now.number
+	elapsed := uptime - p.seen
+	grew := now != p.last && now.size > 0
+	// The step in which a tap comes back from a gap counts as part of the gap.
+	returned := grew && p.lane > 0 && (uptime-p.grewBy > quietAfter || now.number != p.lane)
+	if returned {
+		p.owed += p.unproven
 	}
-	p.last = now
-	return p.lane > 0 && uptime-p.grew <= quietAfter && uptime >= p.silentUntil
+	if grew {
+		p.grewBy, p.lane, p.unproven = uptime, now.number, 0
+	}
+	p.last, p.seen = now, uptime
+
+	switch {
+	case p.lane == 0 || returned || uptime-p.grewBy > quietAfter:
+		return false
+	case p.owed > 0:
+		p.owed = max(0, p.owed-elapsed)
+		return false
+	}
+	p.unproven += elapsed
+	return true
 }
 
 // A watcher turns snapshots into watches. It does no I/O.
@@ -125,7 +142,7 @@ func (w *watcher) interrupted(previous, s *snapshot) bool {
 func (w *watcher) silent(s *snapshot) (taps []string) {
 	for _, tap := range s.terms.Names(audit.Tap) {
 		if w.taps[tap] == nil {
-			w.taps[tap] = &tapActivity{last: s.lanes[tap]}
+			w.taps[tap] = &tapActivity{last: s.lanes[tap], seen: s.uptime}
 		}
 		if !w.taps[tap].recording(s.lanes[tap], s.uptime) {
 			taps = append(taps, tap)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -68,8 +69,41 @@ func TestAWatchCoversOnlyWhatTheReplicaSaw(t *testing.T) {
 				silent += w.Length
 			}
 		}
-		if len(s.unsaved) != c.watches || (silent-c.silent).Abs() > snapshotEvery || (covered-20*second-c.covered).Abs() > 2*snapshotEvery {
+		if len(s.unsaved) != c.watches || silent < c.silent || silent > c.silent+2*snapshotEvery || (covered-20*second-c.covered).Abs() > 2*snapshotEvery {
 			t.Errorf("%s: %d watches cover %v, with the tap silent for %v", name, len(s.unsaved), covered, silent)
+		}
+	}
+}
+
+// A replica sees a lane only at its snapshots, which come unevenly on a busy machine.
+func TestAGapIsNeverShownShorterThanItWas(t *testing.T) {
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		within := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
+		slowest := snapshotEvery + within(time.Second)
+		stopped := 5*time.Second + within(time.Second)
+		gap := within(8 * time.Second)
+
+		// The tap appends every millisecond, and comes back with a new lane.
+		s := newFeeder(t)
+		for s.next.uptime < 25*time.Second {
+			step := snapshotEvery + within(slowest-snapshotEvery+1)
+			s.next.uptime, s.next.ledger, s.next.wall = s.next.uptime+step, s.next.ledger+step, s.next.wall.Add(step)
+			lane := laneSize{1, uint64(min(s.next.uptime, stopped).Milliseconds())}
+			if back := s.next.uptime - stopped - gap; back > 0 {
+				lane = laneSize{2, 1 + uint64(back.Milliseconds())}
+			}
+			s.next.lanes = map[string]laneSize{"tap-0": lane}
+			s.observe(s.next)
+		}
+		var shown time.Duration
+		for _, w := range s.unsaved {
+			if len(w.Silent) > 0 {
+				shown += w.Length
+			}
+		}
+		if shown < gap || shown > gap+3*slowest {
+			t.Fatalf("seed %d: with snapshots up to %v apart, a gap of %v shows as %v", seed, slowest, gap, shown)
 		}
 	}
 }

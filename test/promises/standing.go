@@ -120,10 +120,8 @@ func (f *fault) stopAll() {
 
 // darkLink pauses or kills a tap, for longer than its budget for gaps.
 func (f *fault) darkLink() {
-	// Replicas look at the lanes four times a second, or every two seconds at worst, so they time a gap only that closely.
-	const resolution = 2 * time.Second
-	f.hold = gapBudget + 2*resolution
-	f.measureOutage(f.hold-resolution, func() {
+	f.hold = gapBudget + 2*time.Second
+	f.measureOutage(f.hold, func() {
 		if f.rng.IntN(2) == 0 {
 			f.pause(f.pick("tap"))
 		} else {
