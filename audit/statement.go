@@ -69,7 +69,7 @@ func Sign(a *Accord, s Statement, signer string, key ed25519.PrivateKey) {
 // message returns the bytes that s's signature covers.
 func (a *Accord) message(s Statement) []byte {
 	if co, ok := s.(*Cosignature); ok {
-		return []byte(a.checkpointText(co.Epoch, co.Root)) // so that stock note verifiers accept it
+		return []byte(a.checkpointText(co.Epoch, co.Root)) // the signed-note format, so that transparency logs' tools can verify it
 	}
 	return canon.Append(a.Domain(s.kind()), func(c *canon.Coder) {
 		s.body(c)
@@ -78,7 +78,7 @@ func (a *Accord) message(s Statement) []byte {
 }
 
 // anyEpoch is passed to checkSigned for statements that belong to no particular epoch. It accepts any
-// key that the signer has ever had.
+// key that the signer has ever had, because epoch 0 comes before every amendment.
 const anyEpoch = 0
 
 // checkSigned verifies that a node in one of the given roles signed s. It accepts the key that the node
@@ -86,6 +86,7 @@ const anyEpoch = 0
 // epoch after its key has been replaced. It refuses a key that was retired before that epoch.
 func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
 	sig, oldest := s.signed(), a.At(epoch)
+	// Go back through the versions of the accord, from the latest amendment to the one in force in that epoch.
 	for terms := a; ; terms = terms.previous {
 		n, ok := terms.Node(sig.Signer)
 		if ok && slices.Contains(roles, n.Role) && ed25519.Verify(n.Key[:], a.message(s), sig.Signature[:]) {
@@ -123,6 +124,7 @@ func Unmarshal(data []byte, s Statement) error { return canon.Decode(data, codeW
 
 // ParseFact decodes a fact of any kind, which it does not verify.
 func ParseFact(data []byte) (Fact, error) {
+	// The encoding starts with the kind's name, after one byte that gives the name's length.
 	if len(data) > 0 && len(data) > int(data[0]) {
 		kind := string(data[1:][:data[0]])
 		for _, empty := range factConstructors {

@@ -49,3 +49,24 @@ that outsiders find easy to use as it is, so we left it whole. A test lists the 
   and the linker keeps those when a program uses reflection. They are now plain functions, and a test reads the binaries' function tables.
 - **We expected rewording to be free of surprises.** Reading every line closely enough to explain it found real bugs: a read error that made a store discard intact data, an alert that could never
   fire, and a vault that stayed unready after a gateway died. Each has a regression test.
+
+## A newcomer's reading
+
+Afterwards, a Go engineer who had never seen the project read the README, the architecture, the runbook and ten source files chosen at random, with only the glossary
+to hand. They explained each in writing, and then checked the explanations against the rest of the code.
+
+The purpose and the mechanism of all thirteen came back right. But 66 passages needed a second reading or a guess: 23 in the documents, and 43 in the code.
+Only one file, `shard/cursor.go`, had none. These were misunderstood:
+
+| The reader thought | In fact | What misled them |
+|---|---|---|
+| An end mark is a block of its own. | It is a shard with no data, and bears the last block's number. | The glossary was wrong. |
+| A shard's limit is a size. | It is an exchange number, which says when the segment may be pruned. | "the lowest limit seen" |
+| A replay's extents are ranges of bytes. | They are prefixes of the answer, in tokens. | The word was defined only in another package. |
+| Openings have one deadline, which moves and yet can be overrun. | They are due at a fixed time. A second time, which moves, decides a miss. | The documents called both "the deadline". |
+| A vault never prunes a file that it could not read at start-up. | It does, once it has read the file or its index. | The runbook was wrong. |
+
+Most stumbles had one cause: a file used a word that only a neighbouring file defined, such as *group*, *generation*, *share* or *home*. Such files now define their
+words or say where to look, and the glossary has eight more entries. Sentences that held several facts were split, and a few clever lines were written out. No behaviour changed.
+
+Ten files are a small sample, and the reader mended the text themselves. Expect about four such passages in each file that has not been read in this way.

@@ -10,8 +10,9 @@ import (
 	"github.com/tapseal/tapseal/lab/bench"
 )
 
+// benchCmd measures what the audit costs, by sending the same load to an audited cluster and to bare servers.
 type benchCmd struct {
-	Rate     float64       `help:"Compare at this many requests a second, and report CPU. The default is to find the highest rate."`
+	Rate     float64       `help:"Compare audited and bare servers at this many requests a second, and report CPU. The default is to find the highest rate."`
 	Duration time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`
 	Taps     int           `default:"4" help:"Number of links."`
 	Pace     float64       `help:"Hold each stream to this many tokens a second."`
@@ -30,8 +31,9 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer b.Close()
-	if err = b.Report(ctx, c.Rate); errors.Is(err, bench.ErrUnsound) {
-		return verificationError{err}
+	err = b.Report(ctx, c.Rate)
+	if errors.Is(err, bench.ErrUnsound) { // for example, an answer was wrong or a node died
+		return verificationError{err} // exit status 1, as for any check that was made and failed
 	}
 	return err
 }

@@ -49,16 +49,19 @@ func newPool(self *node.Self) *pool {
 	return &pool{self: self, offers: make(chan offer)}
 }
 
+// server returns the server that replayers call. They hold their checker's key, so their role is audit.Checker.
 func (p *pool) server() *rpc.Server {
 	srv := p.self.RPC.Server(rpc.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Checker}})
 	checkerpb.RegisterCheckerServer(srv, p)
 	return srv
 }
 
-// replay runs j on the next free slot. A replay may take any length of time, as long as its slot sends
-// heartbeats.
+// replay is the checker's side of the pool, and [pool.Replay] is the replayers'. It runs j on the next free
+// slot. That may take any length of time, as long as the slot sends heartbeats. If the slot is lost, replay
+// returns errSlotLost, and does not try another.
 func (p *pool) replay(ctx context.Context, j *job) (result, error) {
-	o := offer{canon.Append(make([]byte, 0, len(j.exchange.Prompt)+len(j.steps)+1024), j.code), make(chan *checkerpb.Report, 1)}
+	buf := make([]byte, 0, len(j.exchange.Prompt)+len(j.steps)+1024)
+	o := offer{data: canon.Append(buf, j.code), answer: make(chan *checkerpb.Report, 1)}
 	select {
 	case p.offers <- o:
 	case <-ctx.Done():
@@ -72,13 +75,14 @@ func (p *pool) replay(ctx context.Context, j *job) (result, error) {
 	}
 }
 
-// parseReport reads the report on a job with n extents.
+// parseReport reads the report on a job with n extents. An extent is a prefix of the answer that a sample
+// needs checked, and the report has two hashes for each.
 func parseReport(report *checkerpb.Report, n int) (r result, err error) {
 	const size = len(audit.Hash{})
 	switch {
 	case report == nil:
 		return r, errSlotLost
-	case report.State == checkerpb.Report_IMPOSSIBLE:
+	case report.State == checkerpb.Report_IMPOSSIBLE: // no run of the model could have the job's metadata
 		return result{impossible: true}, nil
 	case report.State != checkerpb.Report_REPLAYED || len(report.TextHash) != n*size || len(report.MetadataHash) != n*size:
 		return r, errFailed
@@ -96,6 +100,7 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	if rpc.Caller(ctx).Name != p.self.Name {
 		return status.Error(codes.PermissionDenied, "a replayer must hold its own checker's key")
 	}
+	// The header tells the replayer that its slot was accepted, without its having to wait for a job.
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}

@@ -18,11 +18,13 @@ import (
 )
 
 // Options configure one run of a cluster. They are not saved, so they may differ from run to run.
+//
+// A lab cluster runs every role as "tapseal node", which is what tapseald and tapseal-tap run, plus the lab's cheats.
 type Options struct {
 	Flags   map[string][]string // further flags of "tapseal node", by role or by name
 	Restart bool                // start a node again when it dies
-	Bare    bool                // run only a bare server at each tap's address
-	Bypass  bool                // put a bare server at the address of a tap that dies
+	Bare    bool                // run only an unaudited server at each tap's address, as a baseline
+	Bypass  bool                // cheat: put an unaudited server at the address of a tap that dies
 	Log     *slog.Logger
 
 	// Serving is called once every node is ready and cluster.json is written.
@@ -31,6 +33,9 @@ type Options struct {
 
 // Up runs the nodes of the cluster in dir until ctx ends, and returns once all
 // are gone. If dir holds no cluster yet, Up first creates one from the plan.
+//
+// Three things describe a cluster. The plan says what to create, and is ignored after that. The layout, nodes.json,
+// lists the nodes that run from this folder. The manifest, cluster.json, has this run's command lines and pids.
 func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 	for who := range opts.Flags {
 		if !slices.Contains(site.Roles, who) && !site.IsNodeName(who) {
@@ -59,7 +64,8 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 				return err
 			}
 		}
-		if err := create(plan, func(string) site.Dir { return d }); err != nil {
+		sameFolder := func(host string) site.Dir { return d } // every host's files go in this one folder
+		if err := create(plan, sameFolder); err != nil {
 			return err
 		}
 	}
@@ -97,6 +103,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 	for _, at := range placed.Nodes {
 		role, _ := site.SplitName(at.Name)
 		n := Node{Name: at.Name, Role: role, Data: d.Data(at.Name), Log: LogFile(d, at.Name), Monitor: "http://" + at.Monitor}
+		// The prefix, if there is one, is a wrapper command such as taskset.
 		n.Argv = slices.Concat(at.Prefix,
 			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},
 			opts.Flags[role], opts.Flags[n.Name])

@@ -16,8 +16,8 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// openers is how many first attempts at an opening a vault makes at once, and also how many retries. A draw comes
-// as a burst, and must not take the processors that writes need.
+// openers limits concurrency: a vault runs this many first attempts at an opening at once, and this many retries
+// beside them. A draw comes as a burst, and must not take the processors that writes need.
 const openers = 2
 
 // The vaults deliberately spread a fresh draw's openings over some time: sampleSpread for each sample, within these
@@ -36,6 +36,11 @@ const postEvery = 300 * time.Millisecond
 // A revealer answers draws. It keeps nothing on disk. Its work is always the challenges that have no reveal in the
 // ledger, so after a crash it, or another vault, simply starts on those again.
 //
+// Each challenge is a task, which is settled once the ledger has a reveal for it. An epoch is settled once all its
+// tasks are. The tasks are divided into shares (shares.go), and a schedule says which vault takes each share, and
+// when (schedule.go). The vault groups a share's tasks by exchange, and builds one encrypted blob for each group
+// (open.go). A blob with its tasks is a posting, which this file sends to the ledger.
+//
 // The commit point of a reveal is the ledger's write of the reveal fact. The ledger keeps the first one for each
 // challenge, so posting an opening twice is harmless.
 type revealer struct {
@@ -44,7 +49,7 @@ type revealer struct {
 	options     Options
 	queue       openerQueue   // for first attempts
 	retries     chan struct{} // a semaphore for retries, which are kept apart so that lost data delays no other sample
-	attemptTime atomic.Int64  // how long recent attempts took, in nanoseconds; it rises at once, and falls by halves
+	attemptTime atomic.Int64  // in nanoseconds: the last attempt's duration, or half the previous value if that is more
 
 	unposted unposted
 
@@ -58,7 +63,8 @@ func newRevealer(self *node.Self, client *ledger.Client, options Options) *revea
 		self.Gauge("vault_"+name, help, func() float64 { return float64(n.Load()) })
 	}
 	gauge("openings_pending", "Challenges that this vault is opening or waiting to.", &r.pending)
-	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(math.MaxUint64)) })
+	const allEpochs = math.MaxUint64
+	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(allEpochs)) })
 	gauge("openings_failed", "Attempts at an opening that failed, since the start.", &r.failed)
 	gauge("openings_fetched_bytes", "Compressed bytes that openings fetched from the vaults, since the start.", &r.fetched)
 	gauge("reveals", "Reveals by this vault that the ledger took, since the start.", &r.posted)
@@ -107,9 +113,11 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	for i := range tasks {
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
-	schedule := revealSchedule{r.self.Accord().Names(audit.Vault), r.self.Name, drawn.Draw.Due - drawn.Draw.At}
+	schedule := revealSchedule{vaults: r.self.Accord().Names(audit.Vault), self: r.self.Name, window: drawn.Draw.Due - drawn.Draw.At}
 	untaken := divide(tasks, len(schedule.vaults))
 
+	// The openings should be in before they are due, and before the next draw. Spreading them may use a third of
+	// that time, which leaves the rest for retries and for taking over from other vaults.
 	available := min(schedule.window, r.self.Accord().Policy.Epoch.Duration)
 	spread := min(max(sampleSpread*time.Duration(len(tasks)), minSpread), maxSpread, available/3)
 	if status.Published > epoch {
@@ -133,7 +141,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 		// The first poll has nothing to compare with, and a failed poll shows nothing, so neither finds a vault
 		// quiet.
 		quiet := func(vault string) bool { return poll > 0 && err == nil && !active[vault] }
-		elapsed := status.Time - drawn.Draw.At + time.Since(began)
+		elapsed := status.Time - drawn.Draw.At + time.Since(began) // since the draw
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
 		if mine := schedule.take(untaken, elapsed, quiet); len(mine) > 0 {
 			untaken = slices.DeleteFunc(untaken, func(s *share) bool { return slices.Contains(mine, s) })
@@ -165,8 +173,9 @@ func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task)
 // extends the deadline of the rest.
 func (w *epochWork) post(ctx context.Context) {
 	var waiting []posting
-	slow := 2 * w.step
-	for limit := 64; ; {
+	slowCall := 2 * w.step // a call that takes longer than this is slow
+	limit := 64            // the most postings in the next call
+	for {
 		if len(waiting) == 0 {
 			select {
 			case <-ctx.Done():
@@ -181,7 +190,7 @@ func (w *epochWork) post(ctx context.Context) {
 		batch, began := waiting[:min(limit, len(waiting))], time.Now()
 		failpoint.At("reveal")
 		again, answered, err := w.send(ctx, batch)
-		if !answered || time.Since(began) > slow {
+		if !answered || time.Since(began) > slowCall {
 			limit = max(len(batch)/8, 1)
 		} else {
 			limit = min(max(limit, 2*len(batch)), ledger.MaxBatch)
@@ -203,14 +212,15 @@ func (w *epochWork) post(ctx context.Context) {
 			}
 			w.self.Log.Warn("cannot post openings; retrying", "epoch", w.epoch, "err", err)
 		} else if len(waiting) == 0 && !nearLimit {
-			sleep.For(ctx, min(postEvery, slow/4)-time.Since(began))
+			// Let the next batch fill, but for at most half a step, or the other vaults would take this one for quiet.
+			sleep.For(ctx, min(postEvery, slowCall/4)-time.Since(began))
 		}
 	}
 }
 
 // send submits a reveal for each unsettled challenge of some postings. It returns the tasks that must be submitted
-// again, whether the ledger answered at all, and the reason for submitting again. A challenge that another reveal
-// has settled first needs nothing more.
+// again, and whether the ledger answered at all. err is the failure of the call, or else one of the rejections.
+// A task that gets ErrConflict or ErrFrozen is not submitted again, because another reveal has settled it first.
 func (w *epochWork) send(ctx context.Context, batch []posting) (again map[*task]bool, answered bool, err error) {
 	var tasks []*task
 	var openings []ledger.Opening

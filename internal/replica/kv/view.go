@@ -81,6 +81,7 @@ func (v *View) Last(prefix string) (last Entry, ok bool) {
 		if ok {
 			last = *e
 		}
+		// The descent starts at end itself, which lacks the prefix. Only if that key exists does it take a second step.
 		return !ok && e.Key > prefix
 	}
 	if len(end) == 0 {
@@ -105,7 +106,10 @@ func (v *View) Count(prefix string) int {
 func (v *View) Since(revision uint64) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
 		v.byRevision.AscendGreaterOrEqual(&Entry{Revision: revision}, func(e *Entry) bool {
-			return e.Revision == revision || yield(*e)
+			if e.Revision == revision {
+				return true // written at the revision, not after it
+			}
+			return yield(*e)
 		})
 	}
 }

@@ -64,8 +64,8 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 }
 
 // copyMissing copies the records and blobs that an inventory lists, and fails if this replica still lacks some.
-// Of the permanent blobs, it copies only those that urgent picks.
-func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, urgent blobPicker) error {
+// pick chooses which of the permanent blobs to copy now.
+func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, pick blobPicker) error {
 	heads := make([]*audit.Head, len(states))
 	for i := range states {
 		heads[i] = &states[i].Head
@@ -82,7 +82,7 @@ func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logst
 			return fmt.Errorf("replica %d did not give lane %s up to %d", r.from, heads[i].Lane, heads[i].Size)
 		}
 	}
-	return inc.copyMissingBlobs(ctx, r, urgent)
+	return inc.copyMissingBlobs(ctx, r, pick)
 }
 
 // pullRecords copies from one replica the records that this one lacks under the given heads, for as long as

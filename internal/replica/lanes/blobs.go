@@ -12,13 +12,21 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file stores blobs on a majority, fetches them, and copies those that this replica lacks. A blob is named by
+// its hash and filed under an epoch. When the epoch is archived its blobs are dropped, which is ErrDropped in Go and
+// Pruned in a reply. Evidence bundles are filed under the pseudo-epoch Permanent, and are never dropped.
+
 // putBlobs returns nil once a majority has synced the blobs, which it sends in as many messages as they need.
 // Given no blobs, it tests that a majority has room and can sync a write.
 func (inc *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	for {
-		n, timeout := 0, shortTimeout
+		n := 0 // how many blobs go in this message
 		for size := 0; n < len(blobs) && size < inc.blobBytes; n++ {
-			size, timeout = size+len(blobs[n]), transferTimeout
+			size += len(blobs[n])
+		}
+		timeout := shortTimeout
+		if n > 0 {
+			timeout = transferTimeout
 		}
 		q := &pb.Question{Kind: &pb.Question_PutBlobs{PutBlobs: &pb.PutBlobs{Epoch: epoch, Blobs: blobs[:n]}}}
 		replies, err := inc.askMajority(ctx, q, timeout, inc.putIsDecided)
@@ -51,7 +59,8 @@ func (inc *incarnation) putIsDecided(replies []reply) bool {
 	return inc.isMajority(len(replies)-full) || inc.isMajority(full)
 }
 
-// servePutBlobs stores blobs if there is room. Given none, it makes the sync before the reply write to the disk, as a test.
+// servePutBlobs stores blobs if there is room. A request with no blobs asks whether this replica could store some.
+// To find out, it journals an empty change, so that the sync which precedes every reply really writes to the disk.
 func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	if len(q.Blobs) == 0 {
 		a.Full = !inc.hasRoomForBlobs(q.Epoch, 0)
@@ -68,8 +77,9 @@ func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	return err
 }
 
-// storeBlobs stores blobs if fits accepts their total size. If the write fails, it fails the log store too. The replica
-// is then silent until it has been repaired, so that it does not tell Store.Writable that it could store blobs.
+// storeBlobs stores blobs if fits accepts their total size. If the write fails, it marks the log store as failed too,
+// which silences the replica until it has been repaired. Otherwise Store.Writable, which writes only to the log store,
+// would go on counting this replica as able to store blobs.
 func (inc *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
 	size := 0
 	for _, data := range blobs {
@@ -87,6 +97,7 @@ func (inc *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size 
 	return err
 }
 
+// dropped reports whether the epoch's blobs have been deleted.
 func (inc *incarnation) dropped(epoch uint64) bool {
 	return epoch != Permanent && epoch <= inc.logStore.Metadata().Dropped
 }
@@ -100,7 +111,7 @@ func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Ha
 		return nil, ErrDropped
 	}
 	q := &pb.Question{Kind: &pb.Question_GetBlobs{GetBlobs: &pb.GetBlobs{Epoch: epoch, Hashes: hash[:]}}}
-	lacking := 1
+	lacking := 1 // the replicas that are known not to have the blob, starting with this one
 	for r := range inc.ask(ctx, inc.others(), q, transferTimeout) {
 		if len(r.Blobs) == 1 && sha256.Sum256(r.Blobs[0]) == hash {
 			return r.Blobs[0], nil
@@ -132,25 +143,26 @@ func (inc *incarnation) serveGetBlobs(q *pb.GetBlobs, a *pb.Answer) {
 	a.Pruned = inc.dropped(q.Epoch)
 }
 
-// copyMissingBlobs copies the missing blobs of each epoch whose summary in an inventory differs from this replica's.
-// Permanent blobs pile up for years, so of those it copies only the ones that urgent picks.
-func (inc *incarnation) copyMissingBlobs(ctx context.Context, from reply, urgent blobPicker) error {
+// copyMissingBlobs copies the blobs that a peer has and this replica lacks. peer is its reply to the inventory question,
+// which has one checksum for each epoch's set of blobs. Only epochs whose checksums differ are compared blob by blob.
+// Permanent blobs pile up for years, so pick chooses which of those to copy now.
+func (inc *incarnation) copyMissingBlobs(ctx context.Context, peer reply, pick blobPicker) error {
 	own := map[uint64][]byte{}
 	for _, s := range inc.blobs.Summaries() {
 		own[s.Epoch] = s.Sum[:]
 	}
-	for _, s := range from.BlobSummaries {
+	for _, s := range peer.BlobSummaries {
 		if inc.dropped(s.Epoch) || bytes.Equal(own[s.Epoch], s.Sum) {
 			continue
 		}
-		hashes, err := inc.listBlobs(ctx, from, s.Epoch)
+		hashes, err := inc.listBlobs(ctx, peer, s.Epoch)
 		if err != nil {
 			return err
 		}
 		if s.Epoch == Permanent {
-			hashes = urgent(inc.missingBlobs(Permanent, hashes))
+			hashes = pick(inc.missingBlobs(Permanent, hashes))
 		}
-		if err := inc.pullBlobs(ctx, from.from, s.Epoch, hashes); err != nil {
+		if err := inc.pullBlobs(ctx, peer.from, s.Epoch, hashes); err != nil {
 			return err
 		}
 	}
@@ -164,13 +176,13 @@ type blobPicker func([]audit.Hash) []audit.Hash
 func (inc *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
 	const few = 16
 	if len(hashes) > few {
-		signal(inc.behind)
+		signal(inc.behind) // ask for another round soon
 	}
 	return hashes[:min(len(hashes), few)]
 }
 
 // pickUnderReplicated returns the blobPicker for catching up. It picks the blobs that are not on a majority of the cluster
-// without this replica. The rest are safe already, and this replica may lack them just as one that was slow to receive them may.
+// without this replica. The rest are safe already, so they can be left for anti-entropy to copy later.
 func (inc *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) (blobPicker, error) {
 	holders := map[audit.Hash]int{}
 	for _, r := range sources {
@@ -204,6 +216,7 @@ func (inc *incarnation) missingBlobs(epoch uint64, hashes []audit.Hash) []audit.
 // pullBlobs copies the given blobs from one replica. It fails if a round trip brings none of those that are still missing.
 func (inc *incarnation) pullBlobs(ctx context.Context, source int, epoch uint64, hashes []audit.Hash) error {
 	fits := func(size int) bool { return inc.hasRoom(inc.copyPriority(), size) }
+	// before is how many blobs were missing before the last round trip. It starts too high to match.
 	for before := len(hashes) + 1; ; before = len(hashes) {
 		hashes = inc.missingBlobs(epoch, hashes)
 		switch len(hashes) {

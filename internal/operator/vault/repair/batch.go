@@ -10,6 +10,14 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
+// A stripe's homes are the vaults that should hold its shards. When this vault tries to rebuild its own shard of a
+// block and cannot, the block falls into these classes, each of which is a part of the one before:
+//
+//	short          the peers sent too few shards
+//	unrecoverable  there would be too few even if every peer that did not answer had one
+//	missing        it may have been confirmed to its gateway, so it is not just a torn write
+//	lost           it cannot have been pruned either, so the vault raises the alarm (see confirmLoss)
+
 // A batch is fetched with one call to each peer, and stored with one fsync. It is full at BatchSegments segments or
 // at BatchBlocks blocks, each of which costs a peer a read.
 const (
@@ -19,7 +27,7 @@ const (
 
 // A repairItem is what this vault should hold of one segment, judging by its peers' inventories, and does not hold.
 type repairItem struct {
-	header shard.Shard // has the index of the shard that belongs on this vault, and the lowest limit seen
+	header shard.Shard // Index is that of this vault's shard; Limit, which says when to prune, is the lowest seen
 	blocks []uint32    // the blocks to rebuild, as offsets from the segment's start
 	// end is one past the segment's last block if a peer has the end mark, and otherwise 0. A gateway sends that
 	// mark only after the whole segment is confirmed, so it proves that the blocks existed even if no shard of them
@@ -29,10 +37,10 @@ type repairItem struct {
 
 	// The remaining fields describe the last attempt to rebuild the blocks.
 	waiting    bool     // some blocks may yet be rebuilt, when absent peers return or the disk has space
-	missing    int      // how many of the unrecoverable ones may have been confirmed
+	missing    int      // how many blocks are missing, in the sense above
 	failures   int      // consecutive attempts that found blocks missing
 	responders []string // the peers that answered in full
-	lost       int      // missing blocks that confirmLoss has found were not pruned
+	lost       int      // how many blocks are lost
 }
 
 // torn reports whether the last attempt showed that the remaining blocks belong to a write that was never confirmed.
@@ -59,6 +67,7 @@ func (item *repairItem) merge(other *repairItem) {
 
 // subtract removes the blocks that the vault holds already, and reports whether any block or the end mark is still
 // needed. If the end mark is known, every block up to it is needed, including those that no peer has listed.
+// The exception is the pseudo-segment at shard.AfterAll, which has an end mark and no blocks.
 func (item *repairItem) subtract(held []uint32, ended bool) bool {
 	if start := item.header.Segment.Start; item.end != 0 && start != shard.AfterAll {
 		item.blocks = item.blocks[:0]
@@ -77,8 +86,8 @@ func (item *repairItem) subtract(held []uint32, ended bool) bool {
 // An outcome is what an attempt to rebuild a segment left undone.
 type outcome struct {
 	short         []uint32 // the blocks with too few shards
-	unrecoverable int      // how many of those would have too few even with a shard from each peer that did not answer
-	missing       int      // how many of those may have been confirmed
+	unrecoverable int      // how many of the short blocks are unrecoverable
+	missing       int      // how many of the unrecoverable blocks are missing
 }
 
 // record updates the item with the outcome of an attempt, and with the peers that answered.
@@ -115,6 +124,7 @@ func (p *Planner) batches(items []*repairItem) (batches []*Batch) {
 		header := b.items[0].header
 		b.Sources, b.Needed = p.sources(header, len(batches)), header.Shape.Data
 		for _, name := range p.conditions.Rings.Homes(header.Placement, header.Shape) {
+			// p.pages has what each peer said of itself in this round's inventory.
 			if p.pages[name].GetRefilling() || name == p.self && p.store.Refilling() {
 				b.refilling++
 			}
@@ -141,7 +151,8 @@ func firstBatch(items []*repairItem) []*repairItem {
 }
 
 // sources returns a stripe's other homes, the most promising first: those that are caught up, then those that at
-// least answered in this round, and then the rest. Equally good homes are rotated by turn, to spread the reads.
+// least answered in this round, and then the rest. turn is the batch's number. Equally good homes come in
+// a different order for each turn, to spread the reads.
 func (p *Planner) sources(header shard.Shard, turn int) []string {
 	homes := p.conditions.Rings.Homes(header.Placement, header.Shape)
 	turn %= max(len(homes), 1)
@@ -159,7 +170,8 @@ func (p *Planner) sources(header shard.Shard, turn int) []string {
 	return sources
 }
 
-// Request returns what to ask the sources.
+// Request returns what to ask the sources. It names only the last block that is needed of each segment, because a
+// vault answers with its shards from the segment's start through that block.
 func (b *Batch) Request() *vaultpb.ReadRequest {
 	request := &vaultpb.ReadRequest{Stream: b.items[0].header.Segment.Stream.Append(nil)}
 	for _, item := range b.items {
@@ -224,7 +236,7 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 		}
 		if item.end != 0 && !item.marked {
 			mark := item.header
-			mark.Block = item.end - 1
+			mark.Block = item.end - 1 // an end mark bears the number of the segment's last block
 			marks = append(marks, mark.Append(nil))
 		}
 	}

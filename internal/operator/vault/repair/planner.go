@@ -42,7 +42,7 @@ type Store interface {
 	// Held returns the blocks of a segment for which the vault has the shard with that index, as sorted offsets
 	// from the segment's start. ended reports whether the vault has the segment's end mark.
 	Held(segment shard.Segment, index int) (blocks []uint32, ended bool)
-	// Dead reports whether no draw can need a segment with that limit any more.
+	// Prunable reports whether no draw can need a segment with that limit any more.
 	Prunable(segment shard.Segment, limit uint64) bool
 	// Refilling reports whether the vault began with an empty disk or has lost shards, and has not caught up since.
 	Refilling() bool

@@ -20,6 +20,8 @@ const (
 )
 
 // A snapshot holds all of a store except its full tiles, and names the generation of the journal that follows it.
+// A generation is the part of the journal between two snapshots. It consists of groups, each of which is the entries
+// that one fsync committed. See journal.go.
 type snapshot struct {
 	format     string
 	accord     audit.Hash
@@ -44,14 +46,19 @@ func Create(d disk.Disk, accord audit.Hash) error {
 	if err := s.journal.reserve(); err != nil {
 		return err
 	}
-	return s.writeSnapshot(math.MaxUint64/3, s.Sync) // a generation that no group has
+	// The journal has no groups yet, and Open will choose a new generation. This one is an arbitrary bit pattern,
+	// which the zeros in a preallocated journal file cannot be taken for.
+	const unusedGeneration = math.MaxUint64 / 3
+	return s.writeSnapshot(unusedGeneration, s.Sync)
 }
 
-// Open recovers what it can from a disk, and returns the losses that it has proven as problems. If a read fails
-// without proving a loss, Open returns an error and gives nothing up, and the caller should try again later.
+// Open recovers what it can from a disk, and returns a store that is ready for use. Each of the problems is data that
+// is certainly lost, such as a missing file or a wrong checksum. A read that merely fails, as with an I/O error, proves
+// no loss. Open then discards nothing and returns err, and the caller should try again later.
 //
 // A disk whose snapshot is absent or corrupt gives an empty store. A store with any problem may lack what it
-// once acknowledged, so Open durably clears its Metadata.Genesis. Open does not check the tiles: see Scan.
+// once acknowledged, so Open durably clears Metadata.Genesis, the flag that says that the disk has lost nothing.
+// Open checks each lane's head against its records, but does not read every tile. Scan does that.
 //
 // It preallocates journalSize bytes for each of the journal's two files. The journal's first
 // generation is derived from random, which must be a fresh random number.
@@ -67,7 +74,7 @@ func Open(d disk.Disk, accord audit.Hash, journalSize int64, random uint64) (s *
 	}
 	// With a random generation, no group from an earlier start can pass for one of this start,
 	// even on a disk that was pieced together from several backups.
-	generation := random >> 1
+	generation := random >> 1 // halved, so that counting up from it cannot overflow
 	s.accord, s.journal = accord, newJournal(d, journalSize, generation)
 	if err = s.journal.reserve(); err == nil {
 		err = s.writeSnapshot(generation, s.Sync)
@@ -118,7 +125,7 @@ func load(d disk.Disk) (s *Store, problems []error, err error) {
 		}
 	}
 	if len(journalled) == 0 && len(problems) == 0 {
-		s.openedAs = snap.digest()
+		s.openedAs = snap.digest() // the disk may be as a clean stop left it: see OpenedAs
 	}
 	return s, problems, nil
 }
@@ -172,7 +179,7 @@ func withRemedy(err error) error {
 // A damaged tile proves no such thing: Scan will find it, and another replica's copy will replace it.
 func (l *lane) contradictsHead() (bool, error) {
 	switch {
-	case l.Gone() || l.Head.Size < l.tree.Base:
+	case l.Gone() || l.Head.Size < l.tree.Base: // the records under the head have been pruned
 		return false, nil
 	case l.Head.Size > l.tree.Size():
 		return true, nil
@@ -199,8 +206,8 @@ func (s *Store) replay(e *entry) error {
 	return nil
 }
 
-// Journalled returns the bytes journalled since the last snapshot, and the number of
-// lanes, which is what the next snapshot will cost. The caller decides from these when to take one.
+// Journalled returns the bytes journalled since the last snapshot, and the number of lanes. The caller decides from
+// these when to take a snapshot, whose cost grows with the number of lanes.
 func (s *Store) Journalled() (bytes int64, lanes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -216,7 +223,8 @@ func (s *Store) Snapshot() error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	return s.journal.fail(s.writeSnapshot(s.journal.rotate(), s.Sync))
+	err := s.writeSnapshot(s.journal.rotate(), s.Sync)
+	return s.journal.fail(err) // does nothing to the journal if err is nil
 }
 
 // writeSnapshot stores every change that was made before the given generation began. It locks one lane at a time,
@@ -254,7 +262,7 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 	if err := disk.Replace(s.disk, snapshotFile, binary.BigEndian.AppendUint32(data, disk.Checksum(0, data))); err != nil {
 		return err
 	}
-	s.written = snap.digest()
+	s.written = snap.digest() // for Close to return
 	for l, n := range savedTiles {
 		l.mu.Lock()
 		l.unsynced = append([]tile.Saved(nil), l.unsynced[n:]...) // a copy, so that the synced tiles' memory is freed
@@ -263,7 +271,9 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 	return nil
 }
 
-// Sweep retires the lanes that it can, and deletes the files of tiles that hold only expired records.
+// Sweep deletes the files of tiles that hold only expired records. It also retires, that is forgets, each lane that is
+// closed and wholly expired (see [Flags.Gone]), once the earlier lanes of its tap are retired.
+//
 // It compares the last record that a file could ever hold with Flags.Pruned, which only rises.
 // So it never deletes a file that a concurrent append may still write to.
 func (s *Store) Sweep() error {
