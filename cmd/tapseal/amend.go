@@ -98,7 +98,13 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 
 // review checks that an amendment can still apply from its first epoch, and prints what it changes.
 func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
-	if earliest := a.Earliest(&m.Terms, status.Sealed); m.From < earliest {
+	earliest := a.Earliest(&m.Terms, status.Sealed)
+	if earlier := a.Amendments(); len(earlier) > 0 {
+		if last := earlier[len(earlier)-1]; last.From >= max(earliest, m.From) {
+			return fmt.Errorf("amendment %d applies from epoch %d, so these terms can apply from epoch %d at the earliest, not %d", last.Number, last.From, last.From+1, m.From)
+		}
+	}
+	if m.From < earliest {
 		return fmt.Errorf("epoch %d is sealed, so these terms can apply from epoch %d at the earliest, not %d", status.Sealed, earliest, m.From)
 	}
 	fmt.Printf("Amendment %d, from epoch %d:\n%s\n", m.Number, m.From, strings.Join(accord.Changes(a.Terms, m.Terms), "\n"))

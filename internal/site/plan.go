@@ -70,7 +70,7 @@ func (p Plan) assign() ([]Assignment, error) {
 // ports returns n more ports for a host whose first used ports are already taken.
 func (p Plan) ports(used, n int) ([]int, error) {
 	if p.FirstPort == 0 {
-		return freePorts(n)
+		return FreePorts(n)
 	}
 	if last := p.FirstPort + used + n - 1; last > math.MaxUint16 {
 		return nil, fmt.Errorf("a host would need ports up to %d; start them lower", last)

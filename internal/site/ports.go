@@ -19,12 +19,12 @@ const (
 	lastPort  = 32767
 )
 
-// freePorts returns n loopback ports on which nothing is listening.
+// FreePorts returns n loopback ports on which nothing is listening.
 //
 // An idle port may still belong to a cluster that is starting or stopped. All of one user's clusters
 // therefore take their ports in sequence from a cursor in a locked file, and a port is offered again only
 // after about 22,000 others.
-func freePorts(n int) ([]int, error) {
+func FreePorts(n int) ([]int, error) {
 	cursor, err := os.OpenFile(fmt.Sprintf("/tmp/tapseal-ports-%d", os.Getuid()), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ func TestClustersStartingTogetherShareNoPort(t *testing.T) {
 	var wg sync.WaitGroup
 	for range 8 {
 		wg.Go(func() {
-			ports, err := freePorts(20)
+			ports, err := FreePorts(20)
 			if err != nil {
 				t.Error(err)
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -75,6 +76,27 @@ func keyOwner(name string) string {
 		return fmt.Sprint("checker-", number%audit.Checkers)
 	}
 	return name
+}
+
+// followAmendments returns the nodes to run from a folder under its current accord. It leaves out those that an
+// amendment has retired, and includes those that one has added, if the folder has their keys.
+func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]site.Assignment, error) {
+	placed = slices.DeleteFunc(placed, func(at site.Assignment) bool {
+		_, declared := a.Node(keyOwner(at.Name))
+		return !declared
+	})
+	for _, n := range a.Nodes {
+		_, original := a.At(0).Node(n.Name)
+		if _, err := os.Stat(d.Key(n.Name)); original || err != nil {
+			continue
+		}
+		ports, err := site.FreePorts(1)
+		if err != nil {
+			return nil, err
+		}
+		placed = append(placed, site.Assignment{Name: n.Name, Host: loopback, Monitor: fmt.Sprint(loopback, ":", ports[0])})
+	}
+	return placed, nil
 }
 
 // loopback is the address of every node in a cluster that runs on one machine.

@@ -96,6 +96,9 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 	} else if placed.Version != layoutVersion {
 		return m, fmt.Errorf("%s is of version %d, which this binary cannot read", layoutFile(d), placed.Version)
 	}
+	if placed.Nodes, err = followAmendments(d, a, placed.Nodes); err != nil {
+		return m, err
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return m, err

@@ -14,6 +14,7 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
 
@@ -110,6 +111,34 @@ func TestAVaultIsAddedUnderLoadAndTheOthersAreThenLostInTurn(t *testing.T) {
 	}
 	c.Wipe("vault-2", "vault-6")
 	c.Restart("office-0")
+	c.WantClean()
+	c.WantSealed(answers...)
+}
+
+// A second amendment must be told its true earliest epoch, and "tapseal up" must
+// resume the cluster with the vaults that the amended accord names.
+func TestUpResumesAfterAVaultWasReplaced(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t)
+	answers := c.Chat(5)
+	harness.Must(t, "keys", "new", "--dir", c.keys(), "vault-9")
+	var public accord.Public
+	check(toml.Unmarshal(must(os.ReadFile(filepath.Join(c.keys(), "vault-9.pub"))), &public))
+	from := c.amend(func(t *audit.Terms) {
+		retired := nodeNamed(t, "vault-3")
+		added := audit.Node{Name: "vault-9", Role: audit.Vault, Key: public.Key, Addr: retired.Addr}
+		t.Nodes = append(slices.DeleteFunc(t.Nodes, func(n audit.Node) bool { return n.Name == "vault-3" }), added)
+	})
+	file, _ := c.editTerms(func(t *audit.Terms) { t.Policy.Samples++ })
+	if result := c.accord("propose", file, fmt.Sprint("--from=", from), "--out", file+".proposal"); !strings.Contains(result.Stderr, "at the earliest") {
+		t.Errorf("a proposal from the same epoch as the last amendment gave %+v", result)
+	}
+
+	c.Down()
+	copyFile(c.desk.Accord(), site.Dir(c.Dir).Accord())
+	copyFile(c.desk.Key("vault-9"), site.Dir(c.Dir).Key("vault-9"))
+	c.Up()
+	c.WaitReady("vault-9")
 	c.WantClean()
 	c.WantSealed(answers...)
 }
