@@ -51,7 +51,8 @@ because the background copying soon told the holder of the boot id that it had m
 
 With a bare majority left, these wait until one of the dead runs again, with or without its disk. The waiting replica's `/readyz` says which it is.
 
-- A SIGKILL, a crash or a power loss, and a stop on a disk too full for the note.
+- A SIGKILL, a crash or a power loss, and a stop on a disk too full for the note. To make the last one rare, a running replica sets aside a 64th of its disk,
+  up to 64 MiB, and gives it back when it stops. Before that, restarting a replica whose disk another program had filled ended service.
 - Two survivors down at once, since a holder that restarts forgets its tokens.
 - A holder that dies while the replica is stopped. The others cannot know that it did not resume through that holder.
 - A survivor whose key is replaced: the others refuse its old key before it can ask for tokens.

@@ -11,3 +11,8 @@ func syncData(fd int) error {
 func syncFolder(fd int) error { return syncData(fd) }
 
 func disableReadAhead(int) {}
+
+// allocate gives a file that many bytes of the disk, without writing them.
+func allocate(fd int, size int64) error {
+	return unix.FcntlFstore(uintptr(fd), unix.F_PREALLOCATE, &unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: size})
+}

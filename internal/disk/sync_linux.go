@@ -9,3 +9,6 @@ func syncFolder(fd int) error { return unix.Fsync(fd) }
 
 // disableReadAhead only gives advice, so a failure does not matter.
 func disableReadAhead(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) }
+
+// allocate gives a file that many bytes of the disk, without writing them.
+func allocate(fd int, size int64) error { return unix.Fallocate(fd, 0, 0, size) }

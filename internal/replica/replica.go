@@ -131,6 +131,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 	g.Go(func() error { return r.runTasks(ctx) })
 	g.Go(func() error { r.awaitReminder(ctx); return nil })
 	g.Go(func() error { r.logLoss(ctx); return nil })
+	g.Go(func() error { r.holdSpare(ctx); return nil })
 	return g.Wait()
 }
 

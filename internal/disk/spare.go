@@ -1,0 +1,27 @@
+package disk
+
+import (
+	"io"
+	"os"
+)
+
+// spareFile is the name that the file behind [Folder.SetAside] has for a moment.
+const spareFile = "spare"
+
+// SetAside takes size bytes of the folder's file system, so that no other writer can use them. Closing the
+// result gives them back. They belong to a file with no name, so they are also given back if the process dies.
+func (f Folder) SetAside(size int64) (io.Closer, error) {
+	file, err := os.OpenFile(f.path(spareFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = os.Remove(file.Name())
+	if err == nil {
+		err = allocate(int(file.Fd()), size)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}

@@ -1,0 +1,35 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/disk"
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// A clean stop must write the ledger's file, the lanes' snapshot and two notes. A full disk is just when somebody
+// is likely to restart a replica, and the lanes' reserve does not help if another program has filled it. So a
+// running replica sets some space aside: a 64th of its disk, up to maxSpare.
+const (
+	maxSpare   = 64 << 20
+	spareRetry = time.Second
+)
+
+// holdSpare sets space aside as soon as the disk has room, and gives it back when ctx ends. That is before
+// handOver runs. A replica works without the space, so failures are only retried.
+func (r *replica) holdSpare(ctx context.Context) {
+	folder := disk.Folder(r.self.Dir)
+	for ctx.Err() == nil {
+		// A start on a full disk needs the space that the last stop gave back, so take it only if plenty is left.
+		free, total, err := folder.Space()
+		if size := min(maxSpare, total/64); err == nil && free >= 8*size {
+			if spare, err := folder.SetAside(int64(size)); err == nil {
+				<-ctx.Done()
+				spare.Close()
+				return
+			}
+		}
+		sleep.For(ctx, spareRetry)
+	}
+}
