@@ -57,6 +57,13 @@ challenges can share a blob, so a reveal that is still on its way may name a blo
 
 `internal/replica/rules/sweep.go` has the argument. Nothing is salted or swept until the oldest epoch is refused.
 
+All replicas sweep at the same moments of ledger time. At first each swept every two seconds by its own clock. With 64 MB disks and twelve prompts of 8 MB, the
+vaults' retries then refilled each replica before the next had swept, so an opening seldom reached a majority, and the epoch was still open after two minutes.
+Sweeping together was not enough. With room for one opening, three vaults called three replicas, each replica stored its own caller's first, and none was ever
+stored twice. So when room is scarce, a blob is offered to the replicas one at a time, in a fixed order (`winRoom` in `internal/replica/lanes/blobs.go`).
+Even then the winner was usually an upload that had begun under the previous salt, and whose reveal was refused. So an upload takes the salt at the last moment,
+and a sweep waits half a second after its new salt before it deletes.
+
 ## A failed write is a pause
 
 | Option | What happens |

@@ -83,17 +83,17 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 		admitted, txns = append(admitted, i), append(txns, *t)
 	}
 	r.uploads.claiming.Unlock()
-	stored := map[uint64]map[audit.Hash]audit.Hash{} // by epoch, and then by the opening's own hash
+	stored := map[uint64]storedOpenings{} // by epoch
 	for epoch, set := range blobs {
-		var salted rules.BlobSet
-		salted, stored[epoch] = state.SaltOpenings(epoch, set)
-		if err := r.storeOpenings(ctx, epoch, salted); err != nil {
+		var err error
+		if stored[epoch], err = r.storeOpenings(ctx, epoch, set); err != nil {
 			return nil, err
 		}
 	}
 	for j, i := range admitted {
 		if reveal, ok := facts[i].(*audit.Reveal); ok {
-			txns[j] = state.WithStoredOpening(txns[j], reveal, stored[reveal.Epoch][reveal.Blob])
+			s := stored[reveal.Epoch]
+			txns[j] = s.state.WithStoredOpening(txns[j], reveal, s.hashes[reveal.Blob])
 		}
 	}
 	failpoint.At("admit")
@@ -106,15 +106,24 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 	return results, err
 }
 
+// storedOpenings says how a set of openings was stored.
+type storedOpenings struct {
+	state  rules.State               // whose salt the blobs have
+	hashes map[audit.Hash]audit.Hash // from each opening's hash to its blob's
+}
+
 // storeOpenings returns once a majority holds the blobs. A set larger than uploadBytes waits until it can be sent alone.
-func (r *replica) storeOpenings(ctx context.Context, epoch uint64, set rules.BlobSet) error {
+func (r *replica) storeOpenings(ctx context.Context, epoch uint64, set rules.BlobSet) (storedOpenings, error) {
 	var size int64
 	for _, blob := range set {
 		size = min(size+int64(len(blob)), uploadBytes)
 	}
 	if err := r.uploads.room.Acquire(ctx, size); err != nil {
-		return err
+		return storedOpenings{}, err
 	}
 	defer r.uploads.room.Release(size)
-	return r.putOpenings(ctx, epoch, slices.Collect(maps.Values(set)))
+	// Take the salt only after the wait. A blob with an old salt would use up room, and its reveal would be refused.
+	state := r.local()
+	salted, hashes := state.SaltOpenings(epoch, set)
+	return storedOpenings{state, hashes}, r.putOpenings(ctx, epoch, slices.Collect(maps.Values(salted)))
 }

@@ -6,15 +6,21 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// sweepEvery is the pause between sweeps. Each sweep makes the vaults repeat the calls that were under way.
+// sweepEvery is the ledger time between sweeps. Each sweep makes the vaults repeat the calls that were under way.
 const sweepEvery = 2 * time.Second
+
+// staleUploadWait is how long a sweep waits between its new salt and deleting. Uploads that began under the old
+// salt are refused meanwhile. Otherwise they would be the first to take the room, and their reveals cannot be written.
+const staleUploadWait = 500 * time.Millisecond
 
 // sweep is the task that makes room when not even the oldest epoch's openings fit. rules/sweep.go explains why
 // it is safe. A replica that is catching up also sweeps each epoch that has been swept before, because it
 // may be copying blobs that are no longer needed.
 func (r *replica) sweep(ctx context.Context, state rules.State) error {
+	state = r.awaitSweep(ctx, state)
 	oldest := state.LastArchived() + 1
 	refused := state.NoRoomWithin(oldest, 2*sweepEvery)
 	catchingUp := r.lanes.Err() != nil
@@ -28,6 +34,17 @@ func (r *replica) sweep(ctx context.Context, state rules.State) error {
 	return nil
 }
 
+// awaitSweep waits until ledger time passes the next multiple of sweepEvery, so that all replicas sweep together.
+// An opening needs room on a majority at the same moment. If the replicas took turns, each would be refilled with
+// openings that the others still refuse, and none would ever be stored. The timeout is for when ledger time stands still.
+func (r *replica) awaitSweep(ctx context.Context, state rules.State) rules.State {
+	ctx, cancel := context.WithTimeout(ctx, sweepEvery*3/2)
+	defer cancel()
+	period := state.Now() / sweepEvery
+	state, _ = r.await(ctx, state, func(s rules.State) bool { return s.Now()/sweepEvery != period })
+	return state
+}
+
 // sweepEpoch lists the epoch's blobs, writes a new salt, and deletes the listed blobs that are not needed. The order matters.
 func (r *replica) sweepEpoch(ctx context.Context, state rules.State, epoch uint64) error {
 	held := r.lanes.ListBlobs(epoch)
@@ -39,6 +56,9 @@ func (r *replica) sweepEpoch(ctx context.Context, state rules.State, epoch uint6
 	results, err := r.apply(ctx, rules.StartSweep(epoch, salt))
 	if err != nil || !results[0].OK {
 		return err
+	}
+	if !sleep.For(ctx, staleUploadWait) {
+		return ctx.Err()
 	}
 	// This state includes the new salt, and so every reveal that will ever name a blob in held.
 	state = r.local()

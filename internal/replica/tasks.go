@@ -37,7 +37,7 @@ func (r *replica) runTasks(ctx context.Context) error {
 	repeat("reporting forks", rules.TickEvery, r.reportForks)                           // receipts.go
 	repeat("reporting the predecessor", rules.TickEvery, r.reportPredecessor)           // loss.go
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // archive.go
-	repeat("sweeping", sweepEvery, r.sweep)                                             // sweep.go
+	repeat("sweeping", 0, r.sweep)                                                      // sweep.go
 	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))                      // judge.go
 	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go
 	repeat("pursuing complaints", rules.TickEvery, r.asCoordinator(r.pursueComplaints)) // receipts.go

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/replica/lanes"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -117,6 +118,36 @@ func TestAnEpochThatDoesNotFitIsAuditedInParts(t *testing.T) {
 	}
 }
 
+// Replicas that started at different times must still make room at the same time. If each swept by its own clock,
+// the vaults' next attempt would refill it before the others had swept, and no opening would reach a majority.
+// Nor may rival openings each take the room on a different replica.
+func TestReplicasThatStartedApartMakeRoomTogether(t *testing.T) {
+	harness.NeedIsolation(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true}, "--epoch=10s", "--samples=200")
+	c.Stop("office-0")
+	// Spread the replicas' starts evenly over the two seconds between sweeps.
+	const between = 2 * time.Second
+	first := time.Now()
+	for i, name := range c.replicas {
+		c.Stop(name)
+		time.Sleep((between + time.Duration(i)*between/3 - time.Since(first)%between) % between)
+		c.Restart(name)
+		c.WaitReady(name)
+	}
+	c.wantServing()
+	c.waitEpochs(1)
+	var answers []harness.Answer
+	for i := range 10 {
+		answers = append(answers, harness.Post(c.Links[0], harness.Request(fmt.Sprint(i, strings.Repeat("a", 8e6)), 20, false)))
+	}
+	c.leaveFree(reserve * 3 / 4) // room for one opening of the oldest epoch at a time
+	c.Restart("office-0")
+
+	c.WantClean()
+	c.WantSealed(answers...)
+}
+
 // A reveal is not missed if it is the replicas that cannot store it (P7). The test leaves them enough room to keep
 // ledger time but none for an opening, and lets the deadline pass.
 func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
@@ -149,6 +180,25 @@ func TestNoRevealIsMissedWhileTheReplicasHaveNoRoomForIt(t *testing.T) {
 	tr.stop()
 	c.wantAllKept(tr)
 	c.wantNoBlameForAFullDisk()
+}
+
+// A replica that is stopped cleanly on a disk that another program has filled must still be able to record
+// the stop. Otherwise, with one of three dead, restarting it would end service until the dead one returned.
+func TestWithOneReplicaDeadAnotherIsRestartedOnAFullDisk(t *testing.T) {
+	harness.NeedIsolation(t)
+	t.Parallel()
+	c := start(t, shape{replicas: 3, taps: 1, smallDisks: true})
+	tr := c.startTraffic()
+	c.waitEpochs(1)
+	c.Kill("replica-0")
+	makeRoom := c.fill("replica-1")
+	c.Stop("replica-1")
+	c.Restart("replica-1")
+	makeRoom()
+	c.wantServing()
+	c.waitEpochs(1)
+	tr.stop()
+	c.wantAllKept(tr)
 }
 
 // A replica whose writes failed on a full disk must resume once there is room, with no commitment lost (P1). It

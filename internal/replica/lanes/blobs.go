@@ -20,8 +20,8 @@ import (
 // Given no blobs, it tests that a majority has room and can sync a write.
 func (inc *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]byte) error {
 	for {
-		n := 0 // how many blobs go in this message
-		for size := 0; n < len(blobs) && size < inc.blobBytes; n++ {
+		n, size := 0, 0 // how many blobs go in this message, and their bytes
+		for ; n < len(blobs) && size < inc.blobBytes; n++ {
 			size += len(blobs[n])
 		}
 		timeout := shortTimeout
@@ -29,6 +29,9 @@ func (inc *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]by
 			timeout = transferTimeout
 		}
 		q := &pb.Question{Kind: &pb.Question_PutBlobs{PutBlobs: &pb.PutBlobs{Epoch: epoch, Blobs: blobs[:n]}}}
+		if n > 0 && inc.roomIsScarce(size) && !inc.winRoom(ctx, q) {
+			return ErrFull
+		}
 		replies, err := inc.askMajority(ctx, q, timeout, inc.putIsDecided)
 		if slices.ContainsFunc(replies, func(r reply) bool { return r.Pruned }) {
 			return ErrDropped
@@ -42,6 +45,36 @@ func (inc *incarnation) putBlobs(ctx context.Context, epoch uint64, blobs [][]by
 			return err
 		}
 	}
+}
+
+// roomIsScarce reports whether this replica has room for only a few more writes of that size.
+func (inc *incarnation) roomIsScarce(size int) bool {
+	const few = 8
+	return !inc.space.Load().fits(oldestEpoch, few*size)
+}
+
+// winRoom offers blobs to the replicas one at a time, in order, and gives up once a majority has no room for them.
+//
+// If rival blobs were sent to all replicas at once, each replica could fill up with a different one, and none would
+// reach a majority. In a fixed order, each replica takes one of the rivals that have not given up, so one always gets through.
+// This only settles who gets the room. The caller must still ask a majority to confirm that it holds the blobs.
+func (inc *incarnation) winRoom(ctx context.Context, q *pb.Question) bool {
+	stored, full := 0, 0
+	for _, to := range inc.everyone() {
+		r, err := inc.askOne(ctx, to, q, shortTimeout)
+		if err != nil || !r.CaughtUp {
+			continue
+		}
+		if r.Full {
+			full++
+		} else {
+			stored++
+		}
+		if inc.isMajority(stored) || inc.isMajority(full) {
+			break
+		}
+	}
+	return !inc.isMajority(full)
 }
 
 func countFull(replies []reply) (n int) {
@@ -77,9 +110,9 @@ func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	return err
 }
 
-// storeBlobs stores blobs if fits accepts their total size. If the write fails, it marks the log store as failed too,
-// which silences the replica until it has been repaired. Otherwise Store.Writable, which writes only to the log store,
-// would go on counting this replica as able to store blobs.
+// storeBlobs stores blobs if fits accepts their total size, or if they are all held already. If the write fails,
+// it marks the log store as failed too, which silences the replica until it has been repaired. Otherwise
+// Store.Writable, which writes only to the log store, would go on counting this replica as able to store blobs.
 func (inc *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size int) bool) error {
 	size := 0
 	for _, data := range blobs {
@@ -87,7 +120,8 @@ func (inc *incarnation) storeBlobs(epoch uint64, blobs [][]byte, fits func(size 
 	}
 	inc.storing.Lock()
 	defer inc.storing.Unlock()
-	if !fits(size) {
+	isNew := func(data []byte) bool { return !inc.blobs.Has(epoch, sha256.Sum256(data)) }
+	if !fits(size) && slices.ContainsFunc(blobs, isNew) {
 		return ErrFull
 	}
 	err := inc.blobs.Put(epoch, blobs)

@@ -17,8 +17,8 @@ import (
 // To rule that out, a replica sweeps in three steps: it lists its blobs, it writes a new random salt for
 // the epoch, and only then does it read which of the listed blobs are needed.
 //
-// A reveal is written only if the salt is still the one under which it was admitted, and its opening is
-// stored with that salt appended. So a reveal is either in the ledger before the new salt, where the sweep
+// A reveal is written only if the salt is still the one that was appended to its opening when that was
+// stored. So a reveal is either in the ledger before the new salt, where the sweep
 // sees it, or its blob has a hash that is not on the list, even if a vault sends the same bytes again.
 // An epoch that has never been swept has no salt, and its openings are stored as they come.
 
@@ -36,7 +36,7 @@ func StartSweep(epoch uint64, salt []byte) kv.Txn {
 // WasSwept reports whether an epoch has a salt.
 func (s State) WasSwept(epoch uint64) bool { return saltKey(epoch).exists(s) }
 
-// SaltOpenings returns the blobs to store for openings that were admitted under s,
+// SaltOpenings returns the blobs to store for openings under the salt in s,
 // and a map from the hash of each opening to the hash of its blob.
 func (s State) SaltOpenings(epoch uint64, openings BlobSet) (BlobSet, map[audit.Hash]audit.Hash) {
 	salt, swept := saltKey(epoch).lookup(s)
