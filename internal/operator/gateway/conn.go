@@ -16,17 +16,19 @@ import (
 )
 
 const (
-	// A frame with fewer than smallFrame pieces, none of which begins or ends an answer, waits up to
-	// smallFrameDelay for more. Without this, a quiet link at a real model's pace would make frames of a few tokens
-	// each, and their overhead would take more space in the vaults than the text does.
+	// To flush a frame is to stop adding pieces to it, and pass it to the vaults. A frame with fewer than smallFrame
+	// pieces, none of which begins or ends an answer, waits up to smallFrameDelay for more. Without this, a quiet
+	// link at a real model's pace would make frames of a few tokens each, and their overhead would take more space in
+	// the vaults than the text does.
 	smallFrame      = 96
 	smallFrameDelay = 10 * time.Millisecond
 
-	// maxRetaining is how many frames of a connection may wait for the vaults at once. While that many are waiting,
-	// the next frame keeps growing.
+	// maxRetaining is how many frames of a connection may wait for the vaults at once. The frames of one flush count
+	// as one. While that many are waiting, the next frame keeps growing.
 	maxRetaining = 2
 
-	// maxFrame is the size in bytes at which a frame is full. The round's remaining pieces go in further frames.
+	// maxFrame is the size in bytes at which a frame is full. If one flush has more than that, the remaining pieces
+	// go in further frames.
 	maxFrame = 16 << 20
 )
 
@@ -118,8 +120,9 @@ func (c *conn) receive(ctx context.Context) error {
 	}
 }
 
-// admit retains a request and starts it. An ordinary request starts at once. A large one starts only after the
-// vaults have confirmed it, because the frames that it shares with other exchanges would otherwise wait for it.
+// admit retains a request and starts it. An ordinary request starts at once. A large one starts only after the vaults
+// have confirmed it, because a frame is not confirmed before its requests are. Otherwise the first frame with a piece
+// of its answer would hold up every other exchange in that frame.
 func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 	e := new(exchange)
 	c.mu.Lock()
@@ -189,7 +192,8 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	}
 }
 
-// flushFrames turns the gathered pieces into frames and retains them, at most once in each round, until ctx ends.
+// flushFrames turns the gathered pieces into frames and retains them, until ctx ends. It flushes at most once in each
+// round, which is a few milliseconds (see [rounds]).
 func (c *conn) flushFrames(ctx context.Context) {
 	var spare []link.Piece
 	for number := uint64(0); ; {
@@ -236,7 +240,8 @@ func (c *conn) flushFrames(ctx context.Context) {
 	}
 }
 
-// send passes confirmed frames to the tap in order, and heartbeats between them.
+// send passes confirmed frames to the tap in order, and sends heartbeats between them. A heartbeat is a message with
+// no data. Like every message, it says whether the gateway is refusing new exchanges.
 //
 // Sending a frame is the operator's commit point. If the gateway dies before it, the tap never records the frame,
 // so the frame can never be drawn and its shards are only wasted space. If the gateway dies after it, the vaults

@@ -1,6 +1,7 @@
-// Package gateway is the operator's end of a link. It runs each exchange on an engine, gathers the engine's output
-// into frames, and sends a frame to the tap only once the vaults have confirmed it. So whatever a tap commits, the
-// operator can later reveal.
+// Package gateway is the operator's end of a link. It runs each exchange on an engine, which is the model behind
+// [link.Engine]. It gathers the engine's output into frames, and sends a frame to the tap only once the vaults have
+// confirmed it, which means that a quorum of them has it on disk. So whatever a tap commits, the operator can later
+// reveal.
 //
 // Read conn.go first: it has the pipeline of one connection. rounds.go decides how often frames are flushed.
 package gateway
@@ -34,7 +35,8 @@ type gateway struct {
 	retention *retention.Client
 	rounds    rounds
 
-	// These record the time since a frame was flushed in the histograms of the pipeline's two stages.
+	// These add the time since a frame was flushed to a histogram. The first is called when the frame has been
+	// encoded, and the second when the vaults have confirmed it.
 	observeEncoded, observeRetained func(flushed time.Time)
 
 	stopping  atomic.Bool

@@ -9,19 +9,21 @@ const (
 	shortestRound = 4 * time.Millisecond
 	longestRound  = 3 * shortestRound
 
-	// With manyExchanges running, the model is either paced or overloaded. Saving processor time then matters more
-	// than a few milliseconds of latency, so a round lasts as long as a whole confirmation by the vaults.
+	// When at least manyExchanges are running, the model is either generating at a real model's slow pace or
+	// overloaded. Saving processor time then matters more than a few milliseconds of latency. So a round lasts as
+	// long as the vaults take to confirm a frame, and not just a fraction of that.
 	manyExchanges = 512
 )
 
-// rounds decides when frames may be flushed. Time is divided into rounds, and each connection flushes at most once
-// in a round. Busy connections all flush as a round begins, so their shards share messages and fsyncs at the
-// vaults. This is the only point on a request's path that waits for a batch to fill. Later stages batch only what
-// has piled up while they were busy.
+// rounds decides when frames may be flushed. Time is divided into rounds, and each connection flushes at most once in
+// a round. Busy connections all flush as a round begins, so their shards share messages and fsyncs at the vaults.
+// This is the main point on a request's path that waits for a batch to fill. The retention client and the vaults each
+// wait up to about a millisecond more, for frames that were flushed at the same moment.
 //
-// Whatever its size, a frame costs the cluster about as much as ten requests do. So a round is just long enough for
-// the vaults to confirm a frame within maxRetaining rounds, going by recent frames. While the vaults keep up,
-// rounds are short. When they slow down, frames become fewer and larger, which is cheaper.
+// Whatever its size, a frame costs the cluster about as much as ten requests do. So rounds are no shorter than is
+// useful. Only maxRetaining frames may wait for the vaults at once, so a round lasts about the time that recent
+// confirmations took, divided by maxRetaining. While the vaults keep up, rounds are short. When they slow down,
+// frames become fewer and larger, which is cheaper.
 type rounds struct {
 	// perFrame is a moving average of the round length that recent frames needed, in nanoseconds. Connections
 	// update it without a lock, since a race loses only one measurement.

@@ -30,7 +30,7 @@ const (
 	tick        = 250 * time.Millisecond
 	idleTicks   = 4  // A writer that has had no call for this long ends its segments.
 	stallTicks  = 8  // A vault that acknowledges nothing for this long is unavailable.
-	rotateTicks = 40 // New segments move to another placement this often.
+	rotateTicks = 40 // New segments move to another run of vaults this often.
 	failTicks   = 24 // A write that has no quorum after this long fails.
 )
 
@@ -159,7 +159,7 @@ type placement struct {
 	vaults   []*vaultQueue
 }
 
-// usable reports whether a quorum of the placement's vaults is storing shards.
+// usable reports whether a quorum of the placement's vaults is storing shards. Vaults that are nearly full count too.
 func (p placement) usable() bool { return count(p.vaults, nearlyFull) >= p.shape.Quorum() }
 
 // choose looks for a placement, going around the ring from position first, and returns it with its number of
@@ -211,8 +211,9 @@ func (c *Client) updateRefusal() {
 
 // beginFrame notes that a frame is being encoded, and returns the function to call when its shards are queued.
 //
-// Connections flush their frames at the same moment. The shards are sent when the last of those frames is ready, so
-// that each vault gets one message and needs one fsync. A frame waits at most a millisecond for a slower one.
+// A gateway's busy connections all pass in their frames at the same moment. The shards are sent when the last of
+// those frames is ready, so that each vault gets one message and needs one fsync. A frame waits at most a millisecond
+// for a slower one.
 func (c *Client) beginFrame() (end func()) {
 	c.encoding.Add(1)
 	return func() {
@@ -244,7 +245,7 @@ func (c *Client) queue(p placement, shards [][]byte, conf *Confirmation) {
 	}
 }
 
-// A stripe counts the vaults that have acknowledged their shards of one block.
+// A stripe tracks the write of one block. It counts the vaults that have acknowledged their shards.
 type stripe struct {
 	client   *Client
 	conf     *Confirmation // nil for end marks, which nobody waits for

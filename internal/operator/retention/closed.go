@@ -7,9 +7,10 @@ import (
 
 // ConnClosed tells the vaults that, according to the tap, another connection of the lane has ended.
 //
-// If that connection's gateway died, its last segments have no end marks. They have only the generous limits that
-// they promised, which an idle lane may never reach, so they would never be pruned. ConnClosed therefore writes a
-// [shard.AfterAll] end mark with the exact limit. The mark goes to every vault, because this gateway does not know
+// If that connection's gateway died, its last segments have no end marks. A segment is pruned only once every
+// exchange numbered below its limit is no longer needed (see [shard.Shard]). Without an end mark, that limit is a
+// generous guess. An idle lane may never reach it, so the segments would never be pruned. ConnClosed therefore writes
+// a [shard.AfterAll] end mark with the exact limit. The mark goes to every vault, because this gateway does not know
 // which vaults hold those segments.
 func (w *Writer) ConnClosed(e link.ClosedConn) {
 	r := w.client.ring.Load()

@@ -9,8 +9,9 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A frame is retained as columns, each after its length. At a real model's pace a piece is one token, and its
-// metadata is larger than its text. The metadata compresses to almost nothing only if similar values are adjacent.
+// A frame is retained as five columns, each after its length. A column holds one kind of value for all of the frame's
+// pieces. At a real model's pace a piece is one token, and its metadata is larger than its text. The metadata
+// compresses to almost nothing only if similar values are adjacent.
 const (
 	headsColumn   = iota // for each piece: the difference in exchange number, flags, token count, and any origin
 	batchesColumn        // run-length encoding of the tokens' batch sizes: pairs of batch size and count
@@ -23,7 +24,8 @@ const (
 // columns is one encoded frame, or one block of a copy.
 type columns [columnCount][]byte
 
-// A piece's flags. The low four bits are its finish reason. The flags named "from" give the kind of its origin.
+// A piece's flags. The low four bits are its finish reason. The flags named "from" say where the earlier part of its
+// exchange is (see [origin]): in an ordinary request, a large request, or an earlier segment of frames.
 const (
 	hasModel = 1 << (4 + iota)
 	fromRequest
@@ -43,10 +45,11 @@ type origin struct {
 	// Kind and Block locate the exchange's request or, if Kind is Frames, the frame with its previous piece.
 	Kind  shard.Kind
 	Block uint64
-	// Transcript is set if Kind is Frames. It is the encoded state of the exchange's hashes before this piece,
-	// which lets a reader compute a frame's leaves without reading earlier segments of frames.
+	// Transcript is set if Kind is Frames. It is the encoded state of the exchange's hashes before this piece, which
+	// lets a reader compute a frame's Merkle leaves without reading earlier segments of frames.
 	Transcript []byte
-	// Copy is set if Kind is Frames and the answer has lasted long enough to have a confirmed copy.
+	// Copy is set if Kind is Frames and the answer has lasted long enough to have a confirmed second copy (see
+	// copies.go).
 	Copy copyRef
 }
 
@@ -165,7 +168,7 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		}
 		text := c[textColumn].Take(size)
 		if !want && flags == 0 {
-			continue // An unwanted piece with no flags has nothing more to skip. Nearly every paced piece is like that.
+			continue // An unwanted piece with no flags has nothing more to skip. At a real model's pace, most are like that.
 		}
 
 		p = link.Piece{Exchange: exchange, Text: text, Steps: steps, Finish: audit.FinishReason(flags & 15)}

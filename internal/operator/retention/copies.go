@@ -11,9 +11,13 @@ import (
 // output for that time. So the writer retains a second copy of a long answer, on its own, in the stream
 // shard.Copies. An opening then reads the copy and at most MaxFrameSegments segments of frames.
 //
-// No frame waits for a copy. A frame refers to a block of the copy only after that block has been confirmed, so a
-// gateway that dies at any moment leaves nothing worse than unused blocks. The frames are kept as well, and a
-// reader that cannot get the copy reads the frames instead.
+// No frame waits for a copy to be written. A frame refers to a block of the copy only after that block has been
+// confirmed, so a gateway that dies at any moment leaves nothing worse than unused blocks. The frames are kept as
+// well, and a reader that cannot get the copy reads the frames instead.
+//
+// For example, take an answer that lasts for nine segments of frames. Its pieces in segments 4 to 6 become the first
+// block of its copy, which is written during segment 7. An opening of the whole answer reads segments 9, 8 and 7,
+// then that block, and then segments 3, 2 and 1.
 const (
 	// uncopiedSegments is how many of an answer's first segments of frames are never copied.
 	// Ordinary answers end within a few segments, and so cost no memory and no disk.
@@ -46,8 +50,9 @@ type answerCopy struct {
 	writing   *copyBlock   // nil unless a block is waiting for the vaults
 }
 
-// copySegment is a segment of one answer's copy. Its blocks are written many seconds apart, so unlike other
-// segments it keeps no compressor between them. It needs no end mark, because its limit is exact.
+// copySegment is a segment of one answer's copy. Its blocks are written many seconds apart, so unlike other segments
+// it keeps no compressor between them. It needs no end mark to correct its limit (see [shard.Shard]), because its one
+// exchange is known from the start.
 type copySegment struct {
 	name      shard.Segment
 	limit     uint64
@@ -107,7 +112,7 @@ func (c *answerCopy) noteOutcome() {
 }
 
 // nextCopyBlock moves an exchange's pending pieces into a new block. The block continues the copy's current segment
-// if it can, and otherwise begins a new segment, whose origin points back at the rest of the answer.
+// if it can, and otherwise begins a new segment, whose [origin] points back at the earlier part of the answer.
 func (w *Writer) nextCopyBlock(x *exchange) *copyBlock {
 	c, ring := x.copy, w.client.ring.Load()
 	b := &copyBlock{copyRef: copyRef{Block: c.confirmed.Block + 1, Through: x.at.Block}, piece: c.pending, conf: new(sequence).add()}

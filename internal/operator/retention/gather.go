@@ -12,6 +12,9 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
+// This file fetches shards from the vaults, for reader.go to decode. A stripe is the shards of one block, and some of
+// them are enough to rebuild it.
+
 // Stripes holds the intact shards that have been found of one stream, by block number.
 type Stripes map[uint64][]shard.Shard
 
@@ -94,7 +97,7 @@ func readVault(ctx context.Context, vault vaultpb.VaultClient, request *vaultpb.
 	return shards, err
 }
 
-// readable reports whether a block, and all before it in its segment, can be decoded.
+// readable reports whether a block, and every earlier block of its segment, has enough shards to be decoded.
 func (s Stripes) readable(block uint64) bool {
 	if !shard.Enough(s[block]) {
 		return false

@@ -8,9 +8,13 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Locate returns the exchange that a sample by byte falls in, and whether the sampled piece is that exchange's
-// first. It reads one segment of frames and no request. It does not verify the frame against the record; Open does
-// that.
+// When several samples fall in one exchange, a vault reveals them together, as a joint opening (see [link.Join]).
+// Locate lets it group the samples by exchange. It then calls Open for the sample that reaches furthest into the
+// answer, and OpenFrom for the others, so that the exchange is read only once.
+
+// Locate returns the exchange that a sample by byte falls in, and whether the sampled piece is that exchange's first.
+// record is the record of the frame that holds the sampled byte. Locate reads one segment of frames and no request.
+// It does not verify the frame against the record; Open does that.
 func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Sample, record *audit.Record) (exchange uint64, first bool, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	defer func() { r.clearCachesAfter(err) }()
@@ -42,8 +46,9 @@ type Source struct {
 // NewSource returns a source for the samples of o's exchange that reach no further into the answer than o does.
 func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 
-// OpenFrom is like Open for a sample that falls in the source's exchange. For a sample by byte it reads
-// the frame's leaves, and otherwise nothing. The result shares the source's request and answer.
+// OpenFrom is like Open for a sample that falls in the source's exchange. For a sample by byte, it reads what it
+// needs to compute the Merkle leaves of the sampled frame. For a sample by request, it reads nothing. The result
+// shares the source's request and answer.
 func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (_ *link.Opening, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	defer func() { r.clearCachesAfter(err) }()

@@ -14,9 +14,14 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
+// This file is a gateway's side of the stream to one vault. The vault answers with Acks. Each says how many of the
+// stream's shards it has fsynced so far, and whether it is nearly full. The first Ack comes before any shard is sent,
+// and shows that the vault accepts writes.
+
 const (
-	// maxBacklog bounds the bytes that are queued for one vault after their writes have an outcome. Beyond it the
-	// oldest such shards are dropped, and the vault gets them by repair.
+	// maxBacklog limits the bytes that are queued for a vault that lags or is down. Beyond it the oldest shards are
+	// dropped, but only those whose writes have already been confirmed or have failed. The vault gets the confirmed
+	// ones by repair.
 	maxBacklog = 4 << 20
 	// maxMessage is the size in bytes at which a message to a vault is full.
 	maxMessage = 1 << 20

@@ -19,6 +19,13 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file turns a sample into its opening. The sample's record names a frame. The reader fetches that frame's
+// segment, takes the exchange's pieces from it, and follows the [origin] of the earliest one back to an earlier
+// segment. It repeats that until it reaches the request.
+//
+// For a sample by byte, the record holds only the frame's Merkle root. So the opening also needs the frame's leaves,
+// one for each piece, which the reader computes again.
+
 // An Opener reads sampled exchanges from the vaults. The zero value is ready to use. It is not safe for concurrent
 // use.
 //
@@ -60,8 +67,9 @@ const (
 	maxCachedBytes    = 20 << 20 // applies however few the segments are, since one can hold a prompt of 8 MiB
 )
 
-// The leaves of a frame need the request of every exchange that began near it. An Opener caches
-// the hash state of large ones, which would otherwise be read and hashed again for each sampled frame.
+// To compute a frame's leaves, a reader must hash the request of each of its exchanges that began in the same
+// segment. An Opener caches the hash state after each large request, which would otherwise be read and hashed again
+// for each sampled frame.
 const (
 	largeRequest      = 64 << 10
 	maxCachedRequests = 4096
@@ -307,8 +315,8 @@ func (r *reader) part(number uint64, kind shard.Kind, last uint64) (*part, error
 	return p, nil
 }
 
-// parts returns an exchange's answer up to a frame, with the latest part first. It goes back one
-// segment of frames at a time, and takes the answer's copy instead wherever that reaches.
+// parts returns an exchange's answer up to a frame, with the latest part first. It goes back one segment of frames at
+// a time, and skips the segments that the answer's second copy covers, by reading the copy instead (see copies.go).
 func (r *reader) parts(number, frame uint64) ([]*part, error) {
 	var parts []*part
 	var next copyRef // the latest block of the copy that has been referred to and not yet read
@@ -359,8 +367,7 @@ func (r *reader) readExchange(o *link.Opening, number, frame uint64) error {
 }
 
 // leaves returns the Merkle leaves of the last of a segment's frames, and the exchange that each leaf belongs to. A
-// leaf is the digest of its exchange so far, so this replays the segment's earlier pieces of each of those
-// exchanges.
+// leaf is the digest of its exchange so far, so this hashes the segment's earlier pieces of each of those exchanges.
 func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 	var (
 		leaves    []audit.Leaf

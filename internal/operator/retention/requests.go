@@ -9,9 +9,9 @@ import (
 // zstd block. A smaller amount is not worth waking the goroutine for, until a frame needs those requests.
 const handOverSize = 64 << 10
 
-// A requestSegment is a segment of requests that is compressed on a goroutine of its own. Prompts are most of what
-// is retained, and a busy link has more of them than one core can compress. With a goroutine for each segment, one
-// segment can still be compressing while the next ones fill.
+// A requestSegment wraps a [segment] of ordinary requests, so that it is compressed on a goroutine of its own.
+// Prompts are most of what is retained, and a busy link has more of them than one core can compress. With a goroutine
+// for each segment, one segment can still be compressing while the next ones fill.
 //
 // Writer.requestsMu guards the fields. Only the goroutine touches the underlying segment.
 type requestSegment struct {

@@ -12,9 +12,12 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
+// This file writes one segment: a run of blocks that are compressed together and sent to the same vaults. It also has
+// the rules for when a segment ends. writer.go decides what goes into the blocks.
+
 const (
-	// segmentSize is the uncompressed size at which a segment ends. Larger segments compress no better, and an
-	// opening reads half a segment on average.
+	// segmentSize is the uncompressed size at which a segment ends. Larger segments compress no better, and they make
+	// openings dearer, since a block can be read only with the earlier blocks of its segment.
 	segmentSize = 1 << 20
 	// segmentBlocks is the number of blocks at which a segment ends. However small, each block costs a vault a
 	// read.
@@ -24,11 +27,11 @@ const (
 	segmentAge = 10 * time.Second
 )
 
-// A quiet gateway uses the thorough encoders. It has the time, and its small blocks have more overhead to make up
-// for.
+// A quiet gateway (see quietRate) uses the thorough encoders. It has processor time to spare, and better compression
+// makes up for the overhead of its small blocks.
 var fastEncoders, thoroughEncoders = encoders(zstd.SpeedFastest), encoders(zstd.SpeedDefault)
 
-// quietRate is the bytes of text a second below which a gateway is quiet: about 700 requests.
+// quietRate is the bytes of text a second below which a gateway is quiet: about 700 requests a second.
 const quietRate = 4 << 20
 
 func encoders(level zstd.EncoderLevel) *sync.Pool {
@@ -61,9 +64,9 @@ func (e *segmentState) shouldEnd(c *Client, minSize int) bool {
 	return e.size >= minSize && (e.full() || time.Since(e.began) > maxAge)
 }
 
-// full reports whether the segment has grown large enough. A segment that fills within one tick ends at a quarter
-// of the usual size. Such a busy connection has blocks that compress well anyway, and most samples fall in them, so
-// smaller segments make openings cheaper.
+// full reports whether the segment has grown large enough. A segment that reaches a quarter of the usual size within
+// one tick (250 ms) ends there. Such a busy connection has blocks that compress well anyway, and most samples fall in
+// them, so smaller segments make openings cheaper.
 func (e *segmentState) full() bool {
 	return e.size >= segmentSize || e.size >= segmentSize/4 && time.Since(e.began) < tick
 }
@@ -84,11 +87,12 @@ type segment struct {
 	length  [binary.MaxVarintLen64]byte
 }
 
-// A limitChooser chooses the limit that each new segment of a stream promises (see [shard.Shard]).
+// A limitChooser chooses the limit of each new segment of a stream. The limit is a promise that every exchange in the
+// segment will have a lower number, and tells the vaults when they may prune it (see [shard.Shard]).
 //
 // A limit that is too low only ends its segment early. A limit that is too high is normally corrected by the end
-// mark. It matters only if the gateway dies and the tap's notice of that is lost too: the segment and its files
-// then stay until the lane's exchange numbers reach the limit.
+// mark. It matters only if the gateway dies and no other gateway then sends the exact limit with [Writer.ConnClosed]:
+// the segment and its files then stay until the lane's exchange numbers reach the limit.
 type limitChooser struct {
 	bound uint64 // the argument of the last call of next
 }
@@ -159,9 +163,10 @@ func (s *segment) flushBlock(conf *Confirmation) {
 // end ends a segment whose last block has been flushed. It sends the vaults an end mark with the exact limit, so
 // that they can prune the segment without waiting for the lane to reach the generous limit that was promised.
 //
-// The end mark is also the vaults' proof that the whole segment was confirmed. Repair uses it to tell lost data
-// from the torn end of a failed write, so it is sent only after the confirmation. If the write fails, the gateway
-// drops the connection, and [Writer.ConnClosed] gives the vaults the limit instead.
+// The end mark is also the vaults' proof that the whole segment was confirmed. Repair uses it to tell lost data from
+// a write that never reached a quorum, so the mark is sent only after the confirmation. If the write fails, the
+// gateway drops the connection, and [Writer.ConnClosed], called on another connection, gives the vaults the limit
+// instead.
 func (s *segment) end(limit uint64) {
 	mark := s.header
 	mark.Block, mark.Limit = mark.Block-1, min(limit, mark.Limit)

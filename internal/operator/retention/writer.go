@@ -18,10 +18,12 @@ const (
 	blockSize = 256 << 10
 	// bulkSize is the prompt size from which a request is retained on its own.
 	bulkSize = 64 << 10
-	// A segment of frames grows to at least sizePerExchange bytes for each open exchange. Every segment saves a
-	// transcript of about a hundred bytes for each of them, and this keeps that overhead to about a tenth.
+	// A segment of frames does not end for its size or age until it has sizePerExchange bytes for each open exchange.
+	// Every segment saves the transcript of each exchange that continues in it. A transcript is the state of the
+	// exchange's running hashes, and takes about a hundred bytes. So this keeps that overhead to about a tenth.
 	sizePerExchange = 1024
-	// ownTablesSize is the size from which a column is worth zstd entropy tables of its own.
+	// ownTablesSize is the size from which a column of a frame (see columns.go) is worth zstd entropy tables of its
+	// own.
 	ownTablesSize = 512
 )
 
@@ -30,9 +32,10 @@ var errClosed = errors.New("the writer is closed")
 // A Writer retains one connection's requests and frames. It is safe for concurrent use. Its methods compress and
 // encode, but never wait for a vault.
 //
-// The blocks of frames and of ordinary requests share one sequence of confirmations. A frame is added to the
-// sequence after the blocks that hold its requests, so its confirmation covers everything that is needed to open
-// it. Once one write has failed, all later ones fail, and the gateway must drop the connection.
+// The blocks of frames and of ordinary requests share one [sequence], in which a write is confirmed only after all
+// earlier ones. A frame is added to the sequence after the blocks that hold its requests, so its confirmation covers
+// everything that is needed to open it. Once one write has failed, all later ones fail, and the gateway must drop the
+// connection.
 type Writer struct {
 	client   *Client
 	conn     link.ConnID
@@ -71,7 +74,8 @@ type Writer struct {
 type exchange struct {
 	number uint64
 	// at locates the exchange's request at first, and later its latest frame. It is zero if the request was not
-	// retained.
+	// retained. Since shard.Frames is 0 and frames are numbered from 1, that reads as Kind == shard.Frames with Block
+	// == 0.
 	at       origin
 	retained *Confirmation // set only for a large request, which has a sequence of its own
 
@@ -98,8 +102,8 @@ func (c *Client) Writer(conn link.ConnID) *Writer {
 	return w
 }
 
-// Request retains a request, which must not change afterwards. It must be called before any frame has a piece of
-// the exchange, and that frame's confirmation then covers the request.
+// Request retains a request, which must not change afterwards. It must be called before any frame has a piece of the
+// exchange. The confirmation of the first such frame then covers the request.
 //
 // The result is nil for an ordinary request, which can start at once. It is not nil for a large request, or when
 // the vaults are refusing. The gateway should then wait for the result, and must refuse the request if it fails. If
@@ -262,8 +266,8 @@ func (w *Writer) hasOutput(p link.Piece) bool {
 	return x != nil && x.at.Kind == shard.Frames && x.at.Block > 0
 }
 
-// encode fills w.encoder with a frame of the segment that begins at frame start. It returns how many of the
-// stream's blocks of requests must be confirmed for the frame's requests to be covered. The caller holds framesMu.
+// encode fills w.encoder with a frame of the segment that begins at frame start. It returns one more than the highest
+// block of ordinary requests that the frame refers to, or 0 if it refers to none. The caller holds framesMu.
 func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err error) {
 	accord := w.client.self.Accord()
 	w.encoder.reset()
@@ -277,8 +281,9 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			return 0, err
 		}
 		if !w.hasOutput(*p) {
-			// The exchange is never opened, and its request may not have been retained. An empty origin makes the
-			// frame carry its transcript, from which a reader can still compute its leaf.
+			// The exchange cannot be drawn, and its request may not have been retained. But a reader that opens
+			// another piece of this frame needs the Merkle leaf of every piece. An empty origin makes the frame carry
+			// the exchange's transcript, from which that leaf can be computed.
 			x.at = origin{}
 		} else if x.at.Kind == shard.Frames && x.at.Block == 0 {
 			return 0, errors.New("a frame has output for a request that was not retained")
@@ -312,7 +317,8 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 // frame needs it. It also returns channels that are closed once the earlier blocks of requests are queued.
 //
 // All this happens under one hold of requestsMu. Otherwise a block of requests could enter the sequence before the
-// frame without being waited for. It would miss the frame's flush, and delay the confirmation by a whole round.
+// frame without being waited for. Its shards would not be sent with the frame's, and the frame's confirmation would
+// have to wait until the gateway next sends shards.
 func (w *Writer) sequenceFrame(requestBlocks uint64) (conf *Confirmation, requests []<-chan struct{}) {
 	w.requestsMu.Lock()
 	defer w.requestsMu.Unlock()

@@ -3,13 +3,14 @@ package shard
 import "hash/crc32"
 
 const (
-	// shortFormMark, plus the shard's padding, is the first byte of a shard in the short form.
+	// shortFormMark, plus the shard's padding, is the first byte of a shard in the short form, which
+	// [HeaderCompressor] describes.
 	shortFormMark = 0xB0
 	// A shard with fewer than smallData bytes of data may use the short form. For larger ones the saving does not
 	// matter.
 	smallData = 1 << 10
-	// maxDistance limits how many blocks later than a full header a short form may be. It therefore also limits how
-	// many shards are lost if that header is damaged.
+	// A short form must be fewer than maxDistance blocks later than the full header that it refers to. That also
+	// limits how many shards are lost if that header is damaged.
 	maxDistance = 64
 )
 
@@ -21,7 +22,7 @@ const (
 //
 //   - shortFormMark plus the padding;
 //   - the checksum of the shard's full encoding;
-//   - the tag under which the earlier header was remembered;
+//   - the tag, a one-byte hash of the stream, by which a reader finds the earlier header;
 //   - how many blocks later than that header this shard is;
 //   - the length of the data.
 //

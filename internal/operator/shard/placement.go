@@ -7,17 +7,19 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A Placement records where a gateway sent a stripe: shard i went to the vault at position First+i of the numbered
-// ring, wrapping around at the ring's end. Every shard carries its placement, so no vault has to infer which shard
-// belongs where.
+// A Placement records where a gateway sent a stripe. A ring is one version of the accord's list of vaults, read as a
+// circle (see [Rings]). Shard i went to the vault at position First+i of the ring with the number Ring. For example,
+// on a ring of twelve with First at 10, the nine shards go to positions 10, 11, and 0 to 6.
+//
+// Every shard carries its placement, so no vault has to infer which shard belongs where.
 type Placement struct{ Ring, First uint32 }
 
 // Rings is the history of the accord's list of vaults. Ring 0 is the first list, and each amendment that changes
 // the list begins the next ring. A Rings never changes, and the zero value has no ring.
 //
-// Rings gives every shard exactly one home, which is the vault that should hold it. A shard's home changes only
-// when that vault is retired. So two vaults that know different numbers of amendments never disagree about a shard
-// whose home is still in the accord.
+// Rings gives every shard exactly one home, which is the vault that should hold it. A shard's home changes only when
+// that vault is retired, which means that an amendment takes it off the list. So two vaults that know different
+// numbers of amendments never disagree about a shard whose home is still in the accord.
 type Rings struct {
 	vaults []string     // of the current ring
 	homes  [][][]string // indexed by Placement.Ring, then by Placement.First, then by the shard's index
@@ -61,12 +63,13 @@ func (r *Rings) Next(vaults []string) *Rings {
 	return next
 }
 
-// rehome returns a stripe's homes after an amendment, given the new list of vaults and those in it that are new.
+// rehome returns a stripe's homes after an amendment, given the new list of vaults and the vaults that the amendment
+// added.
 //
 // The shard of each retired vault goes to a vault that has no other shard of the stripe. A vault that the same
-// amendment added is preferred. A replacement then takes over all of the retired vault's shards, and its readiness
-// shows that all of them have been rebuilt. Otherwise the shard goes to the nearest vault on the ring, which keeps
-// the number of each vault's peers small.
+// amendment added is preferred. That way one new vault takes over all of the retired vault's shards, and once it
+// reports that it is ready, all of them have been rebuilt. Otherwise the shard goes to the nearest vault on the ring,
+// which keeps the number of each vault's peers small.
 func rehome(homes, vaults, added []string) []string {
 	homes = slices.Clone(homes)
 	after := slices.Index(vaults, homes[len(homes)-1])

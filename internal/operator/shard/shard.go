@@ -3,10 +3,10 @@
 // code, placement.go says which vault holds which shard, and header.go shortens the headers of small shards on
 // disk.
 //
-// What a gateway retains for one connection is split into four streams, one for each [Kind]. A stream is a series
-// of numbered blocks. Consecutive blocks are compressed together as a segment, so a block can be read only together
-// with the earlier blocks of its segment. Each block is encrypted and then erasure-coded into a stripe of shards,
-// one shard for each of up to nine vaults.
+// What a gateway retains for one connection from a tap is split into four streams, one for each [Kind]. A stream is a
+// series of numbered blocks. Consecutive blocks are compressed together as a segment, so a block can be read only
+// together with the earlier blocks of its segment. Each block is encrypted and then erasure-coded into a stripe of
+// shards, one shard for each of up to nine vaults.
 //
 // A shard is immutable, and its checksum goes with it from the gateway to the reader. Its header says what it is
 // part of, which vault should hold it and when it may be pruned. The vaults therefore need no consensus: any intact
@@ -59,11 +59,14 @@ func (s Segment) Compare(other Segment) int {
 type Shard struct {
 	Segment Segment
 	Block   uint64
-	// Limit is the gateway's promise that every exchange in this segment, and in the stream's earlier segments, has
-	// a lower number. A vault may prune the segment once the lane's GC watermark has reached Limit.
+	// Limit is the gateway's promise that every exchange in this segment, and in the stream's earlier segments, has a
+	// lower number. (A tap numbers the exchanges of its lane in order of arrival.) A vault may prune the segment once
+	// the lane's GC watermark, the lowest exchange number that may still be drawn, has reached Limit.
 	//
 	// A gateway must often choose the limit before it knows what the segment will hold, so it promises a generous
-	// one, and gives the exact one in the end mark. The lowest Limit that a vault has seen for a segment applies.
+	// one, and gives the exact one in the end mark. The lowest Limit that a vault has seen for a segment applies. For
+	// example, a segment's shards may promise 2000. If its highest exchange turns out to be 1041, its end mark says
+	// 1042.
 	Limit     uint64
 	Shape     Shape
 	Placement Placement
@@ -79,12 +82,14 @@ const (
 	MaxSize = 64 << 20
 	// MaxBlocks bounds the blocks of a segment.
 	MaxBlocks = 1 << 14
-	// CopyBlocks is how many block numbers each segment of a Copies stream reserves. Unlike other segments, many of
-	// these grow at the same time, so each starts at its own multiple of CopyBlocks.
+	// CopyBlocks is how many block numbers each segment of a Copies stream reserves. In other streams, a segment ends
+	// before the next begins. Here each long answer has its own segment, and many grow at the same time, so each
+	// starts at its own multiple of CopyBlocks.
 	CopyBlocks = 32
 	// AfterAll is the start of a pseudo-segment that follows all the real segments of a stream and has only an end
-	// mark. Since a limit also covers earlier segments, that mark gives an exact limit to the whole stream. Another
-	// gateway writes it when the stream's own gateway has died without ending its last segment.
+	// mark. Since a limit also covers earlier segments, that mark gives an exact limit to the whole stream. A gateway
+	// writes that mark when a tap tells it that another connection has closed, because that connection's gateway may
+	// have died without ending its last segment.
 	AfterAll = 1 << 62
 )
 

@@ -15,15 +15,21 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file turns a block into a stripe, which is one shard for each of several vaults, and back. The block is first
+// encrypted and then erasure-coded, so a vault can rebuild a shard without decrypting anything.
+
 // A Shape is a Reed-Solomon code. A stripe has Data+Parity shards, and any Data of them rebuild the block.
 type Shape struct{ Data, Parity int }
 
 // Widest is the most vaults that ShapeFor spreads a stripe over.
 const Widest = audit.WidestStripe
 
-// ShapeFor returns the erasure code for a ring of that many vaults. With four vaults or more it has three parity
-// shards: one for the loss that a confirmed write must survive, one for a vault that is down during the write, and
-// one so that the gateway need not wait for the slowest of the rest.
+// ShapeFor returns the erasure code for an accord with that many vaults. With four vaults or more it has three parity
+// shards, so that three vaults can be missing:
+//
+//   - one that is down during the write;
+//   - the slowest of the rest, which the gateway does not wait for;
+//   - one that is lost after the write was confirmed.
 func ShapeFor(vaults int) Shape {
 	width := min(vaults, Widest)
 	data := max(1, width-3)
@@ -68,7 +74,8 @@ type Coder struct {
 	scratch []byte
 }
 
-// NewCoder derives the segment's key from the operator's retention key.
+// NewCoder derives the segment's key from the retention key, which is the secret that all the operator's gateways and
+// vaults share.
 func NewCoder(key []byte, segment Segment) *Coder {
 	info := binary.AppendUvarint(segment.Stream.Append([]byte("tapseal retention v1\x00")), segment.Start)
 	derived := must(hkdf.Key(sha256.New, key, nil, string(info), 32))

@@ -11,9 +11,9 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// localStore is the shards that a vault has, together with the watermarks that say which it may prune. It is the
-// part of a vault that repair looks at, both locally and at the peers. It uses neither the network nor a clock, so
-// that a simulation can run it.
+// localStore is the shards that a vault has, together with the [watermarks] that say which of them it may prune. It
+// is the part of a vault that repair looks at, both locally and at the peers. It uses neither the network nor a
+// clock, so that a simulation can run it.
 type localStore struct {
 	store      *store.Store
 	folder     disk.Disk   // where the store keeps its files
@@ -21,8 +21,9 @@ type localStore struct {
 	runID      uint64      // tells inventory cursors of this run from those of earlier runs
 	losses     uint64      // the store's count of losses, as noteRound last saw it
 	watermarks watermarks
-	// uninformed is set from the start of the process until it has read the settled seals. Watermarks are kept only
-	// in memory, so until then the vault may have pruned more, in an earlier run, than its watermarks account for.
+	// uninformed is set from the start of the process until it has read the settled seals from the ledger. Watermarks
+	// are kept only in memory, so until then they do not account for what an earlier run pruned. Peers are told of
+	// this flag, so that they do not mistake pruned data for lost data.
 	uninformed atomic.Bool
 }
 
@@ -38,7 +39,8 @@ func (l *localStore) open(dir string, runID uint64) (err error) {
 	return err
 }
 
-// noteRound updates whether the vault is refilling. It is called before and after each round of repair.
+// noteRound updates whether the vault is refilling: it starts to when the store has lost shards, and stops once
+// repair has caught up. It is called before and after each round of repair.
 //
 // The marker file carries the flag over a restart. It is not fsynced, because the flag affects only whether a loss
 // is reported, and never what is stored.
@@ -65,11 +67,12 @@ func (l *localStore) Prunable(segment shard.Segment, limit uint64) bool {
 	return limit <= l.watermarks.oldest(segment.Stream.Conn.Lane) || l.store.Dropped(segment)
 }
 
-// inventory answers a peer's Inventory call, given the vault's current conditions and report.
+// inventory answers a peer's Inventory call, which asks for a list of the shards that were stored after a cursor. The
+// answer also says how up to date this vault is, and gives its watermarks for the lanes that the peer names.
 func (l *localStore) inventory(request *vaultpb.InventoryRequest, c repair.Conditions, report repair.Report) (*vaultpb.InventoryPage, error) {
 	var from store.Position
-	// When a missing file returns, it may lie behind a peer's cursor. Changing the run id makes every peer start
-	// again.
+	// When a missing file becomes readable again, a peer's cursor may be past it already. Changing the run id makes
+	// every peer start from the beginning.
 	runID := l.runID + l.store.Stats().Returns
 	if cursor := request.From; cursor.GetRunId() == runID {
 		from = store.Position{File: cursor.GetFile(), Offset: cursor.GetOffset()}

@@ -13,15 +13,16 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// epochWork is a vault's work on one epoch. The shares that the vault takes go through three stages:
+// epochWork is a vault's work on the reveals of one epoch. Each challenge is a [task], and the vaults divide the
+// tasks among themselves in shares (see shares.go). The shares that this vault takes go through three stages:
 //
 //   - gather groups the samples by exchange;
 //   - open reads an exchange, and builds one encrypted blob for all of its samples;
-//   - post sends the blobs to the ledger.
+//   - post, in reveal.go, sends the blobs to the ledger.
 type epochWork struct {
 	*revealer
 	epoch        uint64
-	step, window time.Duration // see revealSchedule
+	step, window time.Duration // the time between polls of the ledger, and from the draw to the deadline
 	ready        chan posting  // never blocks, as its capacity is the number of challenges; unposted bounds the bytes
 	running      sync.WaitGroup
 }
@@ -33,11 +34,11 @@ type posting struct {
 	release func() // stops counting the blob in revealer.unposted
 }
 
-// timeout returns how long an attempt may wait for one segment.
+// timeout returns how long an attempt may wait for the vaults to send one segment. Attempts are numbered from 0.
 //
 // A first attempt gives up soon, so that one unreadable sample does not hold up the others. Its timeout grows if
-// recent attempts were slow too, because on overloaded vaults, abandoned work only adds to the load. A retry waits
-// for a whole window, and each further retry twice as long.
+// recent attempts were slow too, because on overloaded vaults, abandoned work only adds to the load. The first retry
+// waits for a whole w.window, and each further retry twice as long as the one before.
 func (w *epochWork) timeout(attempt int) time.Duration {
 	if attempt == 0 {
 		return min(max(2*w.step, 2*time.Duration(w.attemptTime.Load())), w.window/2)
@@ -60,8 +61,9 @@ func (w *epochWork) noteFailure(t *task, attempt int, err error) {
 	}
 }
 
-// gather starts an opening for each exchange of some shares, and spreads those openings over at most the given
-// time. Samples that cannot be located are retried in the background, since missing shards may come back.
+// gather starts an opening for each exchange of some shares, and spreads those openings over at most the given time.
+// A sample by byte must first be located, which means finding out which exchange it falls in. Samples that cannot be
+// located are retried in the background, since missing shards may come back.
 func (w *epochWork) gather(ctx context.Context, shares []*share, spread time.Duration) {
 	began, samples, started := time.Now(), 0, 0
 	for _, s := range shares {
@@ -117,15 +119,16 @@ func (w *epochWork) group(s *share, tasks []*task, attempt int, emit func([]*tas
 	})
 }
 
-// start queues the opening of one exchange. After the opening, its opener stays idle until restUntil, which is how
-// a draw's openings are spread over time.
+// start queues the opening of one exchange. The opening borrows one of the vault's few openers (see [openerQueue]),
+// and afterwards keeps it idle until restUntil. That is how a draw's openings are spread over time.
 func (w *epochWork) start(ctx context.Context, tasks []*task, restUntil time.Time) {
 	first := w.queue.enqueue(w.epoch)
 	w.running.Go(func() { w.open(ctx, tasks, first, restUntil) })
 }
 
-// open answers the challenges on one exchange, with one blob if it can. The tasks must be in their share's order.
-// It retries until each task has a blob or is settled, since missing shards may come back.
+// open answers the challenges on one exchange, with one blob if it can. The tasks must be in their share's order,
+// which is from the last frame to the first. The first attempt gets its opener through the given ticket. It retries
+// until each task has a blob or is settled, since missing shards may come back.
 func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restUntil time.Time) {
 	w.pending.Add(int64(len(tasks)))
 	defer w.pending.Add(-int64(len(tasks)))
@@ -151,8 +154,9 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restU
 // acquireOpener waits for an opener, which the caller must give back. A first attempt gets one through its ticket.
 // A retry waits for one of the slots in w.retries instead.
 //
-// It also waits while too many bytes of openings are unposted. It holds no opener during that wait. The bytes may
-// be stuck until an earlier epoch is finished, and that epoch needs an opener, so holding one could deadlock.
+// It also waits while too many bytes of openings have been read and not yet posted (see [unposted]). It holds no
+// opener during that wait. The bytes may be stuck until an earlier epoch is finished, and that epoch needs an opener,
+// so holding one could deadlock.
 func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket, restUntil time.Time) (opener *retention.Opener, giveBack func()) {
 	for {
 		if attempt > 0 {
@@ -183,8 +187,9 @@ func (w *epochWork) acquireOpener(ctx context.Context, attempt int, first ticket
 // which reaches furthest into the answer. Tasks with the same record get the same opening. After a failure it
 // returns no openings, unless partial is set.
 //
-// It leaves the remaining tasks for another blob in two cases: this blob has no space for their frames' leaves, or
-// reading is taking so long that the vaults might post nothing for a whole deadline.
+// It leaves the remaining tasks for another blob in two cases: this blob has no space for the Merkle leaves of their
+// frames, which each sample by byte needs, or reading is taking so long that the vaults might post nothing for a
+// whole deadline.
 func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) (opened map[*task]*link.Opening, failure error) {
 	began := time.Now()
 	defer w.recordAttempt(opener, began)
@@ -215,7 +220,8 @@ func (w *epochWork) read(opener *retention.Opener, tasks []*task, partial bool) 
 			}
 			byRecord[t.Record], failure = o, errors.Join(failure, err)
 			if o != nil && source == nil {
-				// Another blob would have to read the exchange again, so the rest get at least as long as that took.
+				// Another blob would have to read the exchange again, so the remaining tasks get at least as long as
+				// this read took.
 				source, stopAt = retention.NewSource(o), time.Now().Add(max(w.window/4, time.Since(began)))
 			}
 			if o != nil {

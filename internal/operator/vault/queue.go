@@ -7,8 +7,10 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/retention"
 )
 
-// An openerQueue shares a few openers among the first attempts at openings. The oldest epoch goes first, and within
-// an epoch the order is first come, first served.
+// An openerQueue limits how many exchanges a vault reads at once, by lending out a few openers. An opener reads a
+// sampled exchange from the vaults, and caches what it has read. Only the first attempt at each opening uses this
+// queue; retries have their own limit. The oldest epoch goes first, and within an epoch the order is first come,
+// first served.
 //
 // Replicas extend the deadlines of later epochs while reveals of an earlier one are arriving. So with this order,
 // no challenge is missed merely because it waited in the queue. The zero value is ready to use.

@@ -16,10 +16,15 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
+// This file does the I/O of repair, whose rules are in package repair. In each round the vault asks its peers for
+// their inventories, which list the shards that they have stored since it last asked. The planner works out which
+// shards should be here and are not, and groups them in batches. For each batch the vault fetches the peers' shards
+// of the same blocks, and computes its own from them.
+
 const (
 	// arrivalDelay is the wait between seeing a stripe at a peer and concluding that this vault's shard of it is
-	// missing. The shard is most likely still on its way from the gateway. It is also the pause between idle
-	// rounds.
+	// missing. The shard is most likely still on its way from the gateway. arrivalDelay is also the pause after an
+	// idle round, in which the peers listed nothing for this vault.
 	arrivalDelay = 500 * time.Millisecond
 	// eagerPause is the pause between idle rounds while the vault is not ready, so that it becomes ready sooner.
 	eagerPause = 100 * time.Millisecond
@@ -29,7 +34,8 @@ const (
 	hedgeAfter = 500 * time.Millisecond
 	// repairWorkers is how many batches are rebuilt at once. Each mostly waits, for peers and then for an fsync.
 	repairWorkers = 3
-	// repairRate is the rate limit on rebuilt shards, in bytes a second. The peers read and send six times as much.
+	// repairRate is the rate limit on rebuilt shards, in bytes a second. With nine vaults, the peers read and send
+	// six times as much.
 	repairRate = 24 << 20
 	// roundSize bounds the index entries that are read from one peer in one round.
 	roundSize = 4096

@@ -34,7 +34,7 @@ const (
 const postEvery = 300 * time.Millisecond
 
 // A revealer answers draws. It keeps nothing on disk. Its work is always the challenges that have no reveal in the
-// ledger, so after a crash it, or another vault, simply starts on those again.
+// ledger, so after a crash this vault, or another, simply starts on those again.
 //
 // Each challenge is a task, which is settled once the ledger has a reveal for it. An epoch is settled once all its
 // tasks are. The tasks are divided into shares (shares.go), and a schedule says which vault takes each share, and
@@ -139,7 +139,7 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	for poll := 0; ; poll++ {
 		active, err := r.pollReveals(ctx, epoch, tasks)
 		// The first poll has nothing to compare with, and a failed poll shows nothing, so neither finds a vault
-		// quiet.
+		// quiet. A quiet vault has revealed nothing since the last poll, and its shares may be taken over.
 		quiet := func(vault string) bool { return poll > 0 && err == nil && !active[vault] }
 		elapsed := status.Time - drawn.Draw.At + time.Since(began) // since the draw
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
@@ -168,9 +168,9 @@ func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task)
 	return active, err
 }
 
-// post sends blobs to the ledger until ctx ends. It sends the first at once, and after that whatever has become
-// ready since the last call. When calls are slow it makes them smaller, because each reveal that gets through
-// extends the deadline of the rest.
+// post sends blobs to the ledger until ctx ends. It sends the first at once, and after that whatever has become ready
+// since the last call. When calls are slow it puts fewer blobs in each, so that some get through soon. Each reveal
+// that the ledger accepts extends the deadline of the rest.
 func (w *epochWork) post(ctx context.Context) {
 	var waiting []posting
 	slowCall := 2 * w.step // a call that takes longer than this is slow
@@ -212,7 +212,8 @@ func (w *epochWork) post(ctx context.Context) {
 			}
 			w.self.Log.Warn("cannot post openings; retrying", "epoch", w.epoch, "err", err)
 		} else if len(waiting) == 0 && !nearLimit {
-			// Let the next batch fill, but for at most half a step, or the other vaults would take this one for quiet.
+			// Let the next batch fill, but for at most half a step. The other vaults poll once a step, and take over
+			// the shares of a vault that has revealed nothing.
 			sleep.For(ctx, min(postEvery, slowCall/4)-time.Since(began))
 		}
 	}

@@ -12,6 +12,9 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file connects a vault to the ledger. It starts the revealer, and passes each settled seal to the vault, which
+// may then prune. A seal is settled once every challenge of its epoch, and of all earlier epochs, has a reveal.
+
 // ledgerRetry is the wait before asking the ledger again.
 const ledgerRetry = 200 * time.Millisecond
 
@@ -25,9 +28,9 @@ type Challenge struct {
 type Options struct {
 	// Capacity is about the most bytes that the vault may use, or 0 for its whole file system.
 	Capacity int64
-	// Reveal, if set, lets a drill tamper with reveals. It is called on a goroutine of its own with each sample's
-	// opening, before encryption, and must not modify that opening. It returns the opening to post, or nil to post
-	// nothing. ctx ends when the epoch is settled.
+	// Reveal, if set, lets a drill, which is a test with a deliberately cheating operator, tamper with reveals. It is
+	// called on a goroutine of its own with each sample's opening, before encryption, and must not modify that
+	// opening. It returns the opening to post, or nil to post nothing. ctx ends when the epoch is settled.
 	Reveal func(ctx context.Context, c Challenge, o *link.Opening) *link.Opening
 }
 
@@ -62,8 +65,9 @@ func (v *Vault) HasUnknownLanes() bool {
 
 // followSeals applies the latest settled seal, and each later one as it is settled.
 //
-// A closed lane appears in no later seal. If one was closed while this vault was down, its shards would never be
-// pruned. So followSeals also reads back through older seals for as long as the vault has unknown lanes.
+// A lane appears in no seal after the one that closes it. If a lane was closed while this vault was down, its shards
+// would never be pruned. So followSeals also reads back through older seals for as long as the vault has unknown
+// lanes.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 	apply := func(epoch uint64) {
 		for {
@@ -100,8 +104,8 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 	}
 }
 
-// lookBack bounds how many old seals are read after each new one. A lane that was opened after the last settled
-// seal is unknown too, and looking back for it would read the whole history in vain.
+// lookBack bounds how many old seals are read after each new one. A lane that was opened after the last settled seal
+// is in no older seal either, so without a bound the search for it would read the whole history in vain.
 const lookBack = 256
 
 // await waits until the ledger's status satisfies done, and retries after errors. It returns false only if ctx

@@ -6,15 +6,16 @@ import (
 	"time"
 )
 
-// A revealSchedule decides which vault reveals each share, without any coordination. That is safe because the
-// ledger keeps the first reveal of each challenge: two vaults that do the same work only waste effort.
+// A revealSchedule decides which vault reveals each [share], which is a part of an epoch's challenges. It needs no
+// coordination. That is safe because the ledger keeps the first reveal of each challenge: two vaults that do the same
+// work only waste effort.
 //
 // Each share has its own order of the vaults, and the first vault starts at once. A later one takes over in either
 // of two cases:
 //
-//   - Every vault before it is quiet, which means that it revealed nothing during the last step. A dead vault's
-//     shares are thus spread over the others within a step or two, while vaults that are merely busy are left
-//     alone.
+//   - Every vault before it is quiet, which means that it revealed nothing during the last step (at most 2 s). The
+//     second vault waits for at least one step after the draw, the third for two, and so on. A dead vault's shares
+//     are thus spread over the others within a step or two, while vaults that are merely busy are left alone.
 //   - Much of the time has gone, whatever the others seem to be doing. The second vault starts after a third of the
 //     window, the third after half of it, the fourth after three fifths, and so on.
 type revealSchedule struct {
@@ -28,8 +29,9 @@ func (r revealSchedule) step() time.Duration { return min(r.window/16, 2*time.Se
 
 // take returns the shares that this vault should start on, given the time that has elapsed since the draw.
 //
-// The shares for which this vault is earlier in the order come first. That matters when all the vaults are slow:
-// each then sees the others as quiet and takes every share, and they must not all begin with the same one.
+// It sets each share's rank to this vault's position in the share's order, and returns the lowest ranks first. That
+// order matters when all the vaults are slow: each then sees the others as quiet and takes every share, and they must
+// not all begin with the same one.
 func (r revealSchedule) take(shares []*share, elapsed time.Duration, quiet func(vault string) bool) []*share {
 	byRank := make([][]*share, len(r.vaults))
 	for _, s := range shares {

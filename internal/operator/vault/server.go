@@ -15,7 +15,8 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// access says who may call what. Gateways can write but not read. Only vaults can read, and they get ciphertext.
+// access says who may call what. Gateways can write but not read. Only vaults can read, and the shards that they get
+// are still encrypted.
 var access = rpc.Access{
 	vaultpb.Vault_Write_FullMethodName:     {audit.Gateway},
 	vaultpb.Vault_Read_FullMethodName:      {audit.Vault},
@@ -41,8 +42,8 @@ func (s server) Write(call vaultpb.Vault_WriteServer) error {
 	defer fail(nil)
 	var mu sync.Mutex // guards last, and orders the Acks
 	var last *vaultpb.Ack
-	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. The count covers every
-	// earlier shard of the call too, so no Ack may be sent after a write has failed.
+	// acknowledge counts more shards as synced, and sends an Ack if anything has changed. An Ack's count means that
+	// the call's first that many shards are all synced, so no Ack may be sent after a write has failed.
 	acknowledge := func(shards int) {
 		mu.Lock()
 		defer mu.Unlock()

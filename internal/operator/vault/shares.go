@@ -16,8 +16,9 @@ type task struct {
 	unsettled context.Context // ends when the ledger has a reveal for the challenge, or the work on its epoch stops
 	settle    context.CancelFunc
 
-	// exchange is the number of the exchange that the sample falls in, or 0 until a sample by byte
-	// has been located. firstFrame is the frame of that exchange's first piece, or 0 if it is not known.
+	// exchange is the number of the exchange that the sample falls in. For a sample by byte it is 0 until the sample
+	// has been located, by reading its frame from the vaults. firstFrame is the frame of that exchange's first piece,
+	// or 0 if it is not known.
 	exchange, firstFrame atomic.Uint64
 }
 
@@ -36,10 +37,10 @@ func (t *task) settled() bool { return t.unsettled.Err() != nil }
 // A share is the unit in which the vaults divide an epoch's challenges among themselves. Every vault computes the
 // same shares from the draw. All the samples of one exchange are in the same share, so that one blob can open them.
 //
-// The draw does not say which exchange a sample by byte falls in. It does say which connection, and an exchange
-// stays on one connection, so a share is normally all the samples of a connection. A connection with many samples
-// is divided into several shares by exchange number. Each of those must then locate all the connection's samples by
-// byte, to find out which are its own.
+// The draw does not say which exchange a sample by byte falls in. It does say which connection, and an exchange stays
+// on one connection, so a share is normally all the samples of a connection. A connection with many samples is
+// divided into several shares by exchange number. A vault that takes one of those must locate every sample by byte of
+// the connection, to find out which are in its share.
 type share struct {
 	epoch       uint64
 	number      int     // its position among the epoch's shares
@@ -48,8 +49,8 @@ type share struct {
 	rank        int     // this vault's position in the share's order of vaults; set by revealSchedule.take
 }
 
-// smallestShare is the fewest samples in each share of a divided connection. Dividing makes one more vault read the
-// connection's frames, which is not worth it for fewer.
+// A connection is divided only so far that its shares average at least smallestShare samples. Each further share
+// makes one more vault read the connection's frames, which is not worth it for fewer.
 const smallestShare = 32
 
 // divide returns an epoch's shares. The largest come first, so that dealing them out round-robin is fair.
@@ -89,19 +90,21 @@ func (s *share) size() int { return len(s.tasks) / int(s.parts) }
 // this share or has not been located yet.
 func (s *share) needs(t *task) bool {
 	exchange := t.exchange.Load()
-	// A connection may get every second exchange of its lane, so the number is hashed before it is divided.
+	// The number is hashed first because a connection may get, say, only the even exchanges of its lane. Without the
+	// hash, one of two shares would then be empty.
 	return !t.settled() && (exchange == 0 || hashExchange(exchange)%s.parts == s.part)
 }
 
 // hashExchange returns a 32-bit hash of an exchange's number.
 func hashExchange(number uint64) uint64 { return (number * 0x9e3779b97f4a7c15) >> 32 }
 
-// stagger changes the order in which a vault opens the groups of a share that it has taken over.
+// stagger changes the order in which a vault opens the groups of a share that it has taken over. A group is the tasks
+// of one exchange, and start begins to open one.
 //
-// The vaults before it may be slow and not dead, and a share can be a whole epoch. If every vault opened the groups
-// in the same order, they would all build the same blobs at the same time, and finish no sooner than one would. So
-// emit passes only a quarter of the groups to start at once, a different quarter for each rank, and flush passes
-// the rest. While idle returns true, nothing is held back, so that the vault does not fall silent.
+// The vaults that had the share before may be slow and not dead, and a share can be a whole epoch. If every vault
+// opened the groups in the same order, they would all build the same blobs at the same time, and finish no sooner
+// than one would. So emit starts only a quarter of the groups, chosen by this vault's rank, and holds back the rest
+// until flush is called. While idle returns true, nothing is held back, so that the vault does not fall silent.
 func (s *share) stagger(start func([]*task), idle func() bool) (emit func([]*task), flush func()) {
 	var held [][]*task
 	emit = func(tasks []*task) {
@@ -124,12 +127,12 @@ func (s *share) stagger(start func([]*task), idle func() bool) (emit func([]*tas
 func (s *share) settled() bool { return !slices.ContainsFunc(s.tasks, s.needs) }
 
 // group passes the share's tasks to emit, in one group for each exchange, and returns the tasks that it could not
-// locate. The tasks must be in the share's order, and each group keeps that order.
+// locate. The tasks must be in the share's order, from the last frame to the first, and each group keeps that order.
 //
 // The tasks go backwards through the frames. Once they have passed an exchange's first frame, no further task can
 // fall in that exchange, so its group is emitted then. In addition, whenever overdue returns true, the oldest group
-// is emitted as it is. If that exchange has more samples, its request is then stored twice. That is better than
-// posting nothing until the deadline has passed.
+// is emitted as it is. If that exchange has more samples, they go in another blob, which holds the request a second
+// time. That is better than posting nothing until the deadline has passed.
 func (s *share) group(tasks []*task, locate func(*task) error, overdue func() bool, emit func([]*task)) (unlocated []*task) {
 	type group struct {
 		exchange, firstFrame uint64

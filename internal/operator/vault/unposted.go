@@ -11,8 +11,8 @@ const unpostedBytes = 16 << 20
 
 // unposted counts the bytes of openings that have been read and not yet posted. The zero value is ready to use.
 //
-// An epoch waits for its own openings and those of earlier epochs, but never for those of later ones. Replicas that
-// are short of space accept only the oldest epoch's openings, so waiting for a later epoch could deadlock.
+// The limit for an epoch counts its own openings and those of earlier epochs, but never those of later ones. Replicas
+// that are short of space accept only the oldest epoch's openings, so waiting for a later epoch could deadlock.
 type unposted struct {
 	mu      sync.Mutex
 	byEpoch map[uint64]int

@@ -1,5 +1,5 @@
-// Package vault is the operator's store of exchanges, and the operator's side of the audit. Read vault.go first,
-// and then the files of the job that interests you. A vault has four:
+// Package vault is the operator's store of exchanges, and the operator's side of the audit. Read vault.go first, and
+// then the files of the job that interests you. A vault has four jobs:
 //
 //   - It stores the shards that gateways send (server.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, and package repair).
@@ -45,14 +45,16 @@ import (
 const (
 	// maintenanceInterval is how often a vault prunes, saves indexes and checks its free space.
 	maintenanceInterval = 250 * time.Millisecond
-	// scrubRate is how many bytes a second a vault reads back, to find damage before a reveal does.
+	// scrubRate is how many bytes a second a vault reads back from its disk. This reading, the scrub, finds damage
+	// before a reveal does.
 	scrubRate = 8 << 20
 	// scrubPause is the pause between two passes of the scrub.
 	scrubPause = 2 * time.Second
 )
 
-// A Vault stores, repairs and prunes shards. It does not talk to the ledger itself: [Run] tells it of settled
-// seals, and runs the revealer beside it.
+// A Vault stores, repairs and prunes shards. It does not talk to the ledger itself: [Run] tells it which epochs are
+// settled, and runs the [revealer] beside it. An epoch is settled once each of its samples has been revealed or has
+// missed its deadline.
 type Vault struct {
 	localStore
 	self        *node.Self
@@ -66,7 +68,7 @@ type Vault struct {
 	refused atomic.Bool   // a write has failed since the last call of updateSpace
 }
 
-// accordRings caches the rings of one version of the accord.
+// accordRings caches the history of the accord's list of vaults (see [shard.Rings]), for one version of the accord.
 type accordRings struct {
 	accord *audit.Accord
 	rings  *shard.Rings
@@ -75,9 +77,9 @@ type accordRings struct {
 // Folder returns where in a node's data folder a vault keeps its shards.
 func Folder(dataDir string) string { return filepath.Join(dataDir, "shards") }
 
-// claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's
-// id. It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords'
-// shards would have the same names, and the limits of one could get the other's pruned.
+// claimFolder marks a data folder as belonging to the accord, with an empty file that is named after the accord's id.
+// It fails if the folder belongs to another accord. Each accord numbers its lanes from 1, so the two accords' shards
+// would have the same names, and the vault could prune one accord's shards because the other's were no longer needed.
 func claimFolder(folder disk.Disk, a *audit.Accord) error {
 	const prefix = "accord-"
 	mark := prefix + a.ID().String()
@@ -210,12 +212,13 @@ type spaceState int32
 
 const (
 	hasSpace   spaceState = iota
-	nearlyFull            // gateways admit no new requests on this vault's account, but finish those under way
+	nearlyFull            // gateways do not count on this vault for new requests, but it stores those under way
 	full                  // the vault accepts no writes
 )
 
-// updateSpace recomputes the vault's spaceState. The vault is full while a little of the disk is still free. It is
-// nearly full well before that, so that exchanges under way have space to finish.
+// updateSpace recomputes the vault's spaceState. The vault counts as full a little before the disk really is, and
+// also just after a write has failed. It counts as nearly full while much more of the disk is free, so that exchanges
+// under way have space to finish.
 func (v *Vault) updateSpace() {
 	free, total, err := v.store.Free()
 	if v.capacity > 0 {

@@ -8,11 +8,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// watermarks holds each lane's GC watermark, which is the lowest exchange number that a draw may still need. A
-// segment can be pruned once its limit is at or below its lane's watermark.
+// watermarks holds each lane's GC watermark, which is the lowest exchange number that a draw may still need. Each
+// stored segment has a limit, which is above all its exchange numbers. The segment can be pruned once that limit is
+// at or below its lane's watermark.
 //
-// Watermarks are kept only in memory. An unknown lane's is 0, so a vault that has just started prunes nothing. The
-// zero value is ready to use, and it is safe for concurrent use.
+// Watermarks are kept only in memory. The watermark of an unknown lane is 0, so a vault that has just started prunes
+// nothing. The zero value is ready to use, and it is safe for concurrent use.
 type watermarks struct {
 	mu    sync.Mutex
 	lanes map[audit.LaneID]uint64
@@ -23,9 +24,9 @@ type watermarks struct {
 // applied in any order.
 //
 // A lane's watermark becomes the oldest exchange that was open at the cut, and not the oldest that is open now. For
-// example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must
-// stay. Whatever the lane recorded after the cut has numbers at or above the watermark too. It stays until a later
-// seal covers it or closes the lane.
+// example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must stay.
+// Whatever the lane recorded after the cut has numbers at or above the watermark too. Those exchanges stay until a
+// later seal covers them or closes the lane.
 func (w *watermarks) advance(seal *audit.Seal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 )
 
 // A stripe's homes are the vaults that should hold its shards. When this vault tries to rebuild its own shard of a
-// block and cannot, the block falls into these classes, each of which is a part of the one before:
+// block and cannot, the block is in one or more of these classes. Each is a subset of the one before:
 //
 //	short          the peers sent too few shards
 //	unrecoverable  there would be too few even if every peer that did not answer had one
@@ -100,9 +100,12 @@ func (item *repairItem) record(o outcome, answered map[string]bool) {
 	}
 }
 
-// A Batch is some segments of one stream that lie on the same vaults. The vault sends Request to the first Needed
-// of Sources, and to the rest if those are not Enough. It passes the answers to Add, and stores what Rebuild
-// returns.
+// A Batch is some segments of one stream that lie on the same vaults. The vault that repairs them takes these steps:
+//
+//   - It sends the result of Request to the first b.Needed vaults of b.Sources.
+//   - It passes their answers to Add.
+//   - If Enough is still false, it asks the remaining sources too.
+//   - It stores what Rebuild returns.
 //
 // Different batches may be worked on concurrently, with each other and with calls of the planner.
 type Batch struct {
@@ -227,9 +230,9 @@ func (b *Batch) Rebuild() (shards, marks [][]byte) {
 			}
 			o.unrecoverable++
 			// With an end mark, the block was confirmed. Without one, it may be the torn last write of a dead
-			// gateway. A confirmed block had a quorum of shards, and only refilling vaults can have lost theirs.
-			// For example, with a quorum of seven, a block that has five shards was never confirmed unless two of
-			// its homes are refilling.
+			// gateway. A confirmed block had a quorum of shards. Only a vault that is refilling, after an empty disk
+			// or damage, can have lost its shard. For example, with a quorum of seven, a block that has five shards
+			// was never confirmed unless at least two of its homes are refilling.
 			if item.end != 0 || possible+b.refilling >= item.header.Shape.Quorum() {
 				o.missing++
 			}

@@ -2,10 +2,10 @@
 // reads no clock: package vault sends its requests to the peers, and brings the answers back. Read planner.go
 // first. batch.go rebuilds shards, and state.go turns a round's findings into readiness.
 //
-// Repair works in rounds. In each round a vault reads a list of what its peers have stored since the last round,
-// and rebuilds the shards that belong on it and that it does not have. The loop is the same whether one shard is
-// missing or all are. After a start, a loss on the disk or a change of the ring, the vault reads the peers'
-// inventories from the beginning.
+// Repair works in rounds. In each round a vault reads its peers' inventories, which list what they have stored, from
+// where it stopped in the last round. It then rebuilds the shards that belong on it and that it does not have. The
+// loop is the same whether one shard is missing or all are. After a start, a loss on the disk or a change of the ring
+// (the accord's list of vaults), the vault reads the peers' inventories from the beginning.
 //
 // Four rules make repair safe:
 //
@@ -67,8 +67,9 @@ func (c Conditions) same(other Conditions) bool {
 // A round is a call of Begin; Request and AddPage for each page of each peer's inventory; Plan; Finish for each
 // batch; and End.
 //
-// Between rounds, each segment that a peer listed before its cursor, and that has a shard whose home is this vault,
-// is either held here, prunable, in incomplete, or a torn copy. If it is none of these, overflowed is set.
+// The planner keeps this invariant between rounds. Take any segment that a peer has listed so far, and of which this
+// vault should hold a shard. Then the shards are held here, or the segment is prunable, or it is in incomplete, or it
+// is a torn copy of a long answer, which Finish may forget. If none of these is true, overflowed is set.
 type Planner struct {
 	self  string
 	store Store
@@ -79,7 +80,7 @@ type Planner struct {
 	incomplete   map[shard.Segment]*repairItem // the segments that could not be rebuilt in full
 	overflowed   bool                          // since the cursors were reset, some segment did not fit in incomplete
 	sawLaterRing bool                          // since the cursors were reset, a peer has listed a ring that is unknown here
-	oldSegments  map[oldStream]shard.Shard     // the latest unpruned segment of each, which shows that its placement is in use
+	oldSegments  map[oldStream]shard.Shard     // the header of each oldStream's latest segment, until that is prunable
 	retried      time.Time                     // when the incomplete segments were last retried
 	state        State
 
@@ -91,7 +92,8 @@ type Planner struct {
 	rebuilt        bool                              // some shard has been rebuilt
 }
 
-// An oldStream names those segments of a stream that have the same placement on an earlier ring.
+// An oldStream names those segments of a stream that have the same placement on an earlier ring. They were written
+// before an amendment changed the vaults. While any of them is unpruned, their placement counts in [Report.Margin].
 type oldStream struct {
 	layout
 	stream shard.Stream
@@ -223,11 +225,13 @@ func (p *Planner) prunable(item *repairItem) bool {
 	return limit <= p.peerWatermarks[segment.Stream.Conn.Lane] || p.store.Prunable(segment, limit)
 }
 
-// confirmLoss declares an item's missing blocks lost, if they cannot have been pruned.
+// confirmLoss declares an item's missing blocks lost, if they cannot have been pruned. The top of batch.go defines
+// missing and lost.
 //
-// A vault that has pruned a segment looks just like one that has lost it. So each peer that answered the last
-// attempt must have sent its watermarks in this round, after reading the settled seals. If one of those watermarks
-// covered the segment, Plan would have dropped the item before calling confirmLoss.
+// A vault that has pruned a segment looks just like one that has lost it. So each peer that answered the last attempt
+// must have sent its GC watermarks, which say what it may have pruned, in this round. It must also be informed, which
+// means that it has read the settled seals since it started. If one of those watermarks covered the segment, Plan
+// would have dropped the item before calling confirmLoss.
 func (p *Planner) confirmLoss(item *repairItem) {
 	informed := !slices.ContainsFunc(item.responders, func(peer string) bool { return !p.pages[peer].GetInformed() })
 	// Without an end mark, the blocks may only have been slow to arrive, which a second attempt shows.
@@ -247,9 +251,10 @@ func (p *Planner) Finish(b *Batch, stored bool) {
 		} else {
 			item.waiting = true
 		}
-		// A gateway that dies can leave thousands of copies torn, each in a segment of its own. Remembering them all
-		// would overflow the list, and the vault would not be ready until their epoch was settled. Forgetting one is
-		// safe: it can be rebuilt only after some peer has gained a shard of it, and that peer will then list it.
+		// A gateway that dies can leave thousands of copies of long answers torn, each in a segment of its own.
+		// Remembering them all would overflow the list, and the vault would not be ready until their epoch was
+		// settled. Forgetting one is safe: it can be rebuilt only after some peer has gained a shard of it, and that
+		// peer will then list it.
 		tornCopy := item.torn() && segment.Stream.Kind == shard.Copies
 		switch {
 		case stored && len(item.blocks) == 0, tornCopy && len(p.incomplete) >= maxIncomplete/4:
@@ -298,8 +303,8 @@ func (p *Planner) End() (thorough bool) {
 	return thorough
 }
 
-// layouts returns the placements that assign this vault a shard. These are all such placements on the current ring,
-// and those on earlier rings that still have unpruned data.
+// layouts returns the placements that assign this vault a shard, each with its erasure code. These are all such
+// placements on the current ring, and those on earlier rings that still have unpruned data.
 func (p *Planner) layouts() []layout {
 	rings := p.conditions.Rings
 	found := map[layout]bool{}
@@ -342,9 +347,9 @@ func (p *Planner) whyBehind() error {
 // heardEnough reports whether every readable stripe must have a shard on a peer whose whole inventory has been
 // read. For example, a readable stripe of nine has six shards, so at most five of its other homes may be unheard.
 //
-// With four vaults or fewer, one shard is a whole copy, so a single silent peer would keep every other vault from
-// being caught up. A vault that has been caught up without a break may therefore ignore one silent peer: any write
-// that the vault missed was confirmed on two others. After a start it may not.
+// With four vaults or fewer, each shard alone is enough to read its block, so a single silent peer would keep every
+// other vault from being caught up. A vault that has been caught up without a break may therefore ignore one silent
+// peer: any write that the vault missed was confirmed on two others. A vault that has just started may not.
 func (p *Planner) heardEnough() bool {
 	keptUp := p.began.Sub(p.state.caughtUpAt) <= MaxLag
 	// An old placement may be in use without this vault having heard of it, so every ring counts.

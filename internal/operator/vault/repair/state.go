@@ -9,6 +9,10 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
+// This file turns the findings of the last round of repair into what a vault reports: whether it is caught up, how
+// many more vaults can be lost, and whether data is lost already. A vault is caught up if it holds every shard that
+// it should. Findings grow stale, so a [State] is judged again, as a [Report], each time that somebody asks.
+
 // MaxLag is how long a round's findings stay valid. A vault whose repair hangs for longer is not caught up until it
 // has finished another round. MaxLag allows for two rounds that each wait for a hung peer.
 const MaxLag = 7 * time.Second
@@ -43,7 +47,7 @@ func (l layout) homes(rings *shard.Rings) []string { return rings.Homes(l.placem
 // State is what a vault's repair has found. The zero State knows nothing.
 type State struct {
 	Backlog         int                   // how many segments are known to have shards missing here
-	Unconfirmed     int                   // how many of those lack only the torn end of a write that was never confirmed
+	Unconfirmed     int                   // how many of those lack only blocks that were never confirmed to a gateway
 	IncompleteLanes map[audit.LaneID]bool // the lanes of the segments that could not be rebuilt in full
 
 	self         string

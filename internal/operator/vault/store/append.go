@@ -10,9 +10,13 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// This file writes shards. They are all appended to one file, the active file, and appends that arrive together share
+// one fsync. To finish the active file is to close it for good. The next append then creates another.
+
 const (
-	// A file is finished when it reaches an eighth of the store's size, within these bounds. Then a small
-	// store keeps little expired data waiting for its file to go, and a large store has few files.
+	// A file is finished when it reaches an eighth of the store's size, within these bounds. Only whole files are
+	// deleted, so small files let a small store free its expired data soon. Large files keep the number of files low
+	// in a large store.
 	minFileSize = 256 << 10
 	maxFileSize = 64 << 20
 	// maxFileShards bounds a file's index when shards are tiny.
@@ -23,8 +27,8 @@ const (
 	gatherDelay = time.Millisecond
 )
 
-// zeros are written ahead of the shards in a busy file. An fdatasync after overwriting them has
-// no new size or blocks to record, so it waits for the disk twice instead of four times.
+// zeros are written ahead of the shards, once the active file is larger than minFileSize. An fdatasync after
+// overwriting them has no new size or blocks to record, so it waits for the disk twice instead of four times.
 var zeros [512 << 10]byte
 
 // An appendRequest is one call to Append. One whose done is nil only asks that the active file be finished.
@@ -34,10 +38,9 @@ type appendRequest struct {
 	done    func(error)
 }
 
-// Append checks encoded shards and queues them. It later calls done, which must
-// not block, with nil once they are synced. Calls to done keep the order of the
-// appends. After an error the shards may or may not be on disk; storing a shard
-// twice does no harm.
+// Append checks encoded shards and queues them. It later calls done, with nil once they are synced or with an error
+// if the write failed. done must not block. Calls to done keep the order of the appends. After an error the shards
+// may or may not be on disk; storing a shard twice does no harm.
 func (s *Store) Append(encoded [][]byte, done func(error)) error {
 	shards := make([]shard.Shard, len(encoded))
 	for i, b := range encoded {
@@ -177,8 +180,8 @@ func (a *appender) write(group []appendRequest, buf []byte) error {
 	return nil
 }
 
-// preallocate writes more zeros once the shards, which now stop at end, have passed the last ones.
-// If that fails, syncs are only slower.
+// preallocate writes more zeros if the shards have used up those written earlier. end is the offset just after the
+// last shard. If that fails, syncs are only slower.
 func (a *appender) preallocate(end int64) {
 	ahead := min(int64(len(zeros)), end/2, a.limit-end)
 	if end > a.length && end > minFileSize && ahead > 0 {

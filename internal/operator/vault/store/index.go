@@ -14,9 +14,10 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
-// An index says where each shard of one file lies. It has one entry for each segment and shard index.
-// The entries are grouped into sections of a few kilobytes, so that finding a
-// segment in a saved index takes one small read, whatever the size of the store.
+// An index says where each shard of one file lies. It has one entry for each segment and position in the stripe
+// (shard.Shard.Index). A vault normally holds the same position of all a segment's stripes, so that is one entry for
+// each segment. The entries are grouped into sections of a few kilobytes, so that finding a segment in a saved index
+// takes one small read, whatever the size of the store.
 type index struct {
 	size     int64 // of the file, or of as much as could be read
 	shards   int   // end marks included
@@ -25,8 +26,9 @@ type index struct {
 	saved    bool // the entries are on disk, and not in memory
 }
 
-// A last write that is torn or still under way leaves holes of preallocated zeros, which are not damage. Such a hole
-// is within tornEnd bytes of the file's end, and has unwrittenZeros zeros in a row, which no encrypted shard has.
+// A last write that was cut short by a crash, or is still under way, can leave holes between its shards. They hold
+// the zeros that were written ahead (see append.go), and are not damage. A hole counts as one of these if it is
+// within tornEnd bytes of the file's end, and has unwrittenZeros zeros in a row, which no encrypted shard has.
 const (
 	tornEnd        = maxGroup + 3*int64(len(zeros))
 	unwrittenZeros = 16

@@ -12,6 +12,11 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
+// This file deletes the files that no draw can need any more. A segment has expired once all its exchanges are older
+// than the oldest that may still be drawn. Pruning has two steps. First, updateDropped works out from the files'
+// spans (see span.go) how far each stream has expired, and records that in Store.dropped. Then Prune removes each
+// file that holds only expired segments.
+
 // An fsync waits while the file system frees space, and an epoch's files expire at the same instant on every
 // vault. So a file is truncated a step at a time, with pauses, and one call to Prune stops after about a second.
 const (
@@ -22,8 +27,9 @@ const (
 // freeRate returns how many bytes to free in a second. It grows with the store, so that pruning speeds up if it falls behind.
 func (s *Store) freeRate() int64 { return min(max(s.Stats().Bytes/2, 10<<20), 512<<20) }
 
-// Prune removes the oldest files in which every segment has expired, and reports whether it has removed all such files.
-// For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if it does not know.
+// Prune removes the files in which every segment has expired, oldest first. It may stop early, and reports whether it
+// has removed all such files. For each lane, oldest gives the lowest exchange number that may still be drawn, or 0 if
+// it does not know.
 func (s *Store) Prune(oldest func(audit.LaneID) uint64) (all bool, err error) {
 	s.maintenance.Lock()
 	defer s.maintenance.Unlock()
@@ -106,8 +112,8 @@ func (s *Store) updateDropped(oldest func(audit.LaneID) uint64) (finishActive bo
 	if moved { // start again, which also forgets the streams that have no files left
 		*progress, dropped = expiryProgress{oldest: map[audit.LaneID]uint64{}}, map[shard.Stream]uint64{}
 		for stream, below := range s.dropped {
-			// Keep the streams that have expired in full while their lane is still open. If the gateway
-			// died, nothing else says that the stream's last segment needs no repair.
+			// Keep a stream that has expired in full, which its shard.AfterAll mark shows, until its lane is closed.
+			// If the gateway died, nothing else says that the stream's last segment needs no repair.
 			if below > shard.AfterAll && oldestOf(stream.Conn.Lane) < math.MaxUint64 {
 				dropped[stream] = below
 			}
@@ -140,7 +146,8 @@ func (s *Store) Dropped(segment shard.Segment) bool {
 }
 
 // shouldFinish reports whether the active file should be finished early, so that it can be pruned now or in an epoch
-// or two. Otherwise a trickle of probes would keep the file active, and its expired shards with it. The caller holds mu.
+// or two. Otherwise a trickle of requests, such as the checkers' probes, would keep the file active for a long time,
+// and its expired shards on the disk. The caller holds mu.
 func (s *Store) shouldFinish(f *file) bool {
 	for stream, span := range f.spans {
 		if f.size >= minFileSize/8 && span.first < s.dropped[stream] {

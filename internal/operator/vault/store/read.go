@@ -12,6 +12,10 @@ import (
 	"github.com/tapseal/tapseal/proto/vaultpb"
 )
 
+// This file finds and reads shards. Each file of shards has an index, with an entry for each segment that the file
+// has shards of. The entries are grouped in sections, which are read from the disk on demand (see index.go). One
+// segment can have entries in several files.
+
 // entriesSince returns the entries in a section of a file that have a shard at or after the offset from.
 // The caller may change the entries, but not the contents of their slices. If the saved
 // index cannot be read, entriesSince scans the file and tries again.
@@ -105,9 +109,9 @@ func (s *Store) section(f *file, name sectionName) (found []*vaultpb.IndexEntry,
 	return found, err
 }
 
-// A sectionCache holds saved sections that were read recently. Repair asks for each section many times in a row,
-// and the samples of a small epoch ask for the same few thousands of times. The samples of a large epoch
-// rarely share a section, so no eviction policy would help them, and the cache is simply emptied when it is full.
+// A sectionCache holds saved sections that were read recently. Repair asks for each section many times in a row, and
+// the samples of a small epoch ask for the same few sections thousands of times. The samples of a large epoch rarely
+// share a section, so no eviction policy would help them, and the cache is simply emptied when it is full.
 type sectionCache struct {
 	sections map[*section][]*vaultpb.IndexEntry
 	entries  int
@@ -123,8 +127,8 @@ func (r *sectionCache) add(sec *section, entries []*vaultpb.IndexEntry) {
 }
 
 // Read yields, for each of the blocks, the encoded shards that the store has of that block's segment, from the
-// segment's start through the block. It does not verify them: the caller must.
-// If the store has nothing of that segment, it may yield the shards of an earlier one.
+// segment's start through the block. It does not verify their checksums: the caller must. If the store has nothing of
+// that segment, it may yield the shards of an earlier one.
 //
 // When a read from the disk fails, Read yields the error and goes on with the other shards. After an error,
 // a shard that was not yielded must not be taken for one that the store lacks.
@@ -231,9 +235,9 @@ func (h fileEntry) runEnd(i int) int64 {
 	return h.end(i)
 }
 
-// Held returns the blocks of a segment for which the store has the shard with the given index. They are in order, and
-// relative to the segment's start. It also reports whether the store has the segment's end mark.
-// A shard whose index cannot be read is left out, so that repair fetches it again.
+// Held returns the blocks of a segment for which the store has the shard with the given index. The blocks are sorted,
+// and given as offsets from the segment's start. It also reports whether the store has the segment's end mark. A
+// shard is left out if the index of its file cannot be read, so that repair fetches it again.
 func (s *Store) Held(segment shard.Segment, index int) (blocks []uint32, ended bool) {
 	entries, _ := s.latestSegment(sectionOf(segment), segment.Start)
 	for _, h := range entries {

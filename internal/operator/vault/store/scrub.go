@@ -14,6 +14,9 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/shard"
 )
 
+// This file looks for damage on the disk. Scrub and Reread run inside a vault, and keep each file's index in line
+// with what can really be read, so that repair replaces the rest. Check only reports, and needs no open store.
+
 // ScrubStep is the most that Scrub reads at a time from a sound file. The burst of its rate limiter must be at least this.
 const ScrubStep = 256 << 10
 
@@ -125,8 +128,8 @@ type Report struct {
 	Damage        []string // a line for each damaged file
 }
 
-// Check reads every shard in a store's folder, and changes nothing. It may run beside a vault.
-// It does not report a torn end in a file that has no index yet, since a crash may leave that.
+// Check reads every shard in a store's folder, and changes nothing. It may run beside a vault. In a file that has no
+// index yet, it does not report an incomplete last write, since a crash may leave that.
 func Check(dir string) (Report, error) {
 	var r Report
 	d := disk.Folder(dir)

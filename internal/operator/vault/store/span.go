@@ -7,17 +7,20 @@ import (
 
 // A span is what pruning needs to know about one stream in one file.
 //
-// Every shard has a limit: all exchanges in its segment, and in the stream's earlier segments, have lower numbers.
-// A segment has expired once its limit is at or below the oldest exchange that may still be drawn.
+// Every shard has a limit: all exchanges in its segment, and in the stream's earlier segments, have lower numbers. A
+// segment has expired once its limit is at or below the oldest exchange that may still be drawn, and then so have all
+// the stream's earlier segments.
 type span struct {
 	first, last uint64 // the first blocks of the stream's first and last segments in the file
 	limit       uint64 // of the last segment
-	// The first and last end marks in the file. An end mark's limit is exact, while that of an ordinary shard is
-	// a generous promise. The first mark often belongs to a segment that began in earlier files, and lets those go.
+	// The first and last of the stream's end marks in the file. An end mark closes a segment and gives its exact
+	// limit, while the limit in an ordinary shard is a generous guess. The first mark often belongs to a segment that
+	// began in earlier files, and lets those files be pruned sooner.
 	firstEnd, lastEnd endMark
 }
 
-// An endMark says that the segments which start before the block below hold only exchanges under limit.
+// An endMark is what a span keeps of an end mark: every segment whose first block is less than e.below holds only
+// exchanges numbered less than e.limit.
 type endMark struct{ below, limit uint64 }
 
 // expiredBelow returns a block number such that, as far as this file can tell, all of the stream's

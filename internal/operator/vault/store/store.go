@@ -10,8 +10,8 @@
 // [shard.HeaderCompressor]). The index beside each finished file is only a cache of that scan. Once an index is
 // saved, memory holds a few numbers for each stream and each thousand blocks, and nothing for a single segment.
 //
-// The store only ever claims that it has a shard, never that a shard does not exist.
-// So an old or empty disk cannot mislead anyone.
+// The store only ever claims that it has a shard, never that a shard does not exist. So an old or empty disk cannot
+// mislead anyone. Package shard defines the words stream, segment, block, end mark and limit.
 package store
 
 import (
@@ -45,19 +45,19 @@ type Store struct {
 
 	// maintenance is held while files are scanned, indexed or deleted. Appends never wait for it.
 	maintenance sync.Mutex
-	expiry      expiryProgress // guarded by upkeep
+	expiry      expiryProgress // guarded by maintenance
 
 	// mu guards the fields below. Every commit takes it, so no work under it may grow with the bytes stored.
 	mu             sync.Mutex
 	files          []*file                 // in order of number
-	filesBySection map[sectionName][]*file // the files whose indexes have each section
+	filesBySection map[sectionName][]*file // the files whose indexes have each section (see index.go)
 	cache          sectionCache
 	active         *file  // the one being written, or nil
 	next           uint64 // the next file's number
 	bytes          int64
 	syncs          uint64
-	losses         uint64
-	returns        uint64
+	losses         uint64                  // see Stats
+	returns        uint64                  // see Stats
 	dropped        map[shard.Stream]uint64 // a stream's segments that start below this have expired; replaced, never changed in place
 }
 
@@ -66,12 +66,12 @@ type Store struct {
 type file struct {
 	number uint64
 	size   int64
-	// spans say when the file expires. They never shrink, so a read that returns too little cannot make the
-	// file look expired. They are nil, and the file is never pruned, until it or its index has been read in full.
+	// spans say when the file expires (see span.go). They never shrink, so a read that returns too little cannot make
+	// the file look expired. They are nil, and the file is never pruned, until it or its index has been read in full.
 	spans spans
 	index *index
-	// unreadable means that the file is missing or gave an I/O error, either of which may pass. Its index then
-	// ends where the reading did, so that repair replaces the rest. Such an index is never saved.
+	// unreadable means that the file is missing or gave an I/O error, either of which may be temporary. Its index
+	// then ends where the reading did, so that repair replaces the rest. Such an index is never saved.
 	unreadable bool
 }
 
@@ -202,8 +202,9 @@ func (s *Store) scanFile(f *file) (*index, error) {
 	return scan(b), err
 }
 
-// reindex gives a finished file the index and the error that scanFile returned. The error's outcome
-// must not be disk.Unknown. Only a complete scan can extend the file's spans. The caller holds maintenance.
+// reindex gives a finished file the index and the error that scanFile returned. The error must say something about
+// the file, so [disk.Classify] must not call it Unknown. Only a complete scan can extend the file's spans. The caller
+// holds maintenance, unless the store is still being opened.
 func (s *Store) reindex(f *file, x *index, err error) {
 	size, known := x.size, f.spans
 	if err == nil {
@@ -296,8 +297,9 @@ type Stats struct {
 	Syncs uint64
 	// Losses counts the times that shards which the store once held were found damaged, missing or unreadable.
 	Losses uint64
-	// Returns counts the times that a scan found more shards in a file than it was known to have.
-	// An earlier inventory has missed those shards.
+	// Returns counts the times that a scan found more shards in a file than it was known to have. That happens when a
+	// file which was missing or unreadable comes back. A peer that read the Inventory in the meantime has missed
+	// those shards.
 	Returns uint64
 }
 

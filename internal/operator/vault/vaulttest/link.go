@@ -41,7 +41,7 @@ type exchange struct {
 	size int
 }
 
-// Link opens the numbered lane of a tap.
+// Link opens the lane of tap-0 that has the given number.
 func (r *Ring) Link(c *retention.Client, lane uint64) *Link {
 	id := audit.LaneID{Tap: "tap-0", Number: lane}
 	l := &Link{Writer: c.Writer(link.ConnID{Lane: id, Conn: 1}), Lane: id, accord: r.Accord, next: 1, open: map[uint64]*exchange{}}
@@ -74,7 +74,7 @@ func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link
 	return p
 }
 
-// Send retains the next frame, and records it.
+// Send retains the next frame, and adds the samples that could fall in it to l.Draws.
 func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 	l.frame++
 	frame := audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: l.frame, Number: uint64(len(pieces))}
@@ -107,7 +107,8 @@ func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 	return l.Frame(&link.Frame{Number: l.frame, Pieces: pieces})
 }
 
-// Cut returns the lane's entry in a seal made now, and takes the draws that it covers.
+// Cut returns the lane's entry in a seal made now, and the samples that were recorded since the last cut. It empties
+// l.Draws.
 func (l *Link) Cut() (audit.Entry, []Draw) {
 	oldest := l.next
 	for number := range l.open {

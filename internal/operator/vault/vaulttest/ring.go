@@ -95,8 +95,8 @@ func (r *Ring) Wipe(numbers ...int) {
 	}
 }
 
-// Retire amends the accord to leave vaults out, one by one, and stops them. Where
-// the ring may not shrink, each is replaced by a vault that never starts.
+// Retire amends the accord to leave vaults out, one by one, and stops them. If the ring has no more than
+// [audit.WidestStripe] vaults it may not shrink, so each is replaced by a vault that never starts.
 func (r *Ring) Retire(numbers ...int) {
 	r.t.Helper()
 	for _, number := range numbers {
