@@ -106,7 +106,7 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 	wg.Wait()
 
 	s := progress.Status
-	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d archived; %d findings",
+	first := Line{Name: "ledger", State: OK, Detail: fmt.Sprintf("epoch %d sealed, %d published, %d drawn, %d revealed, %d frozen; %d findings",
 		s.Sealed, s.Published, s.Drawn, s.Settled, s.Frozen, s.Findings)}
 	if err != nil {
 		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}
