@@ -130,3 +130,38 @@ Below saturation a median answer takes 9 to 12 ms, against 1 on the bare server.
 | 120,000 a second for five minutes, on quiet hosts | `7e3495b` | 97, 704 | 13 ms | 0.75 cores |
 | 406,000 paced streams for five minutes, on the same | `7e3495b` | 97, 704 | **34 ms** to first token | 4.0 cores |
 | 414,000 for 20 s, on busy hosts | `0ec58d5` | 83, 600 | **86 ms** to first token, **49** to gaps | 4.8 cores |
+
+## What the fixes for lost data and the honest standing cost
+
+Recorded placements, second copies of long answers, joint openings, watches and probe reports all add work. So the version before them, `81159ce`, was timed alternately with
+the version after, on an otherwise idle VM with 32 AMD EPYC cores. Both runs are cleartext and unpaced, and the figures are total latency, not added latency.
+
+**Serving did not change by more than the noise.** The later version is `115b128`. Every request was answered, and every verdict was a match.
+
+```sh
+tapseal up --dir D --taps 8
+tapseal load --dir D --rate 20000 --warmup 8s --duration 25s
+```
+
+| Three runs each | Before | After |
+|---|---|---|
+| First token, p99, ms | 20.8, 40.8, 23.4 | 20.8, 21.6, 23.4 |
+| Longest gap, p99, ms | 6.9, 8.8, 7.1 | 6.7, 7.2, 7.6 |
+| CPU of the whole machine, s | 778, 806, 796 | 784, 789, 811 |
+
+A first round, on the VM's untouched memory, gave 202 ms before and 41 ms after. It was a warm-up, and is left out.
+
+**Reveals became cheaper on a saturated machine.** On a machine with a load average of several hundred, one run had shown the vaults spending 13 ms of CPU for each reveal, against 5.6 ms before.
+We suspected that slow vaults take each other for dead and repeat each other's work. On 12 cores that the cluster kept fully busy, that did not happen. The later version is `18ad02e`.
+The figure under extreme starvation is still unexplained.
+
+```sh
+taskset -c 0-11 tapseal up --dir D --taps 4 --epoch 2s --samples 3000
+tapseal load --dir D --rate 3000 --duration 20s
+```
+
+| Three runs each | Before | After |
+|---|---|---|
+| All the vaults' CPU, divided by their reveals, ms | 5.9, 4.9, 4.8 | 3.5, 3.4, 3.6 |
+| Reveals in the 20 s | 14,884, 19,822, 18,077 | 21,049, 20,907, 20,864 |
+| The office's CPU, now that it verifies every vote, s | under 1 | 5, 5, 8 |
