@@ -10,8 +10,8 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// An Engine runs models for a gateway. The lab's stand-in model is one, and an adapter to a GPU server
-// would be another.
+// An Engine runs models for a gateway. The small CPU model that stands in for a real one is an Engine,
+// and an adapter to a GPU server would be another.
 type Engine interface {
 	// Start begins an exchange and returns without blocking.
 	//
@@ -25,9 +25,11 @@ type Engine interface {
 	Start(x *Exchange, emit func(*Piece)) (cancel func())
 }
 
-// Steps is the metadata that a replay needs about each token. A step is three bytes: two for the size
-// of the batch in which the token was computed, and one for the token's length in bytes. Neither is
-// ever 0.
+// Steps is the metadata that a checker needs about each token, to replay an answer. The size of the
+// batch in which a token was computed changes the model's rounding, so a replay must use the same size.
+//
+// There is one step of three bytes for each token: two for the batch size, and one for the token's
+// length in bytes. Neither is ever 0.
 type Steps []byte
 
 // StepSize is the length of one step.
@@ -53,7 +55,7 @@ type Piece struct {
 	Text     []byte
 	Steps    Steps
 	Finish   audit.FinishReason // Open on all but the last piece
-	State    audit.Hash         // the model's final state, on the last piece only; zero on a refusal
+	State    audit.Hash         // a hash of the model's final state, on the last piece only; zero on a refusal
 }
 
 // PieceOverhead is the most that a piece's encoding takes beyond its text and steps.

@@ -12,11 +12,14 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A JointOpening opens all of an epoch's samples that fall in one exchange. It holds the request and
-// the answer only once, however often they were drawn.
+// A JointOpening is what the operator shows the checkers for all of an epoch's samples that fall in one
+// exchange. It joins their [Opening] values, and holds the request and the answer only once, however
+// often they were drawn.
 //
-// A sample by byte commits to the answer only up to the end of the piece that holds the byte. So
-// different samples need different amounts of the answer, and each has a [Prefix] that says how much.
+// For a sample by byte, the committed digest covers the answer only up to the end of the piece that
+// holds the byte. So different samples need different amounts of the answer, and each has a [Prefix]
+// that says how much. For example, take an answer that came in three pieces of ten tokens. A sample in
+// its first piece needs a prefix of 10 tokens, and a sample by request needs all 30 and the finish reason.
 type JointOpening struct {
 	Exchange Exchange
 	Answer   Piece    // up to the end of the longest prefix
@@ -28,7 +31,7 @@ type JointOpening struct {
 type Prefix struct {
 	Index uint32 // the sample's index in its epoch
 	Extent
-	Leaves []audit.Leaf // of the record's frame, for a sample by byte
+	Leaves []audit.Leaf // of the frame that holds the sample, for a sample by byte; otherwise empty
 }
 
 // An Extent says how much of an answer is meant, counting from its start.
@@ -43,7 +46,7 @@ func (e *Extent) Code(c *canon.Coder) {
 	c.Bool(&e.Finished)
 }
 
-// compare orders extents by length. The finish reason counts as half a token.
+// compare orders extents by their tokens. Of two with the same number, the finished one comes later.
 func (e Extent) compare(other Extent) int {
 	length := func(e Extent) uint64 {
 		if e.Finished {
@@ -79,7 +82,7 @@ func (p *Piece) Split(e Extent) (head, rest Piece) {
 	return head, rest
 }
 
-// Hashes are the two halves of a transcript.
+// Hashes are the two hashes of a [Transcript].
 type Hashes struct{ Text, Metadata audit.Hash }
 
 // Digest returns the combined hash, which is what a tap commits.
@@ -114,8 +117,9 @@ func Join(openings map[uint32]*Opening) *JointOpening {
 	return j
 }
 
-// maxPrefixes is the most digests that one exchange can have: one for each token of the longest answer,
-// one for a piece with only the finish reason, and one for the exchange record.
+// maxPrefixes is the most digests that one exchange can have. The longest answer that an accord may allow
+// has 32,768 tokens, and each could be a piece. There may be one more piece with only the finish reason,
+// and then there is the exchange record.
 const maxPrefixes = 32768 + 2
 
 // Code describes the opening's canonical encoding.
@@ -132,7 +136,7 @@ func (j *JointOpening) Code(c *canon.Coder) {
 	})
 }
 
-// PrefixSize returns how many bytes the prefix for a record takes in a joint opening.
+// PrefixSize returns how many bytes a joint opening needs for the prefix of a sample that falls in r.
 func PrefixSize(r *audit.Record) int {
 	const fixed, leaf = 4 + 4 + 1 + 4, 32 + 4
 	if r.Kind == audit.FrameRecord {
@@ -141,8 +145,9 @@ func PrefixSize(r *audit.Record) int {
 	return fixed
 }
 
-// MaxPrefixBytes is the room for prefixes that [audit.Policy.MaxOpening] leaves beside the largest
-// exchange. It is enough for the fullest frame and an exchange record.
+// MaxPrefixBytes is how many bytes of prefixes one joint opening can always hold: even with the largest
+// exchange, it then stays within [audit.Policy.MaxOpening]. That is enough for one prefix with the
+// fullest frame's leaves, at 36 bytes each, and one for an exchange record.
 const MaxPrefixBytes = audit.MaxPieces*36 + 64
 
 // Extents returns the extent of each prefix.
@@ -162,7 +167,8 @@ func (j *JointOpening) Extents() []Extent {
 // that would be room for bytes that nobody checks.
 func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []audit.Proof) ([]Hashes, bool) {
 	whole := j.Answer.Extent()
-	// A malformed answer could include an all-zero step, and so hash the same as one that has finished.
+	// The metadata's hash marks the end of an answer with an all-zero step (see [Transcript.Add]). A
+	// malformed answer could include such a step, and so hash the same as one that has finished.
 	if j.Answer.Check() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
 		return nil, false
 	}
@@ -193,7 +199,7 @@ func openingInfo(a *audit.Accord, epoch uint64) []byte {
 }
 
 // Encrypt encodes the opening and encrypts it with HPKE to the checkers' key for the epoch. The result
-// is the blob that a vault posts.
+// is the blob that a vault posts to the replicas, which cannot read it.
 func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
 	key, err := kem.NewPublicKey(a.At(epoch).OpeningKey[:])
 	if err != nil {

@@ -4,6 +4,12 @@ import "github.com/tapseal/tapseal/audit"
 
 // An Opening is the request and the output behind one sample's committed hash. It reaches the checkers
 // as part of a [JointOpening].
+//
+// A sample falls in one record of a tap's log, and there are two kinds:
+//
+//   - A sample by request falls in an exchange record, which holds the digest of a whole exchange.
+//   - A sample by byte falls in a frame record, which holds the Merkle root over the frame's leaves. Each
+//     leaf stands for one piece, and holds the digest of that piece's exchange up to the piece's end.
 type Opening struct {
 	Exchange Exchange
 	Answer   Piece        // the exchange's pieces up to and including the record's frame, joined into one
@@ -19,7 +25,8 @@ func (o *Opening) Hashes(a *audit.Accord) (text, meta audit.Hash) {
 
 // Opens reports whether o is what the tap committed in r, the record that holds the sample.
 func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) bool {
-	// A malformed answer could include an all-zero step, and so hash the same as one that has finished.
+	// The metadata's hash marks the end of an answer with an all-zero step (see [Transcript.Add]). A
+	// malformed answer could include such a step, and so hash the same as one that has finished.
 	if o.Answer.Check() != nil {
 		return false
 	}
@@ -30,8 +37,8 @@ func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) b
 // Committed returns the digest that the tap committed for a sample, given the record that holds it.
 //
 // For a sample by request, the digest is in the record, and leaves must be empty. For a sample by byte,
-// the record has only the root over its frame, and leaves must be that frame's leaves. Committed
-// returns false if they are not.
+// the record has only the root over its frame, and leaves must be that frame's leaves. If leaves breaks
+// either rule, ok is false.
 func Committed(sample audit.Sample, r *audit.Record, leaves []audit.Leaf) (digest audit.Hash, ok bool) {
 	if sample.By == audit.ByRequest {
 		return r.Digest, len(leaves) == 0

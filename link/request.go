@@ -1,12 +1,17 @@
 // Package link defines the messages between a tap and a gateway, and how they are hashed and later
 // revealed.
 //
-// A tap sends each [Exchange] to the operator's gateway in a [RequestBatch] (request.go). The gateway
-// runs it on an [Engine], and sends the output back in frames, each with one [Piece] of every answer
-// that has grown (frame.go). The tap feeds the request and the pieces to a [Transcript], and commits
-// its digest (transcript.go). If the exchange is drawn, the operator shows the checkers what was behind
-// the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
-// together, as an encrypted [JointOpening] (joint.go).
+// A tap is the sealed box on one of the operator's network links, and a gateway is the operator's node
+// that runs the model. An exchange, which is one request with its answer, goes through these steps:
+//
+//  1. The tap sends the [Exchange] to a gateway in a [RequestBatch] (request.go).
+//  2. The gateway runs it on an [Engine], and sends the output back in frames. Each [Frame] has one
+//     [Piece] of every answer that has grown (frame.go).
+//  3. The tap feeds the request and the pieces to a [Transcript], and has the replicas store the
+//     transcript's digest (transcript.go).
+//  4. If the inspectors draw the exchange as a sample, the operator shows the checkers what was behind
+//     the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
+//     together, as an encrypted [JointOpening] (joint.go).
 //
 // Each type's Code method describes its canonical encoding, and serves for both encoding and decoding.
 //
@@ -67,7 +72,8 @@ func (r *Request) codeSettings(c *canon.Coder) {
 	c.Bool(&r.Stream)
 }
 
-// An Exchange is a request that a tap has admitted.
+// An Exchange is a request that a tap has admitted, with the number and the random salts that the tap
+// gave it. The salts go into the exchange's hashes, so that a hash cannot confirm a guess of the text.
 type Exchange struct {
 	Number   uint64     // unique in the tap's lane, and increasing on each connection
 	TextSalt audit.Salt // for the hash of the text; the client learns it from its receipt
@@ -75,7 +81,7 @@ type Exchange struct {
 	Request
 
 	// Authorization is the client's HTTP header of that name, which the operator needs. [Exchange.Code]
-	// leaves it out, so it is never hashed, retained or revealed.
+	// leaves it out, so it is never hashed, stored in the vaults or shown to the checkers.
 	Authorization string
 }
 
@@ -88,8 +94,8 @@ func (x *Exchange) Code(c *canon.Coder) {
 	c.Bytes(&x.Prompt)
 }
 
-// SamplingSeed returns the seed for sampling the answer: the client's if it gave one, and otherwise one
-// derived from the tap's random salt. The operator can therefore never choose it.
+// SamplingSeed returns the seed with which the model picks the answer's tokens: the client's if it gave
+// one, and otherwise one derived from the tap's random salt. The operator can therefore never choose it.
 func (x *Exchange) SamplingSeed() uint64 {
 	if x.Seed != nil {
 		return *x.Seed
@@ -118,9 +124,11 @@ type RequestBatch struct {
 	Closed []ClosedConn // other connections of the lane that have closed
 }
 
-// A ClosedConn tells a gateway that another connection of the same lane has closed, so that it can tell
-// the vaults. That connection's own gateway may be dead, and in any case only the tap knows that
-// nothing more from the connection will be committed.
+// A ClosedConn tells a gateway that another connection of the same tap and lane has closed. The gateway
+// passes this on to the vaults, which need it before they can delete that connection's last data.
+//
+// The news has to come from the tap. The closed connection's own gateway may be dead, and in any case
+// only the tap knows that nothing more from the connection will be committed.
 type ClosedConn struct {
 	Conn  uint32
 	Limit uint64 // every exchange of the connection has a lower number

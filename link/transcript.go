@@ -9,8 +9,11 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Transcript is the two running hashes of one exchange: one over the request and the text,
-// and one over the metadata. Neither depends on how the answer was split into pieces.
+// A Transcript is the two running hashes of one exchange. One is over the request and the answer's text.
+// The other is over the metadata that a replay needs: the model's digest, the [Steps] and how the answer
+// ended. They are separate so that a client, which never sees the metadata, can still check the text.
+//
+// Neither hash depends on how the answer was split into pieces.
 type Transcript struct {
 	text, meta hash.Hash
 	started    bool     // whether Add has been called
@@ -24,6 +27,7 @@ func NewTranscript(a *audit.Accord, x *Exchange) *Transcript {
 	return t
 }
 
+// newTextHash returns a hash that has absorbed the salt and the request, and is ready for the answer's text.
 func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hash.Hash {
 	h, size := sha256.New(), uint32(len(r.Prompt))
 	h.Write(canon.Append(a.Domain("text"), func(c *canon.Coder) {
@@ -64,11 +68,11 @@ func (t *Transcript) Hashes() (text, meta audit.Hash) {
 	return audit.Hash(sums), audit.Hash(sums[32:])
 }
 
-// Digest returns the hash that a tap commits for the exchange so far.
+// Digest combines the two hashes into the one that a tap commits for the exchange so far.
 func (t *Transcript) Digest() audit.Hash { return audit.Digest(t.Hashes()) }
 
-// Code saves or restores the transcript's state. The state includes up to one SHA-256 block of unhashed
-// input, so protect it like the text itself.
+// Code saves or restores the transcript's state, so that hashing can resume in the middle of an answer.
+// The state includes up to one SHA-256 block of unhashed input, so protect it like the text itself.
 func (t *Transcript) Code(c *canon.Coder) {
 	c.Bool(&t.started)
 	for _, h := range []*hash.Hash{&t.text, &t.meta} {

@@ -1,5 +1,6 @@
-// Tapseal-tap is the program inside the sealed box on a link. Both parties to an accord must be able
-// to read and trust all of it, so it contains the tap and no other role.
+// Tapseal-tap is the program inside the sealed box on each of the operator's network links. Both the
+// operator and the inspection office must be able to read and trust all of it, so it contains the tap
+// and no other role. Start reading at package internal/tap. docs/glossary.md defines the terms.
 package main
 
 import (

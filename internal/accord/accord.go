@@ -1,5 +1,7 @@
-// Package accord reads and writes the TOML files that a cluster starts from: the accord, which every
-// party holds, and each node's secret keys. The accord's rules are in package audit.
+// Package accord reads and writes the TOML files that a cluster starts from: the accord, and each node's
+// secret keys. The accord is the agreement between the operator and the inspection office, and every party
+// holds a copy. Its terms list the nodes' public keys, the declared models and the policy's numbers. This
+// package only handles files: the rules for valid terms and amendments are in package audit.
 //
 // Read accord.go first, for the accord's file. secrets.go has the key files, and party.go has the steps
 // by which separate parties make their keys and assemble an accord from the public halves.
@@ -43,8 +45,9 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 	}
 }
 
-// A file is the layout of accord.toml. It has the first terms, which fix the accord's identity, then
-// the loss that ended its predecessor, if any, and then the amendments.
+// A file is the layout of accord.toml. It starts with the original terms, which fix the accord's identity.
+// If the accord succeeds one whose replicas lost their data, the signed statement of that loss comes next
+// (see loss.go). The amendments come last, oldest first.
 type file struct {
 	audit.Terms
 	Loss       *audit.Loss       `toml:"loss,omitempty"`
@@ -104,7 +107,7 @@ func DecodeAmendment(text string) (*audit.Amendment, error) {
 	return m, audit.Unmarshal(data, m)
 }
 
-// LoadTerms reads terms, which it does not validate.
+// LoadTerms reads a file that holds only terms, such as a draft. It does not validate them.
 func LoadTerms(path string) (t audit.Terms, err error) {
 	err = read(path, &t)
 	return t, err

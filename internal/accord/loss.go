@@ -6,6 +6,10 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// If a majority of the replicas' disks is lost, an accord cannot go on. The office and the operator then
+// both sign an [audit.Loss], which ends that accord and starts a successor with a new identity. This file
+// reads and writes the successor's file while it passes between them to be signed.
+
 // SaveLoss writes a successor accord with its loss, replacing any file at path. The loss may still lack
 // a signature. Once it has both, the file is an accord that [Load] accepts.
 func SaveLoss(path string, successor *audit.Accord, l *audit.Loss) error {

@@ -18,6 +18,16 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file has the steps by which parties that distrust each other set up an accord, without any of them
+// seeing another's secrets:
+//
+//  1. Each party makes the keys of its own nodes ([Keygen]), and hands over the public halves.
+//  2. One of the checkers' parties makes the opening key, to which the operator will encrypt what it
+//     reveals ([ShareOpeningKey]). Each checker adds that key to its own file ([AcceptOpeningKey]).
+//  3. Anybody puts the public keys into the terms ([Assemble]).
+//
+// When a node starts, it checks its secrets against the result ([Secrets.Identify]).
+
 // Public is the contents of NAME.pub, the file of public keys that a party hands over to be put in the
 // accord.
 type Public struct {
@@ -30,7 +40,8 @@ const openingName = "opening"
 
 // Keygen makes the keys of a node, or of the operator, and writes two files to dir: NAME.key, which
 // must stay secret, and NAME.pub. The name decides the role, as in "vault-3". Gateways and vaults all
-// need the same retention key, so Keygen copies theirs from operator.key in the same folder.
+// need the same retention key, which encrypts what the vaults store. Keygen copies it from operator.key
+// in dir.
 //
 // To replace a node's keys, pass its old ones as previous. The new file then keeps the secrets that are
 // still needed for earlier epochs. Otherwise pass the zero value.
@@ -100,7 +111,7 @@ func ShareOpeningKey(dir string, checkers []string) error {
 }
 
 // AcceptOpeningKey decrypts an opening.age, and adds the opening key to a checker's key file. Anybody
-// could have encrypted that file, so [Secrets.Identify] later checks the key against the accord.
+// could have made the encrypted file, so [Secrets.Identify] later checks the key against the accord.
 func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	s, err := LoadSecrets(keyFile)
 	if err != nil {
@@ -126,8 +137,8 @@ func AcceptOpeningKey(keyFile, encryptedFile string) error {
 	return replace(keyFile, s, 0o600)
 }
 
-// Assemble fills in the terms' nonce, and their public keys from the .pub files in dir. The error lists
-// every file that is missing.
+// Assemble fills in the terms' public keys from the .pub files in dir, and gives the terms a random
+// nonce. The error lists every file that is missing.
 func Assemble(t *audit.Terms, dir string) error {
 	var errs []error
 	load := func(name string) (public Public) {

@@ -13,9 +13,9 @@ import (
 // Secrets are the secret keys of one node. The keys that its role does not need are zero.
 type Secrets struct {
 	Signing   audit.Key `toml:"signing"`             // Ed25519 seed
-	Draw      audit.Key `toml:"draw,omitempty"`      // the office's VRF key
-	Opening   audit.Key `toml:"opening,omitempty"`   // X25519, shared by the checkers
-	Retention audit.Key `toml:"retention,omitempty"` // encrypts at rest; shared by gateways and vaults
+	Draw      audit.Key `toml:"draw,omitempty"`      // the office's VRF key, with which it draws samples
+	Opening   audit.Key `toml:"opening,omitempty"`   // X25519; decrypts revealed samples; shared by the checkers
+	Retention audit.Key `toml:"retention,omitempty"` // encrypts what the vaults store; shared by gateways and vaults
 
 	// Retired are earlier draw or opening keys, for the epochs before an amendment replaced them.
 	Retired []audit.Key `toml:"retired,omitempty"`
@@ -35,7 +35,7 @@ func (s Secrets) For(a *audit.Accord) Secrets {
 	return s
 }
 
-// retire keeps a key that is being replaced.
+// retire adds a key that is being replaced to s.Retired, unless the key is zero.
 func (s *Secrets) retire(secret audit.Key) {
 	if secret != (audit.Key{}) {
 		s.Retired = append(s.Retired, secret)
@@ -78,7 +78,7 @@ func publicDrawKey(secret audit.Key) audit.Key {
 	return audit.Key(k.PublicKey().Bytes())
 }
 
-// NewOpeningKey makes the key to which openings are encrypted.
+// NewOpeningKey makes the checkers' key, to which the operator encrypts the samples that it reveals.
 func NewOpeningKey() (secret, public audit.Key) {
 	secret = NewSecret()
 	return secret, publicOpeningKey(secret)

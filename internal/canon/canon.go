@@ -1,9 +1,11 @@
 // Package canon is the one encoding of everything that Tapseal hashes or signs:
 // big-endian integers, and lengths in front of whatever varies in size.
 //
-// A type describes its fields once, as a function of a [Coder], and that function both
-// writes and reads it. So each value has exactly one encoding, and decoding accepts
-// no other. Decoding allocates in proportion to its input, never to a count that it claims.
+// A type describes its fields once, in a function that takes a [Coder], and that function both writes
+// and reads the type. Here, to "code" a value means to encode or decode it, whichever the Coder is doing.
+//
+// Each value has exactly one encoding, and decoding accepts no other. Decoding allocates in proportion
+// to the length of its input, so a false count in the input cannot exhaust memory.
 package canon
 
 import (
@@ -54,7 +56,7 @@ func (c *Coder) Reading() bool { return c.reading }
 // More reports whether a decoding has input left, and has not failed.
 func (c *Coder) More() bool { return c.reading && len(c.buf) > 0 }
 
-// Require fails a decoding unless ok. It does nothing while encoding.
+// Require fails a decoding unless ok, with otherwise as the error's text. It does nothing while encoding.
 func (c *Coder) Require(ok bool, otherwise string) {
 	if !ok && c.reading && c.err == nil {
 		c.err, c.buf = fmt.Errorf("%w: %s", ErrMalformed, otherwise), nil
@@ -149,7 +151,8 @@ func (c *Coder) Bytes(v *[]byte) {
 	}
 }
 
-// Nested codes, as Bytes, a value that has an encoding of its own.
+// Nested codes a value that has its own marshal and unmarshal functions. The marshalled form is coded
+// as by [Coder.Bytes], with its length in front.
 func (c *Coder) Nested(marshal func() []byte, unmarshal func([]byte) error) {
 	var data []byte
 	if !c.reading {
@@ -161,8 +164,8 @@ func (c *Coder) Nested(marshal func() []byte, unmarshal func([]byte) error) {
 	}
 }
 
-// Name codes a one-byte length, then that much printable ASCII.
-// It panics if asked to write a longer name: names are validated where they enter.
+// Name codes a one-byte length, then that much printable ASCII. It panics if the name is longer than
+// 255 bytes, so a name from outside must be validated before it is encoded.
 func (c *Coder) Name(v *string) {
 	if len(*v) > 255 {
 		panic("canon: name longer than 255 bytes")
@@ -190,10 +193,12 @@ func Enum[T ~uint8](c *Coder, v *T, last T) {
 	}
 }
 
-// List codes a four-byte count, then each item. An item must take at least one byte.
+// List codes a four-byte count, then each item. An item's encoding must take at least one byte, so that
+// the input's length bounds the number of items.
 func List[T any](c *Coder, v *[]T, item func(*T, *Coder)) { ListUpTo(c, math.MaxUint32, v, item) }
 
-// ListUpTo is List for items that are much larger in memory than encoded. It refuses a count above most.
+// ListUpTo is like List, but decoding fails if the count is above most. Use it for items that are much
+// larger in memory than encoded.
 func ListUpTo[T any](c *Coder, most uint32, v *[]T, item func(*T, *Coder)) {
 	n := uint32(len(*v))
 	c.U32(&n)

@@ -1,5 +1,6 @@
-// Package daemon is what every node's process does around its role: it loads the accord and the key,
-// serves the monitoring endpoints, follows amendments, and stops on a signal.
+// Package daemon is the part of a node's process that is the same for every role, such as tap or replica.
+// It loads the accord and the node's key, serves the monitoring endpoints, follows amendments to the
+// accord, and stops on a signal.
 //
 // It imports no role, so that the tap's binary can use it and still contain nothing but the tap.
 package daemon
@@ -27,7 +28,7 @@ import (
 // megabytes that turn over in milliseconds, and would be collected every few milliseconds.
 const Ballast = 48 << 20
 
-// Files are all that a node needs.
+// Files are the paths that a node needs. The accord and the key together determine its name, role and address.
 type Files struct {
 	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord."`
 	Key    string `required:"" type:"path" placeholder:"FILE" help:"The node's secret key, by which the accord gives its name and role."`
@@ -61,7 +62,8 @@ func (f Flags) Run(ctx context.Context, role Role) error {
 	})
 }
 
-// RunAlone is like Run, but does not contact the replicas to follow amendments.
+// RunAlone is like Run, but does not contact the replicas to follow amendments. Run is built on it, and
+// the bare server, which serves the model with no audit, calls it directly.
 func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	if f.Threads > 0 {
 		runtime.GOMAXPROCS(f.Threads)
@@ -80,7 +82,8 @@ func (f Flags) RunAlone(ctx context.Context, role Role) error {
 	self.RPC.Bind = f.Listen
 	self.Drain = f.Drain
 
-	// Replicas and vaults confirm writes. A second process on the same folder could undo them.
+	// Replicas and vaults tell other nodes that data is safely on disk. A second process on the same
+	// folder could overwrite that data.
 	if kind := self.Node().Role; kind == audit.Replica || kind == audit.Vault {
 		lock, err := Lock(f.Data)
 		if err != nil {

@@ -6,8 +6,8 @@ import (
 	"syscall"
 )
 
-// Lock makes a folder if need be, and keeps other processes from locking it
-// until the file is closed.
+// Lock takes an exclusive lock on a folder, which it creates if need be. It fails at once if another
+// process holds the lock. Closing the returned file releases it.
 func Lock(dir string) (*os.File, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err

@@ -16,8 +16,8 @@ type Command interface {
 	Run(ctx context.Context) error
 }
 
-// Main is the whole main function of a node's binary. It parses the command line into
-// command, runs it until SIGINT or SIGTERM, and exits with status 2 if that fails.
+// Main is the whole main function of a node's binary. It parses the command line into command, and runs
+// the command until SIGINT or SIGTERM. It exits with status 2 if either step fails.
 func Main(name, description string, command Command) {
 	parser := kong.Must(command, kong.Name(name), kong.Description(description), kong.Vars{"version": Version(name)})
 	if _, err := parser.Parse(os.Args[1:]); err != nil {

@@ -8,9 +8,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Adopt takes a list of amendments that starts at the first, verifies and applies those that the node
-// lacks, and returns the resulting accord. It applies them all in one step. So if one amendment adds a key
-// and a later one replaces it, there is no moment at which that key is admitted.
+// An amendment is a change to the accord that the operator and the office have both signed. This file
+// applies amendments to a running node's copy of the accord. Package ledger fetches them.
+
+// Adopt takes the accord's amendments in order from the very first, verifies and applies those that the
+// node lacks, and returns the resulting accord. It applies them all in one step. So if one amendment adds
+// a key and a later one replaces it, there is no moment at which that key is admitted.
 func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
 	s.adopting.Lock()
 	defer s.adopting.Unlock()
@@ -22,8 +25,8 @@ func (s *Self) Adopt(amendments []audit.Amendment) (*audit.Accord, error) {
 	return a, err
 }
 
-// retiredGrace is how long a connection stays open after an amendment has retired its peer's key.
-// It lets an office that has just replaced its own key receive the reply to that amendment.
+// retiredGrace is how long a connection stays open after an amendment has removed its peer's key from the
+// accord. When the office submits an amendment that replaces its own key, this lets the reply reach it.
 const retiredGrace = time.Second
 
 // SetAccord replaces the accord with an amended one. New calls from keys that the amendment retires are
@@ -39,7 +42,7 @@ func (s *Self) SetAccord(a *audit.Accord) {
 	time.AfterFunc(retiredGrace, s.RPC.CloseRetired)
 }
 
-// Current returns a context that ends when an amendment gives this node another key or address. Its cause
-// says so. The process should then exit: only a new process can use the new key or address, and what this
-// one signs from then on may not verify.
+// Current returns a context that ends when an amendment gives this node another key or address.
+// [context.Cause] then returns an error that says so. The process should exit: only a new process can use
+// the new key or address, and what this one signs from then on may not verify.
 func (s *Self) Current() context.Context { return s.current }

@@ -24,7 +24,7 @@ import (
 // Self is one running node. Its methods are safe for concurrent use.
 type Self struct {
 	Name    string
-	Dir     string // the data folder, which holds all of the node's state; it may be missing or out of date
+	Dir     string // the data folder, with all of the node's state; at a start it may be missing or out of date
 	Secrets accord.Secrets
 	Key     ed25519.PrivateKey
 	Log     *slog.Logger
@@ -39,7 +39,7 @@ type Self struct {
 
 	adopting sync.Mutex // serialises Adopt, so that a slow caller cannot replace the accord with an older one
 
-	current   context.Context         // ends when an amendment changes this node's key or address
+	current   context.Context         // ends when an amendment changes this node's key or address; see Current
 	supersede context.CancelCauseFunc // ends current
 }
 
@@ -80,7 +80,8 @@ func Identify(a *audit.Accord, keyFile, dir string, log *slog.Logger) (*Self, er
 // Accord returns the accord, with every amendment that the node has heard of.
 func (s *Self) Accord() *audit.Accord { return s.accord.Load() }
 
-// Epoch returns the open epoch, or an earlier one if the node has not heard of the last seals.
+// Epoch returns the open epoch, which is the one after the last that the replicas have sealed. It is an
+// earlier one if the node has not yet heard of the latest seals.
 func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
 
 // SetSealed records the last sealed epoch, from which Epoch is derived.
@@ -103,8 +104,9 @@ func (s *Self) SetReady(ready func() error) { s.ready.Store(&ready) }
 type Details struct {
 	// Note returns a line for /readyz to print while the node is ready.
 	Note func() string
-	// Answer answers a yes-or-no question from another node. The question arrives as the service name in a
-	// gRPC health check, and any node of the accord may ask it.
+	// Answer answers a yes-or-no question from another node. The role defines the questions, and only
+	// vaults have any so far. The question arrives as the service name in a gRPC health check, and any node
+	// of the accord may ask it.
 	Answer func(question string) bool
 }
 
@@ -146,7 +148,8 @@ func (s *Self) Stage(name, help string) func(began time.Time) {
 // Close closes the node's shared connections to other nodes.
 func (s *Self) Close() { s.RPC.Close() }
 
-// ListenPublic listens at the URL that the accord gives to a tap's clients, or to the console's readers.
+// ListenPublic listens at the node's public URL in the accord. Only two roles have one: a tap for its
+// clients, and the office for its web console.
 func (s *Self) ListenPublic() (net.Listener, error) {
 	u, err := url.Parse(s.Node().Public)
 	if err != nil {

@@ -7,6 +7,9 @@ import (
 	"unicode/utf8"
 )
 
+// This file is the client's side of the API: it reads the responses that response.go writes. Clients need
+// the exact text of an answer to check its receipt.
+
 var errNotCompletion = errors.New("the response is not a chat completion")
 
 // An Answer is what a client can read from the body of a response.
@@ -14,14 +17,14 @@ type Answer struct {
 	Text      []byte
 	Finish    string // "stop" or "length"; empty until the last chunk
 	Tokens    int    // the server's count of the answer's tokens, or 0 if it gave none
-	Receipt   string // the receipt in a stream's latest comment
+	Receipt   string // the latest receipt in a stream's comment lines; an unstreamed answer's is in a header
 	Done      bool   // the body reached its proper end
 	ErrorCode string // the code of the error event that ended a stream
 
 	// Nearly every chunk of a stream differs from the previous one only in its text. chunkPrefix holds the
 	// bytes before the text in the last chunk that was fully parsed, if that chunk only added text. A later
 	// chunk with the same prefix and suffix can be read without parsing its JSON, which is far cheaper.
-	chunkPrefix []byte // of the last chunk, up to its text, if it was such a one
+	chunkPrefix []byte
 }
 
 // A chunk that only adds text ends with beforeText, the text, and afterText.
@@ -30,7 +33,7 @@ const (
 	afterText  = `"},"finish_reason":null}]}`
 )
 
-// Reset prepares a for another response, and keeps its buffers.
+// Reset empties the Answer for another response, and keeps its buffers.
 func (a *Answer) Reset() { *a = Answer{Text: a.Text[:0], chunkPrefix: a.chunkPrefix[:0]} }
 
 // ReadAnswer reads the body of a response: a completion, or as much of a stream as was received.
@@ -103,8 +106,9 @@ func (a *Answer) readChunk(data []byte) error {
 // isLiteral reports whether text can stand between quotes in JSON with no escapes.
 func isLiteral(text []byte) bool { return unescapedPrefix(text) == len(text) && utf8.Valid(text) }
 
-// readObject reads an error, or a JSON object whose "object" field has the given value. The holder is the
-// field of a choice that holds the text: "message" in a completion, and "delta" in a chunk.
+// readObject reads one JSON object: either an error, or an object whose "object" field equals the argument
+// of that name. holder names the field of a choice that holds the text: "message" in a completion, and
+// "delta" in a chunk.
 func (a *Answer) readObject(data []byte, object, holder string) error {
 	r, typed := newReader(data), false
 	for name := range r.members() {

@@ -15,7 +15,7 @@ const maxUnread = 256 << 10
 // lastOverhead estimates the bytes of JSON around an answer's last text. It only sizes a buffer.
 const lastOverhead = 512
 
-// A Backend answers calls.
+// A Backend answers the server's calls. In production it is the tap.
 type Backend interface {
 	// Models returns the names of the declared models. The server refuses a call for any other model.
 	Models() []string
@@ -24,9 +24,11 @@ type Backend interface {
 	// any other error as [ErrUnavailable]. Start must not block.
 	//
 	// The backend must end every call that it accepts, with Release or Fail, and may do so before Start
-	// returns. If the client leaves or reads too slowly, the server calls cancel once, with ClientGone or
-	// SlowReader. That call may race with the end of the answer, but it is never made from inside Release
-	// or Fail, so the backend may hold its own locks while it calls them.
+	// returns.
+	//
+	// If the client leaves or reads too slowly, the server calls cancel once, with ClientGone or SlowReader.
+	// The cancellation may race with the end of the answer. But cancel is never called from inside Release
+	// or Fail, so the backend may hold its own locks while it calls those two.
 	Start(*Call) (cancel func(audit.FinishReason), err error)
 }
 
@@ -38,7 +40,7 @@ type Backend interface {
 type Call struct {
 	Request       link.Request // owned by the backend: the server does not use it after Start
 	Authorization string       // the request's Authorization header
-	EveryRelease  bool         // the answer is streamed, and the client wants a receipt with every release
+	EveryRelease  bool         // the answer is streamed, and the client wants a receipt with every call of Release
 
 	stream bool
 	wake   func() // tells the connection that there is output; must not block
@@ -62,11 +64,12 @@ type output struct {
 
 // Release sends text to the client. The text must be valid UTF-8, and holds the given number of tokens.
 //
-// Any finish reason except Open ends the call. With Stop or Length the client gets a complete answer. With
-// any other reason it gets an error: after the text, if the answer is streamed, and instead of the text if
-// it is not.
+// Any finish reason except [audit.Open] ends the call. With Stop or Length the client gets a complete
+// answer. With any other reason it gets an error: after the text, if the answer is streamed, and instead of
+// the text if it is not.
 //
-// The receipt is in its text form. It may be empty if the client is not owed one for this release.
+// The receipt is the tap's proof that the text so far was recorded, as [audit.Receipt.Append] encodes it.
+// It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
 func (c *Call) Release(text []byte, tokens int, reason audit.FinishReason, receipt []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -152,8 +155,8 @@ func (c *Call) fail(e *Error) {
 	c.wake()
 }
 
-// take removes and returns the output that is waiting to be sent. The call reuses the buffer spare for its
-// next output.
+// take removes and returns the output that is waiting to be sent. The caller gives up spare, which the call
+// uses as the buffer for its next output.
 func (c *Call) take(spare []byte) output {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -162,8 +165,8 @@ func (c *Call) take(spare []byte) output {
 	return out
 }
 
-// started stores the cancel function that the backend's Start returned. If the client was found to be too
-// slow before then, started makes the call to cancel that Release could not.
+// started stores the cancel function that the backend's Start returned. Release may already have found the
+// client too slow, when there was no cancel function to call. In that case started calls it now.
 func (c *Call) started(cancel func(audit.FinishReason)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

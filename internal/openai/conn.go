@@ -15,13 +15,14 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A conn is a cleartext connection on the short path. It has sent only simple requests so far, as
-// [parseSimpleHead] defines them. At its first other request, it is handed to net/http for good.
+// A conn is a cleartext connection on the short path, which is this package's own minimal HTTP/1.1 server
+// (see the package comment). The client has sent only simple requests so far, as [parseSimpleHead] defines
+// them. At its first other request, the connection is handed to net/http for good.
 //
 // The connection's goroutine reads requests, and writes only refusals. Answers are written by the server's
 // shared [writers]. After starting a call, the goroutine goes straight back to reading, which is also how
-// it learns that the client has left. It borrows a buffer only when there are bytes to read, so an open
-// stream holds none.
+// it learns that the client has left. It borrows a buffer only when there are bytes to read, so a
+// connection that is streaming an answer holds no read buffer.
 type conn struct {
 	*net.TCPConn
 	server      *server
@@ -118,8 +119,8 @@ func (c *conn) receive() (buf *buffer, n int) {
 	}
 }
 
-// serve reads the rest of a request whose body begins with body, and starts its call or refuses it. It does
-// not wait for the answer. It reports whether the connection can carry another request.
+// serve reads the rest of a request, of which body holds what came with the headers, and starts its call or
+// refuses it. It does not wait for the answer. It reports whether the connection can carry another request.
 func (c *conn) serve(h head, body []byte) bool {
 	s := c.server
 	missing := int64(h.length - len(body))

@@ -6,9 +6,10 @@ import (
 	"sync"
 )
 
-// A demuxListener divides cleartext connections between the two paths. It is the listener that net/http
-// accepts from. It starts every new connection on the short path, and its Accept returns only those that go
-// on to send a request which the short path does not handle.
+// A demuxListener divides cleartext connections between the short path, which is this package's own minimal
+// HTTP/1.1 server (conn.go), and net/http. It is the listener that net/http accepts from. It starts every
+// new connection on the short path. Its Accept returns only those connections that go on to send a request
+// which the short path does not handle.
 type demuxListener struct {
 	net.Listener
 	ctx     context.Context

@@ -5,8 +5,9 @@ import (
 	"net/http"
 )
 
-// An Error is a refusal or a failure, as the client is told of it. All of its text comes from this package:
-// it never quotes a prompt, an answer, or anything that the operator wrote.
+// An Error is a refusal or a failure, as the client is told of it. Its text comes from this package, apart
+// from the name of a field in the request. It never quotes a prompt, an answer, or anything that the
+// operator wrote.
 type Error struct {
 	Status  int
 	Code    string

@@ -17,7 +17,8 @@ import (
 // until they have sent the whole body, and would otherwise see a broken connection instead of the error.
 const maxDrain = 8 * MaxBody
 
-// ServeHTTP is the general path. It serves TLS, HTTP/2, and every request that a [conn] does not.
+// ServeHTTP is the general path, on net/http. It serves TLS, HTTP/2, and every request that the short path
+// ([conn]) leaves to it.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
@@ -111,7 +112,8 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	return nil
 }
 
-// refuse sends an error at once, and then discards what is left of the request's body.
+// refuse answers a chat completion request with an error at once, and then discards what is left of the
+// request's body.
 func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.ResponseController, e *Error) {
 	_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))
 	_ = control.EnableFullDuplex()

@@ -7,12 +7,15 @@ import (
 	"time"
 )
 
+// This file is the HTTP/1.1 syntax of the short path, the minimal server in conn.go. It parses the head of a
+// request, which is the request line and the headers, and it writes the framing of responses.
+
 const requestLine = "POST " + completionsPath + " HTTP/1.1\r\n"
 
-// A head holds the headers of a simple request that the server uses.
+// A head holds those headers of a request that the server uses.
 type head struct {
-	length                  int // Content-Length
-	authorization, receipts string
+	length                  int    // Content-Length
+	authorization, receipts string // Authorization and ReceiptsHeader
 }
 
 // parseSimpleHead parses the request line and headers at the start of data, and returns what follows them.

@@ -77,6 +77,7 @@ func (r *reader) unsupported() {
 	r.reject("unsupported_parameter", "is unknown, or would change the answer in a way that is not supported")
 }
 
+// require records that a required field is missing, unless present is true.
 func (r *reader) require(present bool, field string) {
 	if !present && r.err == nil {
 		r.field = append(r.field[:0], field...)
@@ -120,7 +121,7 @@ func (r *reader) take(kind jsontext.Kind) bool {
 }
 
 // members yields the names in an object, and skips any whose value is null. The loop's body must read the
-// value. Doing so may overwrite the name.
+// value. The yielded name shares the reader's buffer, so reading a nested object overwrites it.
 func (r *reader) members() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		if !r.take('{') {
@@ -154,8 +155,8 @@ func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
 	if r.err != nil {
 		return dst
 	}
-	// The decoder has validated the string, so the text between the commonest
-	// escapes can be copied without a second look at each byte.
+	// The decoder has already validated the string. So copy the text in runs, and decode only the three
+	// commonest escapes here. At any other escape, start again with the library's slower function.
 	start := len(dst)
 	for rest := v[1 : len(v)-1]; ; {
 		i := bytes.IndexByte(rest, '\\')
@@ -175,9 +176,10 @@ func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
 	}
 }
 
+// appendText reads a string, and appends its text to dst.
 func (r *reader) appendText(dst []byte) []byte { return r.unquote(dst, r.value()) }
 
-// shortString reads a short string.
+// shortString reads a string that is expected to be short. It does not limit the length.
 func (r *reader) shortString() string { return string(r.appendText(make([]byte, 0, 32))) }
 
 func (r *reader) bool() bool {

@@ -7,10 +7,12 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A Verifier checks receipts. It is safe for concurrent use.
+// A Verifier checks receipts. A receipt is a tap's proof to a client that an answer was recorded. A Verifier
+// is safe for concurrent use.
 //
-// All the receipts from one frame share one signature, and verifying it costs ten times as much as the rest
-// of a check. So a Verifier caches the results for the releases that it has seen recently.
+// A tap records output in frames, each with text for many clients, and signs one [audit.Release] for each
+// frame. Every receipt from the frame includes that release, and verifying its signature costs ten times as
+// much as the rest of a check. So a Verifier caches the results for the releases that it has seen recently.
 type Verifier struct {
 	accord *audit.Accord
 
@@ -27,7 +29,7 @@ func NewVerifier(a *audit.Accord) *Verifier {
 }
 
 // CheckBodies checks that one of the accord's taps gave the receipt for the given request and response
-// bodies. It does not check that the tap's lane holds the release: only the replicas can say that.
+// bodies. It does not check that the frame is really in the tap's log: only the replicas can say that.
 func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit.Receipt, error) {
 	q, _, err := ParseRequest(request, int(v.accord.Policy.MaxTokens))
 	if err != nil {

@@ -11,18 +11,19 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A reply carries one call's output to a [conn].
+// A reply carries one call's output to a [conn], on the short path. The server's [writers] do the writing.
 //
-// A reply has at most one owner at a time, and only the owner writes to the socket or uses the fields after
-// wakes. Ownership is decided by wakes, without a lock:
+// A reply has at most one owner at a time, and only the owner writes to the socket or uses reservation,
+// begun and spare. The counter wakes decides ownership, without a lock. The call adds one to it, by calling
+// wake, whenever it has new output.
 //
 //   - Whoever raises wakes from zero becomes the owner, and passes the reply to the writers' queue.
 //   - Any other wake only adds to the count.
 //   - The owner notes the count, sends the call's output, and subtracts what it noted. If the result is not
 //     zero, more output has arrived meanwhile, and the owner queues the reply again.
 //
-// Releases that arrive during a write therefore go out together in the next one. After the last write the
-// count never returns to zero, so a finished reply cannot be queued again.
+// Output that arrives during a write therefore all goes out together in the next one. After the last write
+// the count never returns to zero, so a finished reply cannot be queued again.
 type reply struct {
 	conn    *conn
 	raw     syscall.RawConn // this and writers are copied from conn, to save a cache miss on each token
@@ -50,7 +51,8 @@ func (r *reply) wake() {
 	}
 }
 
-// disown gives up ownership of the reply, after the given number of wakes have been handled.
+// disown gives up ownership of the reply. seen is the count of wakes that the owner has dealt with. If
+// there have been more since, the reply goes back into the writers' queue.
 func (r *reply) disown(seen int64) {
 	if r.wakes.Add(-seen) > 0 {
 		r.writers.add(r)

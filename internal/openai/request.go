@@ -47,9 +47,13 @@ var speakers = map[string]link.Speaker{
 	"system": link.System, "developer": link.Developer, "user": link.User, "assistant": link.Assistant,
 }
 
-// ParseRequest reads the body of a chat completion request, which it does not keep. A field whose
-// value is null counts as absent. A request that sets no length gets 4,096 tokens, or
-// policyTokens if that is less. Any error is an [*Error].
+// ParseRequest reads the body of a chat completion request, which it does not keep. A field whose value is
+// null counts as absent. Any error is an [*Error].
+//
+// policyTokens is the accord's limit on an answer. A request that sets no max_tokens gets 4,096, or
+// policyTokens if that is less. The caller must refuse a request that asks for more than policyTokens.
+//
+// includeUsage reports whether the client wants token counts at the end of a stream.
 func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
 	r := newReader(body)
 	q.Temperature = 1

@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// An unstreamed answer carries its receipt in a header. A stream carries receipts in comment lines,
-// which ordinary clients of server-sent events ignore.
+// This file encodes the JSON bodies of responses. A streamed answer is a series of server-sent events, with
+// one chunk of JSON for each release, that is, each time the backend hands text to [Call.Release].
+
+// A receipt is the tap's signed proof that the text so far was recorded. An unstreamed answer carries its
+// receipt in a header. A stream carries receipts in comment lines, which ordinary clients of server-sent
+// events ignore.
 const (
 	// ReceiptHeader holds the receipt of an unstreamed answer.
 	ReceiptHeader = "Tapseal-Receipt"
@@ -28,7 +32,7 @@ type encoder struct {
 	includeUsage bool
 	begun        bool // a chunk of the stream has been encoded
 	promptTokens int
-	tokens       int
+	tokens       int // of the answer so far
 }
 
 func newEncoder(model string, stream, includeUsage bool, promptTokens int) encoder {
@@ -71,6 +75,7 @@ func (e *encoder) chunk(b, text []byte, finish string) []byte {
 	return b
 }
 
+// usage appends the token counts, and closes the JSON object that head opened.
 func (e *encoder) usage(b []byte) []byte {
 	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(e.promptTokens), 10)
 	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(e.tokens), 10)
@@ -129,8 +134,9 @@ func unescapedPrefix[Text string | []byte](text Text) (n int) {
 		t := text[n : n+8]
 		w := uint64(t[0]) | uint64(t[1])<<8 | uint64(t[2])<<16 | uint64(t[3])<<24 |
 			uint64(t[4])<<32 | uint64(t[5])<<40 | uint64(t[6])<<48 | uint64(t[7])<<56
-		// Subtracting sets the high bit of an ASCII byte only if that byte, or
-		// an earlier one, is a control character, a quote or a backslash.
+		// w holds eight bytes, and the three subtractions test them all at once. A byte's high bit ends up
+		// set if the byte is below ' ', or equals '"' or '\\'. A borrow can also mark a later byte, but only
+		// after a true match, and &^w leaves out bytes that are not ASCII.
 		if ((w-ones*' ')|((w^ones*'"')-ones)|((w^ones*'\\')-ones))&^w&highs != 0 {
 			break
 		}

@@ -1,6 +1,7 @@
-// Package openai is the side of a link that faces clients. It serves OpenAI's chat API over HTTP, for the
-// tap and for the bare server. It also parses responses and checks their receipts, for clients and for the
-// checkers' probes.
+// Package openai is the side of a link that faces clients. It serves OpenAI's chat API over HTTP, in front
+// of a [Backend]. That is either the tap, or the bare server, which runs the model with no audit as a
+// baseline. The package also has the client's side: it parses responses and checks their receipts, which
+// are the tap's signed proofs that an answer was recorded.
 //
 // The server guarantees three things:
 //
@@ -50,12 +51,12 @@ const (
 	smallBody = 32 << 10
 )
 
-// Options are a server's settings. Each has a default.
+// Options are a server's settings. Any of them may be left zero.
 type Options struct {
 	TLS     *tls.Config // if set, the server speaks TLS, and offers HTTP/2
 	Metrics prometheus.Registerer
 
-	MaxBody, MaxTokens int // the accord's limits; the defaults are the most that any accord allows
+	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
 
 	MaxCalls      int           // the most requests being uploaded or answered at once; default 32,768
 	MaxBytes      int64         // the total size of their bodies, beyond the first 32 KiB of each; default 512 MiB
@@ -63,7 +64,7 @@ type Options struct {
 	Drain         time.Duration // how long calls in progress may continue once the server is stopping; default 0
 }
 
-// A server holds the state that both paths share. It is safe for concurrent use.
+// A server holds the state that the short and the general path share. It is safe for concurrent use.
 type server struct {
 	Options
 	backend Backend
@@ -182,8 +183,9 @@ func (t *reservation) release() {
 	}
 }
 
-// start parses a request's body, which it does not keep, and hands the call to the backend. The call
-// invokes wake whenever it has output, possibly before start returns.
+// start parses a request's body, which it does not keep, and hands the call to the backend. authorization
+// and receipts are the values of the Authorization header and of [ReceiptsHeader]. The call invokes wake
+// whenever it has output, possibly before start returns.
 func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
 	if s.stopping.Load() {
 		return nil, ErrUnavailable

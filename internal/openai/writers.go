@@ -9,9 +9,9 @@ import (
 // writerBatch is how many replies a writer takes from the queues at a time, which is about 100 µs of work.
 const writerBatch = 16
 
-// writers is a small pool of goroutines that write replies to their sockets. They start on demand, and exit
-// when the queues are empty. The tap releases a whole frame at once, with output for many clients. With the
-// pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
+// writers is a small pool of goroutines that write each [reply] to its socket, on the short path. They start
+// on demand, and exit when the queues are empty. The tap releases output for many clients at the same
+// moment. With the pool, that costs the tap a few goroutine starts, instead of one wake-up for each client.
 //
 // A reply that has sent nothing yet goes ahead of the others. Its client notices the whole wait for the
 // first token, whereas a client in mid-stream notices only how much the wait varies.
@@ -23,8 +23,9 @@ type writers struct {
 	running      int
 }
 
-// maxWriters returns the size of the pool, which leaves one thread for the backend. Writers never block,
-// and Go's runtime polls the network promptly only while some thread is idle.
+// maxWriters returns the size of the pool. Given at least three threads, it leaves one for the backend.
+// Writers never block, so they could otherwise keep every thread busy, and Go's runtime polls the network
+// promptly only while some thread is idle.
 func maxWriters() int { return max(2, runtime.GOMAXPROCS(0)-1) }
 
 // add queues a reply that the caller owns, and passes its ownership to the writers.
@@ -37,7 +38,7 @@ func (ws *writers) add(r *reply) {
 	}
 	// Each further writer needs a much longer queue: 16 replies for the second, 256 for the third, and
 	// 1,296 for the fourth. If they all started for every burst, they would take the processors away from
-	// the next frame, which is already on its way.
+	// the tap's work on the next burst, which is already on its way.
 	n := ws.running
 	more := n < ws.limit && len(ws.first)+len(ws.later) > writerBatch*n*n*n*n
 	if more {

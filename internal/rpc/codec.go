@@ -9,16 +9,18 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// maxFields limits the fields and list elements in one message. It is far above what any honest message
-// has.
+// maxFields limits the fields and list elements at the top level of one message. It is far above what any
+// honest message has.
 const maxFields = 1 << 20
 
-// A boundedCodec counts a large message's fields before it decodes them. An empty list element takes
-// only two bytes on the wire, so one message full of them would otherwise decode to gigabytes.
+// A boundedCodec is the protobuf codec, except that it counts a large message's fields before it decodes
+// them. An empty list element takes only two bytes on the wire, so one message full of them would
+// otherwise decode to gigabytes.
 type boundedCodec struct{ encoding.CodecV2 }
 
 var bounded = boundedCodec{encoding.GetCodecV2(proto.Name)}
 
+// Marshal encodes a message. A [meteredReply] encodes itself, so that it can count against a quota.
 func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
 	if a, ok := v.(meteredReply); ok {
 		return a.marshal()
@@ -27,6 +29,7 @@ func (c boundedCodec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 func (c boundedCodec) Unmarshal(data mem.BufferSlice, v any) error {
+	// A field takes at least two bytes, so a small message cannot have too many.
 	if data.Len() <= 2*maxFields {
 		return c.CodecV2.Unmarshal(data, v)
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// MaxMessage bounds every message between nodes. The largest opening fits in it.
+	// MaxMessage bounds every message between nodes. It has room for the largest opening, which is a
+	// sampled request with its answer.
 	MaxMessage = 64 << 20
 
 	// Fixed flow-control windows save the pings that gRPC would otherwise send to size them.
@@ -26,12 +27,13 @@ const (
 
 	connectTimeout = 3 * time.Second
 
-	// These hold for every connection, whatever its caller's quota.
+	// A server applies these to every connection, whether or not the caller has a quota (quota.go).
 	maxStreams       = 1024
 	maxHeaders       = 8 << 10
 	handshakeTimeout = 15 * time.Second
 )
 
+// redial is the backoff between attempts to connect, for both gRPC and framed streams.
 var redial = backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond}
 
 // Dial returns the shared connection to the named node. It connects in the

@@ -16,18 +16,23 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Nodes normally learn of amendments from the ledger. But a node that missed one may no longer know the
-// keys or the addresses of the replicas, and if it is a replica itself, the ledger may have no quorum
-// without it. So any two nodes can also compare amendments directly, on a connection of its own for which
-// neither needs to know the other's key. Each sends how many it has, and the one with more sends the rest.
+// This file spreads amendments, the signed changes to the accord, directly from node to node.
 //
-// Signatures prove that the parties agreed to an amendment, but not that the ledger adopted it. One that
-// came too late is refused there, and another may take its number. Hence three rules:
+// Nodes normally learn of amendments from the ledger, the Raft store that the replicas keep. But a node
+// that missed one may no longer know the replicas' keys or addresses. If that node is itself a replica,
+// the ledger may even have no quorum without it. So any two nodes can also compare amendments, on a
+// separate connection whose handshake accepts any key. Each sends how many amendments it has, and the one
+// with more sends the rest.
+//
+// An amendment's signatures prove that the parties agreed to it, but not that the ledger adopted it. The
+// ledger refuses an amendment that is submitted too late, and a different one may then take its place in
+// the sequence. Hence three rules:
 //
 //   - A node adopts amendments only from a peer that is a replica once they are applied. Replicas hold
 //     only adopted amendments, and every node already relies on a single replica's word for them.
 //   - What any other peer sends is only a hint of where the replicas now are.
-//   - A node that is being served by the ledger takes nothing this way.
+//   - A node asks for amendments only while it cannot reach the ledger. When it is the one that is
+//     dialled, it takes them only while it is not ready.
 //
 // A node sends amendments only to a key that is in its accord.
 
@@ -38,7 +43,8 @@ const (
 )
 
 // LearnAmendments asks each replica for the amendments that this node lacks, which needs no quorum. If none
-// answers, they may all have moved, so it asks a few other nodes where they are. It reports whether a replica answered.
+// answers, the replicas may all have moved. It then asks a few other nodes for their amendments, and tries
+// the replicas' addresses that those give. It reports whether a replica answered.
 func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
 	known := e.config.Accord()
@@ -55,15 +61,16 @@ func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	})
 }
 
-// OfferAmendments sends each other replica the amendments that it lacks. Replicas call it
-// regularly, because one whose peers have all moved has nobody to ask.
+// OfferAmendments sends each other replica the amendments that it lacks. Replicas call this regularly,
+// because a replica that missed the move of all its peers has nobody to ask.
 func (e *Endpoint) OfferAmendments(ctx context.Context) {
 	if a := e.config.Accord(); len(a.Amendments()) > 0 {
 		e.gossipWithReplicas(ctx, a, false)
 	}
 }
 
-// gossipWithReplicas dials the other replicas at the addresses that a gives, and reports whether any answered.
+// gossipWithReplicas dials the other replicas at their addresses in the accord a, and reports whether any
+// answered. If learn is false, it only offers amendments, and takes none.
 func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
 	replicas := slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
 		return n.Role != audit.Replica || n.Name == e.config.Name
@@ -89,7 +96,8 @@ func anyOf(nodes []audit.Node, try func(audit.Node) bool) bool {
 	return succeeded.Load()
 }
 
-// gossipWith exchanges amendments with whoever listens at an address. The results are those of gossip.
+// gossipWith exchanges amendments with whoever listens at an address. [Endpoint.gossip] explains learn
+// and the results.
 func (e *Endpoint) gossipWith(ctx context.Context, addr string, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
@@ -134,8 +142,9 @@ func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 }
 
 // gossip runs either end of the comparison of amendments, and closes conn. It reads the peer's extra
-// amendments only if learn is set. It returns this node's accord with those applied, and whether the
-// peer is a replica of that accord. Only if the peer is a replica has this node adopted the amendments.
+// amendments only if learn is set. It returns a copy of this node's accord with those applied, and whether
+// the peer is a replica in that copy. If the peer is, this node has also adopted the amendments. Otherwise
+// its own accord is unchanged, and the copy is only a hint.
 func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.ConnectionState, learn bool) (_ *audit.Accord, fromReplica bool, _ error) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.SetDeadline(time.Now()) })()

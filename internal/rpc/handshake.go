@@ -31,11 +31,13 @@ func (h handshake) ClientHandshake(ctx context.Context, authority string, raw ne
 	return conn, auth, err
 }
 
-// ServerHandshake passes an ordinary connection on to gRPC. If the caller asked for a framed stream or
-// for gossip, it serves that itself, and returns only when the call has ended.
+// ServerHandshake passes an ordinary connection on to gRPC. But a caller can name another protocol in the
+// TLS handshake (ALPN): a framed stream (stream.go), or the exchange of amendments (gossip.go).
+// ServerHandshake serves those itself, and returns only when the call has ended.
 func (h handshake) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	under := &socket{Conn: raw}
-	// Stop waits for every handshake, so a stranger who stalls one must not be able to delay it.
+	// Server.Stop waits for every handshake. Close the connection when the server stops, so that a stranger
+	// who stalls a handshake cannot delay that.
 	unwatch := context.AfterFunc(h.server.running, func() { raw.Close() })
 	secure, auth, err := h.TransportCredentials.ServerHandshake(under)
 	unwatch()
@@ -73,8 +75,8 @@ func callerOf(ctx context.Context) callerInfo {
 	return p.AuthInfo.(callerInfo)
 }
 
-// track lists a connection until it is closed, so that CloseRetired can find it. It returns the wrapped
-// connection and its peer.
+// track adds a connection to e.peers until it is closed, so that CloseRetired can find it. It returns the
+// wrapped connection and its peer.
 func (e *Endpoint) track(secure net.Conn, state tls.ConnectionState) (net.Conn, audit.Node, error) {
 	conn := &peerConn{secure, e, state}
 	e.peers.Store(conn, nil)

@@ -10,9 +10,10 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// healthService tells any node of the accord whether this one is ready, or answers a yes or no
-// question that the caller names as the check's service. It gives no reasons,
-// because a reason is free text, and belongs to the party that runs the node.
+// healthService is gRPC's standard health check, and any node of the accord may call it. With an empty
+// service name, it says whether this node is ready. Any other name is a yes-or-no question for the node's
+// role, and SERVING means yes. It gives no reasons, because a reason is free text that only the party
+// which runs the node should read.
 type healthService struct {
 	grpc_health_v1.UnimplementedHealthServer
 	config Config

@@ -17,9 +17,9 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A quota limits the resources that one caller may use at a node. Each limit is many times what an
-// honest caller needs. Exceeding one costs the caller only time: its connections are read more slowly,
-// or it must retry.
+// A quota limits the resources that one caller may use at a node, so that it cannot starve the other
+// callers. Each limit is many times what an honest caller needs. Exceeding one costs the caller only time:
+// its connections are read more slowly, or it must retry. journal/rations.md explains the design.
 type quota struct {
 	conns  int // connections open at once; one more closes the oldest, which a dead process may have left
 	calls  int // calls open at once, and also calls begun in a second
@@ -27,17 +27,17 @@ type quota struct {
 	unread int // bytes of replies that the caller has not yet read
 }
 
-// quotaOf returns a caller's quota at a node. It returns false if both belong to the same party, in
-// which case there is no quota.
+// quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
+// so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own key.
 func quotaOf(caller, at audit.Node) (quota, bool) {
 	operator := func(n audit.Node) bool { return n.Role == audit.Gateway || n.Role == audit.Vault }
 	switch {
 	case caller.Name == at.Name, operator(caller) && operator(at), caller.Role == audit.Replica && at.Role == audit.Replica:
 		return quota{}, false
 	case at.Role == audit.Replica && caller.Role == audit.Vault:
-		return quota{conns: 16, calls: 1024, in: 128 << 20, unread: 32 << 20}, true // six of the largest openings
+		return quota{conns: 16, calls: 1024, in: 128 << 20, unread: 32 << 20}, true // "in" has room for six of the largest openings
 	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
-		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // replayers and commands hold these keys too
+		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // replayers and the command line call with these keys too
 	}
 	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
 }
@@ -92,8 +92,9 @@ func (e *Endpoint) meter(conn net.Conn, caller audit.Node) *meteredConn {
 
 var errOverQuota = status.Error(codes.ResourceExhausted, "the caller is over its quota")
 
-// charge counts a call against its caller's rate limit, even if refusal says that it is already refused.
-// A call that is not refused also counts as open until ctx ends.
+// charge counts a call against its caller's rate limit, and returns the error with which to refuse the
+// call, or nil. If the call is already refused, refusal is that error, and the call still counts against
+// the rate. A call that is not refused also counts as open until ctx ends.
 func charge(ctx context.Context, refusal error) error {
 	c := callerOf(ctx).conn
 	if c == nil {
@@ -125,7 +126,8 @@ func (a *account) begin(ctx context.Context) error {
 	return nil
 }
 
-// full returns nil if more may be read. Otherwise it returns a channel that is closed when a call ends.
+// full returns nil if the caller's connections may be read. If the bytes read since its oldest open call
+// began have reached the quota, full returns a channel that is closed when one of its calls ends.
 func (a *account) full() <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()

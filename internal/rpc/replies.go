@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A meteredReply is a reply to a caller that has a quota. After the handler has returned, gRPC keeps
-// the reply in memory for as long as the caller does not read it. So its bytes count against the
-// quota until gRPC frees its buffer.
+// A meteredReply is a reply to a caller that has a quota (quota.go). After the handler has returned, gRPC
+// keeps the reply in memory for as long as the caller does not read it. So the reply's bytes count against
+// the quota until gRPC frees their buffer.
 type meteredReply struct {
 	proto.Message
 	to *meteredConn
@@ -46,7 +46,8 @@ func (a meteredReply) marshal() (mem.BufferSlice, error) {
 	owed, size := &a.to.owed, int64(len(data))
 	owed.Add(size)
 	paid := onFree(sync.OnceFunc(func() { owed.Add(-size) }))
-	// If the call is cancelled at this moment, gRPC drops the buffer without freeing it.
+	// If the call is cancelled at this moment, gRPC drops the buffer without freeing it. The garbage
+	// collector then takes the charge off instead.
 	runtime.AddCleanup(&data, func(paid onFree) { paid() }, paid)
 	return mem.BufferSlice{mem.NewBuffer(&data, paid)}, nil
 }

@@ -1,11 +1,12 @@
-// Package rpc carries calls between the nodes of an accord.
+// Package rpc carries calls between the nodes of an accord, the agreement that lists every node's name,
+// role, address and public key.
 //
 // Every connection is mutual TLS, pinned to the public keys that the accord lists. There is no
 // certificate authority and certificates do not expire, so no clock matters (tls.go).
 //
-// Most calls are ordinary gRPC. The three two-way streams on a request's path are framed streams
-// instead, each on a TLS connection of its own, because they are cheaper (stream.go). One port
-// serves both kinds.
+// Most calls are ordinary gRPC. But three two-way streams are on a request's path: tap to gateway,
+// gateway to vault, and tap to replica. Those use a cheaper protocol, the framed stream, which sends
+// length-prefixed messages on a TLS connection of its own (stream.go). One port serves both kinds.
 //
 // Nodes belong to parties that distrust each other, so a server protects itself in two ways. Each
 // method lists the roles that may call it, and a method that lists none cannot be called
@@ -36,7 +37,8 @@ type Config struct {
 	// Adopt verifies and applies amendments that were learned from a replica (gossip.go).
 	Adopt func([]audit.Amendment) (*audit.Accord, error)
 
-	// Ready and Answer answer other nodes' health checks (health.go).
+	// Ready returns nil if the node can do its work, and Answer answers a yes-or-no question about its
+	// health. Other nodes reach both through gRPC health checks (health.go).
 	Ready  func() error
 	Answer func(question string) (yes, known bool)
 }
@@ -74,8 +76,8 @@ func (e *Endpoint) node() audit.Node {
 // Throttled returns how many times a caller has been held to its quota.
 func (e *Endpoint) Throttled() int64 { return e.throttled.Load() }
 
-// CloseRetired closes every connection whose peer's key is no longer in the accord. Call it after
-// an amendment: a stream's caller is checked only when the stream opens, and it may stay for days.
+// CloseRetired closes every connection whose peer's key is no longer in the accord. Call it after an
+// amendment, because a stream's caller is checked only when the stream opens, and a stream can last for days.
 func (e *Endpoint) CloseRetired() {
 	for key := range e.peers.Range {
 		conn := key.(*peerConn)

@@ -34,7 +34,8 @@ func Caller(ctx context.Context) audit.Node {
 	return n
 }
 
-// A Server serves gRPC, and on the same port each two-way stream as a [Stream].
+// A Server serves gRPC. A caller may also reach any two-way streaming method as a framed [Stream], on the
+// same port, and the same handler serves both.
 type Server struct {
 	grpc     *grpc.Server // register services only through RegisterService, which adds the access checks
 	endpoint *Endpoint
@@ -72,9 +73,12 @@ func (e *Endpoint) Server(tables ...Access) *Server {
 	return srv
 }
 
-// begin checks a call's access and counts it against its caller's quota, as soon as its headers are read.
-// It only notes a refusal in the context, for the handler to return. If it returned the error itself, gRPC
-// would keep the call and its connection until a deadline that the caller chooses.
+// begin checks a call's access and counts the call against its caller's quota, as soon as its headers are
+// read. gRPC calls this hook a "tap handle", which has nothing to do with Tapseal's taps.
+//
+// If the call is refused, begin only notes that in the context, for the handler to return. If begin
+// returned the error itself, gRPC would keep the call and its connection until a deadline that the caller
+// chooses.
 func (srv *Server) begin(ctx context.Context, call *tap.Info) (context.Context, error) {
 	ctx, err := srv.admit(ctx, callerOf(ctx).State, call.FullMethodName)
 	err = charge(ctx, err)
@@ -97,8 +101,9 @@ func (srv *Server) admit(ctx context.Context, state tls.ConnectionState, method 
 	return context.WithValue(ctx, callerKey{}, n), nil
 }
 
-// RegisterService implements grpc.ServiceRegistrar. It wraps each handler so that a refused call
-// fails before its message is read, which an interceptor cannot do, and so that replies count against the quota.
+// RegisterService implements grpc.ServiceRegistrar. It wraps each handler, for two purposes. A call that
+// begin refused fails before its message is read, which is sooner than an interceptor could act. And
+// replies count against the caller's quota.
 func (srv *Server) RegisterService(service *grpc.ServiceDesc, impl any) {
 	guarded := *service
 	guarded.Methods, guarded.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)

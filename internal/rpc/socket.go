@@ -12,7 +12,7 @@ import (
 // keptBuffer is the largest buffer that a stream keeps for reuse with its next message.
 const keptBuffer = 1 << 20
 
-// A socket is the TCP connection beneath a framed stream's TLS. It lets a sender write without blocking.
+// A socket is the TCP connection beneath the TLS of a [Stream]. It lets a sender write without blocking.
 //
 // During the handshake it passes reads and writes straight through. After takeOver, Write only adds to
 // a queue, and push sends the queue. Usually that is one non-blocking system call, made by the sender
@@ -103,7 +103,7 @@ func (s *socket) drain() {
 	s.drained.Broadcast()
 }
 
-// await returns once at most a window is queued, or the connection is closed.
+// await returns once at most streamWindow bytes are queued, or writing has failed.
 func (s *socket) await() {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -34,22 +34,22 @@ const (
 	packetHeader = 5
 )
 
-// Each end sends a heartbeat every heartbeatEvery. A peer that we are waiting for is taken for dead once
-// it has missed maxSilence of them, which takes as long as gRPC's keepalive does.
+// Each end sends a heartbeat every heartbeatEvery. A peer is taken for dead if it misses about maxSilence
+// heartbeats in a row while a send or receive is waiting for it. That takes as long as gRPC's keepalive does.
 const (
 	heartbeatEvery = (pingAfter + pingTimeout) / maxSilence
 	maxSilence     = 6
 )
 
-// A Stream is one call of a two-way streaming method, on a TLS connection of its own.
+// A Stream, or framed stream, is one call of a two-way streaming method, on a TLS connection of its own.
 //
-// It replaces gRPC on the paths that every frame takes. gRPC passes each message through a writing
-// goroutine at one end and a reading goroutine at the other, and waking those cost more than the
-// work did. Here the sending goroutine writes to the socket, and the receiving one reads from it.
+// It replaces gRPC on a request's path. gRPC passes each message through a writing goroutine at one end
+// and a reading goroutine at the other, and waking those two costs more than handling the message. Here
+// the sending goroutine writes to the socket, and the receiving one reads from it.
 //
 // Any number of goroutines may send, but only one may receive.
 type Stream struct {
-	grpc.ServerStream // nil: a stream has no headers or trailers
+	grpc.ServerStream // always nil; embedded so that a gRPC handler accepts a Stream
 
 	ctx     context.Context
 	fail    context.CancelCauseFunc
@@ -62,7 +62,8 @@ type Stream struct {
 	out []byte // the senders' reusable buffer
 }
 
-// Stream calls a method of the named node. It tries to connect until ctx ends, which also ends the call.
+// Stream calls a two-way streaming method of the named node. It keeps trying to connect until ctx ends.
+// The end of ctx also ends the stream.
 func (e *Endpoint) Stream(ctx context.Context, name, method string) (*Stream, error) {
 	for pause := redial.BaseDelay; ; pause = min(time.Duration(float64(pause)*redial.Multiplier), redial.MaxDelay) {
 		if s, err := e.dialStream(ctx, name, method); err == nil {
@@ -152,7 +153,8 @@ func (s *Stream) Post(m proto.Message) {
 	s.write(messagePacket, func(b []byte) ([]byte, error) { return proto.MarshalOptions{}.MarshalAppend(b, m) })
 }
 
-// SendMsg is like Post, but has backpressure: it first waits while more than a window is queued for the peer.
+// SendMsg is like Post, but has backpressure: it first waits while more than streamWindow bytes are queued
+// for the peer.
 func (s *Stream) SendMsg(m any) error {
 	s.waiting.Add(1)
 	s.socket.await()

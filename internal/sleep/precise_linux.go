@@ -23,9 +23,10 @@ const usualSlack = 50 * time.Microsecond
 
 // withKernelTimer sleeps for d on a timerfd. It returns false if that failed.
 func withKernelTimer(d time.Duration) bool {
-	// The lab starts nodes with a large timer slack, to slow the polling of the runtime's monitor thread.
-	// On any other thread, that slack also stretches the scheduler's pauses of a few microseconds. So each
-	// thread restores the usual slack here, and in time every thread except the monitor does.
+	// Package lab/cluster starts nodes with a large timer slack, so that the Go runtime's monitor thread
+	// (sysmon) polls less often. Every other thread inherits that slack, which also stretches the
+	// scheduler's pauses of a few microseconds. So the calling thread restores the usual slack here. In
+	// time every thread does, except the monitor, which never runs this code.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(usualSlack), 0, 0, 0)
 
 	a, _ := alarms.Get().(*alarm)

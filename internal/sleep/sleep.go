@@ -19,8 +19,9 @@ func For(ctx context.Context, d time.Duration) bool {
 // Precisely waits for d, and is for the short sleeps on a request's path.
 //
 // While a process is waiting for the network, Go rounds its timers up to whole milliseconds, and the
-// kernel may add the thread's timer slack to that. An answer passes through three such sleeps in a
-// row, so the errors would add several milliseconds to every request.
+// kernel may wake the thread later still. A request passes through three short sleeps in a row, as the
+// tap, the gateway and the vaults each gather a batch. With time.Sleep, the errors would add several
+// milliseconds to every request.
 func Precisely(d time.Duration) {
 	if d > 0 && !withKernelTimer(d) {
 		time.Sleep(d)

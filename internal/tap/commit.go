@@ -12,6 +12,15 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file turns what a gateway sends into records for the lane. A frame holds the next piece of
+// several answers, and yields:
+//
+//   - one frame record, with the root of a Merkle tree that has a leaf for each piece;
+//   - one exchange record for each answer that ends in the frame.
+//
+// A leaf and an exchange record both hold the exchange's digest: the hash of its request and of its
+// whole answer so far (see [link.Transcript]).
+
 // errGone replaces every error from a gateway's stream. The operator chooses the text of
 // such an error, and could use it to get plaintext into the tap's log.
 var errGone = errors.New("the gateway is gone")
@@ -19,18 +28,18 @@ var errGone = errors.New("the gateway is gone")
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
-	index, end uint64       // its records are [index, end) in the lane; the first is the frame's
+	index, end uint64       // its records are [index, end) in the lane; a frame record comes first
 	frame      link.Frame   // with no pieces, for a connection's end
 	exchanges  []*exchange  // one for each piece, or all that were open when the connection ended
-	digests    []audit.Hash // each piece's exchange digest
-	metadata   []audit.Hash // each piece's metadata hash, for its receipt
+	digests    []audit.Hash // for each piece, its exchange's digest up to that piece
+	metadata   []audit.Hash // for each piece, the metadata's half of that digest, for the receipt
 	hashes     []audit.Hash // the leaf hashes, with room for the tree above them
 	tree       audit.Tree
 }
 
-// commits are reused once they are released. At a real model's pace each piece is a single token, and
-// takes 250 bytes here. Allocating those anew would start a garbage collection every second, and each
-// collection scans the stack of every client's goroutine.
+// commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
+// a single token, and takes 250 bytes of a commit. Allocating those anew would start a garbage
+// collection every second, and each collection scans the stack of every client's goroutine.
 var commits = sync.Pool{New: func() any { return new(commit) }}
 
 // recycle returns m to the pool. It keeps the slices' capacity, and drops their references to exchanges
@@ -46,7 +55,7 @@ func (m *commit) recycle() {
 }
 
 // commit checks and hashes a frame, and appends its records to the lane. It does not wait for the
-// replicas: release does. If it returns an error, nothing has changed.
+// replicas: release does. If it returns an error, no part of the frame has been hashed or recorded.
 func (c *conn) commit(data []byte) (*commit, error) {
 	m := commits.Get().(*commit)
 	m.received = time.Now()
@@ -59,7 +68,8 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	}
 	c.frames = f.Number
 
-	// Each transcript is likely to be a cache miss. In a tight loop of their own, those misses overlap.
+	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
+	// the next, because in a tight loop those misses overlap.
 	for i, x := range m.exchanges {
 		x.transcript.Add(&f.Pieces[i])
 	}
@@ -94,7 +104,8 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	return m, nil
 }
 
-// check finds the exchange of each of m's pieces. It returns an error if the frame breaks the protocol.
+// check fills in m.exchanges, with the exchange of each piece. It returns an error if the frame breaks
+// the protocol.
 func (c *conn) check(m *commit) error {
 	f := &m.frame
 	if f.Number != c.frames+1 {
@@ -128,7 +139,8 @@ func (c *conn) check(m *commit) error {
 	return nil
 }
 
-// disconnect records the end of the connection, and of every exchange still open on it.
+// disconnect records the end of the connection, and of every exchange still open on it. The commit that
+// it returns has no pieces, so release sends those exchanges' clients an error.
 func (c *conn) disconnect() *commit {
 	s := c.session
 	s.mu.Lock()
@@ -148,11 +160,18 @@ func (c *conn) disconnect() *commit {
 	return m
 }
 
-// end closes an exchange and returns its record, which the caller appends before it unlocks session.mu.
+// end closes an exchange and returns its record. The caller holds session.mu, and must append the record
+// before it unlocks.
+//
+// A gateway can say only that it cancelled an exchange. If the tap had asked for that, the record gives
+// the tap's reason instead, such as ClientGone. The same goes for an exchange that the tap had cancelled
+// when the connection ended.
 func (c *conn) end(x *exchange, reason audit.FinishReason, digest audit.Hash) audit.Record {
 	if x.cancelled != audit.Open && (reason == audit.Cancelled || reason == audit.Disconnected) {
 		reason = x.cancelled
 	}
+	// Count the input that the operator received without answering, under the party that ended the
+	// exchange. The accord has a budget for it.
 	if x.size == 0 {
 		c.session.counters.Unanswered[reason.By()] += uint64(x.input)
 	}
@@ -162,8 +181,9 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, digest audit.Hash) au
 	return audit.Record{Kind: audit.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
 }
 
-// append fills in the records' totals and hands them to the lane together, so that they
-// fall in the same epoch. It returns the range of indexes that they occupy. The caller holds s.mu.
+// append stamps each record with the lane's running totals of exchanges and bytes, and adds the records
+// to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
+// occupy. The caller holds s.mu.
 func (s *session) append(records []audit.Record) (first, end uint64) {
 	for i := range records {
 		s.counters.Totals = s.counters.After(&records[i])

@@ -13,19 +13,23 @@ import (
 )
 
 const (
-	// batchInterval is the least time between messages to a gateway. A quiet link never
-	// notices it; a busy one would otherwise wake the gateway for every request.
+	// batchInterval is the least time between messages to a gateway. Without it, a busy link would wake
+	// the gateway for every request. On a quiet link, requests are further apart and are not delayed.
 	batchInterval = 500 * time.Microsecond
 
 	maxQueued     = 32 << 20 // bytes of requests waiting to go down one connection
 	maxCommitting = 256      // frames waiting for the replicas; beyond it the gateway has to wait
 )
 
-// A conn is one connection to a gateway. Three goroutines form its pipeline: one sends batches
-// of requests, one receives frames and appends their records, and one releases committed frames to clients.
+// A conn is one connection to a gateway. The gateway answers in frames, each of which holds the next
+// piece of several answers. Three goroutines form the connection's pipeline:
+//
+//   - send writes batches of requests to the gateway;
+//   - receive reads frames, and appends their records to the lane (commit.go);
+//   - connect waits until those records are committed, and releases the text to clients (release.go).
 type conn struct {
 	session    *session
-	number     uint32 // among the lane's connections
+	number     uint32 // among the lane's connections, counting from 1
 	rank       int    // the gateway's position in the accord's order of preference
 	stream     *rpc.Stream
 	drop       context.CancelCauseFunc // closes the connection
@@ -37,15 +41,16 @@ type conn struct {
 	capacity atomic.Uint32 // how many open exchanges the gateway says that it can take
 
 	// Guarded by session.mu.
-	open   map[uint64]*exchange
-	batch  link.RequestBatch
-	queued int // bytes in batch
+	open   map[uint64]*exchange // by exchange number
+	batch  link.RequestBatch    // what send has yet to send
+	queued int                  // bytes in batch
 
 	// Owned by receive.
 	frames uint64 // the number of frames accepted so far
 }
 
-// connect runs one connection to a gateway, from waiting for it to recording its end.
+// connect waits until it can reach a gateway, and then runs one connection to it. It returns once the
+// connection has ended, and each of its exchanges has been either released or failed.
 func (s *session) connect(ctx context.Context, gateway string, rank int) {
 	defer time.Sleep(link.HeartbeatInterval) // so that a gateway which hangs up at once cannot make the tap spin
 	live, drop := context.WithCancelCause(ctx)
@@ -105,7 +110,9 @@ func (c *conn) send(ctx context.Context) error {
 	}
 }
 
-// receive commits frames until the connection fails or a frame breaks the protocol.
+// receive passes each frame to commit and queues the result for release, until the connection fails or
+// a frame breaks the protocol. A message without data is the gateway's heartbeat. The connection gets
+// no exchanges until its first message has told the tap the gateway's capacity.
 func (c *conn) receive() error {
 	for first := true; ; first = false {
 		msg := new(linkpb.Message)

@@ -12,9 +12,11 @@ import (
 // release waits until a majority of replicas has synced m's records, and only then hands its
 // text to the clients. This is the one place where the operator's bytes leave the tap.
 //
-// A crash before the wait ends has released nothing, though the records may yet be sealed.
-// After it, they are in some epoch's draw whatever becomes of the tap.
+// If the tap crashes before the wait ends, it has released nothing, though the records may still be
+// sealed into an epoch. Once the wait has ended, the records are sure to be sealed and open to that
+// epoch's draw, whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
+	// A commit without pieces is the end of the connection, which fails every exchange that was still open.
 	if err := c.session.writer.Wait(ctx, m.end); err != nil || len(m.frame.Pieces) == 0 {
 		for _, x := range m.exchanges {
 			x.fail()
@@ -42,7 +44,9 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	}
 }
 
-// receipts builds the receipts of one committed frame. They share one signature, which is made when the first is needed.
+// receipts builds the receipts of one committed frame. A receipt is a client's proof that its text was
+// committed: the tap's signature on the frame's root, and the Merkle path from the client's piece to that
+// root. A frame's receipts share the signature, which is made when the first of them is needed.
 type receipts struct {
 	audit.Receipt
 	line []byte

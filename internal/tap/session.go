@@ -14,12 +14,16 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file holds a tap's state for one lane, and decides which gateway gets each request. It also has
+// the lane's periodic work: heartbeats, and cancelling exchanges that have run for too long.
+
 const (
 	// heartbeatInterval is how often an idle tap appends a record, to show the replicas that it is
 	// alive.
 	heartbeatInterval = 250 * time.Millisecond
 
-	// maxOpen limits the exchanges on one connection, cancelled ones included, whatever capacity its gateway claims.
+	// maxOpen limits the open exchanges on one connection, whatever capacity its gateway claims.
+	// A cancelled exchange counts until it has ended.
 	maxOpen = audit.MaxPieces
 
 	// A gateway that has been silent for quietAfter gets new exchanges only if no other can take them.
@@ -28,8 +32,8 @@ const (
 	deadAfter  = 40 * link.HeartbeatInterval
 )
 
-// A session is the life of one lane, with the gateway connections and exchanges that the lane records.
-// They all end when the session does.
+// A session lasts as long as one lane, the tap's log at the replicas. It holds the gateway connections
+// and the exchanges that the lane records, and they all end when the session does.
 type session struct {
 	*tap
 	id          audit.LaneID
@@ -37,13 +41,13 @@ type session struct {
 	started     time.Time
 	connections sync.WaitGroup
 
-	// mu serializes admissions and appends, so that the counters in a signed head describe exactly the
-	// records under it.
+	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
+	// in a head, and the lock ensures that they describe exactly the records up to that size.
 	mu       sync.Mutex
 	counters audit.Counters
-	open     list.List // of *exchange, oldest first
-	conns    []*conn   // in the accord's order of preference
-	lastConn uint32
+	open     list.List         // of *exchange, oldest first
+	conns    []*conn           // in the accord's order of preference
+	lastConn uint32            // the number of the newest connection
 	closed   []link.ClosedConn // recently closed connections; see announce
 	appended bool              // whether any record was appended since the last heartbeat
 }
@@ -52,28 +56,29 @@ type session struct {
 // appended to the lane, even if its client has gone.
 type exchange struct {
 	call     *openai.Call
-	number   uint64
+	number   uint64 // unique in the lane, counting from 1
 	conn     *conn
-	salt     audit.Salt
-	input    int // bytes in the prompt
-	stream   bool
+	salt     audit.Salt // of the text's hash; the client gets it in its receipts
+	input    int        // bytes in the prompt
+	stream   bool       // the client asked for a streamed answer
 	admitted time.Time
 
 	// Guarded by session.mu.
-	inOpen    *list.Element      // nil once it has its record
+	inOpen    *list.Element      // its element of session.open; nil once it has its record
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
 
-	// Owned by the connection's receiver.
+	// Owned by the goroutine that runs conn.receive.
 	transcript  *link.Transcript
-	tokensLeft  int
+	tokensLeft  int    // how many more tokens the request's max_tokens allows
 	size        uint32 // bytes of text so far
-	first, last uint64 // the frames that hold its first and its latest piece
-	checked     uint64 // the latest frame in which check saw it, to catch two pieces in one frame
+	first, last uint64 // the numbers of the frames that hold its first and its latest piece
+	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 
-	// Owned by the connection's releaser.
-	failed bool // a piece was held back, so no later one may be released
+	// Owned by the goroutine that runs conn.release.
+	failed bool // the client got an error in place of a piece, so no later piece may be released
 }
 
+// newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
 func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
 	for rank, gateway := range t.self.Node().Gateways {
@@ -108,9 +113,12 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 	return nil
 }
 
-// pick returns the connection for a new exchange, or nil. It prefers the first healthy
-// gateway over spreading the load, because that makes frames large, and the costs of retaining
-// and committing are per frame.
+// pick returns the connection for a new exchange, or nil. The caller holds s.mu.
+//
+// It takes the first gateway that is neither quiet nor refusing, and does not spread the load. One busy
+// connection has large frames, which is cheaper, because the vaults' and the replicas' costs are per
+// frame. If no gateway is healthy, it falls back on one that is not yet taken for dead, and prefers a
+// quiet one to one that refuses.
 func (s *session) pick() *conn {
 	var fallback *conn
 	now := time.Since(s.started)
@@ -126,7 +134,8 @@ func (s *session) pick() *conn {
 	return fallback
 }
 
-// cancel asks the gateway to end the exchange, and notes why for its record.
+// cancel asks the gateway to end the exchange, and notes the reason for the exchange's record. The
+// exchange stays open until the gateway sends its last piece, or the connection ends.
 func (x *exchange) cancel(why audit.FinishReason) {
 	x.conn.session.mu.Lock()
 	defer x.conn.session.mu.Unlock()
@@ -176,7 +185,8 @@ func (s *session) maintain(ctx context.Context) error {
 			}
 		}
 		s.mu.Lock()
-		// While there is no majority, the writer keeps resending, so more heartbeats would only pile up.
+		// The first heartbeat is always appended. Later ones are skipped while no majority answers:
+		// the writer keeps resending what it has, so more heartbeats would only pile up.
 		if first || err == nil && !s.appended {
 			s.append([]audit.Record{{Kind: audit.HeartbeatRecord}})
 		}
@@ -191,8 +201,9 @@ func (s *session) maintain(ctx context.Context) error {
 	}
 }
 
-// expire cancels the exchanges that are older than the accord allows. If a gateway ignores that,
-// its connection is closed, which ends them. The caller holds s.mu.
+// expire cancels the exchanges that are older than the accord allows. If a gateway has still not ended
+// one after audit.CancelTime, expire closes the connection, which ends all of that connection's
+// exchanges. The caller holds s.mu.
 func (s *session) expire() {
 	limit := s.self.Accord().Policy.MaxAge.Duration
 	for e := s.open.Front(); e != nil; e = e.Next() {
@@ -217,9 +228,10 @@ func (s *session) add(c *conn) {
 	c.tell(s.closed...)
 }
 
-// announce tells all gateways, including those that connect later, that a connection has closed.
-// The vaults need to hear that before they can prune the connection's last data, and its own
-// gateway may be dead. The caller holds s.mu.
+// announce tells all gateways that a connection has closed. A gateway that connects later is told of the
+// most recent closures. The gateways pass the news to the vaults, which need it before they can delete
+// the connection's last data. All are told because the connection's own gateway may be dead. The caller
+// holds s.mu.
 func (s *session) announce(over *conn) {
 	const remembered = 16
 	e := link.ClosedConn{Conn: over.number, Limit: s.counters.Admitted + 1}

@@ -1,8 +1,12 @@
-// Package tap is the sealed box on one link. It passes each request to the operator, hashes
-// what comes back, and releases no byte of it until a majority of replicas has synced the hash.
+// Package tap is the sealed box on one link, between the clients and the operator's gateways, which
+// run the model. It passes each request to a gateway and hashes the answer. It releases no byte of the
+// answer to the client until the hash is committed, which means that a majority of replicas has synced it.
 //
-// A tap keeps no state of its own on disk. Each start opens a new lane, and so does a tap that finds its
-// lane fenced. Its wall clock fills in an answer's "created" field, which is not hashed, and nothing else.
+// The hashes go into a lane, an append-only log that only this tap writes and that the replicas store.
+// A tap never resumes a lane, so it needs no disk for one. It opens a new lane each time it starts, and
+// also when it finds that the replicas have fenced its lane, that is, take no more records for it.
+//
+// The tap's wall clock fills in an answer's "created" field and Date header, and neither is hashed.
 //
 // To follow a request, read these files in order:
 //
@@ -35,6 +39,7 @@ type Options struct {
 	MaxRate float64     // requests a second, beyond which they are refused; 0 for no limit
 }
 
+// A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
 type tap struct {
 	self    *node.Self
 	limiter *rate.Limiter
@@ -67,7 +72,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 		return n
 	})
 
-	// The lane outlives the server, so that answers in flight can finish.
+	// The lane stays open until the HTTP server has drained, so that answers in flight can finish.
 	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
 	stopped := make(chan struct{})
 	go func() { t.openLanes(lanes); close(stopped) }()
@@ -84,7 +89,8 @@ func (t *tap) openLanes(ctx context.Context) {
 	for ctx.Err() == nil {
 		id, err := client.OpenLane(ctx)
 		if err == nil {
-			// Fetching the ledger's status also fetches the amendments. Without them, we might serve a retired model.
+			// Fetching the ledger's status also fetches the accord's amendments. Without those, the tap
+			// might serve a model that is no longer declared.
 			_, err = client.Await(ctx, func(ledger.Status) bool { return true })
 		}
 		if err != nil {
@@ -125,7 +131,8 @@ func (t *tap) ready() error {
 	return s.ready()
 }
 
-// Models lists the models that are declared for every epoch that an answer could fall in.
+// Models lists the models that the tap may serve. It cannot know in which epoch an answer will fall, so
+// it lists only those that are declared both in the open epoch and under every later amendment.
 func (t *tap) Models() (names []string) {
 	a := t.self.Accord()
 	for _, m := range a.Models {
@@ -136,7 +143,9 @@ func (t *tap) Models() (names []string) {
 	return names
 }
 
-// Start admits a client's call as an exchange. It refuses the call if the answer could not be committed now.
+// Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
+// random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
+// commit now, if the link is over its rate limit, or if no gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {

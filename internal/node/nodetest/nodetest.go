@@ -27,8 +27,9 @@ type Cluster struct {
 	dir string
 }
 
-// New makes an accord with nodes named ROLE-N, on a random loopback address of its own.
-// Epochs last a second. Each edit may change the terms before they are fixed.
+// New makes an accord with nodes named ROLE-N, and starts none of them. Their addresses share a random
+// loopback host, so that tests can run at once on the same ports. Epochs last a second. Each edit may
+// change the terms before the keys are made.
 func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	t.Helper()
 	least := Counts{audit.Replica: 3, audit.Checker: audit.Checkers}

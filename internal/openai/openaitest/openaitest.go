@@ -37,7 +37,8 @@ func Serve(t testing.TB, b Backend, o openai.Options) string {
 	return l.Addr().String()
 }
 
-// Receipt returns the named tap's receipt for a request and the text so far.
+// Receipt makes up a validly signed receipt from the named tap, for a request and the text so far. The
+// receipt puts that text in the second of a frame's three pieces.
 func Receipt(c *nodetest.Cluster, tap string, q *link.Request, text []byte) []byte {
 	r := audit.Receipt{Piece: 1, Size: 1, Salt: audit.Salt{1}, Metadata: audit.Hash{2}}
 	digest := audit.Digest(link.TextHash(c.Accord, r.Salt, q, text), r.Metadata)

@@ -13,9 +13,9 @@ const (
 	// maxWindow is how many batches may be in flight to one replica.
 	maxWindow = 4
 
-	// The record of the fastest commit grows by 1/fastestDecay of the time that passes: a millisecond
-	// each second. Otherwise, after a nearby site is lost, the distant majority that remains would be
-	// taken for a busy one for ever.
+	// Sender.fastest, the shortest commit time seen, grows by 1/fastestDecay of the time that passes: a
+	// millisecond each second. Otherwise, after a nearby replica is lost, commits by the more distant
+	// majority would look slow for ever, and window would never allow more than one batch again.
 	fastestDecay = 1000
 
 	retryAfter  = 100 * time.Millisecond  // the pause before resending to a replica that could not take a batch
@@ -45,35 +45,41 @@ type Sender struct {
 	sign   func(audit.Statement)
 
 	tree      merkle.CompactRange // of every record added
-	counters  audit.Counters
-	base      uint64 // the index of the first record in records
-	records   []byte
-	committed uint64        // how many records a majority has synced
-	batches   []batch       // the last committed batch (at first an empty one), then every later batch
-	gathering time.Duration // when the first record that is in no batch yet was added
+	counters  audit.Counters      // as of the last record added
+	base      uint64              // the index of the first record in records
+	records   []byte              // encoded, audit.RecordSize bytes each
+	committed uint64              // how many records a majority has synced
+	batches   []batch             // the last committed batch (at first an empty one), then every later batch
+	gathering time.Duration       // when the first record that is in no batch yet was added
 	fenced    bool
 
 	fastest, latest time.Duration // the shortest and the latest time from signing a batch to committing it
 	measured        time.Duration // when latest was measured
 
+	// A replica takes a higher incarnation number each time it comes back into service. Its
+	// acknowledgements count only for the incarnation that made them; see mergeIncarnations.
 	incarnations []uint64 // each replica's highest known incarnation number
 	replicas     []follower
 }
 
-// A batch is a size at which the sender signed a head.
+// A batch is the records between one signed head and the next. A head is the tap's signed statement of
+// the lane's size, Merkle root and counters.
 type batch struct {
 	size   uint64
-	head   []byte
+	head   []byte        // the head at the batch's end, encoded; size is the lane's size there
 	since  time.Duration // when its first record came
 	signed time.Duration // when it was signed
 }
 
 // A follower is what the sender knows of one replica.
+//
+// After a broken stream or a refused batch, the sender does not know which records the replica has. It
+// then probes: it sends the latest head with no records, and the answer says where to go on from.
 type follower struct {
 	held, incarnation uint64 // the highest size that it has acknowledged, and its incarnation at the time
 
 	next         uint64        // the first record not sent to it
-	probing      bool          // next is unknown, so ask with an empty batch once nothing is in flight
+	probing      bool          // next is unknown, so probe once nothing is in flight
 	inFlight     int           // batches not yet answered
 	waitingSince time.Duration // since when an answer has been outstanding
 	retryAt      time.Duration // nothing is sent before this time
@@ -137,8 +143,9 @@ func (s *Sender) due(i int, now time.Duration) bool {
 // window returns how many batches may be on their way at once. While it is full, records gather into
 // the next batch, so batches grow with the load and no timer is needed.
 //
-// Several batches hide the distance to the replicas. But each costs them a signature check, so when
-// commits are slow because replicas are busy, a second batch would only lengthen their queue.
+// On a long round trip, having several batches in flight shortens each record's wait. But each batch
+// costs the replicas a signature check. So if the latest commit took at least twice as long as the
+// fastest, the replicas are taken to be busy, and a second batch would only lengthen their queue.
 func (s *Sender) window() int {
 	if s.latest >= 2*s.fastest {
 		return 1
@@ -157,8 +164,9 @@ func (s *Sender) maySign(now time.Duration) bool {
 	return uncommitted == 0 || uncommitted < s.window() && spaced
 }
 
-// Next returns what to send to replica i now, if anything. One signature serves every replica,
-// and one that lags gets several batches as one.
+// Next returns what to send to replica i now, or nil. It signs a new head if the replica has been sent
+// everything that is signed, and the other replicas then get the same head. A replica that lags gets
+// several batches joined into one message.
 func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	if !s.due(i, now) {
 		return nil
@@ -184,7 +192,8 @@ func (s *Sender) Next(i int, now time.Duration) *pb.Batch {
 	return &pb.Batch{Head: b.head, From: from, Records: s.records[(from-s.base)*audit.RecordSize : (b.size-s.base)*audit.RecordSize]}
 }
 
-// Ack processes replica i's answer to the oldest batch in flight to it.
+// Ack processes replica i's answer to the oldest batch in flight to it. proto/lanepb/lane.proto defines
+// the statuses.
 func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	f, status := &s.replicas[i], ack.Status
 	f.inFlight, f.waitingSince = max(f.inFlight-1, 0), now
@@ -201,7 +210,8 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 		return
 	}
 
-	// If the replica is being probed, next is where sending can go on, provided that the ack makes that known.
+	// Work out from the ack where sending could go on, and whether the ack shows that at all. The result is
+	// used only if the replica is being probed.
 	next, known := ack.Size, false
 	switch status {
 	case pb.Ack_HELD:
@@ -224,8 +234,9 @@ func (s *Sender) Ack(i int, ack *pb.Ack, now time.Duration) {
 	}
 }
 
-// mergeIncarnations merges a replica's list of incarnation numbers into ours. If some replica has restarted since
-// it acknowledged, its acknowledgement is discarded, because it may have come back with an older disk.
+// mergeIncarnations takes the incarnation numbers that one replica knows for all the replicas, and keeps
+// the highest seen for each. If that shows that a replica has restarted since it last acknowledged, what
+// it acknowledged no longer counts, because it may have come back with an older disk.
 func (s *Sender) mergeIncarnations(incarnations []uint64) {
 	for i, id := range incarnations {
 		s.incarnations[i] = max(s.incarnations[i], id)
@@ -252,6 +263,7 @@ func (s *Sender) commit(now time.Duration) {
 		}
 		s.measured = now
 	}
+	// Drop the records that every replica has, and any committed ones beyond the backlog.
 	base := max(s.base, held[0], s.committed-min(s.committed, s.limits.Backlog))
 	s.records, s.base = s.records[(base-s.base)*audit.RecordSize:], base
 	for i := range s.replicas {

@@ -1,6 +1,9 @@
-// Package lanewriter is the tap's side of the lane protocol. It sends a lane's records to every
-// replica, and reports them committed once a majority has synced them. There is no leader, so
-// losing a replica causes no pause.
+// Package lanewriter is the tap's side of the lane protocol. A lane is an append-only Merkle log that
+// one tap writes. This package sends the lane's records to every replica, and reports them committed
+// once a majority has synced them. There is no leader, so losing a replica causes no pause.
+//
+// Records travel in batches. Each batch ends at a head, which is the tap's signed statement of the
+// lane's size, Merkle root and counters.
 //
 // [Sender] holds the rules, and [Writer] adds the sockets and the clock. The replicas' side, and
 // the simulation that runs both sides together, are in internal/replica/lanes.
@@ -23,7 +26,8 @@ import (
 var (
 	// ErrNoMajority means that records have waited too long for a majority. They may still commit.
 	ErrNoMajority = errors.New("no majority of replicas is answering")
-	// ErrFenced means that the lane takes no more records, so the tap must open its next lane.
+	// ErrFenced means that the lane takes no more records, so the tap must open its next lane. The
+	// replicas fence a lane, for example, when they have not heard from its tap for too long.
 	ErrFenced = errors.New("the lane is fenced")
 )
 
@@ -39,7 +43,7 @@ type Writer struct {
 	sender  *Sender
 	ended   error         // the context's error, once it has ended
 	changed chan struct{} // closed when the committed size or err changes; nil while nobody waits
-	streams []stream
+	streams []stream      // one for each replica, in the accord's order
 }
 
 // A stream is the connection to one replica. It is zero while disconnected.
@@ -64,8 +68,11 @@ func New(ctx context.Context, self *node.Self, id audit.LaneID) *Writer {
 	return w
 }
 
-// Append adds records, with the lane's counters as they are after those records, and returns the index of the first.
-// It copies the records and never waits for the network. No head is signed in the middle of them, so they all fall in one epoch.
+// Append adds records to the lane, and returns the index of the first. The counters are the lane's as
+// they stand after those records. Append copies the records, and never waits for the network.
+//
+// An epoch can end only at a signed head, and no head is signed in the middle of one Append's records.
+// So they all fall in one epoch.
 //
 // Records stay in memory until they are committed, so the caller must stop admitting work while Err is not nil.
 func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first uint64) {
@@ -79,8 +86,8 @@ func (w *Writer) Append(records []audit.Record, counters audit.Counters) (first 
 	return first
 }
 
-// Wait returns nil once a majority of replicas has synced the lane up to the given size.
-// Until then, it returns as soon as Err is not nil. After ErrNoMajority the records may still commit.
+// Wait returns nil once a majority of replicas has synced the lane up to the given size. If Err is or
+// becomes non-nil before that, Wait returns that error. After ErrNoMajority the records may still commit.
 func (w *Writer) Wait(ctx context.Context, size uint64) error {
 	for {
 		w.mu.Lock()
@@ -103,8 +110,9 @@ func (w *Writer) Wait(ctx context.Context, size uint64) error {
 	}
 }
 
-// Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited
-// for nearly a second and a half, and ErrFenced for good once the lane is fenced.
+// Err returns nil if the tap may admit requests. It is ErrNoMajority while some record has waited for a
+// majority for longer than refuseAfter. It is ErrFenced for good once the lane is fenced, and the
+// context's error once the writer's context has ended.
 func (w *Writer) Err() error { return *w.err.Load() }
 
 // Sizes returns how many records have been appended, and how many of them are committed.
@@ -121,7 +129,8 @@ func (w *Writer) Kept() (records, batches int) {
 	return len(w.sender.records) / audit.RecordSize, len(w.sender.batches)
 }
 
-// InStep returns how many replicas are acknowledging promptly. Any beyond a majority could fail without harm.
+// InStep returns how many replicas are acknowledging promptly. For example, if that is four of five,
+// one more could fail without interrupting the lane.
 func (w *Writer) InStep() (n int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -134,7 +143,8 @@ func (w *Writer) InStep() (n int) {
 	return n
 }
 
-// send posts whatever is due. The sender's window limits what a stream has to queue. The caller holds mu.
+// send posts every batch that is due. Posting never blocks, but a stream's queue stays short, because the
+// sender allows only a few unanswered batches to each replica. The caller holds mu.
 func (w *Writer) send(now time.Duration) {
 	for i, s := range w.streams {
 		for s.conn != nil && w.sender.due(i, now) {
@@ -143,7 +153,8 @@ func (w *Writer) send(now time.Duration) {
 	}
 }
 
-// step applies a change to the sender, sends whatever is then due, and wakes the callers of Wait.
+// step calls change under the lock, and sends whatever is then due. If the committed size or Err has
+// changed, it wakes the callers of Wait.
 func (w *Writer) step(change func(now time.Duration)) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
