@@ -12,6 +12,10 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file defines the accord, which is the agreement between the operator of the audited cluster and
+// the inspectors' office. The accord lists every node's key, so every signature is verified against it.
+// amendment.go has the rules for changing it, and doc.go says what the roles do.
+
 // A Role says what a node does. It decides which statements the node may sign and which calls it may
 // make.
 type Role string
@@ -59,21 +63,23 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // Policy holds the numbers that the parties agreed on.
 type Policy struct {
-	// Epoch is the intended time between two seals.
+	// Epoch is the intended length of an epoch, the period of traffic that is audited as a whole.
 	Epoch Duration `toml:"epoch"`
-	// Samples is the number of challenges for an epoch of that length. A longer epoch gets more.
+	// Samples is how many samples are drawn from an epoch of that length. A longer epoch gets more.
 	Samples uint32 `toml:"samples"`
-	// Deadline is the ledger time that the operator has for revealing that many samples.
+	// Deadline is how long the operator has to reveal that many samples. It is measured in ledger time, a
+	// clock that stands still while the replicas cannot write. See also [Draw.Due].
 	Deadline Duration `toml:"deadline"`
-	// Overdue is how late a stage of the audit may be. Beyond it, a missing seal stops service, and a
-	// missing draw or verdict becomes a finding.
+	// Overdue is how late a stage of the audit may be. A seal or openings that are later than this stop
+	// the operator's service. A draw or a verdict that is later than this is reported in a [Finding].
 	Overdue Duration `toml:"overdue"`
 	// Grace is how long the replicas wait for the third checker's votes after an epoch's last verdict.
 	Grace Duration `toml:"grace"`
 	// ReceiptWindow is how long the replicas keep a finished epoch's records, so that receipts can be
 	// looked up.
 	ReceiptWindow Duration `toml:"receipt_window"`
-	// Silence is how long a tap may go unheard before the replicas fence its lane.
+	// Silence is how long a tap may go unheard before the replicas fence its lane, which means that they
+	// refuse any more records for that lane.
 	Silence Duration `toml:"silence"`
 	// Probe is the mean time between one checker's probes of a healthy link.
 	Probe Duration `toml:"probe"`
@@ -93,8 +99,8 @@ type Terms struct {
 	Name       string  `toml:"name"`
 	Nonce      Hash    `toml:"nonce"`       // random, so that no two accords share an identity
 	Operator   Key     `toml:"operator"`    // Ed25519, with which the operator agrees to amendments
-	OpeningKey Key     `toml:"opening_key"` // X25519, whose secret half only the checkers hold
-	DrawKey    Key     `toml:"draw_key"`    // the office's VRF key
+	OpeningKey Key     `toml:"opening_key"` // X25519, to which samples are encrypted; only the checkers hold the secret half
+	DrawKey    Key     `toml:"draw_key"`    // the office's public key for the verifiable random function; see Draw
 	Policy     Policy  `toml:"policy"`
 	Models     []Model `toml:"model"`
 	Nodes      []Node  `toml:"node"`
@@ -218,7 +224,7 @@ type Accord struct {
 	byKey     map[Key]Node
 	amendment *Amendment // the amendment that introduced these terms; nil for the first terms
 	previous  *Accord    // the accord before that amendment
-	loss      *Loss      // set only on the first terms of a successor
+	loss      *Loss      // set only on the first terms of an accord that succeeds a lost one; see Loss
 }
 
 // NewAccord validates the first terms of an accord. The caller must not change them afterwards.

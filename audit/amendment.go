@@ -41,8 +41,8 @@ func (m *Amendment) Agree(a *Accord, operator ed25519.PrivateKey) {
 	copy(m.Agreement[:], ed25519.Sign(operator, canon.Append(a.Domain("agreement"), m.proposal)))
 }
 
-// Verify checks that m is a valid amendment of the terms that came before it. The accord must include
-// every earlier amendment, and may include later ones.
+// Verify checks that m is a valid amendment of the terms that came before m. The accord a must include
+// every earlier amendment, and may include m and later ones.
 func (m *Amendment) Verify(a *Accord) error {
 	for a.amendment != nil && a.amendment.Number >= m.Number {
 		a = a.previous
@@ -109,8 +109,9 @@ func (a *Accord) withTerms(t Terms) (*Accord, error) {
 	return next, nil
 }
 
-// WidestStripe is the most vaults over which one block of retained data is erasure-coded. If the accord
-// has fewer vaults, every block is spread over all of them.
+// WidestStripe is the most vaults over which one block of the operator's stored text is erasure-coded.
+// Each of those vaults holds one shard of the block, and all the shards together are a stripe. If the
+// accord has fewer vaults, every block is spread over all of them.
 const WidestStripe = 9
 
 // checkVaultChange refuses a change to the list of vaults that could lose stored data. It has three
@@ -172,16 +173,17 @@ const CancelTime = 30 * time.Second
 
 // Earliest returns the first epoch from which the terms t may apply, given the last sealed epoch.
 //
-// An amendment never applies to the open epoch, so the answer is at least sealed+2. If t withdraws a
-// model, the answer is later still: every exchange that is running on that model must have ended and
-// been sealed first, or an honest answer could be judged against terms that no longer declare its
-// model.
+// An amendment never applies to the open epoch, sealed+1, so the result is at least sealed+2. If t
+// withdraws a model, the result is later still: every exchange that is running on that model must have
+// ended and been sealed first. Otherwise an honest answer could be judged against terms that no longer
+// declare its model.
 func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
 	if !slices.ContainsFunc(a.Models, func(m Model) bool { return !slices.Contains(t.Models, m) }) {
 		return sealed + 2
 	}
-	// Assume the shortest epoch and the longest silence of any terms from the open epoch on. The
-	// silence counts because a tap's records can arrive that late.
+	// An exchange can run for MaxAge plus CancelTime, and its records can arrive up to Policy.Silence
+	// later. To convert that time to epochs, assume the shortest Epoch and the longest Silence of any
+	// terms from the open epoch on.
 	epoch, silence := a.Policy.Epoch.Duration, a.Policy.Silence.Duration
 	for open := a.At(sealed + 1); a != open; {
 		a = a.previous

@@ -6,6 +6,9 @@ import (
 	"slices"
 )
 
+// This file has the statistics. From the verdicts on a few thousand samples, it computes how much of the
+// output that was not sampled could be bad. Start at [Bound].
+
 // Sampled gives the statistics for one half of an epoch's draw: the samples by request, or those by
 // byte.
 type Sampled struct {
@@ -14,7 +17,7 @@ type Sampled struct {
 	Failures   uint64 // challenges whose verdict is not match, pending ones included
 }
 
-// Sampled returns one half of the epoch's draw.
+// Sampled returns the statistics for the epoch's samples that were drawn on the given basis.
 func (s *Summary) Sampled(by Basis) Sampled {
 	v := s.ByRequest
 	if by == ByByte {
@@ -23,8 +26,8 @@ func (s *Summary) Sampled(by Basis) Sampled {
 	return Sampled{by.population(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
 }
 
-// An Assurance is an upper confidence bound on bad output, which is output that a replay would not
-// match.
+// An Assurance is an upper confidence bound on bad output, which is output that a replay would not match.
+// For example, if 3,000 samples all match, then with 95% confidence the bad share is at most about 0.1%.
 type Assurance struct {
 	Share  float64 `json:"share"`  // of the population, from 0 to 1
 	Amount uint64  `json:"amount"` // in exchanges or bytes
@@ -55,11 +58,13 @@ func Bound(confidence float64, epochs ...*Summary) Bounds {
 // the draws would have found more failures than they did, with the given confidence.
 //
 // The samples of several epochs cannot simply be pooled. An epoch's number of samples depends on its
-// length and not on its traffic, so a cheat would do best to hide in the busiest epoch. Assure
-// therefore works in two steps. It first bounds the expected number of failures, which is valid however
-// unevenly the bad output is spread (Hoeffding, 1956). It then assumes the worst spread that fits that
-// allowance, by filling the most thinly sampled epochs first. An epoch with no samples counts as
-// entirely bad.
+// length and not on its traffic, so a cheat would do best to hide in the busiest epoch. Assure therefore
+// works in two steps.
+//
+// First it computes an allowance, which is an upper bound on the expected number of failed samples. That
+// bound is valid however unevenly the bad output is spread (Hoeffding, 1956). Then it finds the most bad
+// output that the allowance permits, by assuming that the most thinly sampled epochs are the bad ones. An
+// epoch with no samples counts as entirely bad.
 func Assure(confidence float64, epochs ...Sampled) Assurance {
 	var total Sampled
 	for _, e := range epochs {
@@ -71,7 +76,7 @@ func Assure(confidence float64, epochs ...Sampled) Assurance {
 		return Assurance{}
 	}
 	allowance := float64(total.Samples) * UpperBound(total.Failures, total.Samples, confidence)
-	allowance = max(allowance, float64(total.Failures+1)) // Hoeffding's theorem holds only from here
+	allowance = max(allowance, float64(total.Failures+1)) // Hoeffding's theorem holds only for an expected number that is at least this
 
 	density := func(e Sampled) float64 { return float64(e.Samples) / float64(max(e.Population, 1)) }
 	thinnestFirst := slices.SortedFunc(slices.Values(epochs), func(a, b Sampled) int {

@@ -23,7 +23,7 @@ type Bundle struct {
 
 func (*Bundle) kind() string { return "bundle" }
 
-// bundleVersion is the version of a bundle's encoding. Bundles are kept for ever.
+// bundleVersion is the first byte of a bundle's body. Bundles are kept for ever, so they need a version.
 const bundleVersion = 1
 
 func (b *Bundle) body(c *canon.Coder) {
@@ -78,7 +78,7 @@ func (b *Bundle) verify(a *Accord, needVerdicts bool) error {
 	return a.checkSigned(b, seal.Epoch, Replica)
 }
 
-// verifyLink checks that the bundle's seal continues from the previous epoch's.
+// verifyLink checks that the bundle's seal continues from the previous epoch's seal.
 func (b *Bundle) verifyLink(a *Accord) error {
 	if b.Previous == nil {
 		return b.Published.Seal.Follows(nil)

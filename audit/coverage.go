@@ -9,14 +9,25 @@ import (
 	"time"
 )
 
+// This file computes the coverage claim, one of the four claims in a [Standing]: for what share of real
+// time was each link's tap recording? It draws on three kinds of evidence:
+//
+//   - Each [Watch] says which taps one replica heard from, and for how long. timeline.go merges the
+//     watches into a list of spans.
+//   - Each [ProbeReport] counts a checker's test requests to the links. probing.go judges those.
+//   - A [Finding] may explain a gap, or prove that traffic was concealed.
+//
+// A doubt is a sentence for inspectors that gives one reason why the claim is unconfirmed. The reader is
+// whoever assesses the evidence, such as the office's console. Start at [AssessCoverage].
+
 // CoverageLag is how old the replicas' newest watches may be while all is well. Replicas update their
-// watches every second, and readers poll for them. If they are any older, the time since counts as an
-// outage that is still going on.
+// watches every second, and readers poll for them. If the newest watches are older than this, the time
+// since they ended counts as an outage of the inspection that is still going on.
 const CoverageLag = 5 * time.Second
 
-// restartGrace is how long a link may appear to be silent now before that makes the claim unconfirmed.
-// A quick restart shows up in the watches only after it is over, when the tap is already recording
-// again. The time still counts as not recorded.
+// restartGrace is how long a link's ongoing gap may be before the gap makes the claim unconfirmed. The
+// grace is needed because a tap's quick restart shows up in the watches only after it is over, when the
+// tap is already recording again. A shorter gap still counts as time that was not recorded.
 const restartGrace = 2500 * time.Millisecond
 
 // CoverageEvidence is the input to [AssessCoverage]. The caller must have verified every signature in
@@ -35,8 +46,8 @@ type CoverageEvidence struct {
 }
 
 // CoverageClaim is the claim that all of the operator's traffic was recorded: that each link's tap was
-// running, and that probes found no way around it. It measures the exceptions in real time, and not in
-// ledger time.
+// running, and that probes found no way around the tap. Its durations are in real time. Ledger time would
+// not do, because it stands still during an outage of the inspection.
 type CoverageClaim struct {
 	Claim
 	UnrecordedSeconds float64 `json:"unrecorded_seconds"` // of the worst link
@@ -60,7 +71,7 @@ type LinkCoverage struct {
 
 	Gaps []CoverageGap `json:"-"` // oldest first; a gap that began before the period has its full length
 
-	declared, unrecorded time.Duration
+	declared, unrecorded time.Duration     // how long in the period the accord had the link, and how much of that was not recorded
 	receipts             map[string]uint64 // by checker
 }
 
@@ -70,7 +81,7 @@ type CoverageGap struct {
 	Cause    GapCause
 	Ongoing  bool
 
-	policy *Policy
+	policy *Policy // in force at the end of the gap
 }
 
 // A GapCause says why a stretch of time does not count as recorded.
@@ -121,9 +132,9 @@ func AssessCoverage(a *Accord, e CoverageEvidence) CoverageClaim {
 // EpochsSince returns the epochs in the claim's period, given all the published epochs and the period's
 // start t.
 //
-// The first is normally the first epoch that was sealed after t. But a seal's date comes from one
-// replica, which could backdate it to hide an epoch. So if a majority's watches show that an earlier
-// epoch was still open at t, the period starts with that one.
+// The period normally starts with the first epoch that was sealed after t. But a seal's date comes from
+// one replica, which could backdate the seal to hide its epoch. So if a majority's watches show that an
+// earlier epoch was still open at t, the period starts with that earlier epoch.
 func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	i := slices.IndexFunc(epochs, func(e *Summary) bool { return e.Time.After(t) || e.Epoch == c.firstEpoch })
 	if i < 0 {
@@ -132,8 +143,9 @@ func (c *CoverageClaim) EpochsSince(epochs []*Summary, t time.Time) []*Summary {
 	return epochs[i:]
 }
 
-// measure converts the replicas' timeline to the reader's clock, and fills in the claim's times and
-// each link's gaps and share. It returns a sentence for each reason why the result may be unreliable.
+// measure converts the replicas' timeline to the reader's clock, and fills in the claim's times and each
+// link's gaps and share. Spans have only lengths, so measure dates them by working back from the end of
+// the last span. It returns a sentence for each reason why the result may be unreliable.
 func (c *CoverageClaim) measure(a *Accord, all replicaWatches, e CoverageEvidence) (doubts []string) {
 	spans := all.spans(a)
 	if len(spans) == 0 {
@@ -189,9 +201,9 @@ func later(x, y time.Time) time.Time {
 	return y
 }
 
-// measureLink computes one link's coverage between two times, given spans that end at through. It walks
-// backwards, and continues past from for as long as a gap does, so that the gap is listed with its full
-// length.
+// measureLink computes one link's coverage between the times from and through. The last of the spans must
+// end at through. It walks the spans backwards. If a gap began before the period, the walk continues to
+// that gap's start, so that the gap is listed with its full length.
 func measureLink(tap string, spans []span, from, through time.Time) LinkCoverage {
 	l, end := LinkCoverage{Tap: tap}, through
 	for i, s := range slices.Backward(spans) {
@@ -297,8 +309,9 @@ func (c *CoverageClaim) gapDoubts(a *Accord) (doubts []string) {
 	return doubts
 }
 
-// coverageFindings returns the taps with proven concealment in the period,
-// and a sentence for each kind of finding that leaves the claim unconfirmed.
+// coverageFindings returns the taps with proven concealment in the period, and a sentence for each kind
+// of finding that leaves the claim unconfirmed. A [TapSilent] finding raises no doubt once a finding of
+// an outage or of concealment explains the same lane.
 func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (concealed, doubts []string) {
 	explained := map[LaneID]bool{}
 	for _, f := range e.Findings {

@@ -23,8 +23,9 @@ type Draw struct {
 	Root  Hash
 	Proof [80]byte      // the office's VRF proof
 	At    time.Duration // the ledger time at which the draw was accepted
-	// Due is the ledger time by which the openings are due. An operator that is still delivering gets
-	// longer: openings are missed only once none has arrived for Due - At.
+	// Due is the ledger time by which the operator should have posted the openings, which are the
+	// encrypted texts of the sampled exchanges. An operator that is still delivering gets longer: the
+	// remaining openings count as missed only once none has arrived for a time of Due - At.
 	Due time.Duration
 	Signed
 }
@@ -162,7 +163,8 @@ func (s *Seal) Pick(seed []byte, n int) []Sample {
 	return samples
 }
 
-// uniform returns a number below n, rejecting the few hashes that would bias it.
+// uniform returns a uniformly distributed number below n for the sample with the given index. It derives
+// the number from a hash of the seed, and tries again on the few hashes that would bias the result.
 func uniform(seed []byte, index uint32, n uint64) uint64 {
 	prefix := binary.BigEndian.AppendUint32(append([]byte(tagPrefix+"sample\n"), seed...), index)
 	for try := uint32(0); ; try++ {
@@ -181,8 +183,8 @@ func (s Sample) Holds(r *Record) bool {
 	return r.Kind == FrameRecord && s.Position < r.Totals.Bytes && r.Totals.Bytes-s.Position <= uint64(r.Size)
 }
 
-// Piece returns the index of the leaf that holds the sampled byte, or -1 if none does. The record and
-// the leaves are those of one frame.
+// Piece returns the index of the piece that holds the sampled byte, or -1 if none does. r must be a
+// frame's record, and leaves must be that frame's leaves, of which there is one for each piece.
 func (s Sample) Piece(r *Record, leaves []Leaf) int {
 	end := r.Totals.Bytes - uint64(r.Size)
 	for i, l := range leaves {

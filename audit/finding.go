@@ -9,17 +9,18 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Cause is why a finding was made. It fixes the finding's kind, and which of its fields are set.
+// A Cause is why a [Finding] was made. It fixes the finding's kind, and which of the finding's fields are
+// set. In the comments below, names such as Lane, Head and Length are those fields.
 type Cause uint8
 
 const (
-	// TapReturned is an outage: Lane ended at Head, and the lane claimed in Next took over Length later.
-	// Count probes got no output from the link in between.
+	// TapReturned is an outage: Lane ended at Head, and the tap opened the lane in Next after a gap of
+	// Length. Count is how many probes found that the link gave no output during the gap.
 	TapReturned Cause = iota
 	// TapSilent is a gap that nothing explains yet: Lane ended at Head, and no lane has followed.
 	TapSilent
-	// Bypassed means that two checkers got model output without a valid receipt. Probes has their
-	// reports.
+	// Bypassed means that traffic went around the tap: two checkers each sent a request to its link, and
+	// got model output without a valid receipt. Probes has their signed statements.
 	Bypassed
 	// ReceiptMissing means that the tap's key signed a receipt for a record that is not in its lane.
 	// NonInclusion has the proof.
@@ -29,7 +30,7 @@ const (
 	// Dissented means that a checker voted against the other two. Votes has all three votes on the
 	// first such challenge of Epoch.
 	Dissented
-	// SealOverdue means that Epoch lasted too long: Length.
+	// SealOverdue means that Epoch was sealed too late. Length is how long the epoch lasted.
 	SealOverdue
 	// DrawOverdue means that Epoch had waited Length for its draw.
 	DrawOverdue
@@ -81,13 +82,14 @@ func (c Cause) String() string { return causes[c].name }
 // settled by a later finding about the same lane.
 //
 // Findings of concealment and dissent carry signed evidence, which a reader can check without trusting
-// the replica. Durations and counts have no such evidence, so they depend on the replica's honesty.
+// the replica. The exception is a receipt for a lane that was never opened: see [NonInclusionProof].
+// Durations and counts have no such evidence, so they depend on the replica's honesty.
 type Finding struct {
 	Cause   Cause
 	Subject string    // a node, or "replicas", "checkers" or "vaults"
 	Lane    uint64    // the subject's lane, for gaps and concealment
 	Epoch   uint64    // for gaps and concealment, the epoch that was open
-	Time    time.Time // when it began, by a replica's wall clock; for display only
+	Time    time.Time // when the reported event began, by one replica's wall clock; no verdict depends on it
 
 	// The Cause says which of the remaining fields are set, and what they mean.
 	Length     time.Duration
@@ -272,8 +274,8 @@ func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error
 	return nil
 }
 
-// A NonInclusionProof shows that a tap's key signed a release for a record that is not in the tap's
-// lane. It takes one of three forms:
+// A NonInclusionProof shows that a tap's key signed a [Release], the signed part of a receipt, for a
+// record that is not in the tap's lane. The proof takes one of three forms:
 //
 //   - Head, Record and Path show that the lane has a different record at the release's index.
 //   - Closing shows that the lane was closed before it reached that index.

@@ -9,7 +9,9 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Fork proves that a tap's key signed two histories of one lane, which an honest tap never does.
+// A Fork proves that a tap's key signed two histories of one lane, which an honest tap never does. It has
+// two signed heads of the lane's Merkle log, and shows that the first Short.Size records under the head
+// Long are not the records under the head Short.
 type Fork struct {
 	Short, Long Head   // Short.Size is at most Long.Size
 	Root        Hash   // the root of Long's history at Short.Size; it is not Short.Root

@@ -85,8 +85,9 @@ func CheckPath(leaf Hash, index, size uint64, path []Hash, root Hash) error {
 	if index >= size {
 		return errors.New("the index is outside the tree")
 	}
-	// The lowest inner levels each have a sibling. Above them the path runs along the tree's right
-	// edge, where a sibling can only be on the left, and there is one for each 1 bit of the index.
+	// inner is the number of levels before this leaf's path joins the path of the last leaf. Each of
+	// those levels has a sibling. Above them the path runs along the tree's right edge, where a sibling
+	// can only be on the left, and there is one for each remaining 1 bit of the index.
 	inner := bits.Len64(index ^ (size - 1))
 	if len(path) != inner+bits.OnesCount64(index>>inner) {
 		return errors.New("the inclusion path has the wrong length")

@@ -8,8 +8,14 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file defines what a tap writes. An exchange is one request with its answer. The operator's gateway
+// sends answers to the tap in frames, and a frame holds one piece of new output for each exchange that
+// has any. The tap appends a [Record] to its lane for each frame and for each exchange that ends, and
+// then signs the lane's new [Head].
+
 // A LaneID names a lane, which is the append-only log that one tap writes. A tap opens a new lane each
-// time it starts or finds its lane fenced, and numbers its lanes from 1.
+// time it starts, and each time it finds that the replicas have fenced its lane, so that they refuse
+// further records. Each tap numbers its lanes from 1.
 type LaneID struct {
 	Tap    string
 	Number uint64
@@ -61,10 +67,10 @@ const (
 	// The operator's gateway may give these reasons.
 	Stop        // the model ended its answer
 	Length      // the answer reached max_tokens
-	Cancelled   // the operator stopped it, saying that the tap asked
+	Cancelled   // the gateway stopped the answer, and claims that the tap asked it to
 	Aborted     // the operator ended it early
 	Overloaded  // refused: the model has no room
-	Unavailable // refused: the request cannot be retained, or the model is not loaded
+	Unavailable // refused: the request cannot be stored in the vaults, or the model is not loaded
 
 	// Only the tap records these.
 	Disconnected // the connection to the gateway ended
@@ -137,7 +143,13 @@ func (t Totals) After(r *Record) Totals {
 }
 
 // A Record is one entry in a lane, and one leaf of the lane's Merkle tree. It holds hashes and counts,
-// and never any text. The meaning of some fields depends on its Kind.
+// and never any text. The meaning of some fields depends on its Kind:
+//
+//	        FrameRecord               ExchangeRecord
+//	Frame   the frame's number        the frame of the exchange's last piece
+//	Number  how many pieces it has    the exchange's number
+//	Size    bytes in all its pieces   bytes in the whole answer
+//	Digest  the root over its leaves  the [Digest] of the whole exchange
 //
 // Frames are numbered from 1 on each connection. Connections and exchanges are numbered from 1 in each
 // lane.
@@ -183,7 +195,7 @@ func ParseRecord(data []byte) (r Record, err error) {
 // Counters are what a tap has counted on a lane so far. Each [Head] carries them.
 type Counters struct {
 	Totals                  // those of the last record
-	Oldest        uint64    // every exchange with a lower number has its record
+	Oldest        uint64    // an exchange's number; every exchange below it has ended and has its record
 	Admitted      uint64    // requests passed to the operator
 	AdmittedBytes uint64    // the total size of those requests
 	Unanswered    [3]uint64 // the total size of the requests that got no output, by the Party that ended them

@@ -11,12 +11,13 @@ import (
 )
 
 // A Loss is the statement, signed by both the office and the operator, that an accord's history is lost
-// because a majority of its replicas' disks are.
+// because a majority of its replicas have lost their disks.
 //
-// Nobody can know which epochs and lanes the lost disks held, so that accord must never publish again:
-// it might give an epoch a second root. The inspection continues under a successor accord, which has
-// the same terms and a new identity. The identity is part of everything that is signed, so no root,
-// lane or receipt of the successor can contradict one of its predecessor.
+// Nobody can know which epochs and lanes the lost disks held, so that accord must never publish again: it
+// might give an epoch a second root. The inspection continues under a successor accord, which has the
+// same terms but for the nonce, and so a new identity (see [Accord.ID]). The identity is part of
+// everything that is signed, so no root, lane or receipt of the successor can contradict one of its
+// predecessor.
 //
 // Both signatures cover both identities, so a Loss ends exactly one accord and starts exactly one
 // successor.

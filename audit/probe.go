@@ -7,6 +7,10 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// A probe is a request that a checker sends to a link as an ordinary client, to test whether the link's
+// traffic really passes through its tap. If it does, the answer comes with a receipt. Model output
+// without a receipt is a bypass, and a probe that gets no model output at all is called dark.
+
 // A ProbeOutcome says how a checker's request to a link failed to get an answer with a valid receipt. A
 // probe that does get one has no outcome of its own, and is only counted in a [ProbeReport].
 type ProbeOutcome uint8
@@ -14,7 +18,7 @@ type ProbeOutcome uint8
 const (
 	ProbeDark     ProbeOutcome = iota // no model output: no connection, no answer, or an error
 	ProbeBypass                       // model output without a valid receipt from the link's tap
-	ProbeUnproven                     // the same, but over a path on which anybody could have removed the receipt
+	ProbeUnproven                     // like ProbeBypass, but over plain HTTP, where anybody could have removed the receipt
 )
 
 func (o ProbeOutcome) String() string { return [...]string{"dark", "bypass", "unproven"}[o] }

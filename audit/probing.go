@@ -9,16 +9,17 @@ import (
 	"time"
 )
 
-// This file works out from the checkers' probe reports whether a bypass would have been noticed. It
-// takes two checkers to prove a bypass, so a link counts as probed only while at least two of them get
-// receipts from it.
+// This file is part of the coverage claim (coverage.go). It works out from the checkers' probe reports
+// whether they would have noticed a bypass, which is model output that went around a tap. It takes two
+// checkers to prove a bypass, so a link counts as probed only while at least two of them get receipts
+// from it.
 
-// ProbeSpeedup is how many times more often a checker probes a link during a gap.
+// ProbeSpeedup is how many times more often a checker probes a link while its tap is not recording.
 const ProbeSpeedup = 8
 
 // countProbes fills in each link's counts of probes and receipts, from the reports of firstEpoch and
-// later. A report lists links in the order of its epoch's terms, so the reports are first summed for
-// each set of terms.
+// later. A report identifies a link only by its position among the taps of its epoch's terms, and an
+// amendment can change those positions. So the reports are first summed separately for each set of terms.
 func (c *CoverageClaim) countProbes(a *Accord, reports []*ProbeReport, firstEpoch uint64) {
 	type source struct {
 		terms   *Accord
@@ -65,8 +66,8 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 	}
 	var seldom []string
 	for _, l := range c.Links {
-		// Require a quarter of the expected number of receipts, less two. A checker that is working
-		// does not fall that far short by chance.
+		// A checker counts as probing the link if it has at least one receipt, and at least expected/4 -
+		// 2 of them. A checker that is working does not fall that far short by chance.
 		enough, probers := max(1, float64(l.declared-l.unrecorded)/float64(slowest)/4-2), 0
 		for _, n := range l.receipts {
 			if float64(n) >= enough {
@@ -87,13 +88,15 @@ func (c *CoverageClaim) probeDoubts(a *Accord, reports []*ProbeReport, firstEpoc
 // receipts to two different checkers. The totals for the period are not enough: a day without checkers
 // would vanish in a good month.
 func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []string {
-	// A link may be down for as long as its gap budget. Beyond that, the chance that a running checker
-	// sends no probe in 20 mean intervals is only two in a billion.
+	// A stretch is too long if it exceeds the gap budget, for which a link may be down, by this many
+	// times Policy.Probe. The chance that a running checker sends no probe in 20 of its mean intervals is
+	// only two in a billion.
 	const intervals = 20
 
+	// A stretch is a run of epochs in which fewer than two checkers got a receipt from one link.
 	type stretch struct {
 		length  time.Duration
-		checker string // the only one that has had a receipt during it, if any
+		checker string // the only checker that has had a receipt during the stretch, if any
 	}
 	byEpoch := map[uint64][]*ProbeReport{}
 	for _, r := range reports {
@@ -137,9 +140,12 @@ func unprobedStretches(a *Accord, reports []*ProbeReport, period []*Summary) []s
 		roundDuration(longest), listNames(slices.Collect(maps.Keys(unprobed))))}
 }
 
-// unprobedLinks returns the links on which a bypass could have gone unproved because probes were
-// failing. A checker's failure on a link matters if it is still going on, or lasted longer than the gap
-// budget. Even then it is excused if two checkers were reporting at the time and had no such failure.
+// unprobedLinks returns the links on which a bypass could have gone unproved because probes were failing.
+// It returns a link if both of these hold:
+//
+//   - Some checker reports a [LinkFailure] that is still going on, or that lasted longer than the gap
+//     budget.
+//   - Fewer than two checkers were reporting at that time without such a failure of the link.
 func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps []string) {
 	latest, byEpoch := latestReports(reports), map[uint64][]*ProbeReport{}
 	var lastEpoch uint64
@@ -159,7 +165,7 @@ func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps [
 			if !matters || slices.Contains(taps, f.Tap) {
 				continue
 			}
-			failed := map[string]bool{} // for each checker that reported
+			failed := map[string]bool{} // has an entry for each checker that reported at the time
 			for step := range 2*near + 1 {
 				for _, other := range byEpoch[r.Epoch-near+step] {
 					its := other.Failure(f.Tap)
@@ -180,7 +186,8 @@ func unprobedLinks(a *Accord, reports []*ProbeReport, firstEpoch uint64) (taps [
 	return taps
 }
 
-// latestReports returns the last of each checker's reports, which must be in the order in which they were last written.
+// latestReports returns each checker's last report. The reports must be given in the order in which they
+// were last written.
 func latestReports(reports []*ProbeReport) map[string]*ProbeReport {
 	latest := map[string]*ProbeReport{}
 	for _, r := range reports {

@@ -10,11 +10,18 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file defines a client's proof that its text was recorded. A gateway sends output to the tap in
+// frames, and a frame holds one piece of new output for each of many exchanges. The tap builds a Merkle
+// tree with a [Leaf] for each piece, and signs the root once, in a [Release]. Each client's [Receipt] is
+// that release, with the path from the client's own leaf to the root.
+
 // A Salt is random bytes that the tap mixes into a hash, so that nobody can confirm a guess of the text
 // from the hash.
 type Salt [32]byte
 
-// Digest combines the hashes of an exchange's text and metadata into the hash that a tap commits.
+// Digest combines the hashes of an exchange's text and metadata into the hash that a tap commits. The
+// text is the request and the answer. The metadata is what else a replay must use or reproduce, such as
+// the batch size at each token.
 func Digest(text, metadata Hash) Hash {
 	const tag = tagPrefix + "digest\n"
 	var b [len(tag) + 64]byte
@@ -64,8 +71,9 @@ type Release struct {
 func (*Release) kind() string             { return "release" }
 func (r *Release) Verify(a *Accord) error { return r.Lane.checkWriter(a, r) }
 
-// VerifyIn is like Verify, but refuses a key that an amendment retired by the given epoch.
-// Whoever stole such a key could otherwise go on accusing the operator for ever.
+// VerifyIn is like Verify, but refuses a tap's key that an amendment had retired by the given epoch.
+// Otherwise whoever stole such a key could go on signing releases that are in no lane, and each would be
+// taken as proof that the operator concealed traffic.
 func (r *Release) VerifyIn(a *Accord, epoch uint64) error {
 	if err := a.checkSigned(r, epoch, Tap); err != nil {
 		return fmt.Errorf("%w, with a key that is in force in epoch %d", err, epoch)
@@ -90,7 +98,7 @@ func (r *Release) Matches(rec *Record) bool {
 type Receipt struct {
 	Release  Release
 	Piece    uint32 // the index of the client's piece in the frame
-	Size     uint32
+	Size     uint32 // the length of that piece's text
 	Path     []Hash // the piece's inclusion path to Release.Root
 	Salt     Salt   // needed to compute the hash of the text
 	Metadata Hash   // the hash of the exchange's metadata, which the client does not see

@@ -14,6 +14,11 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file defines how an epoch ends. A [Seal] lists the signed head of each tap's lane, and that list
+// is called the cut. The records between the previous cut and this one are the epoch's traffic. Each
+// replica then signs the seal's root in a [Cosignature], and a majority of those makes the seal
+// [Published].
+
 // An Entry is one lane's part of an epoch: the records from FromSize up to Head.Size.
 type Entry struct {
 	Head     Head
@@ -40,7 +45,7 @@ type Seal struct {
 	Epoch    uint64        // from 1
 	Previous Hash          // the root of the epoch before; for the first, the accord's identity
 	Length   time.Duration // how long the epoch lasted, by the replicas' monotonic clocks
-	UnixTime uint64        // in seconds, by the signer's wall clock; for display only
+	UnixTime uint64        // in seconds, by the signer's wall clock; no verdict depends on it
 	Cut      []Entry       // in the order of LaneID.Compare
 	Signed
 }
@@ -115,8 +120,11 @@ func (s *Seal) Verify(a *Accord) error {
 	return a.checkSigned(s, s.Epoch, Replica)
 }
 
-// Follows checks that s continues every lane exactly where prev left it, so that no record falls
-// between the two epochs or into both. For the first epoch, pass nil.
+// Follows checks that s continues every lane exactly where prev left it, so that no record falls between
+// the two epochs or into both. For the first epoch, pass nil.
+//
+// It compares sizes and totals. A seal has no consistency proofs, so Follows cannot check that the
+// earlier records of a lane that has grown are unchanged.
 func (s *Seal) Follows(prev *Seal) error {
 	if prev == nil {
 		prev = new(Seal)
@@ -181,8 +189,8 @@ func (p *Published) Verify(a *Accord) error {
 	return a.checkCosigned(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
 }
 
-// checkCosigned verifies that a majority of distinct replicas cosigned the root, and that no
-// cosignature is for another.
+// checkCosigned verifies that a majority of distinct replicas cosigned the root, and that none of the
+// cosignatures is for another root or epoch.
 func (a *Accord) checkCosigned(epoch uint64, root Hash, cosignatures []Cosignature) error {
 	signers := map[string]bool{}
 	for _, co := range cosignatures {

@@ -8,6 +8,11 @@ import (
 	"time"
 )
 
+// This file sums up the evidence for inspectors. [Assess] makes four claims about a period: that the
+// answers came from the declared models, that all traffic was recorded (coverage.go), and two about
+// compute and covert channels, which are not built yet. The [Standing] is the overall judgement that
+// follows from the claims. The reader is whoever assesses the evidence, such as the office's console.
+
 // A ClaimState says how far the evidence supports one claim.
 type ClaimState string
 
@@ -56,13 +61,15 @@ type AnswersClaim struct {
 	AwaitingBytes    uint64 `json:"awaiting_bytes"`
 }
 
-// ComputeClaim bounds the declared capacity that no verified work explains.
+// ComputeClaim is meant to bound the declared capacity that no verified work explains. It is not built
+// yet, so its state is always [NotChecked].
 type ComputeClaim struct {
 	Claim
 	Unexplained float64 `json:"unexplained"` // a share of capacity; all of it, if it is not checked
 }
 
-// ChannelsClaim bounds what the operator could have signalled through answers that all match.
+// ChannelsClaim is meant to bound what the operator could have signalled through answers that all
+// match. It is not built yet, so its state is always [NotChecked].
 type ChannelsClaim struct {
 	Claim
 	Bits *uint64 `json:"bits"` // nil if there is no bound
@@ -126,8 +133,8 @@ type Evidence struct {
 // webhook all display its result, and decide nothing themselves.
 //
 // The operator is not compliant if any claim is violated. Otherwise compliance is unconfirmed if any
-// claim is. A claim that is not checked does not affect the standing, but the reason always mentions
-// it.
+// claim is unconfirmed. A claim that is not checked does not affect the standing, but [Standing.Because]
+// always names that claim.
 func Assess(a *Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Claims: Claims{
 		Answers:  assessAnswers(a, e),
@@ -261,9 +268,9 @@ func Stalled(a *Accord, epochs []*Summary, now time.Time) (why string) {
 	return why
 }
 
-// overdue reports whether all the epoch's verdicts should be in by now. later is the total length of
-// the epochs after it. The seal's date comes from one replica's clock and could be in the future, so
-// the epoch's age is taken to be at least that long.
+// overdue reports whether all the epoch's verdicts should be in by now. The argument later is the total
+// length of the epochs that follow this one. The seal's date comes from one replica's clock and could be
+// in the future, so the epoch's age is taken to be at least later.
 func (s *Summary) overdue(a *Accord, now time.Time, later time.Duration) bool {
 	p := a.At(s.Epoch).Policy
 	return max(now.Sub(s.Time), later) > p.Deadline.Duration+p.Overdue.Duration

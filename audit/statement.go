@@ -8,6 +8,10 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file has what all signed statements share: how they are encoded, signed and verified. Throughout
+// the package, a method named code or body lists a type's fields once, and a canon.Coder uses that one
+// list both to encode and to decode.
+
 // tagPrefix starts everything that Tapseal hashes or signs under a domain tag.
 const tagPrefix = "tapseal/v1/"
 
@@ -29,8 +33,9 @@ type Statement interface {
 	signed() *Signed
 }
 
-// A Fact is a statement that the ledger stores under its Key. Once written, a fact never changes. The
-// exceptions are a [Watch] and a [ProbeReport], whose signer may replace them with a later version.
+// A Fact is a statement that the ledger, the replicas' key-value store, keeps under the fact's Key. Once
+// written, a fact never changes. The exceptions are a [Watch] and a [ProbeReport], whose signer may
+// replace them with a later version.
 type Fact interface {
 	Statement
 	Key() string

@@ -8,7 +8,7 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// Verdicts counts challenges by how they ended.
+// Verdicts counts challenges by how they ended. Missed counts those whose outcome is [RevealMissed].
 type Verdicts struct {
 	Challenges, Match, Mismatch, Missed uint32
 }
@@ -44,7 +44,7 @@ type Summary struct {
 	Root         Hash
 	Previous     Hash
 	Cosignatures []Cosignature
-	Time         time.Time // of the seal, by a replica's wall clock; for display only
+	Time         time.Time // of the seal, by one replica's wall clock; no verdict depends on it
 	Length       time.Duration
 	Totals       Totals
 
@@ -138,7 +138,7 @@ func (b *Bundle) Count(a *Accord) *Summary {
 	return s
 }
 
-// Verdicts adds up both halves of the draw.
+// Verdicts adds up the challenges that were drawn by request and those that were drawn by byte.
 func (s *Summary) Verdicts() Verdicts {
 	r, b := s.ByRequest, s.ByByte
 	return Verdicts{r.Challenges + b.Challenges, r.Match + b.Match, r.Mismatch + b.Mismatch, r.Missed + b.Missed}

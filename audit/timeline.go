@@ -7,7 +7,9 @@ import (
 	"time"
 )
 
-// This file turns the replicas' watches into a timeline in real time.
+// This file turns the replicas' watches into a timeline in real time, for the coverage claim
+// (coverage.go). A [Watch] is one replica's statement of which taps it heard from during a stretch of
+// ledger time. Start at the method spans.
 //
 // Ledger time stops while the replicas cannot write, so it does not show how long an outage of the
 // inspection lasted. Each watch therefore also has its replica's own clock readings. For example,
@@ -17,8 +19,9 @@ import (
 //
 // Watches are lined up by ledger time, so the replicas' clocks need not agree. A length is measured on
 // each replica's own clock, and the median of those lengths is used, so that one wrong clock changes
-// nothing. With an even number, the less favourable middle value is used: the longer for an outage, and
-// the shorter for recorded time. A wrong clock may then exaggerate an outage, but it cannot hide one.
+// nothing. With an even number of lengths, the less favourable middle value is used: the longer for an
+// outage, and the shorter for recorded time. A wrong clock may then exaggerate an outage, but it cannot
+// hide one.
 
 const (
 	// maxWatchDistance is how close, in ledger time, a replica's watches must come to both ends of an
@@ -63,8 +66,8 @@ func groupWatches(watches []*Watch) (all replicaWatches) {
 	return all
 }
 
-// around returns a replica's last watch that starts before a ledger time, and its first that ends after it.
-// They are the same if the time is inside a watch, and either may be nil.
+// around searches one replica's watches. It returns the last watch that starts before ledger time t, and
+// the first that ends after t. They are the same watch if t is inside one, and either may be nil.
 func around(own []*Watch, t time.Duration) (before, after *Watch) {
 	i, _ := slices.BinarySearchFunc(own, t, func(w *Watch, t time.Duration) int { return cmp.Compare(w.From, t) })
 	if i > 0 {
@@ -101,13 +104,14 @@ func (all replicaWatches) edges() (edges []time.Duration) {
 	return slices.Compact(edges)
 }
 
-// realLength converts a length of ledger time inside the watch to real time, by the replica's monotonic
-// clock.
+// realLength converts a length of ledger time inside the watch to real time. It scales by the ratio of
+// the watch's length on the replica's monotonic clock to its length in ledger time.
 func (w *Watch) realLength(ledger time.Duration) time.Duration {
 	return time.Duration(min(float64(ledger)/float64(w.To-w.From)*float64(w.Length), float64(longestSpan)))
 }
 
-// wallBefore returns the replica's wall clock at a ledger time in the watch or just after it.
+// wallBefore returns the replica's wall clock at ledger time t, working from the watch's end. It is for
+// a watch that began before t: t must be inside the watch, or shortly after its end.
 func (w *Watch) wallBefore(t time.Duration) time.Time {
 	if t > w.To {
 		return w.End.Add(t - w.To)
@@ -115,7 +119,8 @@ func (w *Watch) wallBefore(t time.Duration) time.Time {
 	return w.End.Add(-w.realLength(w.To - t))
 }
 
-// wallAfter returns the replica's wall clock at a ledger time in the watch or just before it.
+// wallAfter returns the replica's wall clock at ledger time t, working from the watch's start. It is for
+// a watch that ends after t: t must be inside the watch, or shortly before its start.
 func (w *Watch) wallAfter(t time.Duration) time.Time {
 	if t < w.From {
 		return w.Start.Add(t - w.From)
@@ -123,13 +128,14 @@ func (w *Watch) wallAfter(t time.Duration) time.Time {
 	return w.Start.Add(w.realLength(t - w.From))
 }
 
-// upperMedian sorts its argument, which must not be empty.
+// upperMedian returns the middle value, or the larger of the two middle values. It sorts its argument,
+// which must not be empty.
 func upperMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
 	return values[len(values)/2]
 }
 
-// lowerMedian sorts its argument, which must not be empty.
+// lowerMedian is like upperMedian, but returns the smaller of two middle values.
 func lowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]
@@ -170,7 +176,9 @@ func watchedSpan(a *Accord, ledger time.Duration, watches []*Watch) span {
 	for _, w := range watches {
 		lengths, epochs = append(lengths, w.realLength(ledger)), append(epochs, w.Epoch)
 	}
-	// Recorded time that is too long would raise every share, and push earlier outages out of the period.
+	// Take the lower median for recorded time. Overstating it would raise every link's recorded share,
+	// and would push earlier outages out of the period. If some link was silent, the span is a gap, and
+	// the loop below takes the upper median instead.
 	s := span{length: max(lowerMedian(lengths), 0), terms: a.At(upperMedian(epochs)), watched: true}
 	if !slices.ContainsFunc(watches, func(w *Watch) bool { return len(w.Silent) > 0 || a.At(w.Epoch) != s.terms }) {
 		return s
@@ -217,8 +225,8 @@ func (all replicaWatches) spans(a *Accord) (spans []span) {
 }
 
 // openEpoch returns the epoch that was open at time t by the replicas' clocks, or an earlier one. It
-// takes the median of the epochs in the replicas' last watches before t, so that one replica cannot
-// make the answer later.
+// takes the median of the epochs in the replicas' last watches before t, so that no single replica can
+// move the result to a later epoch.
 func (all replicaWatches) openEpoch(a *Accord, t time.Time) uint64 {
 	said := map[string]uint64{}
 	for _, own := range all {
@@ -254,7 +262,7 @@ func (all replicaWatches) last(a *Accord) (time.Duration, time.Time) {
 			}
 		}
 		slices.SortFunc(walls, time.Time.Compare)
-		return edge, walls[(len(walls)-1)/2] // the earlier of two, which makes an outage since then longer
+		return edge, walls[(len(walls)-1)/2] // of two middle values take the earlier, so as never to shorten an ongoing outage
 	}
 	return 0, time.Time{}
 }

@@ -7,6 +7,11 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The
+// operator posts an opening, which is the sampled exchange's text and metadata, encrypted to the
+// checkers. A [Reveal] records that it did, or that it was too late. Each checker then runs the model
+// again and casts a [Vote], and two equal votes are the [Verdict].
+
 // A Reveal records whether the operator answered a challenge in time. Either a vault signs the hash of
 // the encrypted opening that it posted, or a replica signs that the deadline passed. The ledger keeps
 // whichever comes first.
@@ -37,9 +42,9 @@ func (r *Reveal) Verify(a *Accord) error {
 	return a.checkSigned(r, r.Epoch, Vault)
 }
 
-// MaxOpening returns an upper bound on the size of an encrypted opening. It allows for the largest
-// prompt, the longest answer at 255 bytes of text and 3 of metadata for each token, the leaves of the
-// fullest frame, and the fixed fields.
+// MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
+// largest prompt; the longest answer, at 255 bytes of text and 3 of metadata for each token; a 36-byte
+// [Leaf] for each piece of the fullest frame; and the fixed fields.
 func (p *Policy) MaxOpening() int {
 	return int(p.MaxBody) + int(p.MaxTokens)*(255+3) + MaxPieces*36 + 1024
 }

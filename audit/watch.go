@@ -9,10 +9,13 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
+// This file defines the two statements from which coverage.go works out whether the links were recorded:
+// a replica's [Watch] and a checker's [ProbeReport].
+
 // A Watch is one replica's signed statement about an unbroken stretch of time. It says that ledger time
-// kept advancing, and that signed records kept arriving from every tap except those in Silent. It pairs
-// ledger time, on which all replicas agree, with the replica's own clocks, so that a reader can work
-// out real time.
+// kept advancing, and that signed records kept arriving from every tap except those in Silent. All
+// replicas agree on ledger time, but it stands still while they cannot write. So a watch pairs ledger
+// time with the replica's own clocks, from which a reader can work out real time (timeline.go).
 //
 // A replica keeps replacing its latest watch with a longer version. It starts a new watch when Silent
 // changes, at each seal, and after any interruption. Time that is not covered by a majority's watches
@@ -53,10 +56,10 @@ func (w *Watch) Verify(a *Accord) error {
 // version. A report is complete once the same process has made one for a later epoch.
 type ProbeReport struct {
 	Epoch   uint64
-	Run     uint64 // the process's run id, so that a restart adds to the counts and does not replace them
+	Run     uint64 // random for each process, so that a restart adds to the counts and does not replace them
 	Version uint32 // rises with each rewrite
 
-	Delivered uint32        // probes that reached any link, and so may be exchanges in a lane
+	Delivered uint32        // probes that connected to any link, and so may have been recorded as exchanges
 	Links     []LinkProbes  // one for each tap of the epoch's terms, in their order
 	Failures  []LinkFailure // only for links that had any
 	Signed
@@ -69,8 +72,8 @@ type LinkProbes struct {
 	Sent, Receipted uint16
 }
 
-// A LinkFailure says that most probes of a link got no receipt, although the replicas heard its tap.
-// The checker could not have seen a bypass of that link meanwhile.
+// A LinkFailure says that most of a checker's probes of a link got no receipt, although the replicas were
+// hearing from the link's tap. The checker could not have seen a bypass of that link meanwhile.
 type LinkFailure struct {
 	Tap     string
 	Length  time.Duration // of the longest such failure, in full even if it began in an earlier epoch

@@ -1,15 +1,21 @@
 // Package checker is the node that votes on challenges and probes the links, and the replayers that run
 // the model for it.
 //
+// A challenge is one sample of the operator's output. The operator answers it with a reveal, a fact in
+// the ledger that names a blob by its hash. The blob should be an opening: the sampled request and
+// answer, encrypted to the checkers. One opening serves all the samples in its exchange, so several
+// reveals may name the same blob.
+//
 // A checker has no state of its own. It asks the ledger for the reveals on which it has not voted, so
 // after a crash it simply asks again. It never talks to another checker or to a vault, and no vote
 // depends on a clock. It guarantees that:
 //
 //   - A vote is a function of the ledger and the revealed blob alone, so honest checkers agree however
 //     late they run.
-//   - Every reveal gets a vote, unless its epoch is frozen first. When a step fails through the
-//     checker's own fault, it retries and does not vote. When the operator could have caused the
-//     failure, it votes and does not retry.
+//   - Every reveal gets a vote, unless its epoch is frozen first, which happens a while after the other
+//     two checkers have given every challenge a verdict.
+//   - When a step fails through the checker's own fault, the checker retries and does not vote. When
+//     the operator could have caused the failure, the checker votes and does not retry.
 //   - A blob is fetched and replayed once, however many reveals name it.
 //   - Memory does not grow with the backlog or with the size of openings, and plaintext is never
 //     written or logged.
@@ -47,7 +53,7 @@ const (
 	fetchers     = 32        // first requests for blobs in flight at once
 	smallBlob    = 256 << 10 // the largest blob that a first request returns
 	openingBytes = 48 << 20  // total size of the blobs being judged; the largest opening fits twice
-	keptEpochs   = 4         // epochs whose draws and rulings are cached
+	keptEpochs   = 4         // how many epochStates are cached
 )
 
 // voteEvery is how long votes are collected before they are written, unless many are waiting. Each
@@ -124,8 +130,9 @@ func (c *checker) registerMetrics() {
 	c.self.Metrics.MustRegister(c.voted, c.faults, c.replays)
 }
 
-// take starts a goroutine for each reveal in the queue, as soon as the window has room. It never waits
-// for a batch or an epoch to finish, so a long replay delays no other challenge.
+// take starts a goroutine for each reveal on which this checker has not voted, as soon as fewer than
+// window challenges are in progress. It never waits for a batch or an epoch to finish, so a long replay
+// delays no other challenge.
 func (c *checker) take(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -161,7 +168,7 @@ type judgment struct {
 	rulings rulings
 }
 
-// A challenge is a settled reveal, with the draw that it answers.
+// A challenge is a reveal that the ledger has recorded, with the draw that the reveal answers.
 type challenge struct {
 	drawn    *ledger.Challenges
 	reveal   audit.Reveal
@@ -210,7 +217,8 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 	}
 }
 
-// decide returns the reason to vote. An error is never the operator's fault, and the caller retries.
+// decide returns the reason that the checker's vote should give, such as audit.Replayed. An error is
+// never the operator's fault, and the caller retries.
 func (c *checker) decide(ctx context.Context, ch challenge) (audit.Reason, error) {
 	if ch.reveal.Missed() {
 		return audit.DeadlinePassed, nil

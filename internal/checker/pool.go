@@ -17,6 +17,10 @@ import (
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 
+// This file is the checker's end of a replay. A job (vote.go) asks for one exchange to be run through the
+// model again. The work is done by replayers, which are separate processes that connect to their checker.
+// replayer.go is their end.
+
 const (
 	heartbeatInterval = 500 * time.Millisecond // between a busy slot's reports
 	slotTimeout       = 6 * heartbeatInterval  // a slot that is silent for this long loses its job
@@ -56,9 +60,9 @@ func (p *pool) server() *rpc.Server {
 	return srv
 }
 
-// replay is the checker's side of the pool, and [pool.Replay] is the replayers'. It runs j on the next free
-// slot. That may take any length of time, as long as the slot sends heartbeats. If the slot is lost, replay
-// returns errSlotLost, and does not try another.
+// replay runs j on the next free slot, and returns the result. It is the method that the checker calls,
+// whereas [pool.Replay] is the RPC that replayers call. A job may take any length of time, as long as the
+// slot sends heartbeats. If the slot is lost, replay returns errSlotLost, and does not try another slot.
 func (p *pool) replay(ctx context.Context, j *job) (result, error) {
 	buf := make([]byte, 0, len(j.exchange.Prompt)+len(j.steps)+1024)
 	o := offer{data: canon.Append(buf, j.code), answer: make(chan *checkerpb.Report, 1)}

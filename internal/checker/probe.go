@@ -30,6 +30,15 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// This file tests whether the operator routes traffic around a tap. A probe is an ordinary request to a
+// link, and it finds one of three things:
+//
+//   - Model output with a valid receipt, which is the tap's proof that it recorded the answer.
+//   - Model output without a valid receipt. That is a bypass, and is reported to the ledger as
+//     evidence.
+//   - No model output. Such a probe is called dark. During a gap, when the link's tap is not recording,
+//     dark probes are the evidence that the link really was down.
+
 const (
 	probeTimeout = 10 * time.Second
 	probeTokens  = 16      // the most tokens that a made-up probe asks for
@@ -120,7 +129,9 @@ func (p *prober) run(ctx context.Context) {
 	}
 }
 
-// urgent reports whether a link should be probed at the fast rate.
+// urgent reports whether a link should be probed at the fast rate. That is so during a gap, while a new
+// link has yet to give this process a receipt, and while a failing link (see failingLead) seems to be
+// recovering because its last probe got a receipt.
 func (p *prober) urgent(link ledger.Link) bool {
 	l := p.counters.record(link.Tap)
 	untested := !l.receipted && l.tried < firstProbes
@@ -196,19 +207,20 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	}
 }
 
-// couldSeeBypass reports whether a probe that got no output is evidence that the link was serving none.
-// It is not evidence if this checker fails to get receipts even when the tap is running, or if the
-// checker itself hung up because it did not trust the server's certificate.
+// couldSeeBypass reports whether a dark probe is evidence that the link was serving no output. The probe
+// is no evidence if this checker has never had a receipt from the link, or fails to get receipts even
+// when the tap is running. Nor is it evidence if the checker itself hung up because it did not trust the
+// server's certificate.
 func (p *prober) couldSeeBypass(tap string, x probeResult) bool {
 	l := p.counters.record(tap)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](x.err)
 	return l.receipted && !l.failing && !untrusted
 }
 
-// blame returns the outcome of a probe that got output without a receipt. That is proof against the
-// operator only if nobody else could have altered the answer, which means over HTTPS or loopback. A
-// redirect to plain HTTP is no excuse: a tap never redirects, so whoever did is responsible for the
-// answer.
+// blame returns the outcome of a probe that got output without a receipt from the link at the given URL.
+// Such output is proof against the operator only if nobody else could have altered the answer, which
+// means over HTTPS or loopback. Only the link's own URL counts, even if the probe was redirected to plain
+// HTTP: a tap never redirects, so whoever sent the redirect is responsible for the answer.
 func blame(link string) audit.ProbeOutcome {
 	if u, err := url.Parse(link); err == nil && (u.Scheme == "https" || net.ParseIP(u.Hostname()).IsLoopback()) {
 		return audit.ProbeBypass
@@ -289,8 +301,8 @@ const (
 	unreceipted sighting = "bypass"
 )
 
-// examine classifies the result. If the answer has a valid receipt from the link's own tap, it also
-// returns the receipt's release.
+// examine classifies the result. If the answer has a valid receipt from the link's own tap, examine also
+// returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
 	text := content(x.response)
 	if text == "" {

@@ -21,7 +21,12 @@ import (
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 
-// slotsPerCore keeps a core busy while a job is in transit, and lets short replays pass long ones.
+// This file is the replayer, a process that runs the model again for one checker. It opens several
+// streams to its checker, called slots, and each slot carries one job at a time. vote.go defines a job,
+// and pool.go is the checker's end of the slots.
+
+// slotsPerCore is above 1 so that a core stays busy while a job is in transit, and so that short replays
+// can pass long ones.
 const slotsPerCore = 4
 
 // RunReplayer runs jobs for the checker whose key self holds, until ctx ends. A replayer keeps no state
@@ -129,8 +134,8 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 	return report
 }
 
-// replay runs the declared model on the job's request and metadata, and hashes the answer at each of
-// the job's extents.
+// replay runs the declared model on the job's request and metadata. It returns the hashes of each prefix
+// of the answer that the job's extents ask for.
 func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
 	held := model.Declared()
 	i := slices.IndexFunc(held, func(m *model.Model) bool { return m.Digest() == j.model })

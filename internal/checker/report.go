@@ -13,13 +13,17 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
+// This file counts the results of a checker's probes (probe.go), and writes them to the ledger as signed
+// reports ([audit.ProbeReport]). From those reports the office judges whether the checkers would have
+// noticed traffic that went around a tap.
+
 const (
 	reportEvery = time.Second
 
-	// A link counts as failing once its failed probes outnumber its receipts by failingLead, and have
-	// been ahead for as long as the policy's silence. It recovers when receipts have made up that lead.
-	// So an occasional refusal does not mark a link as failing, and nor do the failures in the moment
-	// before the replicas notice a gap.
+	// A link counts as failing once its failed probes outnumber its receipts by failingLead, and the
+	// failures have been ahead for as long as Policy.Silence. The link recovers when receipts have made
+	// up that lead. So an occasional refusal does not mark a link as failing, and nor do the failures in
+	// the moment before the replicas notice that a tap has stopped.
 	failingLead = 5
 
 	// firstProbes is how many probes of a new link are sent at the fast rate, unless one gets a receipt
@@ -109,8 +113,9 @@ func (c *probeCounters) delivered(now time.Time) {
 	}
 }
 
-// count records whether a probe of a live link got a receipt. Failures must have been ahead for
-// minDuration before the link counts as failing. It reports whether the caller should log this failure.
+// count records whether a probe got a receipt. The caller leaves out failures that happened while the
+// link's tap was not running. Failures must have been ahead for minDuration before the link counts as
+// failing. The result says whether the caller should log this failure.
 func (c *probeCounters) count(tap string, receipted bool, minDuration time.Duration, now time.Time) (log bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -184,8 +189,8 @@ func (c *probeCounters) saved(version *audit.ProbeReport) {
 }
 
 // report writes the probe reports to the ledger every second and after each seal, until ctx ends. It
-// calls started once the first is written. Probing waits for that, so that readers of the ledger know
-// of every process that sends probes.
+// calls started once the first report is written. Probing waits for that call, so that readers of the
+// ledger know of every process that sends probes.
 func (p *prober) report(ctx context.Context, started func()) {
 	var sent time.Time
 	started = sync.OnceFunc(started)

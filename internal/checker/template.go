@@ -13,9 +13,9 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
-// A probeTemplate is a request that a probe can send. An operator who can tell probes from customers
-// need only route the probes through the tap, so a checker should be given requests that look like real
-// customers'.
+// A probeTemplate is a request that a checker can send to a link as a probe (probe.go). An operator who
+// can tell probes from customers could route only the probes through the tap, so a checker should be
+// given requests that look like real customers'.
 type probeTemplate struct {
 	Headers map[string]string `json:"headers"`
 	Body    json.RawMessage   `json:"body"`

@@ -9,6 +9,11 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file has the rules by which a checker judges. Its input is a blob that the operator posted, which
+// should be an opening: one sampled exchange, encrypted to the checkers. The function judge first
+// verifies that the opening is what the tap committed. It then has a replayer run the model again, and
+// compares the hashes.
+
 // A job is all that a replayer learns about an exchange. It leaves out the text, token lengths and
 // final state that the operator claimed, so a replayer can produce the committed hashes only by really
 // running the model.
@@ -43,7 +48,9 @@ type result struct {
 	hashes     []link.Hashes // otherwise, the hashes of an honest answer at each of the job's extents
 }
 
-// A ruling is the vote for every sample that falls in one piece, or on one exchange record.
+// A ruling is the vote for all the samples that have the same committed digest. For samples by byte,
+// those are the samples in one piece of an answer. For samples by request, they are those that drew one
+// exchange. Positions count bytes or exchanges from the start of the lane, as in [audit.Sample].
 type ruling struct {
 	lane     audit.LaneID
 	by       audit.Basis
@@ -54,8 +61,9 @@ type ruling struct {
 // rulings are everything that one blob decides. They hold no plaintext, so they can be cached.
 type rulings []ruling
 
-// reason returns the vote on a sample whose reveal names the blob. If no ruling covers the sample, the
-// blob does not open it. In particular, an invalid blob has no rulings at all.
+// reason returns the vote on a sample whose reveal names the blob. If no ruling covers the sample, then
+// the blob is not an opening of that sample, and the vote is BadOpening. In particular, an invalid blob
+// has no rulings at all.
 func (rs rulings) reason(s audit.Sample) audit.Reason {
 	for _, r := range rs {
 		if r.from <= s.Position && s.Position < r.to && r.by == s.By && r.lane == s.Lane {
@@ -66,7 +74,8 @@ func (rs rulings) reason(s audit.Sample) audit.Reason {
 }
 
 // newRuling returns a ruling that covers s and every other sample with the same committed digest. The
-// leaves must have been verified.
+// record is the one that holds s. For a sample by byte, leaves are those of the record's frame, and must
+// have been verified.
 func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason audit.Reason) ruling {
 	if s.By == audit.ByRequest {
 		return ruling{s.Lane, s.By, s.Position, s.Position + 1, reason}
@@ -78,8 +87,8 @@ func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason
 	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), reason}
 }
 
-// judge decides every challenge of an epoch that a blob opens, with at most one replay. The caller must
-// have verified the draw's proofs.
+// judge decides every challenge for which the blob is an opening, with at most one replay. The caller
+// must have verified the draw's proofs.
 //
 // The rulings depend only on the accord, the draw and the blob, so honest checkers agree whenever they
 // run, and in whatever order they see the reveals. Nothing that the operator puts in the blob causes an
@@ -93,6 +102,8 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	} else if err != nil {
 		return nil, err
 	}
+	// claimed has the hashes of what the operator served, one pair for each of the opening's prefixes.
+	// The opening is sound if they are the hashes that the tap committed.
 	claimed, sound := opening.Verify(a, drawn.Samples, drawn.Proofs)
 	if !sound {
 		return nil, nil

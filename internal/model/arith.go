@@ -2,16 +2,18 @@ package model
 
 import "math"
 
-// Every product in this package is wrapped in float32(...). The conversion
-// forbids the compiler to fuse it with the addition that follows, which it
-// would do on arm64 and under GOAMD64=v3 but not under v1.
+// This file has the model's arithmetic, which must give the same bits on every processor.
+//
+// For that reason, every product in this package is wrapped in float32(...). The conversion forbids the
+// compiler to fuse the multiplication with the addition that follows, which it would do on arm64 and
+// under GOAMD64=v3 but not under v1.
 
 // tileWidth is how many columns of a matrix one tile holds.
 const tileWidth = 16
 
-// depth returns how many products are summed in float32 before the partial sum is rounded to bfloat16. This
-// imitates a GPU library, which splits a sum into more parts when it has fewer rows to keep its cores busy.
-// It is the only way in which the batch size affects an answer.
+// depth returns, for a batch size, how many products are summed in float32 before the partial sum is
+// rounded to bfloat16. This imitates a GPU library, which splits a sum into more parts for a small batch,
+// in order to keep its cores busy. The depth is the only way in which the batch size affects an answer.
 func depth(batch int) int {
 	switch {
 	case batch <= 1:
@@ -23,8 +25,9 @@ func depth(batch int) int {
 	}
 }
 
-// multiply adds w·x to out. The matrix is stored by tiles: the first tileWidth
-// columns of every row, then the next tileWidth, and so on.
+// multiply adds the product of the matrix w and the vector x to out, rounding after every depth products.
+// The matrix is stored by tiles: the first tileWidth columns of every row, then the next tileWidth, and
+// so on.
 //
 // The race detector would make this function fifty times slower. It is safe to exclude, because it
 // reads only immutable weights and writes only one sequence's own state.

@@ -2,8 +2,9 @@ package model
 
 import "slices"
 
-// This file holds what only the drills and tests need: ways to read, change and train the weights, and
-// to tamper with an answer. It is in this package because it needs the model's layers.
+// This file holds what only tests and drills need. A drill is a run in which the operator cheats on
+// purpose, to measure how often that is caught. The functions here read, change and train the weights,
+// and tamper with an answer. They are in this package because they need the model's layers.
 //
 // Everything here must be a function and not a method. The linker leaves unused functions out of
 // tapseald, but it keeps unused exported methods, since the command-line parser and the console's
@@ -53,7 +54,8 @@ func Gradient(m *Model, prompt []byte, wanted []Token) []float32 {
 	return gradient
 }
 
-// backward adds to heads the gradient of one head's loss for a wanted choice.
+// backward computes the gradient of one output layer's loss for a wanted choice, and adds it to heads,
+// which is laid out like the model's output layers.
 func backward(s *Sequence, heads []float32, head, wanted int) {
 	p := softmax(s, head)
 	p[wanted]--

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// MaxBatch is the most rows that step together.
+	// MaxBatch is the most exchanges in one batch. Each is called a row, and gets one token in each step.
 	MaxBatch = 256
 
 	// A prompt of more than longPrompt bytes is read in a goroutine of its own, so that it does not delay a
@@ -29,7 +29,7 @@ const (
 // Options configure an Engine. The zero value serves the declared models as fast as it can.
 type Options struct {
 	Models     []*Model // default: Declared()
-	Pace       float64  // tokens a second for each stream; 0 for no limit
+	Pace       float64  // tokens a second for each stream, which is an exchange in progress; 0 for no limit
 	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
 	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
 	Metrics    prometheus.Registerer
@@ -68,7 +68,8 @@ func NewEngine(o Options) *Engine {
 		stop:       make(chan struct{}),
 	}
 	if o.Pace > 0 {
-		// 40,000 tokens a second keep a worker about a tenth busy.
+		// Fill each worker with as many streams as make 40,000 tokens a second, which keeps it about a
+		// tenth busy.
 		e.maxStreams, e.fill = int64(cmp.Or(o.MaxStreams, 1<<19)), max(e.fill, int64(40_000/o.Pace))
 	}
 	metrics := promauto.With(o.Metrics)
@@ -131,8 +132,9 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	return func() { s.cancelled.Store(true) }
 }
 
-// admit reserves room for an exchange whose prompt has the given length. It returns Open if there is room,
-// and otherwise the finish reason with which to refuse the exchange.
+// admit reserves room for an exchange whose prompt has the given length. If there is room it returns
+// audit.Open, which means "not finished". Otherwise it returns the finish reason with which to refuse the
+// exchange.
 func (e *Engine) admit(prompt int) audit.FinishReason {
 	e.closing.RLock()
 	defer e.closing.RUnlock()

@@ -16,7 +16,7 @@ import (
 type vector struct {
 	model       string
 	temperature float32
-	batches     []int // repeated for as long as needed
+	batches     []int // the batch size at each step; the list is repeated for as long as needed
 	want        string
 }
 

@@ -4,9 +4,9 @@
 // The network is a gated recurrent cell, a residual layer and a two-level softmax, with float32 weights
 // made from a seed. It has the properties that the audit needs from a real model:
 //
-//   - An answer is a function of the weights, the request, the exchange's text salt and the batch size at
-//     each step, and of nothing else. In particular, it does not depend on what the other rows of a batch
-//     hold.
+//   - An answer is a function of the weights, the request, a random seed and the batch size at each step,
+//     and of nothing else. In particular, it does not depend on the other requests in its batch. The seed
+//     is the client's, or else comes from a salt that the tap chooses.
 //   - That function gives the same bits on every processor. [SelfCheck] tests this.
 //   - The batch size matters, as it does on a GPU. A replay with other batch sizes soon gives other tokens.
 //

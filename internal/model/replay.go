@@ -17,13 +17,13 @@ var ErrImpossible = errors.New("impossible metadata")
 const longestAnswer = 32768
 
 // Replay returns, as one piece, what an honest engine would have emitted for x if it had used the batch
-// sizes in steps and then stopped for the given reason. The reason is Open for an answer that was not
-// finished at that point.
+// sizes in steps and then stopped for the given reason. There is one step for each token. Pass the reason
+// audit.Open to replay the start of an answer that had not finished at that point.
 //
-// Replay takes only two things on the operator's word: the batch sizes, and a reason of Cancelled or
-// Aborted, since an operator may always abort an answer. It computes everything else, so a false claim
-// shows as a difference in the hashes. For example, if the operator claims Stop after five tokens where the
-// model would have continued, the result says Open.
+// Replay takes the batch sizes on the operator's word. It also accepts a reason of Cancelled or Aborted,
+// since an operator may always abort an answer. It computes everything else, so a false claim shows as a
+// difference in the hashes. For example, if the operator claims Stop after five tokens where the model
+// would have continued, the result says Open.
 //
 // The work is bounded by the request's limit on tokens, whatever the steps say. The only errors are
 // [ErrImpossible] and the context's.

@@ -10,6 +10,11 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file generates one answer, a token at a time. For each token, the previous token goes through the
+// recurrent cell and the mixer layer (consume). Two output layers, called heads, then choose the new
+// token's class and its word within that class (choose). A depth says how sums are rounded, and depends
+// on the batch size: see arith.go.
+
 const (
 	// promptBlock is how many bytes of a prompt the cell reads in one step.
 	promptBlock = 1024
@@ -92,7 +97,7 @@ func (s *Sequence) Next(batch int) Token {
 	return s.last
 }
 
-// Finish says why the answer is complete, or is Open if it is not.
+// Finish returns the reason why the answer is complete, or audit.Open if it is not complete.
 func (s *Sequence) Finish() audit.FinishReason {
 	switch {
 	case s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer:
@@ -147,6 +152,7 @@ func (s *Sequence) advance(input []float32, depth int) {
 func (s *Sequence) choose(head, depth int, u uint32) int {
 	var logits [Choices]float32
 	multiply(logits[:], s.model.head(s.model.heads, head), s.mixed, depth)
+	// endOfText is the last word of the last class, so it is the last choice of these two heads.
 	if !s.ignoreEOS && (head == 0 || head == Choices) {
 		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
 	}

@@ -12,6 +12,11 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file has the goroutines that generate tokens for an [Engine]. A worker holds some streams, which
+// are also called the rows of its batch. In each step it generates one token for every row. A run is the
+// tokens that a stream gets between two emissions. A paced worker holds each stream to Options.Pace
+// tokens a second, to imitate a real model, and an unpaced worker goes as fast as it can.
+
 const (
 	// emitEvery is about how often a worker emits what it has generated.
 	emitEvery = 2 * time.Millisecond
@@ -132,6 +137,7 @@ func (w *worker) end(s *stream) {
 	w.engine.open.Done()
 }
 
+// emitRuns emits the new tokens of each streamed answer. An unstreamed answer waits until it ends.
 func emitRuns(rows []*stream) {
 	for _, s := range rows {
 		if s.streamed && len(s.piece.Text) > 0 {
@@ -187,8 +193,9 @@ func newSchedule(pace float64, origin time.Time) schedule {
 	return schedule{origin, cycle / cohorts, int64(cohorts), int(run)}
 }
 
-// runPaced steps each cohort in its turn, until the engine stops. A worker that falls behind catches up on
-// less than one cycle of turns, and skips whole cycles. Its streams are then slower than the pace.
+// runPaced steps each cohort in its turn, until the engine stops. A cycle is one turn for every cohort. A
+// worker that falls behind skips any whole cycles that it missed, and catches up on the remaining turns.
+// After a skip, its streams are slower than the pace.
 func (w *worker) runPaced(r schedule) {
 	cohorts := make([][]*stream, r.cohorts)
 	for w.sleep() {

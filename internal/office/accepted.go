@@ -10,15 +10,19 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// acceptedFile holds the last seal that the office accepted: a header, the seal, and the SHA-256 of
-// both. The header names the format's version and the accord.
+// acceptedFile holds the last seal that the office accepted. The office accepts a seal once it has
+// checked that the seal continues the history that it already knows (see step in office.go), and it
+// refuses any history that contradicts that seal.
+//
+// The file has a header, the seal, and the SHA-256 of both. The header names the format's version and the
+// accord.
 const acceptedFile = "accepted"
 
 func acceptedHeader(self *node.Self) []byte { return self.Accord().Domain("accepted") }
 
-// LastAccepted returns the last accepted seal, or nil if there is none. It renames a damaged file and
-// returns nil. The office then checks the chain of roots from the first epoch, as it does with an empty
-// disk.
+// LastAccepted returns the last accepted seal, or nil if there is none. If the file is damaged,
+// LastAccepted renames the file and returns nil. The office then checks the chain of roots from the first
+// epoch, as it does with an empty disk.
 func LastAccepted(self *node.Self) (*audit.Seal, error) {
 	folder := disk.Folder(self.Dir)
 	content, err := disk.Load(folder, acceptedFile)

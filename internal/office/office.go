@@ -1,5 +1,6 @@
-// Package office is the inspectors' node. It accepts each published root, draws that epoch's samples,
-// and serves the console.
+// Package office is the inspectors' node. When the replicas publish an epoch's root, which is the hash
+// that fixes all of the epoch's traffic, the office checks and saves it. That is called accepting the
+// root. The office then draws that epoch's samples. It also serves the console.
 //
 // The office draws only for a root that a majority of replicas has cosigned and that extends the last
 // root it accepted. An epoch has only one possible draw, so neither a crash nor a lost disk can change
@@ -70,7 +71,8 @@ func Run(ctx context.Context, self *node.Self, options console.Options) error {
 }
 
 // setErr records why a step failed, or clears the error if err is nil. It never replaces errRewritten
-// with a lesser error or with nil: only accepting a root ends that alarm.
+// with a lesser error or with nil. That error is an alarm, which the console shows, and only accepting a
+// root ends it.
 func (o *office) setErr(err error) {
 	if o.alarm() == nil || errors.Is(err, errRewritten) {
 		o.lastErr.Store(&err)
@@ -113,9 +115,9 @@ func (o *office) step(ctx context.Context) error {
 	}
 	o.setErr(nil)
 	o.drawn.Store(status.Drawn)
-	// Normally the next epoch is the one after the last accepted. If the ledger has later draws, the
-	// office's disk is out of date, and it skips to the last of them. If the last accepted epoch has no
-	// draw, it repeats that one.
+	// Normally this step's epoch is the one after the last accepted. If the ledger has draws of later
+	// epochs, the office's disk is out of date, so the step skips to the last epoch that was drawn. If
+	// the last accepted epoch has no draw, the step repeats that epoch.
 	epoch := max(accepted+1, status.Drawn)
 	if status.Drawn < accepted {
 		epoch = accepted
@@ -156,9 +158,10 @@ func (o *office) accept(seal *audit.Seal) {
 	o.lastErr.Store(new(error))
 }
 
-// extends checks that seal is either the last accepted seal again, or a descendant of it. between has
-// the summaries of any epochs that lie between the two. The office checked those in full when it drew
-// for them, before its disk fell out of date, so it is enough to check that their roots form a chain.
+// extends checks that seal is either the last accepted seal again, or a descendant of that seal. The
+// slice between has the summaries of any epochs that lie between the two. The office checked those epochs
+// in full when it drew for them, before its disk fell out of date, so it is enough to check that their
+// roots form a chain.
 func extends(a *audit.Accord, last *audit.Seal, between []audit.Summary, seal *audit.Seal) error {
 	epoch, root := uint64(0), a.ID()
 	if last != nil {
@@ -198,6 +201,6 @@ func (o *office) draw(ctx context.Context, seal *audit.Seal) error {
 		case !errors.Is(err, ledger.ErrNotYet):
 			return err
 		}
-		sleep.For(ctx, 50*time.Millisecond) // the vaults are still revealing the previous epoch
+		sleep.For(ctx, 50*time.Millisecond) // for example, the vaults are still revealing earlier epochs
 	}
 }

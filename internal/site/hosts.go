@@ -7,7 +7,8 @@ import (
 	"strings"
 )
 
-// Replayer is a role in a list of hosts, but not in the accord: a replayer uses its checker's key.
+// Replayer is the role of a worker that runs the model again for a checker. It is a role in a list of
+// hosts, but not in the accord, because a replayer uses its checker's key.
 const Replayer = "replayer"
 
 // maxNodeNumber is the largest N in a name ROLE-N, so that a mistyped range cannot ask for a billion nodes.

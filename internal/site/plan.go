@@ -11,7 +11,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A Plan is everything about a new cluster but its keys.
+// A Plan is everything about a new cluster but its keys. [Plan.Resolve] turns it into the terms of an
+// accord, and an address for each node.
 type Plan struct {
 	Name   string
 	Hosts  []Host
@@ -19,9 +20,10 @@ type Plan struct {
 	Models []audit.Model
 	HTTPS  bool // taps and the console serve over TLS
 
-	// FirstPort is the first port that is used on each host. Each node takes two, in the order of the
-	// host's list: one for its service and then one for its monitor. If FirstPort is 0, the nodes get ports
-	// that are free on this machine, which suits only a cluster that will run here.
+	// FirstPort is the first port that is used on each host. Each node takes two ports, in the order of
+	// the host's list: one for its service, and then one for its monitor, which serves its health and
+	// metrics. If FirstPort is 0, the nodes get ports that are free on this machine, which suits only a
+	// cluster that will run here.
 	FirstPort int
 }
 
@@ -67,7 +69,7 @@ func (p Plan) assign() ([]Assignment, error) {
 	return assigned, nil
 }
 
-// ports returns n more ports for a host whose first used ports are already taken.
+// ports returns n more ports for a host. The argument used is how many the host has already been given.
 func (p Plan) ports(used, n int) ([]int, error) {
 	if p.FirstPort == 0 {
 		return FreePorts(n)
@@ -118,8 +120,9 @@ func (p Plan) terms(assigned []Assignment) audit.Terms {
 	return terms
 }
 
-// gatewaysBehind returns the names of the gateways that serve one tap. The gateways are spread evenly over
-// the taps, and each tap gets at least two, so that its link survives the loss of one.
+// gatewaysBehind returns the names of the gateways that serve the tap with the given number, in a cluster
+// with the given numbers of taps and gateways. The gateways are spread evenly over the taps. Unless the
+// cluster has only one gateway, each tap gets at least two, so that its link survives the loss of one.
 func gatewaysBehind(tap, taps, gateways int) []string {
 	first := tap * gateways / taps
 	var names []string

@@ -22,8 +22,8 @@ const (
 // FreePorts returns n loopback ports on which nothing is listening.
 //
 // An idle port may still belong to a cluster that is starting or stopped. All of one user's clusters
-// therefore take their ports in sequence from a cursor in a locked file, and a port is offered again only
-// after about 22,000 others.
+// therefore take their ports in sequence. A locked file in /tmp holds the last port that was tried, so a
+// port is offered again only after about 22,000 others.
 func FreePorts(n int) ([]int, error) {
 	cursor, err := os.OpenFile(fmt.Sprintf("/tmp/tapseal-ports-%d", os.Getuid()), os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {

@@ -13,13 +13,17 @@ import (
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
-// Succeed moves the nodes whose keys are in d from an accord that has ended to its successor. The nodes
-// must be stopped, and each one's data folder is data/NAME. Nothing is deleted: the old accord's file and
-// the old data folders are kept, with the start of the old accord's identity appended to their names.
+// Succeed moves the nodes whose keys are in d from an accord that has ended to its successor. An accord
+// ends when a majority of its replicas have lost their disks: see [audit.Loss].
+//
+// The nodes must be stopped. The argument data is the folder that holds each node's data folder, under
+// the node's name. Nothing is deleted: the old accord's file and the old data folders are kept, with the
+// start of the old accord's identity appended to their names.
 //
 // The commit point is the saving of the old accord under its new name. After a crash before that point,
-// Succeed can be run again. After that point it refuses to run, because it writes each replica's genesis,
-// and a second genesis could start a second history. Its errors then say how to finish by hand.
+// Succeed can be run again. After that point it refuses to run. That is because it writes each replica's
+// genesis, the replica's first state, and a second genesis could start a second history. Its errors then
+// say how to finish by hand.
 func (d Dir) Succeed(ended, successor *audit.Accord, data string) error {
 	suffix := "." + ended.ID().String()[:12]
 	kept := d.Accord() + suffix

@@ -9,13 +9,17 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file computes the coordinates for the pages' two SVG charts. The assurance curve shows the upper
+// bound on bad output at each level of confidence. A link's timeline shows its gaps, the times at which
+// its tap was not recording.
+
 // The assurance curve's plot area, within the viewBox of its page.
 const curveLeft, curveRight, curveTop, curveBottom = 58, 520, 10, 220
 
 // A curve is the assurance chart, in the coordinates of its SVG.
 type curve struct {
 	Requests, Bytes string // the points of a polyline
-	Across, Up      []tick
+	Across, Up      []tick // the grid lines of the x axis and of the y axis
 }
 
 // A tick is a labelled grid line.
@@ -24,7 +28,8 @@ type tick struct {
 	Label string
 }
 
-// plotCurve plots confidence on the y axis against the share of bad output on a logarithmic x axis.
+// plotCurve plots confidence on the y axis, from 50% to 100%, against the share of bad output on a
+// logarithmic x axis.
 func plotCurve(points []audit.Bounds) (c curve) {
 	low, high := 0.0, math.Inf(-1) // the x axis's range, as powers of ten
 	for _, p := range points {

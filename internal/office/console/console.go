@@ -1,11 +1,13 @@
 // Package console serves the office's web pages and JSON API, both of which are made from the same
 // values.
 //
-// It shows only what it has read from the ledger and verified against the accord. When it cannot read
-// the ledger it says so, and stops calling the operator compliant. The pages load nothing from other
-// sites, and work without JavaScript. Everything requires the token if one is set, and is otherwise
-// served only to this machine. The exceptions are checkpoints and users' complaints, which are public
-// by design.
+// The console shows only what it has read from the ledger and verified against the accord. When it cannot
+// read the ledger it says so, and stops calling the operator compliant. The pages load nothing from other
+// sites, and work without JavaScript.
+//
+// If [Options.Token] is set, the pages and the API require it. Otherwise they are served only to this
+// machine. The exceptions, which are public by design, are the epochs' signed roots (checkpoints) and
+// users' complaints about receipts (public.go).
 //
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
 // background, and overview.go, epochs.go and findings.go build the views from it. The templates are in
@@ -200,13 +202,14 @@ func (q *query) answer(v view) (any, *refusal) {
 	return nil, &refusal{http.StatusServiceUnavailable, "The office cannot get valid evidence from the replicas just now. Try again shortly."}
 }
 
-// stale reports whether the page should warn that it is out of date. A reading that was slow, but has
-// only just completed, is not.
+// stale reports whether the page should warn that it is out of date. There is no warning if the reading
+// of the ledger began long ago but has only just completed.
 func (q *query) stale() bool {
 	return min(q.now.Sub(q.snapshot.Read), q.now.Sub(q.snapshot.Complete)) > evidence.StaleAfter
 }
 
-// number returns a numeric parameter, or otherwise if it is absent. A malformed one sets q.invalid.
+// number returns the numeric parameter with the given name. The argument otherwise is the default, for
+// a parameter that is absent or malformed. A malformed parameter also sets q.invalid.
 func (q *query) number(name string, otherwise uint64) uint64 {
 	if q.FormValue(name) == "" {
 		return otherwise

@@ -10,6 +10,10 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file has the views of epochs and their challenges. A challenge is one sample that was drawn, with
+// the operator's reveal and the checkers' votes. The exported types are the API's JSON forms of types in
+// package audit, and the pages' templates use them too.
+
 // Totals are the sums of some epochs' traffic and verdicts.
 type Totals struct {
 	Exchanges    uint64 `json:"exchanges"`
@@ -180,7 +184,8 @@ type Challenge struct {
 	Votes   []Vote  `json:"votes"`
 }
 
-// A Proof leads from the drawn record to its epoch's root.
+// A Proof shows that the drawn record is in its epoch. Path leads from the record to LaneRoot, which
+// the tap signed in Head. That head is part of the seal whose root is EpochRoot.
 type Proof struct {
 	Tap       string       `json:"tap"`
 	Lane      uint64       `json:"lane"`

@@ -9,7 +9,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// A Severity says how serious a finding or an attention item is.
+// This file has the views of findings. A finding is a report of something that inspectors should know,
+// such as an outage or concealed traffic. The replicas record findings in the ledger as [audit.Finding],
+// and this file adds a severity, an explanation and advice to each.
+
+// A Severity says how serious a finding is, or an [Item] in the overview's list of what needs attention.
 type Severity string
 
 const (
@@ -115,7 +119,8 @@ func findingID(cause, subject string, number uint64) string {
 }
 
 // listFindings returns the ledger's findings and those made from the epochs' verdicts, newest first. It
-// links each unexplained gap to the later finding that settles it, preferring concealment to an outage.
+// links each finding of a silent tap to the later finding that explains the gap in the same lane. If
+// there is both a finding of concealment and one of an outage, it picks the concealment.
 func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding {
 	var all []*Finding
 	settled := map[audit.LaneID]string{}
@@ -223,6 +228,8 @@ func (q *query) report() (any, error) {
 	}
 	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
 	r.Standing = q.console.assess(q.snapshot, time.Time{}, q.now)
+	// A finding that was made from verdicts is about the challenges with that verdict. A dissent is about
+	// the challenges on which its checker was outvoted. Other findings are about no challenge.
 	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
 	if f.recorded != nil {
 		r.Statements = statements(f.recorded)

@@ -7,6 +7,10 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file builds each link's timeline for the overview. It merges two sources. The coverage claim
+// ([audit.CoverageClaim]) measures when each tap was not recording, and the findings say what is known
+// about the reason.
+
 // A Link is one tap's timeline.
 type Link struct {
 	Tap    string `json:"tap"`
@@ -28,12 +32,12 @@ const (
 	inspectionDown = "inspection-down" // no majority of replicas was watching
 )
 
-// sameGap is how long before a measured gap a finding may be dated, and still be taken to describe that
-// gap.
+// sameGap is a tolerance for matching findings to gaps. A finding that is dated up to this long before
+// the start of a measured gap is taken to describe that gap.
 const sameGap = 3 * time.Second
 
-// links returns each link's timeline. Times and lengths come from the coverage claim, because
-// a finding's length is in ledger time. Findings add what is known about each gap.
+// links returns each link's timeline since from. Times and lengths come from the coverage claim, which is
+// in real time. A finding's own length is in ledger time, which leaves out any outage of the inspection.
 func (q *query) links(c audit.CoverageClaim, from time.Time) []Link {
 	findings := map[string][]Gap{}
 	for _, f := range slices.Backward(q.snapshot.findings) {
@@ -55,8 +59,8 @@ func (q *query) links(c audit.CoverageClaim, from time.Time) []Link {
 	return links
 }
 
-// explainGaps matches findings to the gaps that the replicas' watches measured. Both lists are oldest
-// first. A finding that was made during a gap takes that gap's times and replaces it. A finding that
+// explainGaps matches findings to the gaps that the coverage claim measured. Both lists are oldest first.
+// A finding that is dated within a gap is shown in that gap's place, with the gap's times. A finding that
 // fits no gap, such as a bypass of a running tap or a very quick restart, keeps its own times.
 func explainGaps(measured []audit.CoverageGap, findings []Gap) []Gap {
 	gaps := []Gap{}

@@ -14,6 +14,10 @@ import (
 	"time"
 )
 
+// This file decides who may use the console. The token is a secret that the office is given when it
+// starts. Programs send it as a bearer token. A browser posts it once to the login page, and gets a
+// session cookie.
+
 const (
 	shortestToken = 16
 	sessionCookie = "tapseal-session"

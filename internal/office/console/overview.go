@@ -9,6 +9,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file builds the console's front page and its JSON form. The page shows the standing, which is the
+// office's overall judgement of the operator ([audit.Standing]), and a list of what needs attention.
+
 // A Period is how far back the overview looks.
 type Period struct {
 	Name   string    `json:"name"`
@@ -58,11 +61,11 @@ type Checker struct {
 	Dissents uint64 `json:"dissents"`
 	Absences uint64 `json:"absences"` // challenges that were archived without its vote
 	Backlog  uint64 `json:"backlog"`  // reveals on which it has yet to vote
-	Behind   bool   `json:"behind"`   // some of them are overdue
+	Behind   bool   `json:"behind"`   // some of the votes in the backlog are overdue
 }
 
-// period returns the period that q asks for, or the one named otherwise. start is zero for the
-// inspection's whole life.
+// period returns the period that q asks for, and its start. The argument otherwise names the default
+// period. The start is zero for the inspection's whole life.
 func (q *query) period(otherwise string) (p Period, start time.Time, err error) {
 	i := slices.IndexFunc(periods, func(p Period) bool { return p.Name == cmp.Or(q.FormValue("period"), otherwise) })
 	if i < 0 {
@@ -101,6 +104,7 @@ func (q *query) overview() (any, error) {
 		return nil, err
 	}
 	s := q.snapshot
+	// The findings are newest first, so those of the period are a prefix.
 	findings := s.findings
 	if i := slices.IndexFunc(findings, func(f *Finding) bool { return !f.Time.After(start) }); i >= 0 {
 		findings = findings[:i]

@@ -11,7 +11,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// checkpoint returns an epoch's root, or the latest, as a signed note.
+// This file has the two things that anyone may do without the token: fetch an epoch's signed root, and
+// complain. A complaint asks the replicas whether the answer for which a user holds a receipt was really
+// recorded. The file also has the client for complaints, which the command line uses.
+
+// checkpoint returns the root of the requested epoch, or else of the latest epoch, as a signed note in
+// the format of transparency logs.
 func (q *query) checkpoint() (any, error) {
 	epoch := uint64(len(q.snapshot.Epochs))
 	if q.PathValue("epoch") != "" {
@@ -28,9 +33,9 @@ func (q *query) checkpoint() (any, error) {
 // ComplaintPath is where a user posts a complaint.
 const ComplaintPath = apiPrefix + "/complaints"
 
-// A complaint is the body that a user posts: only the release from a receipt. The rest of a receipt
-// includes a salt, with which the office could test guesses at the user's text, so a whole receipt is
-// never accepted.
+// A complaint is the body that a user posts. It holds only the receipt's release, which is the part that
+// the tap signed ([audit.Release]). The rest of a receipt includes a salt, with which the office could
+// test guesses at the user's text, so a whole receipt is never accepted.
 type complaint struct {
 	Release []byte `json:"release"`
 }

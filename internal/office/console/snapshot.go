@@ -54,9 +54,10 @@ func (c *console) watch(ctx context.Context) {
 	}
 }
 
-// pauseAfter returns how long to wait after a reading that took the given time. While votes arrive, each
-// reading verifies their epoch's bundle again, so slow readings are made less often. But the pause leaves
-// time for another reading as slow as this one to complete before this one goes stale.
+// pauseAfter returns how long to wait after a reading that took the given time. Readings are expensive
+// while votes arrive, because each verifies that epoch's whole bundle again. So the pause is three times
+// as long as the reading, within the limits of refresh and slowRefresh. It is shortened if the next
+// reading, being as slow as this one, would otherwise complete only after this one had gone stale.
 func pauseAfter(took time.Duration) time.Duration {
 	spare := evidence.StaleAfter - took - refresh
 	return max(refresh, min(3*took, slowRefresh, spare))
@@ -109,8 +110,8 @@ func (c *console) watchReplicas(ctx context.Context) {
 	}
 }
 
-// A bundleCache holds the evidence of the last few epochs that were opened. Verifying a bundle takes
-// four signature checks for each challenge, and an open page reloads every two seconds.
+// A bundleCache holds the evidence of the last few epochs whose pages were viewed. Verifying a bundle
+// takes four signature checks for each challenge, and a page that is left open reloads every two seconds.
 type bundleCache struct {
 	mu   sync.Mutex // held while fetching, so that readers share the work
 	kept []cachedBundle

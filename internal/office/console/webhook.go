@@ -19,9 +19,10 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A webhook posts each finding at least once, oldest first, and each change of standing. It appends a
-// line to a file for each post that the receiver accepts. Losing part of that file only causes posts to
-// be repeated, so it is never fsynced.
+// A webhook notifies the URL in [Options.Webhook]. It posts each finding at least once, oldest first, and
+// each change of the standing, which is the office's overall judgement. For each post that the receiver
+// accepts, it appends a line to a file: the finding's ID, or the states of the standing and its claims.
+// Losing part of that file only causes posts to be repeated, so the file is never fsynced.
 type webhook struct {
 	*console
 	path      string
@@ -62,8 +63,8 @@ func (h *webhook) run(ctx context.Context) {
 	}
 }
 
-// deliver posts the findings that have not been accepted yet. It continues past one that the receiver
-// refuses, so that one cannot block the rest.
+// deliver posts the findings that have not been accepted yet. If the receiver refuses a finding, deliver
+// goes on to the next, so that a single finding cannot block the rest.
 func (h *webhook) deliver(ctx context.Context) (failure error) {
 	waiting := slices.DeleteFunc(slices.Clone(h.snapshot.Load().findings), func(f *Finding) bool { return h.delivered[f.ID+"\n"] })
 	h.waiting.Store(int64(len(waiting)))

@@ -11,6 +11,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file turns codes, numbers and times into the words that the pages show.
+
 // helpers are the functions that the templates may call.
 var helpers = template.FuncMap{
 	"number":     number[uint64],
@@ -58,7 +60,8 @@ var labels = map[string]label{
 	"budget":          {"Over budget", "warn"},
 }
 
-// stateLabel is the label of a claim's state. An unconfirmed standing has the same code, and a longer label.
+// stateLabel returns the label of a claim's state. The code "unconfirmed" is used both for a claim and
+// for the overall standing, and labels has the standing's wording, so that code is a special case.
 func stateLabel(state audit.ClaimState) label {
 	if state == audit.Unconfirmed {
 		return label{"Unconfirmed", "warn"}

@@ -13,13 +13,13 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// A cache keeps the counts of archived epochs, so that each bundle is verified once and not at every
-// start.
+// A cache keeps the verdict counts of archived epochs, which can no longer change. Each epoch's evidence
+// bundle is then verified once, and not at every start.
 //
-// Its file has one line for each epoch: a MAC and a summary, in base64. The MAC's key is the reader's
-// own, so nobody else can plant a count. A line that is torn or forged is skipped, at the cost of
-// verifying that epoch again. The file therefore needs no fsync, and several processes may append to
-// it.
+// The cache's file has one line for each epoch: a MAC and a summary, in base64. The MAC is keyed with
+// this node's secret key, so nobody else can plant a count. A line that is torn or forged is skipped, at
+// the cost of verifying that epoch again. The file therefore needs no fsync, and several processes may
+// append to it.
 type cache struct {
 	self *node.Self
 	path string

@@ -11,6 +11,11 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// This file gathers the evidence that the links were being recorded, which [audit.AssessCoverage] judges.
+// That evidence is called observations: the replicas' watches ([audit.Watch]) and the checkers' probe
+// reports ([audit.ProbeReport]). The last watched moment is the latest that the watches of a majority of
+// replicas cover.
+
 // Observed is the evidence for the coverage claim, merged from the replicas' listings.
 // It has only the latest version of each watch and report.
 type Observed struct {
@@ -21,17 +26,17 @@ type Observed struct {
 	// have been seen to differ.
 	Skew time.Duration
 
-	cursors map[string]uint64 // each replica's cursor in the list of observations
+	cursors map[string]uint64 // for each replica, where the next listing of observations resumes
 	mark    clockMark
 }
 
-// A clockMark is a moment, by this machine's clock, at which ledger time was no later than a given
-// value.
+// A clockMark says that at the moment at, by this machine's clock, ledger time had not passed the value
+// ledger.
 //
-// It serves to tell a skewed clock from an outage, since both make the watches look old. If a later
-// listing shows that a majority has watched beyond that ledger time, then the last watched moment lies
-// between the mark and that listing. The replicas' clock reading for that moment can then be compared
-// with this machine's clock.
+// A mark serves to tell a skewed clock from an outage, since both make the watches look old. Suppose that
+// a mark says that at 12:00:00 ledger time was at most 100 s, and a listing at 12:00:01 shows that a
+// majority has watched up to 100.5 s. The last watched moment then lies between 12:00:00 and 12:00:01. If
+// the replicas' clocks date that moment 11:55:01, this machine's clock is five minutes ahead of theirs.
 type clockMark struct {
 	ledger time.Duration
 	at     time.Time
@@ -124,9 +129,9 @@ func latest[T any, ID comparable](old, fresh []*T, identify func(*T) (id ID, ver
 	})
 }
 
-// compareClocks corrects Skew if the last watched moment is known to lie between o.mark and the
-// listing, and the replicas' clocks put it elsewhere. It replaces the mark with fresh once the mark is
-// used or too old to be useful.
+// compareClocks updates Skew, as described at [clockMark]. If the last watched moment is known to lie
+// between o.mark and the listing, and the replicas' clocks date that moment outside those bounds, then
+// Skew was wrong. The mark is replaced with fresh once it has been used, or is too old to be useful.
 func (o *Observed) compareClocks(a *audit.Accord, fresh clockMark) {
 	const tolerance = time.Second
 	watched, wall := audit.LastWatched(a, o.Watches)
@@ -141,9 +146,9 @@ func (o *Observed) compareClocks(a *audit.Accord, fresh clockMark) {
 	}
 }
 
-// coverage returns the coverage claim for the period that starts at from. While the reading is fresh,
-// the period ends when the observations were listed. Once it is stale, the period runs until now, so
-// that the time since shows as not recorded.
+// coverage returns the coverage claim for the period that starts at from. While the reading is fresh, the
+// period ends when the observations were listed. Once the reading is stale, the period runs until now, so
+// that the time since the listing shows as not recorded.
 func (r *Reading) coverage(a *audit.Accord, from time.Time) audit.CoverageClaim {
 	o, now := &r.Observed, time.Now()
 	if now.Sub(r.Read) <= StaleAfter || now.Sub(r.Complete) <= StaleAfter {

@@ -1,11 +1,11 @@
 // Package evidence reads the ledger for the console and the command line, without trusting any single
 // replica for a verdict.
 //
-// A replica's summary of an epoch is used only as a hint that there is something new to fetch. The
-// counts come from the epoch's bundle, in which the reader verifies every proof and vote (recount.go).
-// Each list is requested from a majority of replicas and merged, so one replica cannot hide an epoch, a
-// vote or a finding by leaving it out (survey.go). An archived epoch never changes, so it is verified
-// once and cached (cache.go).
+// A replica's summary of an epoch, which has that replica's count of the verdicts, is used only as a hint
+// that there is something new to fetch. The reader makes its own count from the epoch's evidence bundle,
+// in which it verifies every proof and vote (recount.go). Each list is requested from a majority of
+// replicas and merged, so one replica cannot hide an epoch, a vote or a finding by leaving it out
+// (survey.go). An archived epoch never changes, so it is verified once and cached (cache.go).
 //
 // Start at [Reader.Next], which makes a [Reading], and [Reading.Standing], which judges it.
 package evidence
@@ -22,9 +22,9 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// StaleAfter is how long a complete reading supports a claim. A reader that cannot read the ledger
-// cannot tell whether the inspection is down, so this is no longer than the outage that the default
-// policy tolerates.
+// StaleAfter is the age beyond which a complete reading is too old to show that any claim holds. A reader
+// that cannot read the ledger cannot tell whether the inspection is down. So StaleAfter is no longer than
+// the longest outage of the inspection that the default policy tolerates.
 const StaleAfter = 10 * time.Second
 
 // A Reading is an immutable, verified snapshot of the ledger. The zero value means that the ledger has
@@ -40,14 +40,14 @@ type Reading struct {
 	Links    []ledger.Link
 	Observed Observed
 
-	cursors map[string]uint64 // each replica's cursor in the list of findings
+	cursors map[string]uint64 // for each replica, where the next listing of findings resumes
 }
 
 // A Reader makes readings. It is not safe for concurrent use.
 type Reader struct {
 	self     *node.Self
 	ledger   *ledger.Client
-	replicas []string // those that it asks
+	replicas []string // the names of the replicas that the reader asks
 	cache    *cache
 }
 
@@ -102,7 +102,7 @@ func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.Observed, err = r.observe(ctx, last.Observed) // after the epochs, so that the probe reports cover them
+	next.Observed, err = r.observe(ctx, last.Observed) // after listing the epochs, so that the probe reports cover those epochs
 	if err != nil {
 		return nil, err
 	}

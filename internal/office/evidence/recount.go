@@ -15,6 +15,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// This file counts each epoch's verdicts from the checkers' signed votes. Its input is the listings
+// (survey.go), in which each replica gives its own summary of each epoch. Those summaries serve only to
+// decide whether to fetch an epoch's evidence, and from which replica. An epoch's known count is the
+// summary that this reader last made itself.
+
 // hedgeAfter is how long a replica has to deliver an epoch's evidence before the next replica is asked
 // as well.
 const hedgeAfter = 3 * time.Second
@@ -70,9 +75,9 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 // recountOne brings one epoch's count up to date. listings is how many replicas answered, and hints are
 // from those that listed the epoch.
 //
-// It fetches evidence only from replicas that claim more progress than is known. A single replica's
-// claim may be a lie, so it returns an error only if all of them claim more and none can prove it. It
-// returns a usable summary even then.
+// It fetches evidence only from replicas that claim more progress than is known. A single replica's claim
+// may be a lie. So recountOne returns an error only if every replica in hints claims more progress, and
+// none can prove it. Even then, it returns a usable summary.
 func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []hint, listings int) (*audit.Summary, error) {
 	if known.Archived() {
 		return known, nil
@@ -82,8 +87,8 @@ func (r *Reader) recountOne(ctx context.Context, known *audit.Summary, hints []h
 	ahead := slices.DeleteFunc(slices.Clone(hints), func(h hint) bool { return verified(known) && progress(h.Summary) <= progress(known) })
 	best, bundle := *known, audit.Hash{}
 	if len(ahead) > 0 {
-		// Some replica confirms the known count, so one that claims more and then stalls must not delay
-		// the reading.
+		// Some replica confirms the known count. Limit the wait, so that a replica that claims more and
+		// then stalls cannot hold up the reading.
 		if len(ahead) < len(hints) {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, hedgeAfter)
@@ -168,9 +173,10 @@ func (r *Reader) fetchAny(ctx context.Context, known *audit.Summary, hints []hin
 	return count{}, errors.Join(errs...)
 }
 
-// fetch gets the evidence for a hint from its replica, and counts it. It refuses evidence that omits a
-// verdict that is already known, or that has less in it than the replica claimed, since another replica
-// may then have more to show.
+// fetch gets the evidence for a hint from the hint's replica, and counts the verdicts. It refuses
+// evidence that has fewer verdicts than are already known. Unless every challenge has a verdict, it also
+// refuses evidence with fewer facts than the hint claimed. After a refusal the caller asks another
+// replica, which may have more to show.
 func (r *Reader) fetch(ctx context.Context, known *audit.Summary, h hint) (c count, err error) {
 	replica := r.ledger.Pinned(h.replica)
 	if h.Drawn {

@@ -16,13 +16,14 @@ const (
 	quorumGrace = 3 * time.Second  // the least time to wait for the rest of a majority, after the first answer
 )
 
-// A listing is one replica's answer to a survey. Its signatures have been checked, but it may be
-// incomplete or miscounted.
+// A listing is one replica's answer to a survey, which is a question that is put to all replicas at once.
+// Each survey fills in only the fields that it needs. The signatures have been checked, but the replica
+// may have left things out or miscounted verdicts.
 type listing struct {
 	replica  string
 	epochs   []audit.Summary
 	findings []audit.Finding
-	cursor   uint64
+	cursor   uint64 // where the next listing of findings or observations resumes
 
 	observations ledger.Observations
 	ledgerTime   time.Duration // read just before the observations were listed
@@ -31,9 +32,10 @@ type listing struct {
 
 func (r *Reader) quorum() int { return len(r.replicas)/2 + 1 }
 
-// survey calls list for every replica at once, and returns as soon as a majority has answered. Reads
-// are linearizable, so one honest replica among them is enough for the listings to hold everything.
-// If a majority does not answer in time, it returns those that did. It fails only if none did.
+// survey calls list for every replica at once, and returns as soon as a majority has answered. Reads are
+// linearizable, so if one of those replicas is honest, the listings hold everything that had been
+// written. If a majority does not answer in time, survey returns the listings that it has. It fails only
+// if no replica answered.
 func (r *Reader) survey(ctx context.Context, list func(context.Context, *listing) error) ([]*listing, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
