@@ -1,5 +1,5 @@
-// Package ledger is the client of the replicas. Taps, vaults, checkers, the office and the command line
-// all use it to read and write the ledger.
+// Package ledger is the client of the replicas. Taps, vaults, checkers, the office and the command line all use it to
+// read and write the ledger, which is the replicas' store of signed statements, called facts.
 //
 // Every answer is linearizable, whichever replica gives it, and the client checks the signatures of
 // every fact that it returns. A call fails over to the next replica at once if one is down, and within
@@ -44,7 +44,8 @@ var (
 	ErrFrozen = errors.New("the epoch is frozen")
 	// ErrConflict means that the ledger has a different fact under the same key.
 	ErrConflict = errors.New("the ledger holds another fact there")
-	// ErrRejected means that the request is invalid, or that the caller's role may not make it.
+	// ErrRejected means that the request is invalid, or that the caller's role may not make it. For one opening of
+	// [Client.Reveal] it can also mean "offer it again"; see there.
 	ErrRejected = errors.New("rejected")
 )
 
@@ -95,10 +96,10 @@ type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
 // call runs try on the replicas until one succeeds, or returns an error that every replica would
 // return.
 //
-// It starts with the replica that answered last. Each time an attempt fails or stalls, it starts one on
-// the next replica. A stalled attempt is not cancelled, and may still be the first to answer. A reply
-// that fails verification counts as a failure of that replica, so one faulty replica cannot fail the
-// call.
+// It starts with the replica that answered last. Each time an attempt fails or stalls, it starts one on the next
+// replica. A stalled attempt is not cancelled, and may still be the first to answer. If try finds that a reply fails
+// verification, that counts as a failure of that replica only, and the next one is asked. A refusal such as ErrNotYet
+// is unsigned, and is believed from the first replica that gives it.
 func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ error) {
 	ctx, cancel := context.WithTimeout(caller, callTimeout)
 	defer cancel()
@@ -166,9 +167,9 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 	}
 }
 
-// monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records
-// each passed check in lastAlive. It signals stalls for each failed check, and once when the attempt
-// has run for stuckAfter.
+// monitor checks that a replica is responsive while an attempt runs on it, until ctx ends. It records the time of each
+// passed check in lastAlive. It sends on the channel stalls for each failed check, and once when the attempt has run
+// for stuckAfter.
 func monitor(ctx context.Context, r replicapb.ReplicaClient, lastAlive *atomic.Pointer[time.Time], stalls chan<- struct{}) {
 	for stuck := time.After(stuckAfter); ; {
 		select {
@@ -230,7 +231,8 @@ type fact[T any] interface {
 	audit.Fact
 }
 
-// verified parses and verifies facts of one kind.
+// verified parses and verifies the facts in a reply from r, which must all be of type T. It first fetches from r any
+// amendments that this node lacks, since they may have changed the signers' keys.
 func verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.ReplicaClient, reply *replicapb.Facts) ([]T, error) {
 	a, err := c.accord(ctx, r, reply.Amendments)
 	if err != nil {

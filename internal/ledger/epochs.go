@@ -11,6 +11,11 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
+// This file has the calls that follow an epoch through its stages. The replicas seal the epoch, and a majority's
+// cosignatures publish the seal. The office then draws samples, called challenges. The vaults reveal them, and the
+// checkers vote. Last the epoch is frozen, and its facts move into an evidence bundle. Package replica/rules describes
+// each stage.
+
 // Status says how far the audit has progressed. Epochs pass through each stage in order, so a stage is
 // described by the last epoch that has passed it, or 0 if none has. No field ever decreases.
 type Status struct {
@@ -103,9 +108,9 @@ func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint
 	return p, d, p.Verify(a)
 }
 
-// Draw submits the result of [audit.NewDraw], and returns the draw as the ledger holds it, with its
-// times and a replica's signature. It returns ErrNotYet while the draw has to wait for the previous
-// epoch's reveals.
+// Draw submits the result of [audit.NewDraw], and returns the draw as the ledger holds it, with its times and a
+// replica's signature. It returns ErrNotYet if the epoch is not published, if the epoch before it is not drawn, if the
+// vaults are still busy with earlier epochs, or if the replicas have no room.
 func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 	request := &replicapb.Data{Data: audit.Marshal(d)}
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*audit.Draw, error) {
@@ -132,9 +137,9 @@ type Challenges struct {
 	Proofs    []audit.Proof
 }
 
-// Challenges returns an epoch's draw. It has verified the root, the office's proof, and that each
-// record is the one that was drawn. It returns ErrNotYet before the draw, and ErrFrozen once the epoch
-// is frozen.
+// Challenges returns an epoch's draw, with its samples and the record that each falls in. It has verified the seal,
+// the office's proof that the draw follows from the seal's root, and that each record is the one that was drawn. It
+// returns ErrNotYet before the draw, and ErrFrozen once the epoch is frozen.
 func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*Challenges, error) {
 		data, err := readStream(r.Proofs(ctx, &replicapb.Epoch{Epoch: epoch}))

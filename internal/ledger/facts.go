@@ -14,6 +14,10 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
+// This file has the calls that write facts, and those by which vaults and checkers exchange openings. An opening is a
+// sampled exchange, encrypted to the checkers. It is too large for the ledger, so the replicas store it as a blob, and
+// a fact called a reveal names that blob by its hash.
+
 // MaxBatch is the most facts or releases that a replica takes or gives in one call.
 // The client splits larger batches itself.
 const MaxBatch = 1024
@@ -22,8 +26,8 @@ const MaxBatch = 1024
 // itself.
 const maxBatchBytes = 8 << 20
 
-// maxUploads limits the bytes of openings that a client has in flight. It is half of a vault's quota at
-// a replica, so that the replica never stops reading in the middle of them.
+// maxUploads limits the bytes of openings that a client has in flight. A replica stops reading from a vault that has
+// used up its quota of bytes (see package rpc). This is half of that quota, so an upload is never held up halfway.
 const maxUploads = 64 << 20
 
 // Submit writes signed facts, such as votes, probes or an amendment. It returns one result for each
@@ -76,9 +80,11 @@ type Opening struct {
 	Blob  []byte
 }
 
-// Reveal stores each opening on a majority of replicas, and then writes its reveal fact, signed as
-// self. The results are as for [Client.Submit]. ErrConflict means that the challenge was settled
-// without this opening, because another arrived first or the deadline passed.
+// Reveal stores each opening on a majority of replicas, and then writes its reveal fact, signed as self. The results
+// are as for [Client.Submit]. ErrConflict means that the challenge was settled without this opening, because another
+// arrived first or the deadline passed. ErrRejected is not always final: a replica also answers with it while it is
+// storing a rival opening of the challenge, or is deleting blobs to make room. The opening should then be offered
+// again.
 //
 // Put openings that have the same blob next to each other. Up to MaxBatch of them then go in one call,
 // which sends the blob once.
@@ -112,9 +118,9 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 	return results, nil
 }
 
-// Reveals returns the reveals that an epoch has so far, in order of index, or ErrFrozen. It skips those
-// for which wanted returns false, so that a caller who polls does not verify the same signatures every
-// time.
+// Reveals returns the reveals that an epoch has so far, in order of index. It returns ErrNotYet before the draw, and
+// ErrFrozen once the epoch is frozen. It skips the reveals for which wanted returns false, so that a caller who polls
+// does not verify the same signatures every time.
 func (c *Client) Reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) ([]audit.Reveal, error) {
 	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
 		reply, err := r.Reveals(ctx, &replicapb.Epoch{Epoch: epoch})

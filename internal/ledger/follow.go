@@ -15,12 +15,16 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// An amendment is a signed change to the accord, such as a node's new key or address. Amendments are facts in the
+// ledger. This file keeps a running node up to date with them, and saves them for its next start.
+
 // amendedFile is a copy of the accord with its amendments, in a node's data folder. It lets a node that
 // restarts find replicas which have moved since its accord.toml was written. The file is only a cache.
 const amendedFile = "amended.toml"
 
-// WithSavedAmendments returns a with the amendments that [Follow] saved in a data folder. The
-// amendments are signed, so it is safe to ignore a file that is old, damaged or from another accord.
+// WithSavedAmendments returns the accord a, with the amendments that [Follow] saved in the folder data. If the file is
+// missing, damaged or from another accord, it returns a as it is. The file need not be trusted, because each amendment
+// in it is signed.
 func WithSavedAmendments(a *audit.Accord, data string) *audit.Accord {
 	if saved, err := accord.Load(filepath.Join(data, amendedFile)); err == nil {
 		if merged, err := a.Merge(saved.Amendments()); err == nil {

@@ -27,9 +27,9 @@ func replicaError(replica string, err error) error {
 	return fmt.Errorf("%s: %s", replica, s.Message())
 }
 
-// Remind sends a replica the last seal that the office accepted, or nil if it has accepted none. If the
-// ledger does not have that seal, the replicas must have been restored from old copies. They then stop
-// permanently, and the error wraps [ErrHistoryLost].
+// Remind sends a replica the last seal that the office accepted, or nil if it has accepted none. Only the office may
+// call it. If the ledger does not have that seal, a majority of the replicas must have been restored from old copies,
+// which they cannot notice by themselves. They then stop permanently, and the error wraps [ErrHistoryLost].
 func (c *Client) Remind(ctx context.Context, accepted *audit.Seal) error {
 	req := new(replicapb.Data)
 	if accepted != nil {

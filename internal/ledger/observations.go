@@ -8,8 +8,10 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Observations are the evidence for coverage: the replicas' watches and the checkers' probe reports.
-// Each list is in the order of writing.
+// Observations are the evidence for coverage, which is the share of real time in which each link's tap was recording.
+// A watch is a replica's statement of which taps it saw recording, and for how long. A probe report is a checker's
+// count of the test requests that it sent to each link, and of those that got a receipt. Each list is in the order in
+// which its facts were written.
 type Observations struct {
 	Watches []*audit.Watch
 	Reports []*audit.ProbeReport

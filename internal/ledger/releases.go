@@ -9,6 +9,9 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
+// A release is the signed part of a client's receipt. In it, a tap states that a certain record is at a certain index
+// of its lane, the log that the tap writes to the replicas. This file asks the replicas whether that is true.
+
 // A State says whether the record that a release promises is in its lane.
 type State uint8
 
@@ -29,7 +32,8 @@ type ReleaseStatus struct {
 	Epoch uint64
 }
 
-// Releases looks up each release. The caller must have verified their signatures.
+// Releases looks up each release, and returns their statuses in the same order. The replicas do not check the
+// releases' signatures, so the caller must have verified them.
 func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]ReleaseStatus, error) {
 	statuses := make([]ReleaseStatus, 0, len(releases))
 	for batch := range slices.Chunk(releases, MaxBatch) {
@@ -42,9 +46,9 @@ func (c *Client) Releases(ctx context.Context, releases []audit.Release) ([]Rele
 	return statuses, nil
 }
 
-// Complain looks up a release. If it is Missing, the replicas also make a finding of concealment: at
-// once if they can prove it, and otherwise once they have fenced and closed the lane. Complain returns
-// ErrRejected for a release that the tap did not sign.
+// Complain looks up a release. If it is Missing, the replicas also make a finding of concealment. They do that at once
+// if they can prove that the record is not in the lane. If the lane is merely too short so far, they first stop the
+// tap's writes and close the lane. Complain returns ErrRejected for a release that the tap did not sign.
 func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseStatus, error) {
 	statuses, err := c.releases(ctx, []audit.Release{release}, true)
 	if err != nil {

@@ -12,6 +12,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// When an epoch's verdicts are all in, the epoch is frozen, and its facts move out of the ledger into an evidence
+// bundle: one file from which anybody can verify the verdicts. This file builds and stores bundles, serves them, and
+// deletes from the disk what is no longer needed. rules/archive.go has the steps and their conditions.
+
 // archive is the coordinator's task that takes frozen epochs out of the ledger. The bundle is stored before
 // the facts are deleted, so a crash in between leaves the epoch frozen, and the next round archives it again.
 func (r *replica) archive(ctx context.Context, state rules.State) error {
@@ -86,6 +90,7 @@ func (r *replica) published(ctx context.Context, state rules.State, epoch uint64
 // have closed, prunes expired records, and deletes the blobs of archived epochs. Each step is idempotent,
 // so the task remembers its progress only in memory, and does everything again after a restart.
 func (r *replica) cleanDisk() task {
+	// Each of these is the last epoch for which that step has been done.
 	var closed, pruned, dropped uint64
 	return func(_ context.Context, state rules.State) error {
 		if heads := state.ClosedHeads(closed); len(heads) > 0 {

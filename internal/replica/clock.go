@@ -8,6 +8,9 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// This file advances ledger time, the clock that deadlines use, in steps called ticks. The replica that wrote the last
+// tick is the coordinator. rules/clock.go explains both.
+
 func (r *replica) isCoordinator(state rules.State) bool { return state.Coordinator() == r.self.Name }
 
 // keepTime returns the task that advances ledger time. Each round waits until this replica's
@@ -21,6 +24,8 @@ func (r *replica) keepTime() task {
 		if _, overtaken := r.await(waiting, state, func(later rules.State) bool { return later.Now() != state.Now() }); overtaken {
 			return nil
 		}
+		// Finding out who has room makes a majority sync a write. The time that takes, together with the last
+		// commit's, shows how slow the replicas are. The slower they are, the less ledger time passes.
 		asked := time.Now()
 		refused, err := r.firstWithoutRoom(ctx, state)
 		if err != nil {

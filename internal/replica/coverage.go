@@ -9,11 +9,13 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// Gaps and budgets are measured in ledger time, which stands still while the replicas are down. But inspectors
-// must be shown exactly those periods, because nothing was recorded in them. So each replica also signs watches.
-// A watch says which taps the replica saw recording during some span of ledger time, and how long that span was
-// by the replica's own clocks. No rule depends on a watch. Readers combine the watches of a majority, with
-// audit.AssessCoverage, and count any time that those do not cover as unrecorded.
+// A gap is a period in which a link's tap is not recording. The rules measure gaps in ledger time, which stands still
+// while the replicas are down. But inspectors must also be shown the periods in which the replicas were down, because
+// nothing was recorded then either. So each replica signs watches. A watch says which taps the replica saw recording
+// during some span of ledger time, and how long that span was by the replica's own clocks.
+//
+// No rule depends on a watch. Readers combine the watches of a majority, with audit.AssessCoverage, and count any time
+// that those do not cover as unrecorded.
 const (
 	snapshotEvery = 250 * time.Millisecond
 	// publishEvery is how often watches are written. A crash loses about this much of a watch.
@@ -25,10 +27,11 @@ const (
 	// appends at least every 250 ms, and refuses requests after this long without a majority.
 	quietAfter = 1500 * time.Millisecond
 
-	// longestWatch bounds the error of readers, who interpolate times within a watch.
+	// longestWatch is the length at which a watch ends and another begins. Readers interpolate the real time of a
+	// moment within a watch, and this bounds their error.
 	longestWatch = time.Hour
-	// jumpsApart is how often a jump of the wall clock may end a watch. Without
-	// this limit, a clock that keeps jumping would fill the ledger with watches.
+	// jumpsApart is the least time between two jumps of the wall clock that each end a watch. Without this limit, a
+	// clock that keeps jumping would fill the ledger with watches.
 	jumpsApart = time.Minute
 )
 
@@ -47,10 +50,13 @@ type laneSize struct{ number, size uint64 }
 
 // A tapActivity follows the growth of one tap's lanes.
 //
-// A silence is noticed only after quietAfter, and a quick restart only once it is over. So the first part of every
-// gap has already been counted as recorded. To make up for that, the tap still counts as silent for as long again
-// after it is back. Where the snapshots leave the exact times open, the gap is taken to be as long as it could
-// have been. It may thus be shown a few snapshots too long, but never too short.
+// A silence is noticed only after quietAfter, and a quick restart only once it is over. So the first part of every gap
+// has already been counted as recorded. To make up for that, the tap goes on counting as silent after it is back, for
+// as long as was wrongly counted. For example, if a tap stops for 10 s, the first 1.5 s count as recorded, and so the
+// first 1.5 s after its return do not.
+//
+// Where the snapshots leave the exact times open, the gap is taken to be as long as it could have been. It may thus be
+// shown a few snapshots too long, but never too short.
 type tapActivity struct {
 	last laneSize
 	seen time.Duration // the uptime of the latest snapshot
@@ -125,8 +131,8 @@ func (w *watcher) observe(s snapshot) {
 	}
 }
 
-// interrupted reports whether the replica cannot vouch for the time between two snapshots.
-// The monotonic clock stops while a machine is suspended, which only the wall clock shows.
+// interrupted reports whether the replica cannot vouch for the time between two snapshots, because more than
+// stallAfter passed. It checks the wall clock too, since the monotonic clock stops while a machine is suspended.
 func (w *watcher) interrupted(previous, s *snapshot) bool {
 	if s.uptime-previous.uptime > stallAfter {
 		return true

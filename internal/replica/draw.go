@@ -14,6 +14,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// This file handles the office's draw of an epoch's samples. For each sample the replica finds the lane's record that
+// it falls in, with a Merkle proof that the seal includes that record. These proofs tell the vaults what to open. They
+// are too large for the ledger, so they are stored as blobs. rules/draw.go decides when a draw is allowed.
+
 // draw writes the office's draw unless the epoch has one already, and returns the draw that the ledger holds.
 //
 // The proofs are stored first, so that no deadline runs while a vault cannot learn what to open. Writing the
@@ -34,7 +38,8 @@ func (r *replica) draw(ctx context.Context, state rules.State, d *audit.Draw) (*
 	if err != nil {
 		return nil, err
 	}
-	// The transaction fails if a tick overtakes it, so try until the ledger has a draw.
+	// The draw holds the present ledger time, so its transaction fails if ledger time advances first. Try again until
+	// the ledger has a draw.
 	for {
 		state = r.local()
 		if held := state.Draw(d.Epoch); held != nil {
@@ -72,7 +77,8 @@ func readers() int { return min(2*runtime.GOMAXPROCS(0), 16) }
 // chunkSize keeps every blob and message well inside the limits, however many samples there are.
 const chunkSize = 4 << 20
 
-// putChunks stores data on a majority, as blobs of an epoch.
+// putChunks splits data into chunks, and stores each on a majority as a blob of an epoch. The blobs are deleted when
+// that epoch is archived, unless epoch is lanes.Permanent.
 func (r *replica) putChunks(ctx context.Context, epoch uint64, data []byte) (stored rules.Chunks, _ error) {
 	for chunk := range slices.Chunk(data, chunkSize) {
 		hashes, err := r.lanes.PutBlobs(ctx, epoch, chunk)

@@ -8,9 +8,18 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// firstWithoutRoom returns the first epoch for whose blobs no majority has room, or 0 if there is room for all.
-// Replicas that are short of space keep what is left for the oldest epoch, and the very last for bundles.
-// It returns an error, and so stops ledger time, unless a majority has just synced a write and has room for a bundle.
+// This file notices when the replicas' disks have no room for an epoch's blobs, which are its proofs and openings.
+// That is recorded in the ledger, so that nobody is called late for it. rules/full.go has the effect on deadlines.
+
+// firstWithoutRoom returns the first epoch for whose blobs no majority has room, or 0 if there is room for all. As a
+// disk fills, a replica refuses blobs in this order, and firstWithoutRoom asks about each in turn:
+//
+// 1. those of every epoch but the oldest that is not archived;
+// 2. those of the oldest epoch too;
+// 3. evidence bundles, which are stored under lanes.Permanent.
+//
+// It returns an error unless a majority has just synced a write and has room at least for a bundle. keepTime then
+// writes no tick, so ledger time stands still.
 func (r *replica) firstWithoutRoom(ctx context.Context, state rules.State) (uint64, error) {
 	err := r.lanes.Writable(ctx, state.LastDrawn()+1)
 	if !errors.Is(err, lanes.ErrFull) {
@@ -32,8 +41,8 @@ func (r *replica) putOpenings(ctx context.Context, epoch uint64, blobs [][]byte)
 	}
 	_, err := r.lanes.PutBlobs(ctx, epoch, blobs...)
 	if errors.Is(err, lanes.ErrFull) {
-		// A tick checks only that there is some room, and these blobs may need more. Record the refusal here,
-		// so that the vault is not called late for it.
+		// firstWithoutRoom checks only that there is some room, and these blobs may need more. Record the refusal
+		// here, so that the vault is not called late for it.
 		state := r.local()
 		return errors.Join(err, r.commit(ctx, state.RecordNoRoom(epoch, state.Now())...))
 	}

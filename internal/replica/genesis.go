@@ -9,9 +9,9 @@ import (
 	"github.com/tapseal/tapseal/internal/node"
 )
 
-// Genesis writes a replica's first state into its data folder. It is run once
-// for each replica in an accord's life. A replica that later loses its disk
-// starts empty, and copies from the others.
+// Genesis writes a replica's first state into its data folder. It is [Create] for a caller that has no running node,
+// and it tells from the secrets which of the accord's replicas is meant. It is run once for each replica in an
+// accord's life. A replica that later loses its disk starts empty, and copies from the others.
 func Genesis(a *audit.Accord, secrets accord.Secrets, data string) error {
 	n, ok := a.NodeWithKey(secrets.Public())
 	if !ok || n.Role != audit.Replica {

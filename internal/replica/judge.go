@@ -9,11 +9,18 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// This file has the two tasks that follow an epoch from its draw until it is frozen, while the vaults reveal the
+// samples and the checkers vote on them. rules/deadline.go explains the deadlines, and rules/verdict.go the votes.
+
 // slowCall is how long, in ledger time, a replica may keep a vault waiting before it extends the deadlines.
 const slowCall = time.Second
 
-// watchReveals is the task that decides whether overdue reveals must stop service, so that a tap's append
-// need only read the result. It also extends the deadlines while this replica is what holds the vaults up.
+// watchReveals is the task that decides whether overdue reveals must stop service. It leaves the answer in r.stalled,
+// so that a tap's append need only read that.
+//
+// It also extends the deadlines while this replica is what holds the vaults up. That is so if a vault's call has been
+// here for longer than slowCall, or if this replica has just failed to serve a draw's proofs, without which a vault
+// cannot tell what to open.
 func (r *replica) watchReveals(ctx context.Context, state rules.State) error {
 	r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
 	recently := state.Now() - slowCall
@@ -27,8 +34,9 @@ func (r *replica) watchReveals(ctx context.Context, state rules.State) error {
 
 // judge returns the coordinator's task that enforces deadlines, makes findings from votes, and freezes finished epochs.
 func (r *replica) judge() task {
-	// decidedAt holds the ledger time at which each epoch was first seen to have all its verdicts.
-	// It is not stored, so a new coordinator starts the grace period again, which only costs time.
+	// decidedAt holds the ledger time at which each epoch was first seen to have all its verdicts. From then on, the
+	// third checker has the policy's grace period to finish voting. The map is not stored, so a new coordinator starts
+	// the grace period again, which only costs time.
 	decidedAt := map[uint64]time.Duration{}
 	return func(ctx context.Context, state rules.State) error {
 		txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)

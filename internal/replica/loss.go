@@ -15,16 +15,17 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Once a majority of the replicas' disks is lost, nobody knows which roots were published. The accord must
-// then never publish again, or an epoch could get a second root.
+// Once a majority of the replicas' disks is lost, nobody knows which epochs were published, or with which roots. The
+// replicas must then never publish again under this accord, or an epoch could get a second root.
 //
 // Replicas can see for themselves that disks are empty or damaged. They cannot see that a majority were
 // restored from old copies, so the office keeps reminding each replica of the last seal that it accepted.
 // A replica whose ledger lacks that seal marks the ledger as rolled back, which stops every replica for good.
 
 const (
-	// reminderWait is how long a replica that has just caught up waits for the office's reminder before it
-	// cosigns without one. It cannot wait for ever, because epochs must be published while the office is down.
+	// reminderWait is how long a replica that has just caught up waits for the office's reminder before it cosigns
+	// seals without one. Cosigning is what publishes a seal, so a rolled-back ledger should be found out first. But
+	// the replica cannot wait for ever, because epochs must be published while the office is down.
 	reminderWait = 2 * time.Second
 
 	lossRemedy = `if the accord is new, run "tapseal genesis" for each replica; otherwise put back the replicas' own disks, ` +
@@ -50,8 +51,9 @@ func (r *replica) lost() error {
 	return checkNotRolledBack(r.local())
 }
 
-// Remind compares the ledger with the last seal that the office accepted, if there is one.
-// The office cannot stop the replicas on its own word: the seal must bear a replica's signature.
+// Remind answers the office's reminder. It compares the ledger with the last seal that the office accepted, if there
+// is one, and lets this replica cosign if they agree. The office cannot stop the replicas on its own word: the seal
+// must bear a replica's signature.
 func (s service) Remind(ctx context.Context, req *pb.Data) (*pb.Empty, error) {
 	return answerNow(ctx, s, func(state rules.State) (*pb.Empty, error) {
 		if len(req.Data) > 0 {
@@ -84,7 +86,8 @@ func (r *replica) checkAccepted(ctx context.Context, state rules.State, data []b
 	return checkNotRolledBack(r.local())
 }
 
-// awaitReminder gives the office reminderWait from when this replica can first answer it, and then lets cosigning begin.
+// awaitReminder lets cosigning begin even if no reminder comes. It waits until this replica can answer calls, and then
+// gives the office reminderWait.
 func (r *replica) awaitReminder(ctx context.Context) {
 	for {
 		if _, err := r.read(ctx); err == nil {

@@ -13,6 +13,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// This file checks clients' receipts against the lanes. A receipt holds a release: a tap's signed statement that a
+// certain record is at a certain index of its lane. If the record is not there, the tap let out text that the audit
+// cannot see, and the replicas make a finding. rules/receipts.go explains what counts as proof.
+
 // A releaseLookup is the search for one release's record.
 type releaseLookup struct {
 	release audit.Release
@@ -21,7 +25,8 @@ type releaseLookup struct {
 	proof  *audit.Proof // set if the lane has a different record at the release's index
 }
 
-// lookUp finds what became of each release. The state must have been read after the releases were signed.
+// lookUp finds what became of each release. state must come from a quorum read that began after the releases were
+// signed, or an honest release could seem to be from a lane that was never opened.
 //
 // For a record that no seal covers yet, it asks a majority for the lane's highest head. A tap signs
 // a release only once a majority holds the record, so a record beyond that head is missing, and not just slow.
@@ -133,7 +138,8 @@ func (r *replica) pursueComplaints(ctx context.Context, state rules.State) error
 	return nil
 }
 
-// reportForks is the task that makes a finding of each fork that this replica's store has seen.
+// reportForks is the task that makes a finding of each fork that this replica's lane store has seen. A fork is a pair
+// of heads, both signed by the tap, that give one lane two different histories.
 func (r *replica) reportForks(ctx context.Context, state rules.State) error {
 	for key, value := range r.forks.Range {
 		id, fork := key.(audit.LaneID), value.(*audit.Fork)

@@ -40,8 +40,9 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// Create writes the genesis into self's folder. It is run once for each replica, when the cluster is made.
-// Run never does this, so replicas that have all lost their disks cannot start the accord's history again.
+// Create writes the genesis, which is a replica's first state, into self's data folder. It is called once for each
+// replica, when the cluster is made. [Run] never creates state, so replicas that have all lost their disks cannot
+// start the accord's history again.
 func Create(self *node.Self) error {
 	if err := raftkv.Create(self.Dir, self.Accord().ID(), rules.Genesis()); err != nil {
 		return err
@@ -49,9 +50,9 @@ func Create(self *node.Self) error {
 	return lanes.Create(self)
 }
 
-// A replica is one running process of the role. Everything durable is in ledger and lanes. The other fields
-// are caches and observations that a restart may lose. Each is safe for concurrent use by itself, so the
-// replica has no lock of its own.
+// A replica is one running process of the role. Everything durable is in the fields ledger and lanes. The other fields
+// are caches and observations that a restart may lose. Each field is safe for concurrent use by itself, so the replica
+// has no lock of its own.
 type replica struct {
 	self   *node.Self
 	ledger *raftkv.Store
@@ -83,8 +84,9 @@ func Run(ctx context.Context, self *node.Self) error {
 	return err
 }
 
-// handOver records a clean stop with other replicas, so that the next start can trust this
-// disk even while some are down. It is called once this replica can no longer acknowledge anything.
+// handOver has other replicas witness this one's clean stop, so that the next start can trust this disk even while
+// some replicas are down. Package handover explains how. It must be called only once this replica can no longer
+// acknowledge anything.
 func (r *replica) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()
@@ -193,9 +195,11 @@ func (r *replica) commit(ctx context.Context, txns ...kv.Txn) error {
 	return err
 }
 
-// apply is the only way to write to the ledger. It refuses once an amendment has retired this replica's key,
-// because a fact that does not verify would stay in the ledger for ever. The accord is recent enough
-// for that check, since stateOf updated it when the facts' state was read.
+// apply is the only way to write to the ledger. Unlike commit, it returns each transaction's result.
+//
+// It refuses once an amendment has retired this replica's key, because a fact signed with that key would not verify,
+// and would stay in the ledger for ever. This node knows of any amendment that was in the state from which the
+// transactions were made, since stateOf adopted it.
 func (r *replica) apply(ctx context.Context, txns ...kv.Txn) ([]kv.Result, error) {
 	if err := context.Cause(r.self.Current()); err != nil {
 		return nil, err

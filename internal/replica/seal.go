@@ -11,6 +11,10 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// This file has the tasks that end an epoch. One replica takes the cut, which is the highest head of every open lane,
+// and writes it to the ledger as the epoch's seal. Every replica then cosigns the seal, and a majority's cosignatures
+// publish it. rules/seal.go has the rules.
+
 // An epochStart says when this process first saw the open epoch, by its monotonic clock.
 type epochStart struct {
 	sealed      uint64 // the epoch before the open one
@@ -18,8 +22,10 @@ type epochStart struct {
 	previousAge time.Duration // how long that earlier epoch was open, or 0 if this process did not see it begin
 }
 
-// epochAge returns how long the open epoch has lasted. Both clocks give a lower bound, so it takes the larger:
-// the monotonic clock starts again at a restart, and ledger time stands still while the ledger is blocked.
+// epochAge returns how long the open epoch has lasted. It also updates r.epochStart, if the state has a new seal.
+//
+// It has two clocks, and either can fall short. This process's monotonic clock misses the time before a restart, and
+// ledger time stands still while the ledger cannot be written. So it takes the larger reading.
 func (r *replica) epochAge(state rules.State) time.Duration {
 	if state.Now() == 0 && len(state.OpenLanes()) == 0 {
 		return 0 // the first epoch has not begun: parties may first start their replicas days apart
@@ -56,7 +62,7 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 		return err
 	}
 	failpoint.At("seal")
-	// Taps went on serving while the cut was taken. If that was slow, the epoch is so much longer.
+	// Taps went on serving while the cut was taken. If that was slow, count it in the epoch's length.
 	if later := r.epochAge(state); later-age > rules.SealSlack {
 		age = later
 	}
@@ -71,6 +77,7 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 func (r *replica) cosign(ctx context.Context, state rules.State) error {
 	r.epochAge(state) // This task wakes as soon as a seal arrives, so it is the one to note when the new epoch began.
 	select {
+	// After a start, the office first gets a chance to show that the ledger is an old copy (see loss.go).
 	case <-r.mayCosign:
 	case <-state.View.Changed():
 		return nil
@@ -90,7 +97,8 @@ func (r *replica) cosign(ctx context.Context, state rules.State) error {
 	return refusal
 }
 
-// cut returns, for each edge, the highest head of its lane, which a majority then holds.
+// cut returns the highest head of each edge's lane. By the time it returns, a majority holds the records up to those
+// heads. It first fences each lane whose edge asks for that, so that the lane can grow no further.
 func (r *replica) cut(ctx context.Context, edges []rules.Edge) ([]audit.Head, error) {
 	asked := make([]lanes.Edge, len(edges))
 	for i, edge := range edges {

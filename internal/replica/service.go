@@ -38,7 +38,8 @@ var access = rpc.Access{
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
 	pb.Replica_Opening_FullMethodName:    {audit.Checker},
 
-	// Probe counts would tell the operator how well it can pick probes out.
+	// These two include the checkers' counts of their probes, which would tell the operator how well it can
+	// distinguish probes from customers' requests.
 	pb.Replica_Observations_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 }
@@ -85,7 +86,8 @@ func rejected(err error) error { return fmt.Errorf("%w: %w", rules.ErrRejected, 
 
 var errBatch = rejected(fmt.Errorf("a call takes up to %d items, and at most one blob for each", ledger.MaxBatch))
 
-// factsReply wraps encoded facts. It adds the number of amendments, by which the caller sees whether its accord is behind.
+// factsReply wraps encoded facts. cursor says where the next page starts, and is 0 in a reply that has no next page.
+// The reply also has the number of amendments, by which the caller sees whether its accord is behind.
 func factsReply(state rules.State, cursor uint64, facts ...[]byte) *pb.Facts {
 	return &pb.Facts{Facts: facts, Cursor: cursor, Amendments: state.AmendmentCount()}
 }
@@ -212,6 +214,7 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 		}
 		data, err := s.proofs(ctx, state, req.Epoch)
 		if err != nil && ctx.Err() == nil {
+			// A vault cannot answer a draw without its proofs, so watchReveals extends the deadlines.
 			s.proofsFailedAt.Store(int64(s.local().Now()))
 		}
 		return data, err

@@ -8,9 +8,10 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A clean stop must write the ledger's file, the lanes' snapshot and two notes. A full disk is just when somebody
-// is likely to restart a replica, and the lanes' reserve does not help if another program has filled it. So a
-// running replica sets some space aside: a 64th of its disk, up to maxSpare.
+// A clean stop must write the ledger's file, the lanes' snapshot, and a handover note for each (see package handover).
+// A full disk is just when somebody is likely to restart a replica. Package lanes stops writing before the disk is
+// quite full, but that does not help if another program fills the rest. So a running replica takes some space for
+// itself, the spare, and frees it just before it stops. The spare is a 64th of the disk, up to maxSpare.
 const (
 	maxSpare   = 64 << 20
 	spareRetry = time.Second

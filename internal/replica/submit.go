@@ -16,6 +16,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
+// This file writes the facts that other nodes submit. rules/admit.go decides which to accept. Most facts need only
+// that, but a vault's reveal comes with its opening, which is too large for the ledger. The opening is stored as a
+// blob on a majority of the replicas, and the reveal names it by its hash.
+
 // uploadBytes is how many bytes of openings a replica sends to the other replicas at once.
 // Sending needs several copies of each opening in memory, whereas a call that waits holds only one.
 const uploadBytes = 16 << 20
@@ -37,9 +41,11 @@ const writeGrace = 5 * time.Second
 // A majority holds each opening before a reveal names it. The reveal is the commit point. A crash before it
 // leaves only a blob, which is deleted with the epoch, and the vault offers the opening again.
 //
-// A blob that no reveal names takes room and never gets a verdict, so a vault must have no way to leave many.
-// So a replica stores one blob at a time for each challenge, and writes the reveal even if the vault hangs up.
+// A blob that no reveal names takes room and is never judged, so a vault must have no way to leave many of them. For
+// that reason a replica stores only one blob at a time for each challenge, and goes on for writeGrace to write the
+// reveal even if the vault hangs up.
 func (r *replica) submit(caller context.Context, state rules.State, offers []rules.Offer) ([]error, error) {
+	// ctx ends writeGrace after the caller's context does.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
 	defer cancel()
 	defer context.AfterFunc(caller, func() { time.AfterFunc(writeGrace, cancel) })()
@@ -57,8 +63,8 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 		txns     []kv.Txn
 		blobs    = map[uint64]rules.BlobSet{} // by epoch
 	)
-	// Claim all the challenges under one lock. Otherwise two vaults with rival
-	// blobs for one exchange could each win some of its challenges.
+	// Claim all the challenges under one lock. Several challenges can fall in one exchange, and share its opening. If
+	// two vaults with rival blobs for that exchange could each win some of them, both blobs would be stored.
 	r.uploads.claiming.Lock()
 	for i, t := range writes {
 		if t == nil {
@@ -106,7 +112,8 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 	return results, err
 }
 
-// storedOpenings says how a set of openings was stored.
+// storedOpenings says how a set of openings was stored. If their epoch has been swept, each blob is the opening with
+// the epoch's salt appended, and so has a different hash (see rules/sweep.go).
 type storedOpenings struct {
 	state  rules.State               // whose salt the blobs have
 	hashes map[audit.Hash]audit.Hash // from each opening's hash to its blob's

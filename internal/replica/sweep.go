@@ -9,15 +9,21 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
+// A sweep frees space on a full disk, by deleting those of an epoch's openings that the checkers no longer need. Each
+// sweep first gives the epoch a new salt, which is appended to every opening that is stored from then on. An opening
+// that was being stored under the old salt gets no reveal, and the vault must offer it again. rules/sweep.go explains
+// why that makes deleting safe.
+
 // sweepEvery is the ledger time between sweeps. Each sweep makes the vaults repeat the calls that were under way.
 const sweepEvery = 2 * time.Second
 
-// staleUploadWait is how long a sweep waits between its new salt and deleting. Uploads that began under the old
-// salt are refused meanwhile. Otherwise they would be the first to take the room, and their reveals cannot be written.
+// staleUploadWait is how long a sweep waits between writing its new salt and deleting. The disk is still full in that
+// time, so it refuses the uploads that began under the old salt. Without the wait, those uploads would be the first to
+// take the freed room, though their reveals can no longer be written.
 const staleUploadWait = 500 * time.Millisecond
 
-// sweep is the task that makes room when not even the oldest epoch's openings fit. rules/sweep.go explains why
-// it is safe. A replica that is catching up also sweeps each epoch that has been swept before, because it
+// sweep is the task that makes room when not even the oldest epoch's openings fit. It then sweeps every epoch that is
+// drawn and not frozen. A replica that is catching up also sweeps each epoch that has been swept before, because it
 // may be copying blobs that are no longer needed.
 func (r *replica) sweep(ctx context.Context, state rules.State) error {
 	state = r.awaitSweep(ctx, state)

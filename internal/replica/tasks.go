@@ -10,8 +10,9 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// A task is one round of a background task. It gets the latest state that this replica has, which may be
-// out of date. A round can be abandoned at any point, because the next starts again from the ledger.
+// A task does one round of some background work, and is called again and again. Each round gets the latest state that
+// this replica has applied, which may be out of date. A round can be abandoned at any point, because the next starts
+// again from the ledger.
 type task func(context.Context, rules.State) error
 
 // runTasks waits until the ledger is loaded, and then repeats each background task until ctx ends.
@@ -28,6 +29,8 @@ func (r *replica) runTasks(ctx context.Context) error {
 	}
 	var wg sync.WaitGroup
 	repeat := func(name string, pause time.Duration, do task) { wg.Go(func() { r.repeat(ctx, name, pause, do) }) }
+	// A task whose pause is 0 does its own waiting. A task that is built by a call, such as r.keepTime(), keeps
+	// something in memory from one round to the next.
 	repeat("keeping time", 0, r.keepTime())                                             // clock.go
 	repeat("sealing", 0, r.seal)                                                        // seal.go
 	repeat("cosigning", 0, r.cosign)                                                    // seal.go
@@ -70,7 +73,8 @@ func (r *replica) repeat(ctx context.Context, name string, pause time.Duration, 
 	}
 }
 
-// asCoordinator makes a task run only while this replica is the coordinator.
+// asCoordinator makes a task run only while this replica is the coordinator, which is the replica that last advanced
+// ledger time (see rules/clock.go).
 func (r *replica) asCoordinator(do task) task {
 	return func(ctx context.Context, state rules.State) error {
 		if !r.isCoordinator(state) {

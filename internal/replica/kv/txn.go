@@ -5,8 +5,9 @@ import "slices"
 // MaxTxnBytes bounds one transaction's keys and values. Larger things belong in blobs.
 const MaxTxnBytes = 1 << 20
 
-// A Txn makes all of its changes, if all of its conditions hold, or none. The conditions are
-// checked first; then prefixes are deleted; then entries are created, and then put.
+// A Txn is a conditional transaction. It makes all of its changes if all of its conditions hold, and otherwise none.
+// The conditions are checked first. Then every key that begins with a DeletePrefix is deleted, then the Create entries
+// are written, and last the Put entries.
 type Txn struct {
 	Absent    []string // keys that must not exist
 	Present   []string // keys that must exist
@@ -39,7 +40,8 @@ func (v *View) After(txns ...Txn) (*View, []Result) {
 	return v, results
 }
 
-// Apply runs t on a draft. The outcome depends on nothing but the two, which keeps replicas identical.
+// Apply runs t on v, which must be a draft (see [View.Draft]). The outcome depends only on v and t, so replicas that
+// apply the same transactions stay identical.
 func (v *View) Apply(t Txn) Result {
 	if key, failed := v.conflict(t); failed {
 		e, _ := v.Get(key)

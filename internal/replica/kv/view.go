@@ -81,7 +81,8 @@ func (v *View) Last(prefix string) (last Entry, ok bool) {
 		if ok {
 			last = *e
 		}
-		// The descent starts at end itself, which lacks the prefix. Only if that key exists does it take a second step.
+		// Returning true continues the descent. If end itself is a key, it is visited first, and must be stepped over
+		// because it lacks the prefix. In every other case the first key visited decides.
 		return !ok && e.Key > prefix
 	}
 	if len(end) == 0 {

@@ -16,6 +16,11 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
+// This file keeps a store's persistentState in one file. The file begins with a whole state, and each change is
+// appended to it. It is compacted or repaired by writing a new file from memory and renaming that into place. A scrub
+// is a periodic re-reading of the file, which finds damage while memory can still repair it. state.go has the
+// encoding.
+
 // The files of a store, in the replica's data folder.
 const (
 	fileName    = "ledger"
@@ -23,9 +28,10 @@ const (
 	damagedName = fileName + disk.Damaged // the last corrupt file, kept for diagnosis
 )
 
-// Create writes the genesis of a cluster, holding the given entries, into a replica's data folder.
-// It needs no network. Run it once for each replica, when the cluster is founded. Never run it to revive a
-// cluster that has lost its disks: to the start-up guard, a second genesis looks like an old copy.
+// Create writes the genesis of a cluster, which is a first state that holds the given entries, into a replica's data
+// folder. It needs no network. Run it once for each replica, when the cluster is founded. Never run it to revive a
+// cluster that has lost its disks: the start-up guard would take the second genesis for an old copy, and would not see
+// that the disks were lost.
 func Create(dir string, accord audit.Hash, entries ...Entry) error {
 	f := newStateFile(dir)
 	defer f.close()
@@ -52,8 +58,11 @@ func Check(dir string) (*View, error) {
 	return state.applyTo(state.commit, nil).view, nil
 }
 
-// load reads the sound part of the file. The start-up guard treats that like any other old copy.
-// A read that fails without proving a loss may be failing on every replica, so load retries it until ctx ends.
+// load reads the file up to its first damaged or incomplete record. The result is an earlier state of this store,
+// which the start-up guard treats like any other old copy.
+//
+// A read can also fail without proving that any data is gone (see disk.ProvenLoss). The same failure may be striking
+// every replica, so load does not count the file as lost, and retries until ctx ends.
 func (s *Store) load(ctx context.Context) error {
 	state, err := s.disk.read()
 	loss, proven := disk.ProvenLoss(err)
@@ -80,15 +89,16 @@ func (s *Store) load(ctx context.Context) error {
 	return nil
 }
 
-// foundDamage reports a loss, and keeps the file under a second name if it can. The caller then rewrites the file.
+// foundDamage logs and counts the damage, and keeps the damaged file as damagedName if it can. The file must then be
+// rewritten.
 func (s *Store) foundDamage(loss disk.Loss) {
 	s.self.Log.Warn("ledger file is damaged; repairing it", "err", loss)
 	s.metrics.repairs.Inc()
 	_ = disk.KeepDamaged(s.disk.folder, loss)
 }
 
-// needsRewrite reports the result of a scrub, and returns whether the file should be rewritten from memory.
-// That is harmless even after an I/O error, since memory holds everything that the file does.
+// needsRewrite logs what a scrub found, and reports whether the file should be rewritten from memory. A rewrite is
+// harmless even after an I/O error that proves nothing, since memory holds everything that the file does.
 func (s *Store) needsRewrite(scrubErr error) bool {
 	if loss, proven := disk.ProvenLoss(scrubErr); proven {
 		s.foundDamage(loss)

@@ -33,9 +33,12 @@
 //     peers' memory prove that the file holds the very last state of the previous run. It keeps its own term
 //     and vote, so to its peers this too is a pause.
 //
-// The last three are the start-up guard. A store that takes its state from peers also records a vote for itself
-// in the term that it adopts, so it cannot vote twice in that term or in an earlier one. One hole would remain: a
-// candidate on an old disk can stand twice in one term. So a vote counts only for the run that asked for it (loop.step).
+// The last three are the start-up guard. Each attempt to pass it begins with a survey, in which the store asks every
+// peer for its term and the end of its log. A run is one execution of a replica's process, and has a random id.
+//
+// A store that takes its state from peers also records a vote for itself in the term that it adopts, so it cannot vote
+// twice in that term or in an earlier one. One hole would remain: a candidate on an old disk can stand twice in one
+// term. So a vote counts only for the run that asked for it (loop.step).
 //
 // If no way is open, the store waits, and [Store.Err] says for what. In particular no store passes the guard while it
 // sees that a majority of files are empty or damaged ([ErrDisksLost]), because a committed entry may have been in

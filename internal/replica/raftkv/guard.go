@@ -15,9 +15,12 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// This file is the start-up guard. A starting store may have forgotten entries that it acknowledged and votes
-// that it cast. So before it takes any part in Raft, it replaces its state with one that makes forgetting
-// harmless, or proves that it has forgotten nothing (handover.go). The package's comment has the overview.
+// This file is the start-up guard. Raft relies on a store to keep two kinds of promise: the entries that it
+// acknowledged, and the votes that it cast. A starting store may have forgotten some, because its disk may be empty or
+// an old copy. So before it takes any part in Raft, it replaces its state with one that makes forgetting harmless, or
+// proves that it has forgotten nothing (handover.go). The package's comment has the overview.
+//
+// A donor is the peer whose state is copied.
 
 const (
 	guardRetry = 50 * time.Millisecond
@@ -47,7 +50,8 @@ func (s *Store) guard(ctx context.Context) bool {
 	}
 }
 
-// recoverPromises makes one attempt to pass the guard, by the first way that is open.
+// recoverPromises makes one attempt to pass the guard. If every peer answers its survey, it uses fromAllOthers.
+// Otherwise it tries fromBarrier, if a majority is running, and then fromCleanStop.
 func (s *Store) recoverPromises(ctx context.Context) error {
 	first, absent := s.survey(ctx)
 	if lost := s.namesOf(first, (*raftkvpb.PositionReply).GetLost); s.isMajority(len(lost)) {
@@ -77,9 +81,10 @@ func (s *Store) recoverPromises(ctx context.Context) error {
 // holds every entry that was committed, or that a leader may yet commit on the strength of a forgotten
 // acknowledgement. And the highest term that any peer knows is at least that of any forgotten vote.
 //
-// It needs every peer's answer, since the only other holder of an entry may be the one left out. It also
-// surveys them a second time, and gives up if any has restarted since the first survey. Otherwise an entry
-// could be missed, by being copied to a peer that has been asked and then wiped from one that has not.
+// It needs every peer's answer, since the only other holder of an entry may be the one left out. It also surveys the
+// peers a second time, and gives up if any has restarted since the first survey. Peers do not all answer at the same
+// moment, so one survey could miss an entry: B answers without it, then B copies it from C, then C restarts with an
+// empty disk and answers without it too.
 func (s *Store) fromAllOthers(ctx context.Context, first []*raftkvpb.PositionReply) error {
 	second, err := s.survey(ctx)
 	if err != nil {
@@ -146,7 +151,8 @@ func (s *Store) adopt(ctx context.Context, donor string, state persistentState, 
 
 func (s *Store) isMajority(n int) bool { return n > len(s.names)/2 }
 
-// namesOf returns the names of the replicas whose replies to a survey satisfy is. For an absent peer, is gets nil.
+// namesOf returns the names of the replicas whose replies to a survey pass the test is. That function is called with
+// nil for a peer that did not answer.
 func (s *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.PositionReply) bool) (names []string) {
 	for i, p := range replies {
 		if is(p) {
@@ -156,8 +162,9 @@ func (s *Store) namesOf(replies []*raftkvpb.PositionReply, is func(*raftkvpb.Pos
 	return names
 }
 
-// survey returns every store's position, this one's included, in the order of their names.
-// The position of a peer that did not answer is nil, and the error names that peer.
+// survey asks every store for its position, which is its term, the end of its log, and whether its file is lost and
+// whether it has passed the guard. It returns the replies in the order of s.names, this store's included. The reply of
+// a peer that did not answer is nil, and the error names that peer.
 func (s *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
@@ -176,7 +183,8 @@ func (s *Store) survey(ctx context.Context) ([]*raftkvpb.PositionReply, error) {
 	return replies, errors.Join(errs...)
 }
 
-// askPosition asks one store for its position. The two sides also learn each other's run ids, for their token keepers.
+// askPosition asks one store for its position. Each side also notes the other's run id. That is how a peer which
+// witnessed a clean stop knows whether the stopped replica has run since (see handover.go).
 func (s *Store) askPosition(ctx context.Context, name string) (*raftkvpb.PositionReply, error) {
 	if name == s.self.Name {
 		return service{store: s}.Position(ctx, nil)

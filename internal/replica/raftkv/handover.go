@@ -14,10 +14,16 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
-// A store that stopped cleanly, and can prove that its file is the one that it stopped with, has forgotten
-// nothing. It may then go on as plain Raft would, with its own term and vote. Package handover has the argument.
-// It requires that a start which takes another way through the guard leaves a trace at one of the token holders.
-// In the ledger, that trace is the run id in the survey with which every attempt begins.
+// A store that stopped cleanly, and can prove that its file is the one that it stopped with, has forgotten nothing. It
+// may then pass the start-up guard (guard.go) as plain Raft would, with its own term and vote.
+//
+// The proof uses tokens. A stopping store asks its peers for random tokens, which those peers, the holders, keep only
+// in memory. It writes the tokens into a note on its disk, with a digest of its state. At the next start it shows each
+// token to its holder. The holder redeems the token only if it has heard from no other run of that replica in between.
+// Package handover has the full argument.
+//
+// The argument requires that a run which passes the guard in another way is heard from by at least one holder. In the
+// ledger that is so, because every attempt begins with a survey, which sends the run's id to the peers.
 
 // HandOver lets the next start pass the guard without a majority of the peers. Call it after Run has returned.
 func (s *Store) HandOver(ctx context.Context) error {
@@ -26,8 +32,9 @@ func (s *Store) HandOver(ctx context.Context) error {
 		return errors.New("the ledger's file had not been read")
 	}
 	if !s.isVoting() {
-		// The store was stopped at the guard. Its survey has made the last stop's tokens useless to any
-		// later run. So it redeems them now, and then gets tokens of its own.
+		// This run was stopped before it passed the guard. The holders of the previous stop's tokens have heard from
+		// it, so they would redeem those tokens for no later run. So it redeems them now, and then gets tokens of its
+		// own.
 		if err := s.fromCleanStop(ctx); err != nil {
 			return fmt.Errorf("the ledger had not caught up: %w", err)
 		}
@@ -46,7 +53,8 @@ func (s *Store) HandOver(ctx context.Context) error {
 
 func (s *Store) folder() disk.Disk { return s.disk.folder }
 
-// collectTokens asks all peers for a token, and returns the first handover.Holders that it gets, by the index of each holder's name.
+// collectTokens asks all peers for a token, and returns as soon as it has the number that handover.Holders requires.
+// The map's keys are the holders' indexes in s.names.
 func (s *Store) collectTokens(ctx context.Context) (map[int]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, handover.Timeout)
 	defer cancel()

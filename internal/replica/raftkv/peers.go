@@ -19,6 +19,10 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
+// This file is the network between stores. service answers a peer's calls, and sendLoop sends a peer the messages that
+// the Raft loop (raft.go) has queued for it. The start-up guard (guard.go) calls Position and State. Step carries
+// ordinary Raft traffic.
+
 const (
 	chunkBytes   = 1 << 20 // well under gRPC's limit for a message
 	messageLimit = 1 << 30 // a Raft snapshot is one message
@@ -32,7 +36,8 @@ type service struct {
 	store *Store
 }
 
-// Position reports how far this store's log reaches, and notes the caller's run. The store's own survey passes a nil request.
+// Position reports how far this store's log reaches. It also notes the caller's run id, which handover.go needs. When
+// the store surveys itself, req is nil.
 func (svc service) Position(ctx context.Context, req *raftkvpb.PositionRequest) (*raftkvpb.PositionReply, error) {
 	if req.GetRunId() != 0 {
 		svc.store.tokens.Hear(int(svc.store.idOf(rpc.Caller(ctx).Name)), req.RunId)
@@ -40,8 +45,8 @@ func (svc service) Position(ctx context.Context, req *raftkvpb.PositionRequest) 
 	if svc.store.state.Load() == nil {
 		return nil, errNotReady
 	}
-	// The flag is read before the state. If the guard were passed in between the other way
-	// round, an empty state could be reported as a sound disk's.
+	// Read lost before the state. In the other order, the guard could be passed between the two reads, and the empty
+	// state from before it would then be reported as that of a sound disk.
 	lost := svc.store.lost.Load()
 	state := svc.store.state.Load()
 	last := state.last()
@@ -51,7 +56,8 @@ func (svc service) Position(ctx context.Context, req *raftkvpb.PositionRequest) 
 	}, nil
 }
 
-// State streams this store's persistent state, after committing a barrier if the caller asks for one.
+// State streams this store's persistent state. If the caller asks, it first commits a barrier, which is an empty log
+// entry (see Store.fromBarrier).
 func (svc service) State(req *raftkvpb.StateRequest, stream grpc.ServerStreamingServer[raftkvpb.Chunk]) error {
 	if req.Barrier {
 		if _, err := svc.store.propose(stream.Context(), nil); err != nil {
@@ -136,7 +142,8 @@ func decodeMessage(b []byte) (*raftpb.Message, error) {
 	return msg, nil
 }
 
-// A chunkWriter sends each Write as one message, in chunks that gRPC will carry.
+// A chunkWriter sends each Write in chunks that are small enough for gRPC. Every chunk but the last of a Write has
+// More set, so that the receiver can put a Raft message together again.
 type chunkWriter func(*raftkvpb.Chunk) error
 
 func (send chunkWriter) Write(p []byte) (int, error) {

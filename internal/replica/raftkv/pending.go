@@ -13,11 +13,15 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
+// This file tracks the calls of [Store.Commit] and [Store.Read] while they wait for Raft. The Raft loop (raft.go) adds
+// each call to pending, submits it to the library, and releases the caller once the result has been applied.
+
 // A proposal is a batch of transactions on its way through Raft.
 //
-// Raft may lose a proposal when the leader changes, and a blind retry could apply it twice. So a proposal is valid only
-// in a log entry of the term in which it was submitted. Once an entry of a later term has been applied and the
-// proposal has not, it never will be, and it is safe to submit it again.
+// Raft may lose a proposal when the leader changes, and a blind retry could apply it twice. So a proposal carries the
+// term in which it was submitted, and every store skips it if it reaches the log in any other term. Suppose that an
+// entry of a later term has been applied, and the proposal has not. Then the proposal never will be, and it is safe to
+// submit it again.
 type proposal struct {
 	ctx  context.Context
 	txns []*raftkvpb.Txn
@@ -61,7 +65,8 @@ func (q *pending) addProposal(p *proposal) {
 
 func (q *pending) addRead(r *read) { q.reads = append(q.reads, r) }
 
-// tick forgets the callers that have given up.
+// tick is called at each of Raft's heartbeats. It advances the retry timer, and forgets the callers that have given
+// up.
 func (q *pending) tick() {
 	q.ticks++
 	q.proposals = slices.DeleteFunc(q.proposals, func(p *proposal) bool { return p.ctx.Err() != nil })
@@ -99,7 +104,7 @@ func (q *pending) submit() {
 	}
 }
 
-// applied records a command's results, if this run proposed it.
+// applied records a command's results, if this process proposed it. A command is a proposal as it appears in the log.
 func (q *pending) applied(c *raftkvpb.Command, results []Result) {
 	if c.RunId != q.runID {
 		return
@@ -119,8 +124,9 @@ func (q *pending) failSubmitted() {
 	}
 }
 
-// release wakes the callers that can be answered, now that a view applied up to at has been
-// published. It also marks for resubmission the proposals that can no longer be applied.
+// release wakes the callers that can now be answered. at is the last log entry that [Store.Local] reflects, and states
+// are Raft's answers to ReadIndex requests. It also marks for resubmission the proposals that can no longer be
+// applied.
 func (q *pending) release(at position, states []raft.ReadState) {
 	q.proposals = slices.DeleteFunc(q.proposals, func(p *proposal) bool {
 		if p.results != nil || p.err != nil {

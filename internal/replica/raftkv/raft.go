@@ -16,6 +16,11 @@ import (
 	"github.com/tapseal/tapseal/proto/raftkvpb"
 )
 
+// This file drives etcd's Raft library, once the store has passed the start-up guard (guard.go). runRaft feeds the
+// library ticks, peers' messages and callers' requests. After each of those, advance does what the library asks: it
+// writes to the disk, sends messages and applies committed entries, in that order. The same loop also scrubs the file,
+// which means reading it back to find damage, and compacts it.
+
 const (
 	heartbeat     = 50 * time.Millisecond
 	electionTicks = 10 // so a dead leader is replaced after 0.5 to 1 s
@@ -202,7 +207,8 @@ func (l *loop) advance(ctx context.Context) error {
 }
 
 // persist makes rd's snapshot, entries and hard state durable, however long that takes. This is the commit point of
-// every promise: after a crash before it, no peer has been told anything. A snapshot or a failed append rewrites the whole file.
+// every acknowledgement and vote: after a crash before it, no peer has been told anything. Usually it appends to the
+// file. It rewrites the whole file if rd has a snapshot, or if the append fails.
 func (l *loop) persist(ctx context.Context, rd raft.Ready) error {
 	hasSnapshot, hasState := !raft.IsEmptySnap(rd.Snapshot), !raft.IsEmptyHardState(rd.HardState)
 	if !hasSnapshot && !hasState && len(rd.Entries) == 0 {
@@ -267,7 +273,8 @@ func (l *loop) compact() {
 	}
 }
 
-// trim keeps the log in memory short. Each time logBytes have been added, it drops the entries that were applied the time before.
+// trim keeps the library's log in memory short. Each time that logBytes have been added, it notes the applied index,
+// and drops the entries up to the index that it noted the time before.
 func (l *loop) trim(added []*raftpb.Entry) error {
 	const perEntry = 128 // of memory, besides its data
 	for _, e := range added {
@@ -286,10 +293,12 @@ func (l *loop) trim(added []*raftpb.Entry) error {
 
 // step hands Raft a message from a peer, unless it is a vote that an earlier run of this store asked for.
 //
-// A store on an old disk may stand for election twice in one term. A voter that has restarted in between has made
-// its forgotten vote harmless for the first candidacy only, so that vote must not count for the second.
-// A request for a vote therefore carries the candidate's run id, and the response repeats it.
-// Both use the Vote field, which the library leaves unused in messages between peers.
+// A store on an old disk may stand for election twice in one term. Suppose that a voter votes for the first candidacy,
+// and then restarts and forgets its vote. The guard makes the forgotten vote harmless, but only for that first
+// candidacy. So if the vote is delayed, it must not count for the second.
+//
+// A request for a vote therefore carries the candidate's run id, which is new at each start, and the response repeats
+// it. Both use the Vote field, which the library leaves unused in messages between peers.
 func (l *loop) step(msg *raftpb.Message) {
 	switch msg.GetType() {
 	case raftpb.MsgVote:

@@ -57,7 +57,8 @@ func (state persistentState) at(n int) position {
 	return position{state.log[n-1].GetTerm(), state.log[n-1].GetIndex()}
 }
 
-// appendOf returns the record that sets the hard state to that of state, and appends the given entries.
+// appendOf returns a change to the state, as it is appended to the file. The change adds the given entries to the log,
+// and has the state's own term, vote and commit index.
 func (state persistentState) appendOf(entries []*raftpb.Entry) *raftkvpb.Append {
 	a := &raftkvpb.Append{Term: state.term, Vote: state.vote, Commit: state.commit}
 	for _, e := range entries {
@@ -102,8 +103,9 @@ const (
 var (
 	errDamaged = errors.New("damaged")
 	errTorn    = errors.New("ends in the middle of a record") // as a crash may leave it
-	// errUnwritten accompanies errDamaged when the damage is of the kind that a power loss can leave in a record that
-	// was never synced. A power loss can strike all replicas at once, so such a file counts as an old copy, not as a lost disk.
+	// errUnwritten accompanies errDamaged when the bad record has only zeros in one of its sectors. A power loss can
+	// leave that in a record that was never synced, and can strike all replicas at once. So the start-up guard counts
+	// such a file as an old copy. If it counted as lost, the cluster could refuse to start (see [ErrDisksLost]).
 	errUnwritten = errors.New("part of a record is blank")
 )
 
@@ -131,8 +133,9 @@ func (w *recordWriter) write(m proto.Message) error {
 	return err
 }
 
-// writeAppend writes a as one record, or as several if it is large. All but the last carry the earlier commit index,
-// committed, so that a crash after any of them leaves a state whose commit index is within its log.
+// writeAppend writes the change a as one record, or as several if it is large. committed is the commit index before
+// the change. Every record but the last carries that in place of the new commit index, so that a crash after any of
+// them leaves a state whose commit index is within its log.
 func (w *recordWriter) writeAppend(a *raftkvpb.Append, committed uint64) error {
 	log, size := a.Log, 0
 	for n := 0; n < len(log)-1; {

@@ -57,12 +57,14 @@ type Store struct {
 	disk    *stateFile // owned by Run
 	metrics metrics
 
-	// state is everything that this store has promised. It is made durable, and published here,
-	// before any message that depends on it is sent. It is nil until the file has been read.
+	// state is everything that this store has promised its peers: the entries that it acknowledged, and its vote. It
+	// is made durable, and published here, before any message that depends on it is sent. It is nil until the file has
+	// been read.
 	state  atomic.Pointer[persistentState]
 	view   atomic.Pointer[View] // the ledger as far as it has been applied
 	status atomic.Pointer[status]
-	// lost is true if the file was missing or damaged at the start, until the guard has replaced it.
+	// lost is true if the file was missing or damaged at the start, until the start-up guard (guard.go) has replaced
+	// the file. What a crash or a power loss can leave in an unsynced record does not count as damage.
 	lost atomic.Bool
 
 	loadedDigest func() audit.Hash // of the state that was loaded from the file; only the guard may call it
@@ -222,8 +224,9 @@ func (s *Store) isVoting() bool {
 	}
 }
 
-// request hands req to the Raft loop and waits for done. It waits for an election, which is
-// brief, but fails at once while the store is at the guard or is waiting for its disk.
+// request hands req to the Raft loop and waits for done. While there is no leader, or the store is catching up with
+// one, it waits, because that is usually brief. It fails at once while the store is at the guard or is waiting for its
+// disk.
 func request[T any](ctx context.Context, s *Store, queue chan<- T, req T, done <-chan struct{}) error {
 	if err := s.Err(); err != nil && err != errNoLeader && err != errCatchingUp {
 		return err

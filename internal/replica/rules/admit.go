@@ -10,8 +10,14 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
+// This file decides on the facts that nodes other than replicas submit: a tap's claim to a new lane, a vault's reveal,
+// a checker's votes, probes and probe reports, and amendments to the accord. [State.Admit] makes the checks that are
+// common to all of them, and then calls the rule for the kind of fact. The office's draw comes another way, through
+// draw.go.
+
 const (
-	// maxDarkProbes is how many of one checker's dark probes are counted in one gap.
+	// maxDarkProbes is how many of one checker's dark probes, which are those that got no output, are counted in one
+	// gap.
 	maxDarkProbes = 100
 
 	// maxOpenLanes is how many lanes may be open at once, in equal shares for the taps. Only a seal closes a
@@ -41,6 +47,8 @@ func NewBlobSet(blobs ...[]byte) BlobSet {
 // Admit decides on an offer. It returns the fact and the transaction that writes it. The transaction is nil
 // if there is nothing to write, as when the ledger has this very fact already, so offers can be retried.
 // The error is [ErrFrozen], [ErrConflict], or the reason for rejecting the offer.
+//
+// heard is this replica's view of which lanes are silent. Only the rule for probes uses it.
 func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	if len(o.Data) > kv.MaxTxnBytes {
 		return nil, nil, errors.New("the fact is too large for the ledger")
@@ -82,14 +90,16 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	return f, t, err
 }
 
-// ConflictError returns what to tell the sender of a fact whose transaction failed on the entry held.
-// It returns nil if that entry is the same fact, since the sender then has what it wanted.
+// ConflictError returns what to tell the sender of a fact whose transaction failed. held is the entry on which one of
+// the transaction's conditions failed. If that entry is the very same fact, ConflictError returns nil, since the
+// sender has what it wanted.
 func ConflictError(f audit.Fact, held kv.Entry) error {
 	reveal, isReveal := f.(*audit.Reveal)
 	switch {
 	case isReveal && held.Key == saltKey(reveal.Epoch).name:
 		return ErrSwept
 	case held.Key != f.Key():
+		// The fact's own key was free, so the condition that failed was one against coming too late.
 		if _, ok := f.(*audit.Amendment); ok {
 			return errors.New("it is too late for the amendment's first epoch")
 		}
@@ -143,7 +153,7 @@ func (s State) admitReveal(r *audit.Reveal, blobs BlobSet) (*kv.Txn, error) {
 	return &t, nil
 }
 
-// admitVote takes a vote whatever its reason. It is for the other two checkers to outvote a wrong one.
+// admitVote takes a vote without judging whether it is right. It is for the other two checkers to outvote a wrong one.
 func (s State) admitVote(v *audit.Vote) (*kv.Txn, error) {
 	if err := s.checkChallenge(v.Epoch, v.Index); err != nil {
 		return nil, err
@@ -181,8 +191,9 @@ func (s State) admitAmendment(m *audit.Amendment) (*kv.Txn, error) {
 	if m.From < earliest {
 		return nil, fmt.Errorf("these terms can start at epoch %d or later", earliest)
 	}
-	// Each new seal moves earliest on by one. The transaction must fail after the seal that moves it past m.From.
-	// That epoch's seal time is deleted when it is forgotten, so its summary must be absent too.
+	// The transaction may be delayed, and each seal that is written meanwhile moves earliest on by one. tooLate is the
+	// epoch whose seal would move earliest past m.From, so the transaction must fail once that epoch is sealed. An
+	// epoch's seal time is deleted when the epoch is forgotten, but its summary stays, so both must be absent.
 	tooLate := s.LastSealed() + 1 + (m.From - earliest)
 	t := create(factEntry(m))
 	t.Absent = []string{sealTimes.at(tooLate).name, summaries.at(tooLate).name}

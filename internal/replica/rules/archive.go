@@ -20,9 +20,9 @@ import (
 // It gives every running replica time to read which lanes the seal closed.
 const forgetAfter = 5 * time.Second
 
-// MayFreeze reports whether an epoch may be frozen. Every challenge must have its verdict. If some
-// checker has not voted on everything, the verdicts must also have stood for the grace period.
-// decidedFor is how long they have stood.
+// MayFreeze reports whether an epoch may be frozen. Every challenge must have its verdict, for which two equal votes
+// are enough. If the third checker's votes are not all in, the epoch also waits for them for the policy's Grace.
+// decidedFor is how long ago the epoch got its last verdict.
 func (s State) MayFreeze(epoch uint64, c *VoteCount, decidedFor time.Duration) bool {
 	votesMissing := slices.ContainsFunc(c.Participation, func(p audit.Participation) bool { return p.Votes < c.Challenges })
 	return c.Pending() == 0 && (!votesMissing || decidedFor >= s.policy(epoch).Grace.Duration)
@@ -33,7 +33,8 @@ func Freeze(epoch uint64) kv.Txn {
 	return unlessFrozen(epoch, create(frozenEpochs.at(epoch).entry(nil)))
 }
 
-// Bundle assembles and signs the evidence so far of an epoch that is drawn and not archived.
+// Bundle assembles and signs the evidence so far of an epoch that is drawn and not archived. proofs has each
+// challenge's proof of inclusion, in the order of their indexes.
 func (s State) Bundle(epoch uint64, proofs []audit.Proof) *audit.Bundle {
 	bundle := &audit.Bundle{
 		Amendments: s.Accord.Amendments(), Previous: s.CosignedSeal(epoch - 1),
@@ -63,8 +64,8 @@ func (s State) BundleChunks(epoch uint64) (Chunks, bool) {
 	return a.bundle, archived
 }
 
-// Archive makes a frozen epoch's last findings, and then replaces its facts with its summary.
-// A majority must already hold the bundle, which has the given hash, in the given blobs.
+// Archive makes a frozen epoch's last findings, and then replaces its facts with its summary. hash is the hash of the
+// epoch's encoded bundle, and stored names the blobs that hold it. A majority must already have those blobs.
 func (s State) Archive(epoch uint64, hash audit.Hash, stored Chunks) []kv.Txn {
 	c := s.CountVotes(epoch)
 	txns := s.JudgeVotes(epoch, c)
@@ -80,8 +81,10 @@ func (s State) Archive(epoch uint64, hash audit.Hash, stored Chunks) []kv.Txn {
 	return append(txns, t)
 }
 
-// LastExpired returns the last epoch whose receipt window ended at least that long ago. Only archived
-// epochs expire, and never the last of them, because the next epoch's bundle needs its seal.
+// LastExpired returns the last epoch whose receipt window has been over for at least the duration ago. The window runs
+// from the epoch's seal, and is the time in which users can still check receipts against the epoch's records.
+//
+// Only archived epochs expire. The latest archived epoch never does, because the next epoch's bundle needs its seal.
 func (s State) LastExpired(ago time.Duration) uint64 {
 	epoch, archived, now := s.LastForgotten(), s.LastArchived(), s.Now()
 	for epoch+1 < archived && now-s.SealedAt(epoch+1) >= s.policy(epoch+1).ReceiptWindow.Duration+ago {
@@ -98,7 +101,8 @@ func (s State) Forget() (txns []kv.Txn) {
 	return txns
 }
 
-// ClosedHeads returns the final head of each lane that was closed by a seal later than the epoch after.
+// ClosedHeads returns the final head of each lane that the seal of epoch after+1, or a later seal, has closed. It
+// leaves out the seals that are forgotten.
 func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
 	for epoch := max(after, s.LastForgotten()) + 1; epoch <= s.LastSealed(); epoch++ {
 		for _, e := range s.Seal(epoch).Cut {
@@ -110,9 +114,12 @@ func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
 	return heads
 }
 
-// ExpiredHeads returns how many of each lane's records may be pruned once the epochs from after+1 to through
-// have expired. Only Lane and Size are set in each head. It does not read those epochs' seals, which may be
-// gone: an epoch that is archived after its receipt window is forgotten as soon as it expires.
+// ExpiredHeads returns how many of each lane's records may be pruned once the epochs from after+1 to through have
+// expired. Only Lane and Size are set in each head.
+//
+// It cannot read those epochs' own seals, which may be gone already: an epoch that is archived after the end of its
+// receipt window is forgotten as soon as it expires. So it takes the lanes that went on from where the next seal
+// starts them, and the lanes that ended from closed/TAP/LANE.
 func (s State) ExpiredHeads(after, through uint64) (heads []audit.Head) {
 	for _, e := range s.Seal(through + 1).Cut {
 		heads = append(heads, audit.Head{Lane: e.Head.Lane, Size: e.FromSize})

@@ -9,10 +9,14 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// Ledger time is the clock that deadlines use. It is one number in the ledger, which replicas advance
-// in small steps called ticks. Any replica may write a tick, on three conditions: the replica is caught
-// up, a majority has just synced a write and has room for a bundle, and no other tick has been written
-// since the one from which the replica measured the step.
+// Ledger time is the clock that deadlines use. It is one number in the ledger, which replicas advance in small steps
+// called ticks. Any replica may write a tick, on three conditions:
+//
+//   - The replica has caught up with the others.
+//   - A majority has just synced a write, and has room to store an epoch's evidence bundle.
+//   - No other tick has been written since the one from which the replica measured the step.
+//
+// The transaction itself checks only the last of these. The caller, keepTime in package replica, sees to the others.
 //
 // So ledger time never runs faster than real time, and it stands still while the replicas are down.
 // It also slows down when the replicas do, because replicas that can barely write a tick cannot take
@@ -56,7 +60,8 @@ func (s State) TickWait(name string) time.Duration {
 	return takeOverAfter + TickEvery*time.Duration(slices.Index(s.Accord.Names(audit.Replica), name))
 }
 
-// NextTick returns the named replica's next tick. elapsed is how long ago the replica saw the state's tick.
+// NextTick returns the transaction of the named replica's next tick, which adds elapsed, but at most [LongestTick].
+// elapsed is the time since the replica saw the state's tick, as reduced by [TickLength].
 func (s State) NextTick(name string, elapsed time.Duration) kv.Txn {
 	return s.TickTo(name, s.Now()+min(elapsed, LongestTick))
 }

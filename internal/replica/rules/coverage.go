@@ -7,7 +7,13 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// maxProbeReports is how many of a checker's processes may report on one epoch.
+// Coverage is the share of real time in which each link's tap was recording. This file stores the two kinds of
+// evidence for it. A watch is a replica's statement of which lanes it saw growing, and for how long. A probe report is
+// a checker's count of the probes, or test requests, that it sent to each link, and of those that got a receipt.
+// Unlike other facts, both are overwritten by later versions. audit.AssessCoverage draws the conclusions.
+
+// maxProbeReports is how many reports one checker may make on one epoch. A checker begins a new report whenever it
+// restarts.
 const maxProbeReports = 16
 
 // SaveWatches signs this replica's watches, and writes each over any shorter version of itself.
@@ -53,8 +59,9 @@ func (s State) LatestProbeReports() (reports []*audit.ProbeReport) {
 	return reports
 }
 
-// probesFail reports whether two checkers get no receipts from a link even while its tap runs. Their probes
-// would then find no bypass whether or not there was one, so the link's gaps stay unexplained until that changes.
+// probesFail reports whether at least two checkers get no receipts from a link even while its tap runs. If their
+// probes do not reach the link, they could not notice the operator serving around the tap either. So the link's gaps
+// stay unexplained until the probes work again.
 func (s State) probesFail(tap string) bool {
 	failing := 0
 	for _, report := range s.LatestProbeReports() {

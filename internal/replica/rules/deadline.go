@@ -8,21 +8,23 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// After a draw, the vaults must post an opening for each challenge. A challenge that gets none is
-// marked as missed, which accuses the operator of hiding something.
+// After a draw, the vaults must post an opening for each challenge: the sampled exchange, encrypted to the checkers. A
+// challenge that gets none is marked as missed, which accuses the operator of hiding something. Either way the ledger
+// gets one fact for the challenge, its reveal, which names the opening or records the miss.
 //
 // Openings can be slow because the operator is stalling, because its vaults are overloaded, or
 // because the replicas are. Nobody can tell these apart. So the rules have two aims: slowness alone
 // never counts as a miss, and slowness never lets the operator serve more traffic unaudited.
 //
-// Each drawn epoch has three times, all in ledger time. Its window is the policy's Deadline, or more
-// if the epoch has more samples than usual.
+// Each drawn epoch has a window, which is how long the vaults may be silent. The window is the policy's Deadline, or
+// more if the epoch has more samples than usual. The epoch also has three times, all in ledger time:
 //
 //	due       one window after the draw
 //	overdue   the policy's Overdue after due
 //	deadline  one window after the last opening, or after the draw if there has been none
 //
-// Only the deadline moves when an opening comes. The rules are:
+// Only the deadline moves when an opening comes. Below, to stop service means that the replicas refuse the taps'
+// records, so that no tap can release an answer. The rules are:
 //
 //  1. When the deadline passes, every challenge without an opening is missed. So a miss needs a whole
 //     window of silence. Each challenge takes only one opening, so a vault cannot postpone this for ever.
@@ -121,10 +123,12 @@ func (s State) Deadline(epoch uint64) time.Duration { return s.quietSince(epoch)
 
 // EnforceDeadlines applies rules 1 to 3. The coordinator calls it about once a tick.
 //
-// Missing a deadline takes two calls. The first closes the epoch's reveal progress. That is the commit point,
-// after which no new opening is admitted. The second writes a missed reveal for each challenge that has none.
-// In one step, the next call could not tell the misses from openings, and would restart later epochs' windows.
-// If the coordinator crashes between the two, its successor finds the closed progress and writes the misses.
+// Missing a deadline takes two calls. The first closes the epoch's reveal progress. That is the commit point, after
+// which no new opening is admitted. The second writes a missed reveal for each challenge that has no reveal. If the
+// coordinator crashes between the two, its successor finds the closed progress and writes the misses.
+//
+// The misses must not be written while the progress is open. Openings are noticed only by counting reveals, so the
+// next call would take the misses for openings, and would restart later epochs' windows.
 func (s State) EnforceDeadlines() (txns []kv.Txn) {
 	var (
 		openingCame bool          // for this epoch or an earlier one, since the last call
@@ -177,8 +181,9 @@ func (s State) reportSlowReveals(epoch uint64, awaited uint32) []kv.Txn {
 	// The coordinator notices an opening up to one tick after it came.
 	late := s.Now() > due+LongestTick
 
-	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further
-	// behind. That shows when the draw which this epoch holds back has been waiting for longer than Overdue.
+	// A window can be many epochs long, so vaults can be in time with every epoch and still fall ever further behind.
+	// An unsettled epoch delays the draw that comes inFlight epochs later (see [State.DrawHeldUntil]). So the sign of
+	// falling behind is that this later epoch, held, has been waiting for its draw for longer than Overdue.
 	held := epoch + inFlight
 	waitingSince := max(s.SealedAt(held), s.noRoomAt(s.LastDrawn()+1))
 	drawsPileUp := s.LastDrawn() < held && held <= s.LastSealed() && s.Now()-waitingSince > policy.Overdue.Duration
@@ -208,6 +213,7 @@ func (s State) StalledEpoch(settled uint64) uint64 {
 // calls, and does not write a file as an opening does. So ticks can be brisk while openings are stuck.
 func (s State) ExtendDeadlines() (txns []kv.Txn) {
 	for epoch, drawn := s.LastFrozen()+1, s.LastDrawn(); epoch <= drawn; epoch++ {
+		// extended is the quietSince that would leave exactly half of the window.
 		p, extended := s.progress(epoch), s.Now()-s.window(epoch)/2
 		if p.closed() || extended <= s.quietSince(epoch) {
 			continue

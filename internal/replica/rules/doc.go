@@ -1,16 +1,18 @@
 // Package rules decides what may be written to the ledger, and when. It does no I/O, and reads no
 // clock and no random numbers, so a test can run a year of epochs in seconds.
 //
-// Every rule is a method on [State], which is the ledger at one revision. A rule reads the state and
-// returns conditional transactions. Package replica gathers each rule's inputs from the disk and the
-// network, and proposes the transactions to Raft.
+// The ledger is the small key-value store that the replicas keep consistent with Raft. A [State] is the ledger at one
+// revision, and most rules are methods on it. A rule reads the state and returns conditional transactions. Package
+// replica gathers each rule's inputs from the disk and the network, and proposes the transactions to Raft.
+// docs/glossary.md defines the terms that the whole project shares, such as lane, fact and opening.
 //
 // A state may be out of date by the time that its transactions are applied. The replica may have been
 // paused for an hour, and another may have done the same work meanwhile. Each transaction therefore
 // lists, as conditions, whatever it relies on that could have stopped being true. A transaction whose
 // conditions fail changes nothing. That is why the rules need no locks and no leader.
 //
-// Epochs pass through these stages, each in the order of their numbers:
+// An epoch is a period of traffic that is audited as a whole. Every epoch passes through these stages, and none
+// reaches a stage before the epoch that precedes it:
 //
 //	open       taps append records to their lanes
 //	sealed     a seal has fixed the epoch's cut                              seal.go
@@ -21,9 +23,10 @@
 //	archived   a summary and an evidence bundle have replaced the facts      archive.go
 //	forgotten  the records have expired, and the seal has left the ledger    archive.go
 //
-// Read keys.go first: it lists everything that the ledger holds. Then read clock.go for ledger time,
-// and the files above. admit.go checks the facts that other roles submit. gaps.go and receipts.go
-// tell a tap's crash from concealment. full.go and sweep.go deal with full disks.
+// Read keys.go first: it lists everything that the ledger holds. Then read clock.go for ledger time, and the files
+// above. admit.go checks the facts that other roles submit. gaps.go and receipts.go tell a tap's crash from
+// concealment, and coverage.go stores the evidence of when each link was recording. full.go and sweep.go deal with
+// full disks, and loss.go with a ledger that has been restored from old copies.
 //
 // The files in testdata are commented examples of sealing and deadlines, and run as tests.
 package rules

@@ -9,12 +9,19 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
+// Once an epoch is published, the office draws its samples. This file decides when a draw may be written, and starts
+// the deadline by which the vaults must open the samples (deadline.go). A sample in the ledger is called a challenge.
+// Each has a proof of inclusion, which shows the record that the sample falls in. The proofs are too large for the
+// ledger, so they are stored as blobs.
+
 // Chunks are the hashes of the blobs that, joined in order, hold something too large for one blob.
 type Chunks []audit.Hash
 
 func (ch *Chunks) code(c *canon.Coder) { canon.List(c, (*[]audit.Hash)(ch), codeHash) }
 
-// samples records what a draw picked, so that no rule need compute the samples again.
+// samples records what a draw picked, so that no rule need compute the samples again. A sample is picked either by
+// request or by byte of output, which is its basis. The bases alternate with the sample's index, so two describe them
+// all.
 type samples struct {
 	count  uint32
 	by     [2]audit.Basis // how the samples with even and with odd indexes were picked
@@ -93,13 +100,14 @@ func (s State) RecordDraw(d audit.Draw, picked []audit.Sample, proofs Chunks) kv
 // idle while the next epoch is proved and read, and short epochs could fall behind for that reason alone.
 const inFlight = 3
 
-// DrawHeldUntil returns the ledger time before which an epoch may not be drawn, because the vaults are
-// busy with earlier ones. Without this backpressure, an office that came back from an outage would
-// start all the waiting epochs' deadlines at once. Two earlier epochs can hold a draw back:
+// DrawHeldUntil returns the ledger time before which an epoch may not be drawn, because the vaults are busy with
+// earlier ones. Without this backpressure, an office that came back from an outage would start all the waiting epochs'
+// deadlines at once. Two earlier epochs can hold a draw back, each only while it lacks reveals. For the draw of epoch
+// 10, they are:
 //
-//   - The previous epoch holds it until that epoch is settled, but for at most half an epoch after its draw.
-//   - The epoch three before holds it for as long as openings keep coming. It lets go after half
-//     an epoch with no opening, and in any case when its own openings are due.
+//   - Epoch 9, the previous one. It holds the draw for at most half an epoch's length after its own draw.
+//   - Epoch 7, which is inFlight epochs before. It holds the draw for as long as its openings keep coming.
+//     It lets go after half an epoch's length with no opening, and in any case when its openings are due.
 //
 // So vaults that keep answering set the rate of draws, but vaults that withhold cannot stop them.
 // With epochs of 60 s, a silent vault delays each draw by 30 s, and a backlog of draws still shrinks.
@@ -116,6 +124,7 @@ func (s State) DrawHeldUntil(epoch uint64) (until time.Duration) {
 }
 
 // revealsBlockedUntil returns the ledger time until which an epoch's outstanding reveals may have delayed later draws.
+// That is when its latest window began, usually at its last opening, but no later than when its openings were due.
 func (s State) revealsBlockedUntil(epoch uint64) time.Duration {
 	_, due := s.revealPeriod(epoch)
 	return min(s.quietSince(epoch), due)

@@ -10,18 +10,25 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// A gap runs from when a majority last heard a lane's writer until the tap opens its next lane.
-// The tap may have crashed, or the operator may have served customers without it. A gap has these stages:
+// A gap is a period in which a link's tap is not recording. It runs from when a majority of the replicas last heard
+// from the tap on one lane, until the tap opens its next lane. The tap may have crashed, or the operator may have
+// served customers without it. The checkers' probes, which are requests sent as an ordinary client, help to tell
+// which. A gap has these stages:
 //
 //  1. The lane falls silent. Replicas notice that with [State.UpdateLastHeard].
 //  2. The coordinator fences the lane, and records the gap with [State.OpenGap].
 //  3. The next seal closes the lane, and counts the gap against the link's budget.
 //  4. [State.ExplainGaps] makes the finding that the checkers' probes support, and finally deletes the gap.
 //
-// Gaps are measured in ledger time, so neither the tap's clock nor an outage of the replicas adds to them.
-// That suits a budget, which is held against the operator. Watches measure coverage in real time instead.
+// To fence a lane is to have a majority refuse any more of its records. The budget is the policy's GapBudget, which
+// limits a link's total gaps in an epoch.
+//
+// Gaps are measured in ledger time, so neither the tap's clock nor an outage of the replicas adds to them. That suits
+// a budget, which is held against the operator. The real time for which a link was unrecorded is measured separately
+// (see coverage.go).
 const (
-	// silentAfter is how long a lane must go unheard to count as silent. It is four heartbeats.
+	// silentAfter is how long a lane must go unheard to count as silent. An idle tap sends four heartbeats in that
+	// time.
 	silentAfter = time.Second
 	// probeWait is how long a gap that has ended waits for probes that were still under way.
 	probeWait = 2 * time.Second
@@ -65,12 +72,12 @@ func (s State) LiveLanes() []audit.LaneID { return slices.DeleteFunc(s.OpenLanes
 // LastHeard holds the ledger time at which a majority last heard each live lane. Each replica keeps its own, in memory.
 type LastHeard map[audit.LaneID]time.Duration
 
-// UpdateLastHeard returns a replacement for before. silences says, for each
-// lane in ids, for how much real time no replica of a majority has heard it.
+// UpdateLastHeard returns a replacement for before, which is its own previous result. silences[i] is a real time for
+// which some majority of the replicas has heard nothing on the lane ids[i].
 //
-// Replicas that were paused wake up to a long silence that is not the tap's fault. So a lane's time never moves
-// back, and a lane that before does not know counts as heard a second ago at the earliest. The rest of a silence
-// must pass in ledger time, while the replicas are listening.
+// Replicas that were paused wake up to a long silence that is not the tap's fault. So a lane's time never moves back,
+// and a lane that is missing from before counts as heard at most silentAfter ago. The rest of a silence must pass in
+// ledger time, while the replicas are listening.
 func (s State) UpdateLastHeard(before LastHeard, ids []audit.LaneID, silences []time.Duration) LastHeard {
 	after := make(LastHeard, len(ids))
 	for i, id := range ids {
@@ -90,8 +97,9 @@ func (s State) isSilent(heard LastHeard, id audit.LaneID) bool {
 	return ok && s.Now()-at >= silentAfter
 }
 
-// LanesToFence returns the live lanes that should end: those whose tap has opened
-// a later lane, has been silent for the policy's limit, or has been caught lying.
+// LanesToFence returns the live lanes that should end. A lane should end if its tap has opened a later lane, if it has
+// been silent for the policy's Silence, or if the tap has lied about it. A tap has lied if it signed two histories of
+// the lane, or a release whose record the lane lacks (see receipts.go).
 func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	previous, limit := s.Seal(s.LastSealed()), s.OpenPolicy().Silence.Duration
 	for _, id := range slices.SortedFunc(maps.Keys(heard), audit.LaneID.Compare) {
@@ -105,8 +113,9 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	return edges
 }
 
-// OpenGap records the gap after a fenced lane, which tells the next seal to close the lane.
-// The transaction fails once the lane is closed, or a delayed one could have the gap counted twice.
+// OpenGap records the gap after a fenced lane, which tells the next seal to close the lane. head is the lane's final
+// head, and heard is the ledger time at which the gap began. The transaction fails once the lane is closed. Otherwise
+// a delayed transaction could create a finished gap again, and have it counted twice.
 func (s State) OpenGap(head audit.Head, heard time.Duration) kv.Txn {
 	g := gap{start: heard, unixMilli: s.Wall.Add(heard - s.Now()).UnixMilli(), head: head}
 	t := create(gaps.at(head.Lane).entry(g))
@@ -129,8 +138,10 @@ func (s State) ExplainGaps(heard LastHeard) (txns []kv.Txn) {
 	return txns
 }
 
-// explainGap takes one gap a step further. A gap that lasts is first reported as unexplained (TapSilent).
-// It becomes a mere outage (TapReturned) once the tap is back, if no probe got output meanwhile.
+// explainGap takes one gap a step further. A gap that is still going on is reported as unexplained (TapSilent). Once
+// the tap is back, the gap is reported as a mere outage (TapReturned), provided that no probe got output meanwhile and
+// that the probes are working. When no better finding can come, and a seal has counted the whole gap, explainGap
+// deletes it.
 func (s State) explainGap(g gap) []kv.Txn {
 	id := g.head.Lane
 	end, ended := s.gapEnd(g)
@@ -158,8 +169,9 @@ func (s State) explainGap(g gap) []kv.Txn {
 	return nil
 }
 
-// ReportBypasses finds concealment wherever two checkers got output around a tap, since at least one of the two
-// is honest. If a third party could have stripped their receipts, it finds only that the output is unexplained.
+// ReportBypasses makes a finding of concealment (Bypassed) wherever two checkers got output from a link without a
+// receipt. Two are enough, because at least one of them is honest. If the output came over a path on which a third
+// party could have stripped the receipts, the finding is the weaker BypassUnproven.
 func (s State) ReportBypasses() (txns []kv.Txn) {
 	for _, tap := range s.Accord.Names(audit.Tap) {
 		txns = append(txns, s.reportProbePair(tap, audit.ProbeBypass, audit.Bypassed)...)
@@ -187,9 +199,12 @@ func (s State) reportProbePair(tap string, outcome audit.ProbeOutcome, cause aud
 	return nil
 }
 
-// overBudget returns an unsigned finding for each budget that a link exceeded in the epoch being sealed.
-// A gap counts in full in each epoch that it touches, so that a long gap cannot hide by spanning
-// several. It is reported only in the epoch in which it first takes the link over its budget.
+// overBudget returns an unsigned finding for each budget that a link exceeded in the epoch being sealed. The policy
+// has three budgets for each link and epoch: the total length of gaps, the number of lanes that ended, and the bytes
+// of requests that got no output.
+//
+// A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
+// epochs. It is reported only in the epoch in which it first takes the link over its budget.
 func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 	type usage struct {
 		gaps        time.Duration

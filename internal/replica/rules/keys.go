@@ -10,8 +10,9 @@ import (
 // value and that value's encoding; keytypes.go has the machinery. Names and encodings are a stored
 // format, so they must not change. testdata/keys.txt shows a whole ledger.
 //
-// EPOCH and LANE are numbers padded with zeros, so that keys sort in numerical order.
-// Every time.Duration here is a moment in ledger time.
+// EPOCH and LANE are numbers padded with zeros, so that keys sort in numerical order. TAP, REPLICA and CHECKER are
+// nodes' names, and INDEX is a challenge's number within its epoch. Every time that an entry holds as a time.Duration
+// is a moment in ledger time (see clock.go).
 //
 // There are two kinds of entry. A fact is a signed statement, which anybody can verify, and whose Key
 // method in package audit says where it is stored. The other entries are the replicas' own unsigned
@@ -52,29 +53,38 @@ var (
 	// gap/TAP/LANE exists from when the lane is fenced until the gap after it is explained and counted.
 	gaps = byLane("gap/", record((*gap).code))
 
-	// complaint/TAP/LANE holds a release that the lane lacks, until the lane is closed and that can be proved.
+	// complaint/TAP/LANE holds a tap's signed release whose record the lane lacks. It stays until a seal has closed
+	// the lane, which proves that the record will never come. See receipts.go.
 	complaints = byLane("complaint/", statement[audit.Release]())
 )
 
-// Coverage.
+// Coverage, which is the evidence of when each link was recording. See coverage.go.
 var (
-	// watch/REPLICA/FROM holds what a replica saw of the links. It is overwritten as the watch grows.
+	// watch/REPLICA/FROM holds what a replica saw of the links from the ledger time FROM on. It is overwritten as the
+	// watch grows.
 	watches = prefix[*audit.Watch]{"watch/", statement[audit.Watch]()}
 
-	// probes/CHECKER/EPOCH/RUN holds a checker's counts of its probes. Each later version overwrites it.
+	// probes/CHECKER/EPOCH/RUN holds a checker's counts of its probes. RUN tells apart the checker's processes, which
+	// matters if it restarts. Each later version of the report overwrites the entry.
 	probeReports = prefix[*audit.ProbeReport]{"probes/", statement[audit.ProbeReport]()}
 )
 
-// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which hold the probes that got no receipt.
-// OUTCOME is bypass, unproven or dark. Only dark probes are counted, so only their keys end in a nonce
-// as well. They are deleted with their gap, and the others stay for ever.
+// probes returns the keys OUTCOME/TAP/LANE/CHECKER, which hold the probes that got no receipt. OUTCOME is one of:
+//
+//   - bypass: the probe got output without a valid receipt.
+//   - unproven: the same, but over a path on which anybody could have removed the receipt.
+//   - dark: the probe got no output.
+//
+// One bypass or unproven probe from a checker is evidence enough, and stays for ever. Dark probes are counted instead,
+// so their keys also end in a nonce. They are deleted after their gap is.
 func probes(outcome audit.ProbeOutcome) laneTable[*audit.Probe] {
 	return byLane(outcome.String()+"/", statement[audit.Probe]())
 }
 
-// Epochs, by stage. The last key of each table says how far that stage has come.
+// Epochs, by stage (see the package's comment). Epochs pass each stage in order, so the highest key of a stage's table
+// says how far that stage has come.
 var (
-	// seal/EPOCH holds the seal, until the epoch is forgotten. The cosignatures are below it.
+	// seal/EPOCH holds the seal, until the epoch is forgotten. Its cosignatures are under seal/EPOCH/.
 	seals = byEpoch("seal/", statement[audit.Seal]())
 
 	// sealed/EPOCH holds the time of the seal, until the epoch is forgotten.
@@ -126,7 +136,8 @@ func votes(epoch uint64) prefix[*audit.Vote] {
 	return prefix[*audit.Vote]{audit.EpochPrefix(epoch) + "vote/", statement[audit.Vote]()}
 }
 
-// saltKey returns epoch/EPOCH/salt, which exists only if the epoch has been swept. Each sweep overwrites it.
+// saltKey returns epoch/EPOCH/salt, which exists only if the epoch has been swept, that is, if full replicas have
+// deleted some of its blobs early (see sweep.go). Each sweep overwrites it.
 func saltKey(epoch uint64) key[[]byte] { return key[[]byte]{audit.EpochPrefix(epoch) + "salt", raw} }
 
 // saltedKey returns epoch/EPOCH/salted/INDEX, which holds the hash of the blob that stores a

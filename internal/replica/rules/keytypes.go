@@ -12,6 +12,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
+// This file gives the ledger's keys Go types, so that a rule cannot read or write a key with the wrong encoding. A key
+// names one entry, and a prefix names a range of entries. An epochTable and a laneTable are prefixes whose keys
+// continue with an epoch or a lane. keys.go declares the actual keys.
+
 // A codec is the one encoding of a type of value in the ledger.
 type codec[V any] struct {
 	encode func(V) []byte
@@ -24,7 +28,8 @@ var (
 	timestamp = record(func(at *time.Duration, c *canon.Coder) { canon.I64(c, at) })
 )
 
-// record returns the codec of a type that code both writes and reads.
+// record returns the codec of an unsigned value. code visits the value's fields in order, and package canon uses that
+// one function both to encode and to decode. (This has nothing to do with a lane's records.)
 func record[V any](code func(*V, *canon.Coder)) codec[V] {
 	return codec[V]{
 		encode: func(v V) []byte { return canon.Encode(func(c *canon.Coder) { code(&v, c) }) },
@@ -36,7 +41,7 @@ func record[V any](code func(*V, *canon.Coder)) codec[V] {
 	}
 }
 
-// statement returns the codec of a signed statement.
+// statement returns the codec of a signed statement. S is always *T, and is inferred.
 func statement[T any, S interface {
 	*T
 	audit.Statement
@@ -115,7 +120,7 @@ type prefix[V any] struct {
 	codec[V]
 }
 
-// under narrows the prefix by one element.
+// under narrows the prefix by one element. For example, "lane/" under "tap1" is "lane/tap1/".
 func (p prefix[V]) under(element string) prefix[V] { return prefix[V]{p.name + element + "/", p.codec} }
 
 func (p prefix[V]) contains(key string) bool { return strings.HasPrefix(key, p.name) }
@@ -150,7 +155,8 @@ func (p prefix[V]) last(s State) (v V, ok bool) {
 	return p.parse(e), true
 }
 
-// lastNumber returns the number that follows the prefix in its highest key, or 0 if it has no keys.
+// lastNumber returns the number that follows the prefix in its highest key, or 0 if it has no keys. For the prefix
+// "epoch/" and the key "epoch/0000000007/draw", that is 7.
 func (p prefix[V]) lastNumber(s State) uint64 {
 	e, ok := s.View.Last(p.name)
 	if !ok {

@@ -7,9 +7,13 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// Contradiction says how the ledger differs from a seal that was once published, or returns "" if it does not.
-// A difference means that a majority of the disks were restored from old copies. The state must have been
-// read after the seal was published, or a replica that merely lags would find a difference too.
+// If a majority of the replicas' disks is restored from old copies, the ledger looks healthy but may have forgotten a
+// published seal. The office therefore keeps sending the replicas the last seal that it accepted. This file compares
+// the ledger with that seal, and marks the ledger if they differ. loss.go in package replica acts on the mark.
+
+// Contradiction says how the ledger differs from a seal that was once published, or returns "" if it does not. A
+// difference means that a majority of the disks were restored from old copies. s must come from a quorum read that
+// began after the seal was published. Otherwise a replica that merely lags would find a difference too.
 func (s State) Contradiction(accepted *audit.Seal) string {
 	epoch, root := accepted.Epoch, accepted.Root()
 	if epoch > s.LastPublished() {
@@ -33,7 +37,8 @@ func RecordRollback(why string) kv.Txn { return create(lostKey.entry(why)) }
 // RolledBack reports whether the ledger is marked as an old copy, and why.
 func (s State) RolledBack() (why string, marked bool) { return lostKey.lookup(s) }
 
-// ReportPredecessor makes a finding if this accord replaces one whose history was lost.
+// ReportPredecessor makes a finding if this is a successor accord: one that the office and the operator signed to
+// start afresh, after the history of the accord before it was lost.
 func (s State) ReportPredecessor() []kv.Txn {
 	loss := s.Accord.Loss()
 	if loss == nil {

@@ -8,12 +8,14 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// A tap signs a release only after a majority holds the frame's record. So a release whose record is
-// not in its lane proves that the tap let out text which the audit will never see.
+// A release is a tap's signed statement that it let out one frame of output, and is the signed part of a client's
+// receipt. It names the frame's record by its lane and index. An honest tap signs a release only after a majority of
+// the replicas holds that record. So a release whose record is not in its lane proves that the tap let out text which
+// the audit will never see.
 //
-// If the lane has another record at the release's index, that record is the proof. If the lane is merely
-// too short, there is no proof yet, because the lane could still grow. The release is then kept as a
-// complaint, which gets the lane fenced and closed. The seal that closes the lane is the proof.
+// If the lane has another record at the release's index, that record is the proof. If the lane is merely too short,
+// there is no proof yet, because the lane could still grow. The release is then kept as a complaint, which gets the
+// lane fenced and closed (see gaps.go). The seal that closes the lane is the proof.
 
 // A Location says where the ledger puts one record of a lane.
 type Location struct {
@@ -29,7 +31,8 @@ func (l *Location) Unsealed() bool {
 	return !l.Unopened && l.ClosedBy == 0 && !l.Expired && l.Epoch == 0
 }
 
-// Locate finds the epoch that holds a record. seal is [State.Seal], or a cache of it.
+// Locate finds the epoch that holds the record at an index of a lane. The function seal is [State.Seal], or a cache of
+// it.
 func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *audit.Seal) Location {
 	first, last := s.LastForgotten()+1, s.LastSealed()
 	if closed, ok := s.Closed(id); ok {
@@ -52,8 +55,9 @@ func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *au
 	return Location{Expired: index < e.FromSize, Epoch: epoch, Head: e.Head}
 }
 
-// HasUnopenedLaneFinding reports whether a tap has a finding for a receipt from a lane that it never claimed.
-// One such finding is enough. Whoever holds the tap's key could otherwise fill the ledger with them.
+// HasUnopenedLaneFinding reports whether a tap has a finding for a receipt from a lane that it never claimed. Callers
+// then make no more of that kind, because whoever holds the tap's key could invent any number of lanes, and fill the
+// ledger with findings.
 func (s State) HasUnopenedLaneFinding(tap string) bool {
 	f, ok := s.lastFinding(audit.ReceiptMissing, tap)
 	return ok && f.Lane > s.LatestLane(tap)

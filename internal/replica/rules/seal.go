@@ -11,7 +11,9 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// Sealing ends the open epoch. It takes four steps:
+// Sealing ends the open epoch, by fixing how many of each lane's records belong to it. A head is a tap's signed
+// statement of its lane's size and Merkle root, and a seal lists one head for each open lane. Sealing takes four
+// steps:
 //
 //  1. [State.Edges] lists every open lane, with the head at which the last seal left it.
 //  2. The replica asks a majority for each lane's highest head. These heads are the cut.
@@ -19,8 +21,9 @@ import (
 //     crashes earlier leaves nothing, and of several rival seals exactly one is written.
 //  4. Each replica checks the seal and cosigns it, with [State.Cosign]. A majority makes it published.
 //
-// Each seal starts every lane exactly where the previous seal ended it, and a lane is closed only at a
-// head taken after its writer was fenced. So every committed record is in exactly one epoch.
+// Each seal starts every lane exactly where the previous seal ended it. A lane is closed only at a head that was taken
+// after the lane was fenced, that is, after a majority began to refuse its records. So every committed record is in
+// exactly one epoch.
 //
 // Delaying a seal must not reduce the share of traffic that is audited. So the seal records the
 // epoch's length, a longer epoch gets more samples, and service stops at the [ServiceLimit].
@@ -37,7 +40,7 @@ const (
 // Without it, an operator who could stall the sealing could serve without being audited.
 func ServiceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Overdue.Duration }
 
-// An Edge is a lane for which a replica is to find the highest head.
+// An Edge is one lane of a cut that is about to be taken: it asks the replica to find that lane's highest head.
 type Edge struct {
 	Previous audit.Head // where the last seal left the lane; only Lane is set if no seal has it
 	Fence    bool       // stop the lane's writer first, so that the head is final
@@ -97,11 +100,13 @@ func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
 	return audit.Head{Lane: id}
 }
 
-// NextSeal returns the transaction that seals the open epoch, closes the fenced lanes, and makes the
-// findings about the epoch's length and budgets. heads has a head for each edge, which a majority must hold.
+// NextSeal returns the transaction that seals the open epoch, closes the fenced lanes, and makes the findings about
+// the epoch's length and budgets. heads[i] is the head that was found for edges[i]. A majority must already hold the
+// records up to each head.
 //
-// age is how long the open epoch has lasted. previousAge is how long the previous epoch stayed
-// open in the ledger, by this replica's own clock, or 0 if the replica did not see both its ends.
+// age is how long the open epoch has lasted. previousAge is how long the previous epoch was open, up to the moment at
+// which its seal reached the ledger. The replica measures that by its own clock, and passes 0 if it did not see that
+// epoch both begin and end.
 func (s State) NextSeal(edges []Edge, heads []audit.Head, age, previousAge time.Duration) (kv.Txn, error) {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
 	seal := &audit.Seal{
@@ -140,6 +145,9 @@ func (s State) NextSeal(edges []Edge, heads []audit.Head, age, previousAge time.
 // servedAfterCut returns for how long taps went on serving between the previous seal's cut and its commit.
 // A seal can be cut on time and then be delayed on its way into the ledger. What is served meanwhile falls
 // into the next epoch, so that epoch's length, and with it the number of samples, must include this time.
+//
+// For example, epoch 5 is cut after 60 s, so its Length is 60 s, but its seal commits only 20 s later. Then
+// previousAge is 80 s, and 20 s are added to the Length of epoch 6.
 func (s State) servedAfterCut(previous *audit.Seal, previousAge time.Duration) time.Duration {
 	served := min(previousAge, ServiceLimit(s.policy(previous.Epoch))) - previous.Length
 	if served <= SealSlack {
@@ -165,8 +173,9 @@ func (s State) checkSeal(seal *audit.Seal) error {
 	return seal.Follows(s.Seal(seal.Epoch - 1))
 }
 
-// Cosign checks and cosigns, in order, the seals that the named replica has not cosigned yet.
-// It stops at the first bad seal, and returns the cosignatures before it together with an error.
+// Cosign checks and cosigns, in order, the seals that the named replica has not cosigned yet. name must be the replica
+// that s signs as. Cosign stops at the first bad seal, and returns the cosignatures of the seals before it together
+// with an error.
 func (s State) Cosign(name string) (txns []kv.Txn, _ error) {
 	done, frozen := s.LastSealed(), s.LastFrozen()
 	for done > frozen && !keyOf(&audit.Cosignature{Epoch: done, Signed: audit.Signed{Signer: name}}).exists(s) {

@@ -18,8 +18,8 @@ type State struct {
 	Wall   time.Time             // goes into facts for people to read; no rule decides by it
 }
 
-// These are the kinds of refusal. The replica's service sends each as a code,
-// which package ledger turns back into its own error of the same name.
+// These are the kinds of refusal. The replica's service sends each to the caller as a code, and the client in package
+// ledger turns the code into its own error of the same name.
 var (
 	ErrNotYet   = errors.New("not yet")                             // the same request may succeed later
 	ErrFrozen   = errors.New("the epoch is frozen")                 // the epoch takes no more facts
@@ -61,8 +61,8 @@ func (s State) LastPublished() uint64 {
 // LastDrawn returns the last epoch that is drawn.
 func (s State) LastDrawn() uint64 { return max(drawnEpochs.lastNumber(s), s.LastFrozen()) }
 
-// LastSettled returns the last epoch up to which every challenge has a reveal.
-// To save work, it starts after an epoch that the caller knows to be settled, which may be 0.
+// LastSettled returns the last epoch up to which every challenge has a reveal. known is an epoch that the caller
+// already knows to be settled, or 0. It only saves work: the search starts after that epoch.
 func (s State) LastSettled(known uint64) uint64 {
 	epoch, drawn := max(known, s.LastFrozen()), s.LastDrawn()
 	for epoch < drawn && s.Unrevealed(epoch+1) == 0 {
@@ -85,7 +85,8 @@ func (s State) LastForgotten() uint64 {
 	return 0
 }
 
-// CheckUnderReview returns an error unless the epoch is drawn and not yet frozen.
+// CheckUnderReview returns an error unless the epoch is under review, which means drawn and not yet frozen. Only such
+// an epoch takes reveals and votes.
 func (s State) CheckUnderReview(epoch uint64) error {
 	if epoch == 0 || epoch > s.LastDrawn() {
 		return fmt.Errorf("%w: epoch %d is not drawn", ErrNotYet, epoch)
@@ -117,8 +118,8 @@ func (s State) openedAt(id audit.LaneID) (time.Duration, bool) {
 	return lane.openedAt, closed
 }
 
-// Report returns the transaction that signs and writes a finding, or none if the ledger has that finding already.
-// Unless they are set, the finding's time is the present and its epoch is the open one.
+// Report returns the transaction that signs and writes a finding, or none if the ledger has a finding under the same
+// key already. If f has no Time, Report sets it to the present. If f has no Epoch, Report sets it to the open one.
 func (s State) Report(f *audit.Finding) []kv.Txn {
 	if keyOf(f).exists(s) {
 		return nil
@@ -142,7 +143,7 @@ func (s State) HasFinding(id audit.LaneID, causes ...audit.Cause) bool {
 	return false
 }
 
-// lastFinding returns the finding with a cause that is about a tap's highest-numbered lane.
+// lastFinding returns one of a tap's findings with the given cause: the one with the highest lane number.
 func (s State) lastFinding(cause audit.Cause, tap string) (*audit.Finding, bool) {
 	return findings.under(cause.String()).under(tap).last(s)
 }
@@ -166,7 +167,8 @@ func (s State) FindingsPage(after uint64, limit int) (page [][]byte, cursor uint
 // maxPageBytes ends a page early, so that it fits in one message. A single finding can hold a whole seal.
 const maxPageBytes = 4 << 20
 
-// page returns the values of wanted keys that were written after a revision, and the revision up to which it has looked.
+// page returns the values of the wanted keys that were written after a revision, oldest first. It stops at limit
+// values or at maxPageBytes. cursor is the revision up to which it has looked, from which the next page starts.
 func (s State) page(after uint64, limit int, wanted func(key string) bool) (page [][]byte, cursor uint64) {
 	size := 0
 	for e := range s.View.Since(after) {

@@ -9,23 +9,30 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// An epoch's openings are usually deleted together, when the epoch is archived. If they do not all fit on
-// the replicas' disks, the epoch never gets that far. So replicas that have no room even for the oldest epoch
-// sweep it: they delete the openings on which every checker has voted, and the blobs that no reveal names.
+// An epoch's openings are stored as blobs, and are usually deleted together when the epoch is archived. If they do not
+// all fit on the replicas' disks, the epoch never gets that far. So when the replicas have no room even for the oldest
+// epoch, they sweep each epoch that is drawn and not frozen. A sweep deletes the openings on which every checker has
+// voted, and the blobs that no reveal names.
 //
-// The danger is a reveal that is still on its way to the ledger, and names a blob that is being deleted.
-// To rule that out, a replica sweeps in three steps: it lists its blobs, it writes a new random salt for
-// the epoch, and only then does it read which of the listed blobs are needed.
+// The danger is a reveal that is still on its way to the ledger, and names a blob that is being deleted. To rule that
+// out, each swept epoch has a salt in the ledger: random bytes that a replica appends to an opening before storing it,
+// and that therefore change the blob's hash. (This is not the salt that a tap mixes into an exchange's hashes.) A
+// reveal is written only if the epoch's salt is still the one with which its opening was stored. A replica sweeps in
+// three steps:
 //
-// A reveal is written only if the salt is still the one that was appended to its opening when that was
-// stored. So a reveal is either in the ledger before the new salt, where the sweep
-// sees it, or its blob has a hash that is not on the list, even if a vault sends the same bytes again.
+// 1. It lists the blobs that it holds.
+// 2. It writes a new salt.
+// 3. It reads from the ledger which of the listed blobs are needed, and deletes the others.
+//
+// A reveal that is written before the new salt is seen in step 3, so its blob is kept. A reveal that is written after
+// the new salt has a blob whose hash is not on the list, even if a vault sends the same bytes again.
+//
 // An epoch that has never been swept has no salt, and its openings are stored as they come.
 
 // SaltSize is the length of a sweep's salt in bytes.
 const SaltSize = 16
 
-// ErrSwept refuses a reveal that a sweep overtook.
+// ErrSwept refuses a reveal because a sweep changed the salt after the reveal's opening was stored.
 var ErrSwept = errors.New("the replicas were making room: offer the opening again")
 
 // StartSweep returns the transaction that gives an epoch a new salt, which must be random.
@@ -52,8 +59,9 @@ func (s State) SaltOpenings(epoch uint64, openings BlobSet) (BlobSet, map[audit.
 	return blobs, stored
 }
 
-// WithStoredOpening adds to a reveal's transaction the hash of the blob that stores
-// its opening, and makes the transaction fail if there has been another sweep since s.
+// WithStoredOpening completes t, the transaction that writes the reveal r. It makes t fail if there has been another
+// sweep since s. If the opening was salted, it also has t record stored, the hash of the salted blob, since r itself
+// names only the hash of the plain opening.
 func (s State) WithStoredOpening(t kv.Txn, r *audit.Reveal, stored audit.Hash) kv.Txn {
 	t.Unchanged = append(t.Unchanged, saltKey(r.Epoch).unchanged(s))
 	if s.WasSwept(r.Epoch) {

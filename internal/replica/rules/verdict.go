@@ -9,6 +9,9 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
+// Each of the three checkers votes on each challenge, and two equal votes are the challenge's verdict. This file
+// counts an epoch's votes, makes the findings that follow from them, and lists the votes that a checker still owes.
+
 // A VoteCount sums up the reveals and votes of one drawn epoch.
 // The ledger does not store verdicts, because they follow from the votes.
 type VoteCount struct {
@@ -84,8 +87,9 @@ func (s State) SignedSummary(epoch uint64, counts *VoteCountCache) []byte {
 	return s.signed(s.Summary(epoch, counts.Get(s, epoch))).Value
 }
 
-// JudgeVotes makes the findings that a drawn epoch's votes call for: one for each checker that
-// was outvoted, and one if the checkers have had every reveal for too long without deciding.
+// JudgeVotes makes the findings that a drawn epoch's votes call for. There is one for each checker that was outvoted.
+// There is another if every challenge has its reveal, but some still have no verdict when the policy's Overdue has
+// passed since the epoch's [State.Deadline].
 func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
 	for _, p := range c.Participation {
 		if p.Dissents > 0 {
@@ -99,8 +103,8 @@ func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
 	return txns
 }
 
-// Unvoted returns up to limit encoded reveals that were written after a revision and
-// lack a checker's vote. It also returns the revision up to which it has looked.
+// Unvoted returns up to limit encoded reveals that were written after a revision, and on which the named checker has
+// not voted. It leaves out frozen epochs. It also returns the revision up to which it has looked.
 func (s State) Unvoted(checker string, after uint64, limit int) (unvoted [][]byte, cursor uint64) {
 	frozen := s.LastFrozen()
 	for e := range s.View.Since(after) {
