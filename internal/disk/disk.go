@@ -3,8 +3,8 @@
 // Tests use package disktest, which fails reads and writes on demand.
 //
 // The package also holds the one policy for read errors, in read.go. Read that file first. In short,
-// a read that fails is not evidence that the data is gone, so a store may give data up only when it
-// holds a [Loss], and only a read that the disk answered can produce a Loss.
+// a read that fails is not evidence that the data is gone. So a store may give data up only when it holds
+// a [Loss], which is proof that a file is absent or corrupt. Only a read that the disk answered can produce a Loss.
 package disk
 
 import (
@@ -19,7 +19,7 @@ import (
 // A store that uses one file many times in a row can keep it open with Open.
 type Disk interface {
 	// Read fills buf from the given offset. It fails with io.ErrUnexpectedEOF if the file is too short.
-	// Stores call [Load] or [LoadRange] instead, which can prove a loss.
+	// Stores should not call it directly, but through [LoadRange], or use [Load]. Those can prove a loss.
 	Read(name string, offset int64, buf []byte) error
 	// Write stores data at the given offset, and creates the file if it is missing.
 	Write(name string, offset int64, data []byte) error
@@ -44,9 +44,9 @@ type Disk interface {
 
 	// Sync makes a file's content durable. The file's name is durable only after SyncNames.
 	Sync(name string) error
-	// SyncNames makes durable which files the folder has.
+	// SyncNames makes durable which files the folder has. It is an fsync of the directory.
 	SyncNames() error
-	// SyncParent makes the folder's own name durable.
+	// SyncParent makes the folder's own name durable. It is an fsync of the parent directory.
 	SyncParent() error
 }
 
@@ -82,7 +82,7 @@ type File interface {
 	SyncData() error
 }
 
-// Draft ends the name of a file that Replace has not finished.
+// Draft is the suffix of the temporary file that Replace writes before it renames it.
 const Draft = ".draft"
 
 // Replace durably gives a file new content. The commit point is a rename, so a crash leaves
@@ -116,8 +116,8 @@ func WriteUnsynced(d Disk, name string, data []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-// SyncAll makes every file durable as it now reads. A file that was copied into the folder,
-// for example from a backup, may so far be only in the page cache.
+// SyncAll makes the present content and name of every file durable. A file that was copied into
+// the folder, for example from a backup, may so far be only in the page cache.
 func SyncAll(d Disk) error {
 	files, err := d.List()
 	if err != nil {

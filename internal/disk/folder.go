@@ -23,8 +23,8 @@ func (f Folder) Make() error {
 	return f.SyncParent()
 }
 
-// withDescriptor opens a file, runs op on it and closes it. It avoids os.File, whose
-// attempt to register a regular file with the poller would triple the system calls in a commit.
+// withDescriptor opens a file, runs op on it and closes it. It starts again if a signal interrupts it. It avoids os.File,
+// which tries to register even a regular file with Go's poller. That would triple the system calls of a write and its sync.
 func (f Folder) withDescriptor(name, verb string, flags int, op func(fd int) error) error {
 	path := f.path(name)
 	for {

@@ -10,6 +10,10 @@ import (
 	"syscall"
 )
 
+// This file decides what a failed read means. A store reads with Load, LoadRange or Decode, and passes any error to
+// Classify or ProvenLoss. If the data is provably absent or corrupt, it gets a Loss, which is its permission to call
+// Discard, SetAside or anything else that gives the data up. Any other failure must leave the file as it is.
+
 // An Outcome says what a read has shown about the data, and so what a store may do next.
 //
 //	Outcome      Fetch another copy?   Delete, truncate or start empty?
@@ -24,7 +28,7 @@ import (
 // at once. If each then discarded what it could not read, to copy it from the others, no copy would be left.
 type Outcome int
 
-// The outcomes are ordered by how little they prove.
+// The outcomes of a failed read are ordered from the one that proves most to the one that proves least. classify relies on that.
 const (
 	// OK means that the read succeeded.
 	OK Outcome = iota
@@ -43,7 +47,7 @@ const (
 func (o Outcome) NeedsRepair() bool { return o == Absent || o == Corrupt || o == Unreadable }
 
 // Classify returns the outcome of a read that ended with err. It is the only code that interprets
-// the errors of the file system. An error that it does not recognise is Unknown, and if err joins
+// the file system's read errors. An error that it does not recognise is Unknown, and if err joins
 // several errors, the one that proves least decides.
 func Classify(err error) Outcome {
 	outcome, _ := classify(err)
@@ -101,6 +105,7 @@ func (l Loss) Error() string { return fmt.Sprintf("%s: %v", l.file, l.reason) }
 func (l Loss) Unwrap() error { return l.reason }
 
 // ProvenLoss returns the Loss in err, if there is one and nothing else in err casts doubt on it.
+// For example, errors.Join of a Loss and an I/O error proves nothing.
 func ProvenLoss(err error) (loss Loss, proven bool) {
 	_, loss = classify(err)
 	return loss, loss.file != ""
@@ -193,7 +198,7 @@ func lossIfAbsent(name string, err error) error {
 	return err
 }
 
-// ReadFile returns the whole of a file, for a caller that will not act on damage.
+// ReadFile is Load for a caller that will never report the bytes as corrupt, and so needs no Content.
 func ReadFile(d Disk, name string) ([]byte, error) {
 	content, err := Load(d, name)
 	if err != nil {
@@ -228,10 +233,10 @@ func Discard(d Disk, loss Loss) error {
 	return d.Remove(loss.file)
 }
 
-// Damaged ends the name under which the last corrupt version of a file is kept for diagnosis.
+// Damaged is the suffix of the name under which the last corrupt version of a file is kept for diagnosis.
 const Damaged = ".damaged"
 
-// SetAside renames a file that is proven to be corrupt, so that the next read finds it absent.
+// SetAside adds the suffix Damaged to the name of a file that is proven to be corrupt, so that the next read finds it absent.
 func SetAside(d Disk, loss Loss) error {
 	loss.Require()
 	if loss.outcome == Absent {

@@ -1,5 +1,6 @@
 // Package merkle computes the root of a lane's RFC 6962 tree as records are appended, in constant memory.
-// A tap uses it to sign its lane's head, and a replica to check that head.
+// A lane is a tap's append-only log, and each of its records is one leaf. A tap uses this package to compute
+// the root that it signs, and a replica to check that root.
 package merkle
 
 import (
@@ -8,7 +9,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Levels is the height of the tallest tree.
+// Levels bounds a tree's height: a tree must have fewer than 2^Levels leaves.
 const Levels = 40
 
 // A CompactRange holds the few hashes that are needed to append to a tree and to compute its root.
@@ -18,7 +19,8 @@ const Levels = 40
 // For example, 6 leaves are a subtree of 4 and a subtree of 2.
 type CompactRange struct {
 	Size uint64
-	// Last[i] is the root of the latest complete subtree of 2^i leaves.
+	// Last[i] is the root of the latest complete subtree of 2^i leaves. Add and Root read it only if bit i of
+	// Size is set. Add keeps the other entries up to date too, because package tile makes proofs from them.
 	Last [Levels]audit.Hash
 }
 

@@ -1,6 +1,8 @@
 // Package disktest is a [disk.Disk] in memory that injects faults. It can fail any read or write, lose or tear
 // unsynced writes in a power loss, fill up, and flip bits. [EveryReadFailure] and [EveryWriteFailure]
 // run a store's test once for each call that could fail.
+//
+// In this package, a change is any call that could modify the disk: a write, a sync, a rename, a removal and so on.
 package disktest
 
 import (
@@ -50,7 +52,7 @@ type Disk struct {
 	cached, durable map[string]*file // the folder as it reads, and as it would be after a power loss
 	capacity        uint64
 
-	changesLeft int  // before every change fails; negative for no limit
+	changesLeft int  // how many more changes succeed before all fail; negative for no limit
 	stored      bool // the next change that fails takes effect anyway
 
 	failingFiles string // if failingErr is set, reads of the files whose names contain this fail with it
@@ -60,7 +62,7 @@ type Disk struct {
 	injected int // how many calls were made to fail
 }
 
-// A readFault lets some reads succeed, and then fails some with err.
+// A readFault lets some reads succeed, and then fails some with err. Its two numbers count how many of each are left.
 type readFault struct {
 	succeed, fail int
 	err           error
@@ -118,7 +120,7 @@ func (d *Disk) LosePower(r *rand.Rand) {
 		f := d.durable[name]
 		content := slices.Clone(f.durable)
 		for _, w := range f.unsynced {
-			keep := r.IntN(4) // in thirds: none of it to all of it
+			keep := r.IntN(4) // each sector of this write survives with a chance of keep in 3
 			if w.truncate && keep > 1 {
 				content = w.onto(content)
 			}
@@ -159,7 +161,7 @@ func (d *Disk) Durable() *Disk {
 	return rest
 }
 
-// Restore replaces the files with those of a backup, beneath whoever is using the disk.
+// Restore replaces the files with those of a backup. A store that is using the disk is not told.
 func (d *Disk) Restore(backup *Disk) {
 	files := backup.Copy()
 	d.mu.Lock()
@@ -258,7 +260,7 @@ func (d *Disk) apply(f *file, w write) error {
 	return nil
 }
 
-// Sync, if it fails, drops the file's unsynced writes as Linux does. They can still be read
+// Sync makes a file's writes durable. If it fails, it drops them as Linux does. They can still be read
 // until the power is lost, but no later sync stores them.
 func (d *Disk) Sync(name string) error {
 	return d.sync(func() *file { return d.cached[name] })

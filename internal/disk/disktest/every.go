@@ -16,10 +16,12 @@ var readErrors = []error{
 }
 
 // EveryReadFailure runs a scenario once for each read that it makes and each way in which that read can
-// fail, both alone and together with all later reads. Every run gets its own copy of intact.
+// fail. In one run only that read fails, and in another all later reads fail too. Every run gets its own
+// copy of intact, a disk that the caller has filled.
 //
-// The scenario uses a store on d, calls endFault, and then checks that nothing was lost. The fault's
-// error is passed in, because a store may ask for another copy after an I/O error, but not after any other.
+// The scenario uses a store on d, calls endFault to make reads work again, and then checks that nothing was lost.
+// It is told which error is injected, because a store may ask for another copy of the data after an I/O error,
+// but not after any other.
 func EveryReadFailure(t *testing.T, intact *Disk, scenario func(d *Disk, fault error, endFault func()) error) {
 	t.Helper()
 	runs := 0
@@ -46,8 +48,9 @@ func EveryReadFailure(t *testing.T, intact *Disk, scenario func(d *Disk, fault e
 	reportRuns(t, runs)
 }
 
-// EveryWriteFailure runs a scenario several times for each change that it makes to an empty disk. That change
-// and all later ones fail. In half of the runs, the first of them takes effect despite its error.
+// EveryWriteFailure runs a scenario several times for each change (write, sync, rename and so on) that it makes
+// to an empty disk. That change and all later ones fail. In half of the runs, the first failing change
+// takes effect despite its error.
 //
 // The scenario uses a store on d, calls losePower, opens the store again, and checks that it
 // has all that it acknowledged. The power loss keeps a different part of the unsynced writes in each run.

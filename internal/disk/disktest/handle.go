@@ -28,7 +28,7 @@ func (d *Disk) Open(name string, mode disk.Mode) (disk.File, error) {
 	return h, nil
 }
 
-// create is called with the disk's mutex held.
+// create points the handle at a new or emptied file, as mode asks. The caller holds the disk's mutex.
 func (h *handle) create(mode disk.Mode) error {
 	h.file = h.disk.cached[h.name]
 	switch {
@@ -42,6 +42,7 @@ func (h *handle) create(mode disk.Mode) error {
 	return h.disk.apply(h.file, write{truncate: true})
 }
 
+// find points the handle at an existing file. It counts as a read, so it can be made to fail.
 func (h *handle) find() error {
 	h.disk.mu.Lock()
 	defer h.disk.mu.Unlock()

@@ -7,18 +7,20 @@
 //
 // A run is one execution of a replica, and is named by a random run id. A disk cannot prove by itself that it is
 // recent, since a backup of it would prove the same. So after its last acknowledgement, a stopping run asks the
-// other replicas for tokens, which each of them keeps in a [Keeper], in memory only. The run writes the tokens of
-// exactly [Holders] replicas into a [Note], with a digest of its state. A later run may resume if both of these hold:
+// other replicas for tokens. A token is a random number, which its issuer remembers in a [Keeper], in memory only.
+// The run writes the tokens of exactly [Holders] replicas, the holders, into a [Note] on its disk, with a digest of
+// its state. A later run may resume, that is, serve without catching up from the others, if both of these hold:
 //
 //   - The disk still has that digest, so it is neither damaged nor pieced together from copies.
-//   - Every holder in the note redeems its token. A holder does that only for the first run that it has
-//     heard from since the stop.
+//   - Every holder in the note redeems its token, that is, confirms that the token is still valid. A holder
+//     does that only for the first run that it has heard from since the stop.
 //
 // # Why it is safe
 //
 // Resuming is wrong only if some run in between has acknowledged something. Such a run came into service in one of
-// two ways, and either reaches a holder. If it resumed from the same note, it reached all of them. If it caught up, it
-// had answers from at least n/2+1 of the n-1 other replicas, and fewer than that are not holders.
+// two ways, and in both a holder has heard from it. If it resumed from the same note, every holder has. If it caught up,
+// it had answers from at least n/2+1 of the n-1 other replicas, in a cluster of n. Only n/2 of those n-1 are not
+// holders, so at least one of the answers came from a holder.
 //
 // For example, of five replicas A stops, and B and C hold its tokens. A's next run catches up from C, D and E, and
 // acknowledges writes. Then A's disk is restored from a backup that was made after the stop. B has heard
@@ -112,8 +114,9 @@ func Read(d disk.Disk, n int, digest func() audit.Hash) (Note, error) {
 	return note, nil
 }
 
-// Discard removes a note that is spent, so that a later crash is reported as one.
-// Safety does not depend on it, since a copy of the disk would bring the note back anyway.
+// Discard removes the note once the replica is back in service. After a later crash, Read then returns ErrNoNote,
+// which is the true reason why the replica cannot resume. Safety does not depend on Discard,
+// since a copy of the disk would bring the note back anyway.
 func Discard(d disk.Disk) {
 	if _, err := d.Size(File); err == nil {
 		d.Remove(File)
@@ -130,7 +133,7 @@ type Keeper struct {
 // A history is what a keeper knows of one replica.
 type history struct {
 	runs     []uint64 // run ids, in the order in which they were first heard from
-	issuedTo uint64   // the run that was given the token, which is one of the last two
+	issuedTo uint64   // the run that was given the token; while the token is valid, one of the last two in runs
 	token    uint64   // 0 if there is none, or if it is void
 }
 
@@ -156,7 +159,8 @@ func (k *Keeper) hear(replica int, run uint64) (h *history, latest bool) {
 	return h, run == h.runs[len(h.runs)-1]
 }
 
-// Hear records that a run of a replica has begun. From then on, no later run can redeem an earlier run's token.
+// Hear records that a run of a replica has begun. If an earlier run was given a token, this run may still redeem it,
+// provided that it is the first since that stop, but no later run can.
 func (k *Keeper) Hear(replica int, run uint64) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -12,6 +12,10 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file is the receiving side of the protocol. appendBatch handles a tap's batch of records, and answer handles
+// another replica's question. Both only prepare a reply. Their caller (service.go) must then call syncBeforeReply,
+// so that nothing is reported before it is durable. proto/lanepb describes each question and each status.
+
 // appendBatch applies a tap's batch, and returns the acknowledgement. That may be sent only
 // after syncBeforeReply has succeeded. An error means that the batch is invalid.
 func (inc *incarnation) appendBatch(tap string, batch *pb.Batch) (*pb.Ack, error) {
@@ -74,9 +78,10 @@ func (inc *incarnation) fenceIfForked(f *audit.Fork) bool {
 // syncBeforeReply is the last step before any reply leaves, and is the commit point of what the reply reports.
 // It returns the incarnation numbers that the reply must carry.
 //
-// The numbers are read after the request's work is done. So when a write races with a peer's registration of
-// a new number, whichever comes second sees the first. Either the writer learns that the peer's old
-// acknowledgement is void, or the peer's inventory, which follows its registration, lists the write.
+// The numbers are read after the request's work is done. That matters when a write races with a restarted peer,
+// which registers its new number here and then asks for this replica's inventory (join.go). If the registration comes
+// first, the reply to the write carries the new number, and the writer discards the peer's old acknowledgement.
+// If the write comes first, the inventory lists it, and the peer copies it.
 func (inc *incarnation) syncBeforeReply() (incarnations []uint64, err error) {
 	number := inc.number.Load()
 	incarnations = inc.logStore.Metadata().Incarnations
@@ -128,8 +133,8 @@ func (inc *incarnation) mergeIncarnations(incarnations []uint64) (prior []uint64
 
 // serveInventory lists all that this replica holds.
 func (inc *incarnation) serveInventory(a *pb.Answer) {
-	// The flag is read first. If this replica finished catching up while
-	// it made the list, an incomplete list could otherwise pass for a sound disk's.
+	// Genesis says that this disk has lost nothing, and must be read before the list is made. Otherwise this replica
+	// could finish catching up in between, and send an incomplete list that is marked as a sound disk's.
 	a.Genesis = inc.logStore.Metadata().Genesis
 	for _, id := range inc.logStore.Lanes() {
 		state, _ := inc.logStore.Lane(id)
@@ -149,6 +154,7 @@ func checkID(id audit.LaneID) error {
 	if len(id.Tap) == 0 || len(id.Tap) > 63 || id.Number == 0 {
 		return errors.New("not a lane's name")
 	}
+	// The log store must be able to read back whatever name it writes, so try a round trip through the encoding.
 	return audit.Unmarshal(audit.Marshal(&audit.Head{Lane: id}), new(audit.Head))
 }
 
@@ -175,7 +181,8 @@ func (inc *incarnation) serveCopy(q *pb.Copy, a *pb.Answer) error {
 	return nil
 }
 
-// serveTile returns a tile if this replica has it, and the lane's state, from which the caller can tell whether it ought to.
+// serveTile returns a full tile if this replica has it. It also returns the lane's state, from which the caller
+// can tell whether this replica's copy of the lane reaches that tile at all.
 func (inc *incarnation) serveTile(q *pb.Tile, a *pb.Answer) (err error) {
 	id := parseID(q.Lane)
 	if err := checkID(id); err != nil {

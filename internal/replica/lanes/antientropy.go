@@ -11,6 +11,10 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file copies lanes from other replicas. Anti-entropy does that in the background: it asks each replica for its
+// inventory, the list of all that it holds, and fetches whatever is missing here. Catching up (join.go) and
+// cutting an epoch (cut.go) copy records with the same functions.
+
 // antiEntropy copies from the other replicas whatever this one lacks, and repairs its damaged tiles. A ready replica
 // runs it about once a second. Safety does not depend on it, but it brings every record back to a full set of copies.
 func (inc *incarnation) antiEntropy(ctx context.Context) error {
@@ -24,8 +28,8 @@ func (inc *incarnation) antiEntropy(ctx context.Context) error {
 	}
 	for _, damage := range inc.damagedTiles() {
 		if _, sole := inc.repairTile(ctx, damage); sole {
-			// The records cannot be repaired, and must be dropped. This incarnation may have
-			// acknowledged them, so it ends, and the next one drops them while it catches up.
+			// No other replica has the tile, so its records must be dropped. This incarnation may have
+			// acknowledged them, so it ends. The next one drops them while it catches up (forgetUnconfirmed).
 			return inc.end(fmt.Errorf("%w, and no other replica has it", damage))
 		}
 	}
@@ -34,7 +38,8 @@ func (inc *incarnation) antiEntropy(ctx context.Context) error {
 }
 
 // mergeInventory takes over the decisions in another replica's inventory: which lanes are fenced, closed, pruned or
-// retired, and which epochs' blobs are dropped. None of those is ever undone. It returns the inventory's lanes.
+// retired (wholly expired and forgotten), and which epochs' blobs are dropped. None of those is ever undone, so they
+// can be taken from any replica in any order. It returns the state of each lane that the inventory lists.
 func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 	states, err := parseStates(r.Lanes)
 	if err != nil {
@@ -63,8 +68,8 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 	return states, errors.Join(err, inc.dropBlobs(r.Dropped))
 }
 
-// copyMissing copies the records and blobs that an inventory lists, and fails if this replica still lacks some.
-// pick chooses which of the permanent blobs to copy now.
+// copyMissing copies the records and blobs that the inventory r lists, and fails if this replica still lacks some.
+// states is what mergeInventory returned for r. pick chooses which of the permanent blobs to copy now.
 func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logstore.State, pick blobPicker) error {
 	heads := make([]*audit.Head, len(states))
 	for i := range states {
@@ -86,7 +91,8 @@ func (inc *incarnation) copyMissing(ctx context.Context, r reply, states []logst
 }
 
 // pullRecords copies from one replica the records that this one lacks under the given heads, for as long as
-// the disk has room for writes of the given priority. It returns whether each head is now held.
+// the disk has room for writes of the given priority. It returns whether each head is now held, which
+// means that this replica has all the records under it. A head that it could not copy is reported as LACKING.
 func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*audit.Head, urgency priority) []pb.HeadStatus {
 	statuses := make([]pb.HeadStatus, len(heads))
 	have := make([]uint64, len(heads))
@@ -100,6 +106,8 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*au
 			wanted = append(wanted, i)
 		}
 	}
+	// A reply covers only the first few wanted lanes, and perhaps only part of each. A lane is asked for again
+	// only if the reply brought it forward.
 	for len(wanted) > 0 && source != inc.me && inc.hasRoom(urgency, 0) {
 		q := new(pb.Copy)
 		for _, i := range wanted {
@@ -128,7 +136,8 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*au
 }
 
 // offer gives the log store a head from another replica, with any records that lead towards it, and acts on damage
-// or a fork that this brings to light. It returns whether the head is now held, and how many records the lane has.
+// or a fork that this brings to light. With no records, it compares the head with the records that are here already.
+// It returns whether the head is now held, and how many records the lane has.
 func (inc *incarnation) offer(head *audit.Head, p logstore.RecordRange) (_ pb.HeadStatus, have uint64) {
 	out, err := inc.logStore.Offer(head, p)
 	inc.noteDamage(err)
@@ -142,8 +151,8 @@ func (inc *incarnation) offer(head *audit.Head, p logstore.RecordRange) (_ pb.He
 	return pb.HeadStatus_LACKING, out.Have
 }
 
-// repairTile replaces a damaged tile with another replica's copy. If it cannot, sole
-// reports whether every other replica answered that its lane does not reach that far.
+// repairTile replaces a damaged tile with another replica's copy. If it cannot, sole reports whether the damaged copy
+// is the only one: every other replica answered, and none has enough of the lane's records to fill that tile.
 func (inc *incarnation) repairTile(ctx context.Context, d tile.Damage) (repaired, sole bool) {
 	_, tree := inc.logStore.Lane(d.Lane)
 	lacking := 0

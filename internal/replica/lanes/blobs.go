@@ -13,8 +13,9 @@ import (
 )
 
 // This file stores blobs on a majority, fetches them, and copies those that this replica lacks. A blob is named by
-// its hash and filed under an epoch. When the epoch is archived its blobs are dropped, which is ErrDropped in Go and
-// Pruned in a reply. Evidence bundles are filed under the pseudo-epoch Permanent, and are never dropped.
+// its hash and filed under an epoch. When the epoch is archived, its blobs are dropped (deleted). A reply reports that
+// with its field Pruned, and a function with ErrDropped. Evidence bundles are filed under the pseudo-epoch Permanent,
+// and are never dropped.
 
 // putBlobs returns nil once a majority has synced the blobs, which it sends in as many messages as they need.
 // Given no blobs, it tests that a majority has room and can sync a write.
@@ -53,10 +54,13 @@ func (inc *incarnation) roomIsScarce(size int) bool {
 	return !inc.space.Load().fits(oldestEpoch, few*size)
 }
 
-// winRoom offers blobs to the replicas one at a time, in order, and gives up once a majority has no room for them.
+// winRoom sends the blobs in q to the replicas one at a time, in the accord's order, until a majority has stored them
+// or a majority has no room for them. It returns false only in the second case.
 //
-// If rival blobs were sent to all replicas at once, each replica could fill up with a different one, and none would
-// reach a majority. In a fixed order, each replica takes one of the rivals that have not given up, so one always gets through.
+// Suppose that each replica has room for one more blob, and that several writers each send a blob to all replicas at once.
+// Each replica could then fill up with a different blob, and no blob would reach a majority. When the writers visit
+// the replicas in the same order, and those that have lost a majority stop, one of the blobs always gets through.
+//
 // This only settles who gets the room. The caller must still ask a majority to confirm that it holds the blobs.
 func (inc *incarnation) winRoom(ctx context.Context, q *pb.Question) bool {
 	stored, full := 0, 0
@@ -93,7 +97,7 @@ func (inc *incarnation) putIsDecided(replies []reply) bool {
 }
 
 // servePutBlobs stores blobs if there is room. A request with no blobs asks whether this replica could store some.
-// To find out, it journals an empty change, so that the sync which precedes every reply really writes to the disk.
+// To find out, the replica journals an empty change, so that the sync which precedes every reply really writes to the disk.
 func (inc *incarnation) servePutBlobs(q *pb.PutBlobs, a *pb.Answer) error {
 	if len(q.Blobs) == 0 {
 		a.Full = !inc.hasRoomForBlobs(q.Epoch, 0)
@@ -215,8 +219,9 @@ func (inc *incarnation) pickAFew(hashes []audit.Hash) []audit.Hash {
 	return hashes[:min(len(hashes), few)]
 }
 
-// pickUnderReplicated returns the blobPicker for catching up. It picks the blobs that are not on a majority of the cluster
-// without this replica. The rest are safe already, so they can be left for anti-entropy to copy later.
+// pickUnderReplicated returns the blobPicker for catching up. It picks each permanent blob whose holders among the
+// sources (the replicas that this one catches up from) are fewer than a majority of the whole cluster.
+// The other blobs are safe without this replica's copy, so they can be left for anti-entropy to copy later.
 func (inc *incarnation) pickUnderReplicated(ctx context.Context, sources []reply) (blobPicker, error) {
 	holders := map[audit.Hash]int{}
 	for _, r := range sources {

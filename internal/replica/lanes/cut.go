@@ -13,24 +13,29 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file finds an epoch's cut: the list of heads, one for each lane, at which the epoch ends. It uses two questions.
+// A Survey asks a replica for the state of some lanes, and may fence them first. A Hold asks a replica to copy any
+// records that it lacks under some heads. The methods named serve... are the answering side of those questions.
+
 // An Edge is a request for one lane's head in an epoch's cut.
 type Edge struct {
 	Previous audit.Head // the lane's head in the last seal; only Lane is set if no seal has the lane yet
 	Fence    bool       // fence the lane first, so that the seal can close it
 }
 
-// A candidate is a head, and a replica that says it holds it.
+// A candidate is a head at which a lane might be cut, and the index of a replica that says that it holds the head's records.
 type candidate struct {
 	head   audit.Head
 	source int
 }
 
 // cut implements Store.Cut, in two rounds. First it surveys a majority, and takes each lane's highest head.
-// That majority overlaps every quorum that has committed records, so the head covers them. Then it asks
-// all replicas to hold that head, copying records if need be, because it may so far be on one replica alone.
+// That majority overlaps every quorum that has committed records, so the head covers them. But that head may so far be on
+// one replica alone. So in the second round, cut asks all replicas to hold it, and waits until a majority does.
 //
-// If a tap's key was cloned, replicas may hold different histories. Such a lane is cut at the highest head that
-// a majority can hold, or else left at Previous, so that one tap cannot stop the sealing of the others.
+// If a tap's key was cloned, replicas may hold different histories. The second round is then repeated with the
+// lane's next highest head, until a majority can hold one. If none is left, the lane stays at its edge's Previous.
+// So one tap cannot stop the sealing of the other lanes.
 func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	replies, err := inc.surveyMajority(ctx, edges)
 	if err != nil {
@@ -96,7 +101,7 @@ func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, er
 	}
 }
 
-// countStatus returns how many replies to a Hold give an item the status h.
+// countStatus returns how many replies to a Hold give the status h to the question's item with that index.
 func countStatus(replies []reply, item int, h pb.HeadStatus) (n int) {
 	for _, r := range replies {
 		if item < len(r.HeadStatuses) && r.HeadStatuses[item] == h {
@@ -125,7 +130,8 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 	return silent, nil
 }
 
-// surveyMajority fences the lanes whose edges ask for it, and returns a majority's replies. Each has one lane for every edge.
+// surveyMajority fences the lanes whose edges ask for it, and returns a majority's replies.
+// Each reply has the state of one lane for every edge, in the edges' order.
 func (inc *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
 	q := new(pb.Survey)
 	for _, e := range edges {
@@ -154,7 +160,8 @@ func (inc *incarnation) serveSurvey(q *pb.Survey, a *pb.Answer) error {
 }
 
 // serveHold copies the records that this replica lacks under some heads, and reports which heads it then holds.
-// A head that does not extend the previous seal's is reported as diverged.
+// Each item names the replica to copy from, and the lane's head in the previous seal. A head that does not extend
+// that previous one is reported as diverged.
 func (inc *incarnation) serveHold(ctx context.Context, q *pb.Hold, a *pb.Answer) error {
 	a.HeadStatuses = make([]pb.HeadStatus, len(q.Items))
 	for _, source := range inc.everyone() {

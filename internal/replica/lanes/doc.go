@@ -1,21 +1,33 @@
 // Package lanes keeps each tap's lane, and the ledger's blobs, on a majority of replicas, with no leader.
 //
-// A tap appends to its lane through package lanewriter, and each replica runs a [Store]. Records that a writer
-// reports as committed, heads that [Store.Cut] returns and blobs that [Store.PutBlobs] has stored are called
-// confirmed here. They survive any crashes, pauses and partitions, provided that a majority of disks are never
-// old, empty or damaged at the same time, and that two processes never run as the same replica.
+// A tap appends to its lane through package lanewriter, and each replica runs a [Store]. Three things are called
+// confirmed here: records that lanewriter reports as committed, heads that [Store.Cut] returns, and blobs that
+// [Store.PutBlobs] has stored. What is confirmed survives any crashes, pauses and partitions, on two conditions.
+// A majority of disks must never be old, empty or damaged at the same time, and two processes must never run
+// as the same replica.
 //
 // Read store.go first, for the interface, and then answer.go and join.go. The protocol itself touches no
-// clock, socket or goroutine. Those are all in run.go, store.go and service.go, so the tests can run everything
-// else unchanged in a seeded simulation. Packages logstore, tile and blob have the formats on disk.
+// clock, socket or goroutine. Those are all in run.go, service.go and [Store.HandOver], so the tests can run
+// everything else unchanged in a seeded simulation. Packages logstore, tile and blob have the formats on disk.
+//
+// # Words
+//
+// docs/glossary.md defines lane, head, tile, fence, cut, blob and the project's other terms. This package adds:
+//
+//   - A batch is one message from a tap: some records, and the signed head that they lead to.
+//   - A question is a request from one replica to another, or to itself. proto/lanepb lists the kinds.
+//   - An incarnation is one period in which a replica is in service. Each has a higher number than the last.
+//   - An incarnation is ready once it may count in quorums. Until then its replica is starting.
+//   - An inventory is a replica's list of all the lanes and blobs that it holds.
+//   - A fork is proof that a tap's key has signed two different histories of one lane.
 //
 // # The four rules
 //
 // A lane has a single writer that signs its heads, so replicas have no order to agree on. Quorums are enough:
 //
 //  1. No reply leaves a replica before everything that it reports is synced (answer.go).
-//  2. A replica takes part in no quorum until it is sure to hold what it has ever acknowledged and
-//     others rely on. The next section has the ways in which it becomes sure.
+//  2. A replica takes part in no quorum until it is sure that it holds every confirmed write that it has
+//     ever acknowledged. The next section has the ways in which it becomes sure.
 //  3. Every reply lists the highest incarnation number that its sender knows for each replica. A reply does
 //     not count towards a quorum if another reply shows that its sender has since begun a later incarnation
 //     (quorum.go, and lanewriter.Sender). So an acknowledgement cannot outlive the disk that it was about.
@@ -34,22 +46,25 @@
 //
 //   - After a failed write, it answers nobody until it has written its recent state again from memory and
 //     checked that the older files are intact (incarnation.repairFromMemory). Only memory and checksums are
-//     trusted, so to the others this is a pause. If a file is missing or damaged, the replica starts afresh.
+//     trusted, so to the others this is a pause. If a file is missing or damaged, the replica opens its disk
+//     again and catches up, as at a start.
 //
-//   - At a start, it catches up (join.go). Its sources are a majority of the cluster that has itself caught up,
-//     or else all the other replicas. It registers a higher incarnation number with the sources, and then copies
-//     what they hold. Every quorum that included this replica also includes a source that kept the write. If that
-//     source stored the write before the registration, the write is copied. If it stored it afterwards, its
-//     acknowledgement carries the new number, and by rule 3 the writer discards this replica's old one.
+//   - At a start, it catches up (join.go). The replicas that it copies from are its sources. They are either
+//     ready replicas that make up a majority of the cluster, or else all the other replicas. It registers a higher
+//     incarnation number with the sources, and then copies what they hold. To see why that is enough, take a write
+//     that this replica once acknowledged. The write's quorum also includes a source that has kept the write. If
+//     that source stored the write before the registration, the write is copied. If the source stored it afterwards,
+//     the source's acknowledgement carries the new number, and by rule 3 the writer discards this replica's old one.
 //
-//   - At a start that finds too few sources, it may resume from a clean stop (handover.go). Tokens in other
-//     replicas' memory prove that the disk holds the very last state of the previous incarnation. The replica
-//     keeps its incarnation number, so to the others this too is a pause.
+//   - At a start that finds too few sources, it may resume from a clean stop (handover.go). When it stopped,
+//     some other replicas, the holders, each gave it a token and kept a copy in memory. It wrote the tokens to its
+//     disk, with a digest of its state. If the holders now redeem (accept) the tokens, the disk holds the very last
+//     state of the previous incarnation. The replica keeps that incarnation's number, so to the others this too is a pause.
 //
 // Otherwise the replica waits, and [Store.Err] says for what. In particular it refuses to catch up, with
 // [ErrDisksLost], while a majority of disks are empty or damaged, because a confirmed write may have been
-// on those alone. A disk counts as lost until its replica has caught up in full. A damaged tile, which can
-// usually be repaired, makes a disk count as lost only if its replica starts and finds that no source has the tile.
+// on those alone. Such a disk is called lost, and stays so until its replica has caught up in full. A damaged tile can
+// usually be repaired, so it makes a disk count as lost only if the replica starts and finds that no source has the tile.
 //
 // These ways do not undermine each other:
 //
@@ -57,7 +72,8 @@
 //     that stop's tokens, and the holder reports the higher incarnation number when the token is redeemed.
 //   - A replica cannot resume twice from one stop, because a holder redeems a token only for the next run.
 //   - A replica cannot resume on a disk that is lost, because such a disk fails the stop's digest. Nor can it resume
-//     once a majority are lost: the holders have run without a break since the stop, and the rest are no majority.
+//     once a majority of disks are lost. Its own disk is sound, the holders have run without a break since the stop,
+//     and the remaining replicas are no majority.
 //   - A replica that is waiting to repair from memory answers nobody, so no start can copy from it or redeem a token
 //     with it meanwhile. If it is stopped in that state it hands nothing over, and its next start must catch up.
 //
@@ -66,7 +82,9 @@
 //
 // # What is not detected
 //
-// A majority of old copies looks like a healthy cluster. Only the office can notice that, by a seal that
-// the ledger lacks. A blob that is damaged on one replica while its other copies are lost is
-// also gone without ErrDisksLost. Reading it then fails with [ErrNoBlob].
+// A majority of old copies looks like a healthy cluster. Only the office can notice that, because it
+// remembers a seal that the ledger then lacks.
+//
+// If a blob is damaged on one replica while its other copies are lost, the blob is gone, and no replica
+// reports ErrDisksLost. Reading the blob then fails with [ErrNoBlob].
 package lanes

@@ -17,9 +17,13 @@ import (
 )
 
 // An incarnation that stops cleanly can be resumed by the next start, under the same number, as if the replica
-// had only been paused. Package handover has the argument. It requires that a start which catches up instead
-// leaves a trace at one of the token holders. In the lanes, that trace is the higher incarnation number
-// which the start registers, and which the holder includes in its answer when the token is redeemed.
+// had only been paused. The stopping replica gets a token from each of a few others, the holders. It writes the
+// tokens and a digest of its state to a file, the note. The next run (one start of the replica) may resume if the
+// disk still has that digest, and if every holder redeems its token, that is, confirms that it is still valid.
+//
+// Package handover explains why that is safe. Its argument requires that a run which catches up, instead of resuming,
+// leaves a trace at one of the holders. In the lanes, that trace is the higher incarnation number which such a run
+// registers (join.go). The holder includes that number in its answer when the old token is presented.
 
 // HandOver lets the next start resume without a majority of the other replicas.
 // Call it after Run has returned and the server has stopped, and once nothing else uses the store.
@@ -66,7 +70,7 @@ func (inc *incarnation) handOver(ctx context.Context) error {
 	return handover.ErrTooFew
 }
 
-// digest combines a digest of the log store with the hashes of all blobs.
+// digest returns the digest that a note holds. It combines lanes, the log store's own digest, with the hashes of all blobs.
 func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
 	data := lanes[:]
 	for _, s := range inc.blobs.Summaries() {
@@ -79,10 +83,11 @@ func (inc *incarnation) digest(lanes audit.Hash) audit.Hash {
 type predecessor struct {
 	number  uint64     // its incarnation number
 	digest  audit.Hash // of the state that the disk held
-	damaged bool       // some tile, which the digest does not cover, was damaged
+	damaged bool       // some full tile was damaged, which the digest would not show
 }
 
-// readPredecessor must be called after the disk has been checked, and before the incarnation answers anybody.
+// readPredecessor describes the disk as open found it.
+// It must be called after the disk has been checked, and before the incarnation answers anybody.
 func (inc *incarnation) readPredecessor() predecessor {
 	return predecessor{
 		number:  inc.logStore.Metadata().Incarnations[inc.me],
@@ -117,7 +122,8 @@ func (inc *incarnation) resume(ctx context.Context) error {
 }
 
 // redeem returns nil if the token holders confirm that no other run has served since the predecessor stopped.
-// A run that resumed has voided the tokens. A run that caught up has registered a higher number with a holder.
+// If another run has resumed, the holders refuse the tokens. If another run has caught up, it has registered a
+// higher incarnation number with at least one holder, and that holder's reply carries the number.
 func (inc *incarnation) redeem(ctx context.Context) error {
 	note, err := inc.readNote()
 	if err != nil {
@@ -141,8 +147,8 @@ func (inc *incarnation) redeem(ctx context.Context) error {
 }
 
 // serveHandover issues a token or redeems one. Only a replica that is ready issues tokens, because one that is
-// starting might not know the latest incarnation numbers. The method answer ensures that: a
-// stopping replica does not set Starting in its question.
+// starting might not know the latest incarnation numbers. No check is needed here: a stopping replica's question
+// is not marked as Starting, and incarnation.answer refuses such questions until this replica is ready.
 func (inc *incarnation) serveHandover(q *pb.Handover, a *pb.Answer) {
 	if q.Token == 0 {
 		a.Token = inc.tokens.Issue(int(q.Replica), q.RunId)

@@ -23,10 +23,11 @@ import (
 )
 
 const (
-	// startCheckBytes bounds the permanent blobs that a start rehashes, newest first.
-	// Years of bundles would take too long, so the older ones are left to the scrubber.
+	// startCheckBytes bounds the permanent blobs that a start rehashes. Years of evidence bundles would take too
+	// long, so the rest are left to scrub. They are taken in the order of their files' names, and not by age.
 	startCheckBytes = 256 << 20
-	// journalPerLane lets the journal grow with the number of lanes, because a snapshot costs an fsync for each busy lane.
+	// journalPerLane is how many bytes the log store's journal may hold for each lane before a snapshot is due.
+	// A snapshot costs an fsync for each busy lane, so with many lanes snapshots must be rarer. See snapshotIfDue.
 	journalPerLane = 256 << 10
 )
 
@@ -50,19 +51,22 @@ type environment struct {
 	disk     disk.Disk
 	net      network
 	log      *slog.Logger
-	behind   chan struct{} // signalled when there is something to copy from the others
+	behind   chan struct{} // signalled when there is something to copy from the others, which wakes anti-entropy
 	counters counters
 }
 
-// counters are exported as metrics, which describe them.
+// counters are exported as metrics. metrics.go says what each counts.
 type counters struct{ batches, records, copied, repairs, rewrites atomic.Uint64 }
 
 // An incarnation is a replica's lanes and blobs, from the opening of the disk until the process stops or can no
 // longer vouch for the disk. It is safe for concurrent use.
 //
-// It starts without a number. In that state it answers only replicas that are starting too, and counts in no quorum.
-// It becomes ready when join gives it a new number, or when resume gives it that of a predecessor which stopped
-// cleanly. A failed write does not end it: it is silent until repairFromMemory succeeds.
+// Each incarnation of a replica has a number, by which others can tell that an acknowledgement came from an
+// earlier one (rule 3 in doc.go). An incarnation starts without its number. In that state it answers only replicas
+// that are starting too, and counts in no quorum. It becomes ready when join gives it a new number, or when resume
+// gives it the number of a predecessor which stopped cleanly.
+//
+// A failed write does not end an incarnation. It is only silent until repairFromMemory succeeds.
 type incarnation struct {
 	*environment
 	logStore *logstore.Store
@@ -71,12 +75,12 @@ type incarnation struct {
 	// runID is random. By it, other replicas can tell that this one has restarted, even before it has a number.
 	runID  uint64
 	number atomic.Uint64         // zero until it is ready, and then constant
-	space  atomic.Pointer[space] // as last measured
+	space  atomic.Pointer[space] // the free space on the disk, as last measured
 
 	storing sync.Mutex // held from checking that blobs fit on the disk until they are written
 
 	predecessor predecessor     // set by open, and then constant
-	tokens      handover.Keeper // the tokens given to other replicas when they stopped
+	tokens      handover.Keeper // the tokens given to other replicas when they stopped (handover.go)
 
 	mu        sync.Mutex                     // guards the fields below
 	uptime    time.Duration                  // for how long it has been ready and not paused
@@ -85,7 +89,7 @@ type incarnation struct {
 }
 
 // open starts an incarnation, which is not yet ready. It recovers what the disk holds, and checks it.
-// The random number becomes the run id.
+// The random number becomes the run id, and also makes this start's journal distinct (see logstore.Open).
 func (env *environment) open(random uint64) (*incarnation, error) {
 	inc := &incarnation{environment: env, runID: random, lastHeard: map[audit.LaneID]time.Duration{}, damaged: map[tile.Damage]bool{}}
 	var inLanes, inBlobs []error
@@ -103,6 +107,7 @@ func (env *environment) open(random uint64) (*incarnation, error) {
 	for _, problem := range append(inLanes, inBlobs...) {
 		env.log.Warn("what is missing here will be copied from the other replicas", "problem", problem)
 	}
+	// Give every replica an entry in the list of incarnation numbers, so that the list can be indexed.
 	inc.logStore.RaiseMetadata(logstore.Metadata{Incarnations: make([]uint64, env.replicas)})
 	if err := inc.blobs.Drop(inc.logStore.Metadata().Dropped); err != nil {
 		return nil, err
@@ -110,6 +115,7 @@ func (env *environment) open(random uint64) (*incarnation, error) {
 	for _, damage := range inc.logStore.Scan() {
 		inc.noteDamage(damage)
 	}
+	// Rehash every epoch's blobs, and then as many of the permanent ones, which are listed last, as the budget allows.
 	budget := int64(startCheckBytes)
 	for _, pack := range inc.blobs.Packs() {
 		if pack.Epoch == Permanent && budget < 0 {
@@ -127,7 +133,7 @@ func (env *environment) open(random uint64) (*incarnation, error) {
 // ready reports whether the incarnation has caught up or resumed, and so may count in quorums.
 func (inc *incarnation) ready() bool { return inc.number.Load() != 0 }
 
-// end makes every later sync fail, so that the incarnation sends no more replies. It returns why.
+// end makes every later sync fail, so that the incarnation sends no more replies. It returns its argument.
 func (inc *incarnation) end(why error) error {
 	inc.logStore.Stop(why)
 	return why
@@ -147,7 +153,7 @@ func (inc *incarnation) noteDamage(err error) error {
 	return err
 }
 
-// damagedTiles lists the tiles that await repair. Each lane's last tile comes
+// damagedTiles lists the tiles that await repair. Within a lane, later tiles come
 // first, because a copy of a tile is checked against the tile after it.
 func (inc *incarnation) damagedTiles() []tile.Damage {
 	inc.mu.Lock()
@@ -166,8 +172,8 @@ func (inc *incarnation) addUptime(d time.Duration) {
 	}
 }
 
-// heardFrom ends a lane's silence. It ignores a lane that no replica has
-// asked about, since a tap could otherwise fill memory with made-up lanes.
+// heardFrom notes that a lane's tap has just sent a batch. It ignores a lane that is not watched, that is,
+// one whose silence no replica has asked for. A tap could otherwise fill memory with made-up lanes.
 func (inc *incarnation) heardFrom(id audit.LaneID) {
 	inc.mu.Lock()
 	defer inc.mu.Unlock()
@@ -186,7 +192,8 @@ func (inc *incarnation) silence(id audit.LaneID) time.Duration {
 	return inc.uptime - inc.lastHeard[id]
 }
 
-// snapshotIfDue makes a snapshot if the journal has grown enough. It returns an error if any write has failed.
+// snapshotIfDue makes a snapshot of the log store once its journal fills three quarters of the space reserved for it.
+// With many lanes it waits longer, up to eight times that space. It returns an error if any write has failed.
 func (inc *incarnation) snapshotIfDue() error {
 	bytes, lanes := inc.logStore.Journalled()
 	forBusyLanes := min(int64(lanes)*journalPerLane, 8*inc.journal)
@@ -197,7 +204,8 @@ func (inc *incarnation) snapshotIfDue() error {
 }
 
 // repairFromMemory makes one attempt to go on after a failed write. The process has kept running, so it still knows
-// all that it has acknowledged, and needs no other replica. After logstore.ErrBeyondRepair, the incarnation must end.
+// all that it has acknowledged, and needs no other replica. If the error is logstore.ErrBeyondRepair,
+// the caller must end the incarnation.
 func (inc *incarnation) repairFromMemory() error {
 	if inc.space.Load().free == 0 {
 		return inc.logStore.Err() // the repair would read every tile, and then fail for lack of space
@@ -217,7 +225,8 @@ func (inc *incarnation) repairFromMemory() error {
 	return inc.sweep() // files of lanes that expired during the failure are still there
 }
 
-// raiseFlags durably sets flags on the lane of each head, and deletes the records that thereby expire.
+// raiseFlags durably marks the lane of each head as closed or pruned, whichever flags returns for that head.
+// It deletes the records that thereby expire.
 func (inc *incarnation) raiseFlags(heads []audit.Head, flags func(*audit.Head) logstore.Flags) error {
 	expired := false
 	for _, head := range heads {
@@ -244,8 +253,9 @@ func (inc *incarnation) sweep() error {
 	return err
 }
 
-// dropBlobs deletes the blobs of every epoch up to the given one. It deletes them before it syncs the record of that, since
-// the sync may need the space. If the replica crashes in between, the ledger or another replica tells it again to drop them.
+// dropBlobs deletes the blobs of every epoch up to the given one. It deletes the files before it syncs Metadata.Dropped,
+// since the sync may need their space. If the replica crashes in between, the ledger or another replica
+// tells it again to drop them.
 func (inc *incarnation) dropBlobs(through uint64) error {
 	inc.logStore.RaiseMetadata(logstore.Metadata{Dropped: through})
 	if err := inc.blobs.Drop(through); err != nil {

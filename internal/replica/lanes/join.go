@@ -13,11 +13,14 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file is how a starting replica catches up. It cannot tell whether its disk is current, so it copies from other
+// replicas, called its sources, before it counts in any quorum. See "How a replica comes back" in doc.go.
+
 var errTooFew = errors.New("waiting for all other replicas, or for a majority that has caught up")
 
 // ErrDisksLost means that a majority of replicas have empty or damaged lanes. A committed record may have
-// been on those disks alone, so no replica catches up, whatever the others hold. The refusal
-// is not stored: it ends if the lost disks turn up again.
+// been on those disks alone, so no replica catches up, whatever the others hold. The refusal is not
+// recorded on disk, so it ends if the lost disks turn up again.
 var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or damaged lanes")
 
 // join makes one attempt to catch up, and the incarnation is ready if it succeeds. It assumes that this disk may be
@@ -26,14 +29,15 @@ var ErrDisksLost = errors.New("a majority of the replicas' disks have empty or d
 // It puts three questions to the same sources:
 //
 //  1. Which incarnation numbers do you know?
-//  2. Register this higher one.
-//  3. What do you hold?
+//  2. Register this higher number for me.
+//  3. What do you hold? The answer is called an inventory.
 //
 // The attempt fails if a source restarts in between. So there is one moment at which all the sources
 // know the new number, and everything that they held at that moment is copied. The package's comment
 // explains why that is enough.
 //
-// The commit point is the sync of the Genesis flag. After a crash before it, a disk that counted as lost still does.
+// The commit point is the sync of logstore.Metadata.Genesis, the flag that says that this disk has lost nothing.
+// If the disk was found empty or damaged, and the replica crashes before that sync, the disk still counts as lost.
 //
 // If there are too few sources, join tries to resume from a clean stop instead (handover.go).
 func (inc *incarnation) join(ctx context.Context) error {
@@ -58,8 +62,9 @@ func (inc *incarnation) join(ctx context.Context) error {
 	}
 	for _, r := range sources {
 		inc.mergeIncarnations(r.Incarnations)
-		// A number that an earlier run registered cannot be used again. The source may instead just
-		// have heard of it from another source. That looks the same, and the next attempt takes a higher number.
+		// Prior is what the source knew before the registration. If that includes this number, an earlier run of this
+		// replica may have registered it, so it cannot be used. The source may instead just have heard this attempt's
+		// number from another source. The two cases look the same, so the next attempt takes a higher number.
 		if len(r.Prior) != inc.replicas || r.Prior[inc.me] >= number {
 			return fmt.Errorf("incarnation number %d is taken", number)
 		}
@@ -86,9 +91,11 @@ func (inc *incarnation) join(ctx context.Context) error {
 	return nil
 }
 
+// inventory is the question that asks a replica for a list of all the lanes and blobs that it holds.
 var inventory = &pb.Question{Kind: &pb.Question_Inventory{Inventory: &pb.Inventory{}}}
 
-// findSources returns the replies of a majority of the cluster that has caught up, or else those of all the other replicas.
+// findSources chooses the sources, and returns their replies to the first question. They are replicas that have caught
+// up and that make up a majority of the cluster without this one, or else they are all the other replicas.
 //
 // A majority that includes replicas which are starting would not do. One of those may have lost a write, and the
 // only replica that still has it may be the one left out. Among all the others, at least one has kept each write.
@@ -110,8 +117,8 @@ func (inc *incarnation) findSources(ctx context.Context) ([]reply, error) {
 }
 
 // lostDisks counts the disks that were found empty or damaged, among this replica's and those that the inventories describe.
-// Such a disk has no Genesis flag, and regains it only at the very end of a successful join. So replicas that
-// have copied part of the data, and have perhaps restarted since, cannot vouch for each other.
+// Such a disk has no Genesis flag, and regains it only at the very end of a successful join. So a disk that
+// has copied only part of the data still counts as lost, even if its replica has restarted since.
 func (inc *incarnation) lostDisks(inventories []reply) int {
 	lost := countLost(inventories)
 	if !inc.logStore.Metadata().Genesis {
@@ -188,11 +195,12 @@ func (inc *incarnation) copyAll(ctx context.Context, sources []reply) error {
 	return errors.Join(errs...)
 }
 
-// forgetUnconfirmed drops this replica's copy of a lane that has a damaged tile which no source lists. The lane is then
-// copied afresh. That is safe if the sources hold all that was ever confirmed, since the tile is then no part of it.
+// forgetUnconfirmed deals with a damaged tile that no source's copy of the lane is long enough to include. It drops
+// this replica's whole copy of the lane, which is then copied afresh. That is safe if the sources hold every record
+// that was ever confirmed (committed, or included in a cut), because the records that only this replica had were not.
 //
-// But the damage makes this disk a bad one too. If it and the sources' lost disks are
-// a majority, the tile may have been confirmed by just those, and it must not be dropped.
+// But the damage makes this disk count as lost too. If this disk and the sources' lost disks are a majority,
+// the tile may have been confirmed by just those disks, and it must not be dropped.
 func (inc *incarnation) forgetUnconfirmed(damage tile.Damage, sources []reply) error {
 	_, tree := inc.logStore.Lane(damage.Lane)
 	loss, proven := disk.ProvenLoss(tree.Verify(damage.Tile))

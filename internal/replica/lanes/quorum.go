@@ -11,6 +11,9 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file sends questions, which are one replica's requests to the others, and decides which replies count towards
+// a quorum. A replica is identified by its index among the accord's replicas.
+
 // How long to wait for an answer. A timeout is never taken to mean anything about what a replica holds.
 const (
 	shortTimeout    = 2 * time.Second
@@ -24,7 +27,8 @@ type network interface {
 	ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply]
 }
 
-// A reply is an answer and its sender. The network has checked that Incarnations has a number for every replica.
+// A reply is an answer and its sender. Its Incarnations holds the highest incarnation number that the sender
+// knows for each replica. The network has checked that the list has a number for every replica.
 type reply struct {
 	from int
 	*pb.Answer
@@ -43,7 +47,8 @@ func (inc *incarnation) others() []int { return slices.Delete(inc.everyone(), in
 
 func (inc *incarnation) isMajority(n int) bool { return n > inc.replicas/2 }
 
-// ask sends q over the network, marked with whether this incarnation is still starting.
+// ask sends q over the network, marked with whether this incarnation is still starting, that is, not ready.
+// A replica that is starting itself answers only questions with that mark.
 func (inc *incarnation) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
 	return inc.net.ask(ctx, to, &pb.Question{Starting: !inc.ready(), Kind: q.Kind}, timeout)
 }
@@ -57,7 +62,8 @@ func (inc *incarnation) askOne(ctx context.Context, to int, q *pb.Question, time
 }
 
 // askMajority sends q to every replica, and returns as soon as it has a quorum of replies. Only replies from
-// ready replicas count, and only those that are not stale. If enough is not nil, it must also accept the replies.
+// ready replicas count, and only those that are not stale (see dropStale). If enough is not nil, askMajority
+// also waits until enough returns true for those replies. It asks up to three times, if stale replies spoil the quorum.
 // If there is no such quorum, askMajority returns the replies that do count, with ErrNoMajority.
 func (inc *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout time.Duration, enough func([]reply) bool) ([]reply, error) {
 	var valid []reply
@@ -80,7 +86,9 @@ func (inc *incarnation) askMajority(ctx context.Context, q *pb.Question, timeout
 	return valid, ErrNoMajority
 }
 
-// dropStale returns the replies whose senders are not known, from any of the replies, to have begun a later incarnation.
+// dropStale returns the replies that are not stale. A reply is stale if another reply shows that its sender has since
+// begun a later incarnation, and so may have lost what it reported. For example, B replies as incarnation 4,
+// and C's reply lists B at 5. Then B's reply is dropped. This is rule 3 in doc.go.
 func dropStale(replies []reply) []reply {
 	var latest []uint64
 	for _, r := range replies {

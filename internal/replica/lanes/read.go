@@ -10,7 +10,13 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file finds one record of a lane and proves that it is under a given head, for Store.Record and Store.Find.
+//
+// Each record carries its lane's running totals of exchanges and of bytes, up to and including itself. So the record
+// that holds a given exchange or byte is found by binary search, and can be recognised without its neighbours.
+
 // A query names one record under a head: the k-th record, or the one that holds the k-th exchange or byte.
+// All three are counted from 0.
 type query struct {
 	head *audit.Head
 	by   pb.Prove_By
@@ -38,6 +44,7 @@ func (q query) check() error {
 }
 
 // matches reports whether r, at the given index, is the record that the query names.
+// For example, a record of 30 bytes whose running total is 100 holds the bytes 70 to 99.
 func (q query) matches(index uint64, r *audit.Record) bool {
 	if q.by == pb.Prove_INDEX {
 		return index == q.k
@@ -46,7 +53,7 @@ func (q query) matches(index uint64, r *audit.Record) bool {
 	return after-own <= q.k && q.k < after
 }
 
-// verify checks a range of one record against the query and its signed head, so that damage can never become a wrong answer.
+// verify checks a result of lookUp against the query and its signed head, so that damage can never become a wrong answer.
 func (q query) verify(p logstore.RecordRange) (audit.Proof, error) {
 	record, err := audit.ParseRecord(p.Records)
 	if err == nil && !q.matches(p.From, &record) {
@@ -84,7 +91,8 @@ func (inc *incarnation) prove(ctx context.Context, q query) (audit.Proof, error)
 	return audit.Proof{}, fmt.Errorf("no replica in reach has lane %s up to %d: %w", q.head.Lane, q.head.Size, ErrNoMajority)
 }
 
-// lookUp answers a query from this replica's records. The caller must verify the result.
+// lookUp answers a query from this replica's records. The result is a range of one record, whose Proof is
+// the record's inclusion path under the query's head. The caller must verify the result.
 func (inc *incarnation) lookUp(q query) (p logstore.RecordRange, err error) {
 	state, tree := inc.logStore.Lane(q.head.Lane)
 	switch {

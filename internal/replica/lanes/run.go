@@ -16,6 +16,9 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file drives the store in production. It opens one incarnation after another (see incarnation.go), and gives each
+// its clock, its connections and its background tasks.
+
 const (
 	// tick is how often a store does its periodic work.
 	tick             = 50 * time.Millisecond
@@ -24,6 +27,7 @@ const (
 	// a replica whose disk fails again and again out of most quorums.
 	repairEvery = time.Second
 
+	// The scrubber rehashes all stored records and blobs, again and again, to find damage early (incarnation.scrub).
 	scrubRate  = 16 << 20         // bytes a second, which covers the receipt window at full load in a quarter of an hour
 	scrubStep  = 256 << 10        // bytes read at once, few enough that no batch has to wait for them
 	scrubEvery = 10 * time.Second // the pause between passes
@@ -51,7 +55,7 @@ func (s *Store) connect() (disconnect func()) {
 			net[i] = service{store: s}.Ask
 			continue
 		}
-		conn := s.self.RPC.DialNew(name) // so that copying never holds up the ledger's heartbeats
+		conn := s.self.RPC.DialNew(name) // not shared with the ledger, so that copying never holds up Raft's heartbeats
 		conns = append(conns, conn)
 		client := pb.NewLanesClient(conn)
 		net[i] = func(ctx context.Context, q *pb.Question) (*pb.Answer, error) { return client.Ask(ctx, q) }
@@ -73,7 +77,7 @@ func (s *Store) report(err error) {
 }
 
 // runIncarnation opens the disk and runs one incarnation's background tasks. It
-// returns when running is cancelled, or with the error that ended the incarnation.
+// returns when the context running is cancelled, or with the error that ended the incarnation.
 func (s *Store) runIncarnation(running context.Context) error {
 	if err := folder(s.self.Dir).Make(); err != nil {
 		return err
@@ -138,8 +142,8 @@ func (s *Store) maintain(ctx context.Context, inc *incarnation) error {
 	return nil
 }
 
-// keepUp makes one attempt to join the other replicas. Once that has succeeded,
-// each call waits until a round of anti-entropy is due, and runs it.
+// keepUp is called again and again. While the incarnation is not ready, each call makes one attempt to catch up (join).
+// After that, each call waits until a round of anti-entropy is due, and runs it.
 func (s *Store) keepUp(ctx context.Context, inc *incarnation) {
 	if !inc.ready() {
 		if err := inc.join(ctx); err == nil {

@@ -13,6 +13,9 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file connects the store to the network. service receives taps' batches and other replicas' questions, and
+// peers sends this replica's own questions. answer.go has what is done with each message.
+
 // Access says who may call the service that Register adds.
 var Access = rpc.Access{
 	pb.Lanes_Append_FullMethodName: {audit.Tap},
@@ -74,7 +77,7 @@ func (s service) Ask(ctx context.Context, q *pb.Question) (*pb.Answer, error) {
 	return a, nil
 }
 
-// peers is the network over gRPC. It has one function for each replica, including this one.
+// peers implements network (quorum.go) over gRPC. It has one function for each replica, including this one.
 type peers []func(context.Context, *pb.Question) (*pb.Answer, error)
 
 func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.Duration) iter.Seq[reply] {
@@ -82,7 +85,8 @@ func (p peers) ask(ctx context.Context, to []int, q *pb.Question, timeout time.D
 		replies := make(chan reply, len(to))
 		for _, i := range to {
 			go func() {
-				// The call outlives a caller that has its quorum already, so that the slowest replica gets the write too.
+				// The call goes on even after the caller has its quorum and cancels ctx,
+				// so that the slowest replica gets the write too.
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 				defer cancel()
 				a, err := p[i](ctx, q)

@@ -10,11 +10,14 @@ import (
 // records a receipt window later. Before that, the epoch needs a seal, a draw with its proofs, openings, votes,
 // a bundle and the passing of ledger time, all of which are writes. So a replica keeps a reserve. As its disk
 // fills, it refuses new work first, and the writes that finish old work last.
+//
+// For example, with a reserve of 1 GiB, taps' records are refused once less than 1 GiB is free. The oldest epoch's
+// openings are taken until 384 MiB is left, and evidence bundles until 128 MiB is left.
 
 // reserve is the free space below which a disk counts as full. A disk of under 8 GiB reserves an eighth of its size instead.
 const reserve = 1 << 30
 
-// A priority is how many eighths of the reserve a write must leave free.
+// A priority is how many eighths of the reserve a write must leave free. So a lower number is more urgent.
 type priority uint64
 
 const (
@@ -22,9 +25,10 @@ const (
 	newWork priority = 8
 	// oldestEpoch is the proofs and openings of the epoch that will be archived next.
 	oldestEpoch priority = 3
-	// catchingUp is what a replica must copy from the others in order to join them, or to hold a cut.
+	// catchingUp is what a replica must copy from the others at its start (join.go), or so that an epoch can be cut (cut.go).
 	catchingUp priority = 2
-	// archiving is bundles, and the sync that lets ledger time advance. The last eighth is left for the ledger's own file.
+	// archiving is evidence bundles, and the test write (Store.Writable) that must succeed before ledger time advances.
+	// The last eighth is left for the ledger's own file.
 	archiving priority = 1
 )
 
@@ -64,8 +68,9 @@ func (inc *incarnation) hasRoomForBlobs(epoch uint64, size int) bool {
 	if epoch == Permanent {
 		return inc.hasRoom(archiving, size)
 	}
-	// A later epoch's blobs are taken until the disk is full, even if the last of them reach into the reserve.
-	// If they were refused any sooner, the replica would still take taps' records while it refused their openings.
+	// The oldest epoch is the first whose blobs have not been dropped. A later epoch's blobs are taken until the disk
+	// counts as full, even if the last of them reach into the reserve. If they were refused any sooner, the replica
+	// would still take taps' records while it refused the openings of those records.
 	oldest := inc.logStore.Metadata().Dropped + 1
 	return inc.hasRoom(oldestEpoch, size) && (epoch <= oldest || !inc.full())
 }

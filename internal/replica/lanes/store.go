@@ -21,12 +21,15 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file is the package's interface. Most methods only find the current incarnation (incarnation.go), check
+// that it is ready, and pass the call on to it. doc.go explains the protocol and its words.
+
 var (
 	// ErrNoMajority means that too few replicas answered. The operation may still take effect.
 	ErrNoMajority = errors.New("no majority of replicas is answering")
 	// ErrFenced means that the lane takes no more records, so its tap must open the next lane.
 	ErrFenced = logstore.ErrFenced
-	// ErrPruned means that a record has expired.
+	// ErrPruned means that a record has expired: its epoch is past the receipt window (see Store.Prune).
 	ErrPruned = tile.ErrPruned
 	// ErrDropped means that an epoch's blobs have been deleted.
 	ErrDropped = blob.ErrDropped
@@ -46,14 +49,16 @@ type Hooks struct {
 	// Admit says whether a lane may take a batch. It returns nil if so, ErrFenced if the lane never will again,
 	// and any other error to make the tap retry. A tap that is made to retry does not count as silent.
 	Admit func(audit.LaneID) error
-	// Fork is given verified proof that a lane has two histories, perhaps many times. The lane is already fenced.
+	// Fork is given verified proof that a lane has two histories. It may be called many times for one lane.
+	// This replica has already fenced the lane.
 	Fork func(*audit.Fork)
 }
 
 // folder returns where a replica with the given data folder keeps its lanes and blobs.
 func folder(dir string) disk.Folder { return disk.Folder(filepath.Join(dir, "lanes")) }
 
-// Create writes a replica's genesis. It is run once for each replica when the cluster is founded, and never at a start.
+// Create writes a replica's genesis: an empty store that is marked as having lost nothing.
+// It is run once for each replica when the cluster is founded, and never at a start.
 func Create(self *node.Self) error {
 	if err := folder(self.Dir).Make(); err != nil {
 		return err
@@ -69,7 +74,7 @@ type Store struct {
 	current     atomic.Pointer[incarnation] // nil while the disk is being opened, and once Run has returned
 	notReady    atomic.Pointer[error]       // the latest reason for not being ready
 	syncSeconds prometheus.Histogram
-	questions   atomic.Int64 // how many are being answered
+	questions   atomic.Int64 // how many questions from replicas are being answered (see service.Ask)
 
 	// stopped is the last incarnation, if nothing was wrong with it when Run was told to return.
 	// Run writes it, and HandOver reads it afterwards.
@@ -103,7 +108,7 @@ func (s *Store) Err() error {
 }
 
 // Full returns ErrFull while new work is refused for lack of space, and otherwise nil.
-// A full replica goes on with the audit of what it holds: see space.go.
+// A full replica still takes the writes that finish the audit of its oldest epoch: see space.go.
 func (s *Store) Full() error {
 	if inc := s.current.Load(); inc != nil && inc.full() {
 		return ErrFull
@@ -111,9 +116,9 @@ func (s *Store) Full() error {
 	return nil
 }
 
-// Cut returns a head for each edge's lane, whose records a majority of replicas holds. The head is not below the
-// edge's Previous, and covers every record that was committed before the call. If the edge asks for a fence,
-// it covers every record that ever will be committed.
+// Cut finds the heads at which an epoch can end. Each [Edge] asks about one lane, and gets one head, in the same order.
+// A majority of replicas holds that head's records. The head is not below the edge's Previous, and covers every record
+// that was committed before the call. If the edge asks for a fence, the head covers every record that ever will be committed.
 //
 // Cut fails with ErrFenced if one of the lanes is already closed, which means that the caller has missed a seal.
 func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
@@ -124,8 +129,8 @@ func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 	return inc.cut(ctx, edges)
 }
 
-// Silence returns, for each lane, a duration for which no replica of some majority has heard from the lane's tap.
-// A replica counts only the time for which it was running and caught up, since it was first asked about the lane.
+// Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer.
+// A replica starts to measure when it is first asked about a lane, and counts only the time in which it is running and ready.
 func (s *Store) Silence(ctx context.Context, lanes []audit.LaneID) ([]time.Duration, error) {
 	inc, err := s.ready()
 	if err != nil {
@@ -144,8 +149,9 @@ func (s *Store) Size(id audit.LaneID) (uint64, error) {
 	return state.Head.Size, nil
 }
 
-// Close ends each lane at the head where a seal closed it. Records beyond that head are never served again.
-// Like Prune and DropBlobs, it acts on this replica and may be repeated. Anti-entropy spreads it to the others.
+// Close ends each lane at the head where a seal closed it. It does not close the store. Records beyond that head are
+// never served again. Like Prune and DropBlobs, it acts on this replica alone and may be repeated. The other replicas
+// learn of the change when they next compare their state with this one's (antientropy.go).
 func (s *Store) Close(heads ...audit.Head) error {
 	inc, err := s.ready()
 	if err != nil {
@@ -154,7 +160,7 @@ func (s *Store) Close(heads ...audit.Head) error {
 	return inc.raiseFlags(heads, closedAt)
 }
 
-// Prune lets each lane's records expire, up to the size of a sealed head. A lane that is closed and wholly
+// Prune lets the records under each of the given sealed heads expire. A lane that is closed and wholly
 // pruned is forgotten, once the same tap's earlier lanes have been.
 func (s *Store) Prune(heads ...audit.Head) error {
 	inc, err := s.ready()
@@ -173,7 +179,8 @@ func (s *Store) Record(ctx context.Context, head audit.Head, index uint64) (audi
 	return s.prove(ctx, query{&head, pb.Prove_INDEX, index})
 }
 
-// Find is like Record, for the record that holds the lane's k-th exchange with output or k-th byte, counted from 0.
+// Find is like Record, but looks for the record in which a sample falls. Depending on by, that is the record of the
+// lane's k-th exchange that had output, or of its k-th byte of output. Both are counted from 0.
 func (s *Store) Find(ctx context.Context, head audit.Head, by audit.Basis, k uint64) (audit.Proof, error) {
 	if by == audit.ByByte {
 		return s.prove(ctx, query{&head, pb.Prove_BYTE, k})
@@ -190,7 +197,7 @@ func (s *Store) prove(ctx context.Context, q query) (audit.Proof, error) {
 }
 
 // PutBlobs stores blobs of an epoch on a majority, and returns their SHA-256 hashes.
-// The caller must not change them afterwards, since the slowest replicas may still be receiving them.
+// The caller must not change the blobs afterwards, since the slowest replicas may still be receiving them.
 func (s *Store) PutBlobs(ctx context.Context, epoch uint64, blobs ...[]byte) ([]audit.Hash, error) {
 	inc, err := s.ready()
 	if err != nil {
@@ -241,7 +248,7 @@ func (s *Store) DropBlobs(through uint64) error {
 	return inc.dropBlobs(through)
 }
 
-// A Report is the result of Check.
+// A Report is the result of Check: how much it read, and the damage that it found.
 type Report struct {
 	Lanes     int
 	Records   uint64

@@ -6,6 +6,9 @@ import (
 	pb "github.com/tapseal/tapseal/proto/lanepb"
 )
 
+// This file converts between the package's types and the messages in proto/lanepb.
+// The functions named wire... make a message, and those named parse... read one.
+
 // parseHead decodes a head, without verifying its signature.
 func parseHead(data []byte) (*audit.Head, error) {
 	head := new(audit.Head)

@@ -1,12 +1,14 @@
 // Package blob is one replica's durable copy of the blobs. It knows nothing of other replicas.
 // Read blob.go first. pack.go has the file format, and scrub.go deals with damage.
 //
-// A blob is named by its SHA-256, and belongs to an epoch, with which it is deleted. The blobs of one Put
+// A blob is something too large for the ledger, such as an opening or an evidence bundle.
+// It is named by its SHA-256, and belongs to an epoch, with which it is deleted. The blobs of one Put
 // share an immutable file, called a pack, so that thousands of them cost one fsync. Memory holds an index
-// of all blobs, which Open rebuilds from the packs.
+// of all blobs, which Open rebuilds from the packs. A blob that is in that index is said to be listed.
 //
 // Every read is checked against the blob's name. A blob that cannot be read is taken out of the index,
-// so that anti-entropy will copy it from another replica. Its file is deleted only if it is proven corrupt.
+// so that package lanes sees that it is missing, and copies it from another replica. Its pack is deleted
+// only if the pack is proven corrupt, and not after a mere I/O error.
 package blob
 
 import (
@@ -52,7 +54,7 @@ type epochBlobs struct {
 	sum        audit.Hash          // the hash of the listed names in order, or zero if it must be computed again
 }
 
-// A Summary tells cheaply whether two replicas hold the same blobs of an epoch.
+// A Summary tells cheaply whether two replicas hold the same blobs of an epoch. Sum is the hash of the blobs' names, in order.
 type Summary struct {
 	Epoch uint64
 	Sum   audit.Hash
@@ -181,7 +183,7 @@ func (s *Store) writePack(epoch uint64, p *pack) error {
 	return err
 }
 
-// Get returns a blob, if the store has an intact copy of it.
+// Get returns a blob, if the store has an intact copy of it. If the read fails, Get also scrubs the blob's pack.
 func (s *Store) Get(epoch uint64, hash audit.Hash) ([]byte, bool) {
 	// If the first attempt fails, a scrub may move the blob to a new pack, or find that an unreadable
 	// pack can be read again. If the scrub itself fails, the periodic one will retry.
@@ -277,7 +279,7 @@ type Pack struct {
 	File  string
 }
 
-// Packs lists the packs, with the permanent ones last.
+// Packs lists the packs, latest epoch first, so the permanent ones come last. Within an epoch they are not in order of age.
 func (s *Store) Packs() (packs []Pack) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -290,8 +292,9 @@ func (s *Store) Packs() (packs []Pack) {
 	return packs
 }
 
-// CheckPresent fails unless the file of every pack that holds blobs has its index and its full size.
-// A pack is synced before it is listed and never changes, so a later write that fails cannot harm its content.
+// CheckPresent fails unless the file of every pack has its index and its full size. It skips the packs that are known
+// to be unreadable. It is for use after a failed write, and need not rehash the blobs: a pack is synced before it is
+// listed and never changes, so a later write that fails cannot harm its content.
 func (s *Store) CheckPresent() error {
 	s.changing.Lock()
 	defer s.changing.Unlock()

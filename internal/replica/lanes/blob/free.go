@@ -7,8 +7,11 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Free unlists some blobs before the rest of their epoch is dropped, and deletes each pack that then has no
-// listed blob. Free is not durable: the next Open lists whatever is still on the disk.
+// Free gives up some blobs early, before Drop deletes the rest of their epoch, to make room on a full disk.
+// It takes them out of the index, and deletes each pack (file of blobs) that has no other blob in the index.
+// It also remembers them, so that Lacks does not ask for them to be copied back.
+//
+// Free is not durable: the next Open lists whatever is still on the disk.
 func (s *Store) Free(epoch uint64, hashes []audit.Hash) error {
 	s.changing.Lock()
 	defer s.changing.Unlock()

@@ -12,15 +12,16 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
-// A pack's file holds the length of its index (4 bytes), the index's checksum (4), the index, and then
-// the blobs in the order of the index.
+// A pack is one immutable file of blobs, all of the same epoch. Its index lists each blob's hash and size.
+// The file holds the length of the index (4 bytes), the index's checksum (4), the index, and then the blobs in
+// the order of the index.
 const (
 	suffix      = ".pack"
 	version     = 1
 	headerBytes = 8
 )
 
-// A pack is a file of blobs while it is being built or decoded.
+// A pack is the content of such a file, while it is being built or decoded.
 type pack struct {
 	version uint8
 	epoch   uint64

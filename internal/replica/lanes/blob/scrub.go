@@ -9,10 +9,11 @@ import (
 	"github.com/tapseal/tapseal/internal/disk"
 )
 
-// Scrub rehashes a pack, and returns how many bytes it read and whether the pack needed repair.
+// Scrub rehashes a pack (one file of blobs), and returns how many bytes it read and whether the pack needed repair.
 //
-// The intact blobs of a damaged pack move to a new pack. The others are unlisted, so that anti-entropy
-// copies them from another replica. The file itself is deleted only if each of those is proven to be lost.
+// The intact blobs of a damaged pack move to a new pack. The others are unlisted, that is, taken out of the index,
+// so that package lanes copies them from another replica. The damaged file is deleted only if each of the unlisted
+// blobs is proven to be lost (see disk.Loss).
 // After an I/O error the file is kept, and a later scrub that can read it lists its blobs again.
 func (s *Store) Scrub(p Pack) (read int64, damaged bool, err error) {
 	items, read, checkErr := checkPack(s.disk, p.File)

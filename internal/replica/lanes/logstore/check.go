@@ -9,7 +9,8 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
-// Scan reads every tile, and returns those that must be fetched from another replica.
+// Scan reads every full tile and verifies its checksum. It returns the tiles that are absent, corrupt or unreadable,
+// which must be fetched from another replica.
 func (s *Store) Scan() (damaged []tile.Damage) {
 	for _, id := range s.Lanes() {
 		_, tree := s.Lane(id)
@@ -57,7 +58,8 @@ func Check(d disk.Disk, a *audit.Accord) (Report, error) {
 	return r, nil
 }
 
-// An overlayDisk keeps in memory the tiles that a replay writes, so that Check leaves the real disk untouched.
+// An overlayDisk keeps in memory the tiles that load writes as it replays the journal, so that Check leaves
+// the real disk untouched.
 type overlayDisk struct {
 	disk.Disk
 	written map[tileLocation][]byte

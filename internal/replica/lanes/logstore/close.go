@@ -6,9 +6,12 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// Close is for a clean stop. It writes all that a stopped store has in memory as a snapshot with no journal
-// after it, and returns that snapshot's digest. A crash meanwhile leaves the previous snapshot and its journal.
-// The store stays stopped, and nothing else may be using it.
+// Close is for a clean stop. Call it after Stop, when nothing else is using the store, which stays stopped.
+// It writes all that the store has in memory as a snapshot with no journal after it. A crash meanwhile leaves the
+// previous snapshot and its journal.
+//
+// It returns the snapshot's digest. The next start compares that with OpenedAs, to tell whether the disk is
+// just as this stop left it (see package handover).
 func (s *Store) Close() (audit.Hash, error) {
 	s.snapshotting.Lock()
 	defer s.snapshotting.Unlock()

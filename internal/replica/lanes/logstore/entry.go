@@ -27,7 +27,7 @@ const (
 	metadataEntry             // the store has this metadata
 )
 
-// code encodes or decodes an entry.
+// code encodes or decodes an entry, depending on the direction of c (see package canon).
 func (e *entry) code(c *canon.Coder) {
 	canon.Enum(c, &e.kind, metadataEntry)
 	if e.kind == metadataEntry {

@@ -15,17 +15,18 @@ import (
 // A journal is the write-ahead log that all lanes share. It does group commit: a caller that needs a sync while
 // none is under way writes all pending entries as one group, and syncs once for everybody who is waiting.
 //
-// Each snapshot starts a new generation of the journal. Generations alternate between two preallocated files,
-// which are overwritten in place, because syncing an overwrite is much cheaper than syncing a file that grows.
+// A generation is the part of the journal between two snapshots (snapshot.go).
+// Generations alternate between two preallocated files, which are overwritten in place, because syncing
+// an overwrite is much cheaper than syncing a file that grows.
 // Each group carries its generation, so the remains of an earlier generation are never taken for entries.
 type journal struct {
 	disk disk.Disk
-	size int64 // reserved for each file
+	size int64 // bytes preallocated for each file, which may grow beyond them
 
 	mu             sync.Mutex
 	idle           sync.Cond // signalled when writing ends
-	pending, spare []byte    // two buffers for a group: room for its header, then entries
-	added, synced  uint64    // counts of entries
+	pending, spare []byte    // pending collects the next group, behind room for its header; they swap at each write
+	added, synced  uint64    // how many entries were ever queued, and how many of those have been written
 	writing        bool      // a group is being written, with mu released
 	at             position
 	err            error // while it is set, what is on disk is unknown, and every sync fails
@@ -110,8 +111,8 @@ func (p *position) write(d disk.Disk, group []byte) error {
 	return d.Sync(file)
 }
 
-// rotate waits for any write in progress, and starts the next generation. That generation
-// will overwrite the one before the current, so the current one's snapshot must be in place.
+// rotate waits for any write in progress, and starts the next generation. For example, generation 8 will overwrite
+// the file of generation 6. So before anything is synced into 8, the snapshot that began 7 must be in place.
 func (j *journal) rotate() (generation uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
@@ -178,8 +179,10 @@ func (j *journal) stoppedError() error {
 // parseJournal returns the entries of a generation's groups, up to the first group that is torn, stale or corrupt.
 //
 // A bad last group is what a crash leaves, so it is not reported. If it was in fact corrupted after its sync, the disk
-// looks like an old copy, which the start-up guard assumes anyway. A bad group with a later one after it is
-// reported as damaged, because a group is written only once the one before it has been synced.
+// looks like an old copy. That is harmless, because a starting replica assumes that its disk may be one (see package lanes).
+//
+// A bad group with a later one after it is reported as damaged. A crash cannot leave that, because a group
+// is written only once the one before it has been synced.
 func parseJournal(data []byte, generation uint64) (groups [][]byte, damaged bool) {
 	tag := binary.BigEndian.AppendUint64(nil, generation)
 	for len(data) > groupHeader {

@@ -9,8 +9,12 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
+// This file adds records to a lane, and reads them out for other replicas. Records always come with a head, the tap's
+// signed statement of the lane's size and Merkle root, and are kept only if they provably lead to that root.
+// They come either from the tap itself (Append) or from another replica (Offer).
+
 var (
-	// ErrFenced reports a batch for a fenced lane, or a head beyond its close.
+	// ErrFenced reports a batch for a fenced lane, or a head beyond the one at which the lane was closed.
 	ErrFenced = errors.New("the lane is fenced")
 	// ErrBadRecords reports records that cannot belong to the head that they came with, or whose running totals are wrong.
 	ErrBadRecords = errors.New("the records do not fit their head")
@@ -18,6 +22,9 @@ var (
 
 // A RecordRange is a run of consecutive records, with what a receiver needs to check them against a head.
 // The zero RecordRange is empty.
+//
+// Start is needed when the receiver lacks records before From that the sender has pruned. It holds the Merkle hashes
+// that stand for all the records before From (see tile.Tree.Start), so that the receiver can go on without them.
 type RecordRange struct {
 	From    uint64       // the index of the first record
 	Records []byte       // encoded
@@ -30,7 +37,7 @@ type Outcome struct {
 	Held     bool        // the store has the head's records, and will report no lower head from now on
 	Have     uint64      // how many records the store has, which is where the sender should go on
 	Diverged bool        // the head contradicts the records in the store
-	Fork     *audit.Fork // the proof of that, if there is enough to make one
+	Fork     *audit.Fork // the proof that the tap signed two histories, if there is enough to make one
 }
 
 // Append takes a batch from the lane's writer. The caller has checked the head's signature.
@@ -81,6 +88,7 @@ func (s *Store) put(l *lane, head *audit.Head, run RecordRange) (Outcome, error)
 		}
 		tree.Base = run.From / tile.Records * tile.Records
 	}
+	// grow is the journal entry for those records in run that the tree does not have yet.
 	grow := entry{kind: recordsEntry, lane: l.id, at: tree.Size()}
 	if run.From <= grow.at && grow.at < run.From+count {
 		grow.data = run.Records[(grow.at-run.From)*audit.RecordSize:]
@@ -135,9 +143,9 @@ func (s *Store) put(l *lane, head *audit.Head, run RecordRange) (Outcome, error)
 // maxOutput bounds the bytes that one record may count, so that an epoch's totals cannot overflow. No frame is larger.
 const maxOutput = 64 << 20
 
-// checkTotals checks that each new record's running totals follow from those of the record before it, and
-// that head has the right totals if the tree has reached it. Without this check, one false total
-// that a tap had signed would stop every later seal or draw.
+// checkTotals checks that each new record's running totals, of the lane's exchanges and bytes, follow from those of the
+// record before it. If the tree has reached head, it also checks the totals in head. Without these checks,
+// one false total that a tap had signed would stop every later seal or draw.
 func (l *lane) checkTotals(tree *tile.Tree, grow *entry, head *audit.Head) error {
 	totals, known, err := l.totalsAt(tree, grow.at)
 	if err != nil {
@@ -181,8 +189,9 @@ func (l *lane) totalsAt(tree *tile.Tree, size uint64) (_ audit.Totals, known boo
 	return r.Totals, err == nil, err
 }
 
-// fork tries to prove that head contradicts the lane's own head. The proof needs the records of the longer
-// history back to where the two diverge. If they are not at hand, fork returns nil.
+// fork tries to prove that head contradicts the lane's own head. The proof shows that the longer history, cut back
+// to the shorter head's size, has another root than that head. It needs the records of the longer history back to
+// where the two diverge. If they are not at hand, fork returns nil.
 func (l *lane) fork(head *audit.Head, run RecordRange) *audit.Fork {
 	f, tree := &audit.Fork{Short: *head, Long: l.Head}, l.tree
 	var err error
@@ -223,7 +232,8 @@ func (s *Store) forget(l *lane) {
 }
 
 // ReadRange returns at most limit records towards head, for a replica that already has the records below from.
-// The range is empty unless the store holds that head.
+// The range is empty if the store's own head is lower than head, or if it has pruned past head. ReadRange does not
+// check that the records lead to head's root, since the receiver does.
 func (s *Store) ReadRange(head *audit.Head, from, limit uint64) (run RecordRange, err error) {
 	state, tree := s.Lane(head.Lane)
 	if from >= head.Size || head.Size > min(state.Head.Size, tree.Size()) || head.Size < tree.Base {
@@ -254,7 +264,7 @@ func (s *Store) RepairTile(d tile.Damage, data []byte) (bool, error) {
 	}
 	fitted, err := l.tree.RepairTile(d.Tile, data)
 	if err != nil {
-		s.journal.stop(err) // Repair could not write the tile again, since it is not kept in memory
+		s.journal.stop(err) // a mere fail would not do: the tile is not kept in memory, so Store.Repair could not write it again
 	}
 	return fitted, err
 }

@@ -9,6 +9,9 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
+// This file recovers from a failed write or fsync without a restart, by writing the store's recent state again from
+// memory. It involves no other replica. A damaged tile is replaced in another way, by Store.RepairTile in put.go.
+
 // ErrBeyondRepair means that memory is not enough to make the disk whole again. The disk must then be
 // opened afresh, and trusted no more than at any other start.
 var ErrBeyondRepair = errors.New("the disk cannot be repaired from memory")
@@ -47,7 +50,7 @@ func (s *Store) Repair(checkRest func() error) error {
 	return s.journal.resume()
 }
 
-// rewrite makes all that is in memory durable, without the journal.
+// rewrite makes all that is in memory durable, as tiles and a snapshot. It relies on nothing in the journal.
 func (s *Store) rewrite(generation uint64, checkRest func() error) error {
 	if err := s.journal.reserve(); err != nil {
 		return err

@@ -14,6 +14,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
 )
 
+// This file writes snapshots and recovers from them. A start reads the latest snapshot, and replays the journal that
+// follows it. Both are lists of entries (entry.go). The full tiles are in files of their own, which Sweep deletes
+// when they expire.
+
 const (
 	snapshotFile = "snapshot"
 	format       = "tapseal lanes 1" // of the snapshot, the journal and the tiles
@@ -37,7 +41,8 @@ func (s *snapshot) code(c *canon.Coder) {
 	c.Bytes(&s.entries)
 }
 
-// Create writes the genesis on an empty disk. Only Create makes a store that is trusted without catching up.
+// Create writes the genesis, a new cluster's empty state, on an empty disk. It is the only way for a store to
+// get Metadata.Genesis without catching up. An empty disk that is merely opened counts as one that has lost its data.
 func Create(d disk.Disk, accord audit.Hash) error {
 	if names, err := d.List(); err != nil || len(names) > 0 {
 		return errors.Join(err, errors.New("the folder for lanes must be empty: a cluster is created only once"))
@@ -52,9 +57,10 @@ func Create(d disk.Disk, accord audit.Hash) error {
 	return s.writeSnapshot(unusedGeneration, s.Sync)
 }
 
-// Open recovers what it can from a disk, and returns a store that is ready for use. Each of the problems is data that
-// is certainly lost, such as a missing file or a wrong checksum. A read that merely fails, as with an I/O error, proves
-// no loss. Open then discards nothing and returns err, and the caller should try again later.
+// Open recovers what it can from a disk, and returns a store that is ready for use. Each of the problems that it
+// returns is a certain loss of data, such as a missing file or a wrong checksum.
+// A read that merely fails, as with an I/O error, proves no loss. Open then discards nothing and returns err,
+// and the caller should try again later.
 //
 // A disk whose snapshot is absent or corrupt gives an empty store. A store with any problem may lack what it
 // once acknowledged, so Open durably clears Metadata.Genesis, the flag that says that the disk has lost nothing.
@@ -274,8 +280,8 @@ func (s *Store) writeSnapshot(generation uint64, beforeCommit func() error) erro
 // Sweep deletes the files of tiles that hold only expired records. It also retires, that is forgets, each lane that is
 // closed and wholly expired (see [Flags.Gone]), once the earlier lanes of its tap are retired.
 //
-// It compares the last record that a file could ever hold with Flags.Pruned, which only rises.
-// So it never deletes a file that a concurrent append may still write to.
+// It deletes a lane's file only if the last record that the file could ever hold is below Flags.Pruned, which only
+// rises, or if the lane is gone. So it never deletes a file that a concurrent append may still write to.
 func (s *Store) Sweep() error {
 	files, err := s.disk.List() // before the lanes are listed, so that a new lane's file is not taken for a retired lane's
 	if err != nil {

@@ -1,6 +1,9 @@
 // Package logstore is one replica's durable copy of the lanes. It knows nothing of other replicas.
 // Read store.go first, then put.go for how records are checked and snapshot.go for recovery.
 //
+// A lane is one tap's append-only Merkle log of records, and a head is the tap's signed statement of the lane's size
+// and root. To raise a value is to merge another into it, so that it can grow but never shrink.
+//
 // A change takes effect in memory at once, and becomes durable when [Store.Sync] returns. That is the
 // commit point: nothing that was read from a store may be told to another node until a later Sync has succeeded.
 //
@@ -30,9 +33,10 @@ import (
 // Metadata is what a store remembers apart from the lanes. While the store is open, each field only ever rises.
 type Metadata struct {
 	// Genesis means that the store can vouch for what the replica has acknowledged: it was
-	// made by Create or has caught up from other replicas, and no damage has been found since.
+	// made by Create or has caught up from other replicas, and no Open since then has found a loss.
 	Genesis bool
-	// Incarnations has the highest incarnation number known of each replica. It is replaced, never changed in place.
+	// Incarnations has the highest incarnation number known of each replica, by the replica's index. A replica takes
+	// a higher number each time it catches up (see package lanes). The slice is replaced, never changed in place.
 	Incarnations []uint64
 	// Dropped is the epoch up to which blobs have been deleted.
 	Dropped uint64
@@ -43,7 +47,7 @@ type Metadata struct {
 type Flags struct {
 	Fenced bool        // no more batches are taken from the lane's writer
 	End    *audit.Head // the head at which a seal closed the lane, or nil; never changed in place
-	Pruned uint64      // the records below this have expired
+	Pruned uint64      // the records with a lower index have expired
 }
 
 // Gone reports whether the lane is closed and all of its records have expired.
@@ -60,7 +64,7 @@ type State struct {
 type Store struct {
 	disk    disk.Disk
 	accord  audit.Hash
-	journal *journal // nil during replay
+	journal *journal // nil while load replays the entries on the disk
 
 	openedAs audit.Hash // see OpenedAs
 
@@ -83,7 +87,7 @@ type lane struct {
 	// another replica, and when the lane was closed below its size. Such records are never served.
 	tree tile.Tree
 
-	// unsynced holds the tiles written since the last snapshot, in order. If their sync fails, Repair writes them again.
+	// unsynced holds the tiles written since the last snapshot, in order. After any failed write, Repair writes them again.
 	unsynced []tile.Saved
 }
 
@@ -102,7 +106,7 @@ func (s *Store) Stop(why error) {
 }
 
 // lock returns a lane with its mutex held, and creates the lane if it is new.
-// For a retired lane it returns a temporary one that is closed and empty.
+// For a lane that Retire has forgotten, it returns a temporary one that is closed and empty.
 func (s *Store) lock(id audit.LaneID) *lane {
 	s.mu.Lock()
 	l := s.lanes[id]
@@ -119,7 +123,7 @@ func (s *Store) lock(id audit.LaneID) *lane {
 	return l
 }
 
-// Lane returns a lane's state and its tree, as they are now.
+// Lane returns a lane's state and its tree, as they are now. A lane that the store has never heard of is added, empty.
 func (s *Store) Lane(id audit.LaneID) (State, tile.Tree) {
 	l := s.lock(id)
 	defer l.mu.Unlock()
@@ -133,8 +137,8 @@ func (s *Store) Lanes() []audit.LaneID {
 	return slices.SortedFunc(maps.Keys(s.lanes), audit.LaneID.Compare)
 }
 
-// Retired returns, in order, the last retired lane of each tap. A caller that
-// also calls Lanes must call that first, or it may miss a lane that is retired in between.
+// Retired returns, in order, the last lane of each tap that Retire has forgotten. A caller that needs both
+// must call Lanes before Retired, or it may miss a lane that is retired in between.
 func (s *Store) Retired() (last []audit.LaneID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -215,14 +219,15 @@ func (s *Store) RaiseFlags(id audit.LaneID, m Flags) State {
 	if m != l.Flags {
 		s.change(l, &entry{kind: flagsEntry, flags: m})
 		if m.End != nil && !m.Gone() {
-			// If the store has the records up to End, End becomes the head. A failure here recurs at the next Offer of End.
+			// If the store has the records up to End, End becomes the head. An error can be ignored here,
+			// because the next Offer of End makes the same check and reports it.
 			s.put(l, m.End, RecordRange{})
 		}
 	}
 	return l.State
 }
 
-// change applies an entry to a locked lane, and journals it.
+// change applies an entry (entry.go) to a locked lane, and journals it.
 func (s *Store) change(l *lane, e *entry) {
 	e.lane = l.id
 	if err := s.apply(l, e); err != nil {
@@ -231,8 +236,9 @@ func (s *Store) change(l *lane, e *entry) {
 	s.journal.add(e)
 }
 
-// apply makes an entry's change in memory and in the tiles. A snapshot may already include the first entries
-// of the journal that follows it, so apply skips records that do not start exactly at the end of the lane.
+// apply makes an entry's change in memory and in the tiles. It is used both by a running store and at a start.
+// A snapshot may already include the first entries of the journal that follows it, so a start may meet records that
+// the lane has already. That is why apply skips records that do not start exactly at the end of the lane.
 func (s *Store) apply(l *lane, e *entry) error {
 	tree := l.tree
 	switch e.kind {

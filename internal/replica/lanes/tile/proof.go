@@ -10,6 +10,9 @@ import (
 	"github.com/tapseal/tapseal/internal/merkle"
 )
 
+// This file makes Merkle proofs, and searches the records. Package tlog decides which subtrees' hashes a proof needs,
+// and a hashReader finds them in the tiles. A subtree at level L has 2^L records, so a tile is a subtree at level 8 (height).
+
 // A hashReader implements tlog.HashReader for a tree. It reads each tile at most once.
 type hashReader struct {
 	*Tree
@@ -45,7 +48,8 @@ func (h hashReader) subtree(level int, n uint64) (audit.Hash, error) {
 	case end > h.Size():
 		return audit.Hash{}, fmt.Errorf("lane %s has only %d records", h.lane, h.Size())
 	case h.Size()>>level == n+1 && (level >= height || start/Records == h.Size()/Records):
-		// It is the last complete subtree at its level, so the compact range in memory has it.
+		// It is the last complete subtree at its level, so the compact range in memory has it. For a subtree smaller
+		// than a tile, that is certain only within the last tile, since Resume restores no such hashes of earlier tiles.
 		return h.compact.Last[level], nil
 	case level < height:
 		// It lies within one tile, so it is computed from that tile's records.
@@ -70,7 +74,7 @@ func (h hashReader) subtree(level int, n uint64) (audit.Hash, error) {
 	return headerHash(tile, level), nil
 }
 
-// RootAt returns the root at a size from Base to Size.
+// RootAt returns the root that the tree had at an earlier size, which must be from Base to Size.
 func (t *Tree) RootAt(size uint64) (audit.Hash, error) {
 	switch size {
 	case 0:
@@ -82,12 +86,13 @@ func (t *Tree) RootAt(size uint64) (audit.Hash, error) {
 	return audit.Hash(root), err
 }
 
-// Path returns the inclusion path of a record at a size, which is at most Size.
+// Path returns the inclusion path of the record at index, in the tree of the first size records. size must be at most Size.
 func (t *Tree) Path(index, size uint64) ([]audit.Hash, error) {
 	return convertProof(tlog.ProveRecord(int64(size), int64(index), t.hashReader()))
 }
 
-// Consistency proves that the tree at one size is a prefix of that at another, at most Size.
+// Consistency proves that the tree of the first short records is a prefix of the tree of the first long records.
+// long must be at most Size.
 func (t *Tree) Consistency(short, long uint64) ([]audit.Hash, error) {
 	return convertProof(tlog.ProveTree(int64(long), int64(short), t.hashReader()))
 }

@@ -1,9 +1,12 @@
 // Package tile keeps one lane's RFC 6962 Merkle tree on disk, in constant memory. Read tree.go first.
 //
-// Records are stored 256 to a tile. A tile has a header, then its records, then a checksum. The header
-// is the tree's compact range just before the tile's first record: for each level, the hash of the last
-// complete subtree. That has three uses. Any hash that a proof needs is one read away, each tile can be
-// checked against the next one's header, and everything before a tile can be deleted with no further work.
+// Records are stored 256 to a tile. A tile has a header, then its records, then a checksum. The header is the tree's
+// compact range (see merkle.CompactRange) just before the tile's first record. That is, for subtrees of 256 records,
+// of 512, of 1,024 and so on, it holds the hash of the last complete one. The header has three uses:
+//
+//   - Any hash that a proof needs is one read away.
+//   - Each tile can be checked against the next one's header.
+//   - Everything before a tile can be deleted with no further work.
 package tile
 
 import (
@@ -17,14 +20,15 @@ const (
 
 	// Records is how many records make a tile.
 	Records = 1 << height
-	// MaxSize bounds a lane: half a year at 40,000 records a second through one tap.
+	// MaxSize bounds a lane's records. It allows ten months at 40,000 records a second through one tap.
 	MaxSize = 1<<levels - 1
 
 	headerBytes = (levels - height) * len(audit.Hash{})
 )
 
-// newTile returns the header of the tile that follows r, whose size must be a multiple of Records.
-// The levels within a tile are left out, since nothing after the tile's end depends on them.
+// newTile returns a tile with no records yet, that is, only a header. The tile follows the records that r covers,
+// so r.Size must be a multiple of Records. The levels within a tile are left out, since nothing after
+// a tile's end depends on them.
 func newTile(r *merkle.CompactRange) []byte {
 	tile := make([]byte, 0, Bytes)
 	for level := height; level < levels; level++ {

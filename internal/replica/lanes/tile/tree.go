@@ -14,10 +14,14 @@ import (
 	"github.com/tapseal/tapseal/internal/merkle"
 )
 
-const (
-	fullBytes = headerBytes + Records*audit.RecordSize
+// This file has the Tree, and the reading, writing and checking of its tiles. A tile is a header of Merkle hashes followed
+// by up to 256 records (see tile.go). Tile n begins with record n*256. Only full tiles are written to tile files. The last,
+// partial one is called the tail, and the caller must store it (see Tree.Tail).
 
-	// Bytes is the size of a stored tile.
+const (
+	fullBytes = headerBytes + Records*audit.RecordSize // of a full tile, without its checksum
+
+	// Bytes is the size of a stored tile, which ends with a checksum.
 	Bytes = fullBytes + 4
 	// PerFile is how many tiles share a file, the unit in which disk space is given back.
 	PerFile = 64
@@ -80,7 +84,8 @@ func (t *Tree) Tail() []byte {
 	return t.tail
 }
 
-// Resume returns the tree of the same lane whose last tile is tail, a partial tile with the number n.
+// Resume returns a tree of the same lane that ends with tail, which must be a partial tile, as its tile number n.
+// It reads nothing from the disk, and does not change t.
 func (t *Tree) Resume(n uint64, tail []byte) (Tree, error) {
 	records := len(tail) - headerBytes
 	if n > MaxSize/Records || records < 0 || len(tail) >= fullBytes || records%audit.RecordSize != 0 {
@@ -257,8 +262,9 @@ func leadsTo(n uint64, tile, next []byte) bool {
 }
 
 // RepairTile durably replaces tile n by another replica's copy, and reports whether it took the copy.
-// The copy must lead to the next tile, unless that one is proven to be lost too. If the next
-// tile merely cannot be read, the copy is refused: it might be of another history, and overwrite a sound tile.
+// The copy's records must hash to the next tile's header. If the next tile is proven to be lost too, the copy is
+// taken unchecked. But if the next tile merely cannot be read, the copy is refused. It might come from another history
+// of the lane, and tile n, which may only be unreadable for now, would be overwritten with it.
 func (t *Tree) RepairTile(n uint64, tile []byte) (bool, error) {
 	if !t.hasFull(n) || len(tile) != fullBytes {
 		return false, nil
