@@ -37,7 +37,7 @@ type Probe struct {
 func (*Probe) kind() string { return "probe" }
 
 // Key returns the probe's key in the ledger. For each lane and checker, the ledger keeps one bypass and
-// one unproven probe, which are evidence. It keeps any number of dark probes, which are counted.
+// one unproven probe, which are evidence. Each dark probe has a key of its own, because they are counted.
 func (p *Probe) Key() string {
 	key := fmt.Sprintf("%s/%s/%010d/%s", p.Outcome, p.Lane.Tap, p.Lane.Number, p.Signer)
 	if p.Outcome == ProbeDark {

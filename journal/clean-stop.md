@@ -58,4 +58,4 @@ With a bare majority left, these wait until one of the dead runs again, with or 
 - A survivor whose key is replaced: the others refuse its old key before it can ask for tokens.
 
 Restoring a virtual machine together with its memory would bring spent tokens back. It would equally bring back a running replica that has forgotten
-its promises, so it was never safe. Bundles older than the newest 256 MiB are checked by name at any start, and rehashed later by the scrubber.
+its promises, so it was never safe. Bundles beyond the first 256 MiB are checked by name at any start, and rehashed later by the scrubber.

@@ -38,7 +38,7 @@ busy with other work. The hourly figures are scaled, not run. Its heap stayed un
 
 At first a wiped replica also copied every evidence bundle before it served, which after a year is tens of gigabytes. Now it leaves for
 later each bundle that its sources alone hold a majority of. It is then no different from a replica that was slow to receive it.
-A start likewise rehashes only the newest 256 MiB of bundles, and leaves the rest to the scrubber.
+A start likewise rehashes only 256 MiB of bundles, an arbitrary part of them, and leaves the rest to the scrubber.
 
 ## Damage
 

@@ -164,10 +164,13 @@ func (c *Coder) Nested(marshal func() []byte, unmarshal func([]byte) error) {
 	}
 }
 
+// MaxName is the length of the longest name, in bytes.
+const MaxName = 255
+
 // Name codes a one-byte length, then that much printable ASCII. It panics if the name is longer than
 // 255 bytes, so a name from outside must be validated before it is encoded.
 func (c *Coder) Name(v *string) {
-	if len(*v) > 255 {
+	if len(*v) > MaxName {
 		panic("canon: name longer than 255 bytes")
 	}
 	n := uint8(len(*v))

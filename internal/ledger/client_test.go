@@ -24,6 +24,7 @@ type fake struct {
 	paused bool
 	delay  time.Duration
 	facts  [][]byte
+	bundle []byte
 	err    error
 	calls  atomic.Int32
 }
@@ -42,6 +43,10 @@ func (f *fake) Seal(ctx context.Context, _ *pb.Epoch) (*pb.Facts, error) {
 	return &pb.Facts{Facts: f.facts}, errors.Join(err, f.err)
 }
 
+func (f *fake) Bundle(_ *pb.Epoch, out pb.Replica_BundleServer) error {
+	return out.Send(&pb.Data{Data: f.bundle})
+}
+
 // serve runs the fakes, of which nil is a replica that is down, and returns a client that starts with the first.
 func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 	for i, f := range fakes {
@@ -49,7 +54,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 			continue
 		}
 		self := c.Self(c.Accord.Names(audit.Replica)[i])
-		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles})
+		srv := self.RPC.Server(rpc.Access{pb.Replica_Status_FullMethodName: audit.Roles, pb.Replica_Seal_FullMethodName: audit.Roles, pb.Replica_Bundle_FullMethodName: audit.Roles})
 		pb.RegisterReplicaServer(srv, f)
 		l, err := rpc.Listen(self.Node().Addr)
 		if err != nil {
@@ -98,6 +103,34 @@ func TestACallGetsPastReplicasThatAreDownPausedOrWrong(t *testing.T) {
 	}
 	if _, err := client.Pinned("replica-4").Seal(t.Context(), 2); err == nil {
 		t.Error("the seal of one epoch passed for another's")
+	}
+}
+
+func TestOneReplicaWithABadBundleCannotBlockAnExport(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	good := &fake{facts: published(c, time.Second, "replica-0", "replica-1")}
+	client := serve(t, c, &fake{bundle: []byte("not a bundle")}, good, nil)
+
+	// An epoch with no traffic has no challenges, so its evidence is only the seal and the draw.
+	sealed, err := client.Pinned("replica-1").Seal(t.Context(), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	draw, err := audit.NewDraw(c.Accord, &sealed.Seal, c.Secrets["office-0"].Draw)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Sign(draw, "replica-1")
+	bundle := &audit.Bundle{Published: *sealed, Draw: *draw}
+	c.Sign(bundle, "replica-1")
+	good.bundle = audit.Marshal(bundle)
+
+	if _, err := client.Bundle(t.Context(), 1); err != nil {
+		t.Error(err)
+	}
+	if _, err := client.Pinned("replica-0").Bundle(t.Context(), 1); err == nil {
+		t.Error("a bad bundle was accepted")
 	}
 }
 

@@ -230,12 +230,28 @@ func (c *Client) Epochs(ctx context.Context, from uint64, limit int) ([]audit.Su
 // [audit.Bundle.VerifySoFar]. Until the epoch is closed some challenges have no verdict, so
 // [audit.Bundle.Verify] would fail.
 func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error) {
-	data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
-		return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
-	})
-	if err != nil {
-		return nil, err
+	// A large bundle takes seconds to verify, which must not count against the call's timeout.
+	// So unlike other replies it is verified after the call, and this loop moves on to the next replica.
+	var unsound error
+	for range c.replicas {
+		data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
+			return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
+		})
+		if err != nil {
+			return nil, err
+		}
+		b, err := c.verifyBundle(data, epoch)
+		if err == nil {
+			return b, nil
+		}
+		unsound = err
+		c.preferred.Store((c.preferred.Load() + 1) % uint32(len(c.replicas)))
 	}
+	return nil, unsound
+}
+
+// verifyBundle decodes a bundle, and checks that it is sound evidence for the given epoch.
+func (c *Client) verifyBundle(data []byte, epoch uint64) (*audit.Bundle, error) {
 	b := new(audit.Bundle)
 	if err := audit.Unmarshal(data, b); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -44,6 +45,9 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit
 
 // Check checks a receipt against a request, and all the text that was received up to that receipt.
 func (v *Verifier) Check(q *link.Request, text []byte, receipt string) (*audit.Receipt, error) {
+	if len(q.Model) > canon.MaxName { // it could not even be hashed
+		return nil, ErrUnknownModel
+	}
 	r, err := audit.ParseReceipt(receipt)
 	if err != nil {
 		return nil, err

@@ -40,6 +40,7 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 		{"a tool call", streamed, strings.Replace(whole, `"delta":{`, `"delta":{"tool_calls":[1],`, 1), receipt, false},
 		{"another key", streamed, whole, string(openaitest.Receipt(&forger, "tap-0", &q, []byte("one two"))), false},
 		{"not a tap", streamed, whole, string(openaitest.Receipt(c, "gateway-0", &q, []byte("one two"))), false},
+		{"a name too long for any model", strings.Replace(streamed, "nano", strings.Repeat("n", 256), 1), whole, receipt, false},
 		{"no receipt", streamed, whole, "", false},
 	} {
 		for range 2 {
