@@ -69,4 +69,7 @@ Only one file, `shard/cursor.go`, had none. These were misunderstood:
 Most stumbles had one cause: a file used a word that only a neighbouring file defined, such as *group*, *generation*, *share* or *home*. Such files now define their
 words or say where to look, and the glossary has eight more entries. Sentences that held several facts were split, and a few clever lines were written out. No behaviour changed.
 
-Ten files are a small sample, and the reader mended the text themselves. Expect about four such passages in each file that has not been read in this way.
+Ten files are a small sample, so other newcomers then read every file of the deployed code in the same way, about 260 in all, and changed only comments.
+They mended about 1,000 passages, which is again four for each file. Some 30 comments were not just unclear but untrue, and three small bugs came to light.
+Two are fixed: a replica with a bad bundle could block an export, and a very long model name made `receipt verify` panic. The third is left: the 256 MiB of
+bundles that a starting replica rehashes are an arbitrary part of them, not the newest. Each reader mended the text themselves, and nobody has read their wording afresh.
