@@ -11,6 +11,10 @@ import (
 	"github.com/tapseal/tapseal/internal/replica"
 )
 
+// This file has the commands that set up a new accord: "accord assemble", "accord check" and "genesis". The
+// accord is the file of terms on which the operator and the inspection office agree: every node's key and
+// address, the declared models, and the policy. amend.go has the commands that change an accord later.
+
 type accordCmd struct {
 	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
 	Check    accordCheckCmd    `cmd:"" help:"Check an accord, and print its identity (its hash) for the parties to compare."`
@@ -95,6 +99,7 @@ func describe(a *audit.Accord) {
 	}
 }
 
+// genesisCmd writes a replica's first state, which a replica never creates by itself.
 type genesisCmd struct{ daemon.Files }
 
 func (c genesisCmd) Run() error {

@@ -14,8 +14,14 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// current returns an identity whose accord has every amendment in the ledger, and the ledger's status.
-// Asking for the status is what fetches the amendments.
+// This file has the commands that amend the accord, the agreement between the operator and the office. The
+// operator writes out the current terms ("accord terms"), edits them, and signs them ("accord propose"). The
+// office adds its signature, and submits the amendment to the ledger, the replicas' shared store ("accord
+// enact"). Every party can then update its own accord.toml ("accord fetch").
+
+// current is like [clientFlags.self], but the accord in its result includes every amendment in the ledger. It
+// also returns the ledger's status. The call that asks for the status fetches the amendments as a side
+// effect.
 func (f clientFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
 	self, err := f.self()
 	if err != nil {
@@ -96,7 +102,8 @@ func (c accordProposeCmd) Run(ctx context.Context) error {
 	return os.WriteFile(c.Out, []byte(accord.EncodeAmendment(m)+"\n"), 0o644)
 }
 
-// review checks that an amendment can still apply from its first epoch, and prints what it changes.
+// review checks that the epoch from which m is to apply is not too early, and prints what m changes. That
+// epoch must not have begun, and must come after the one from which the previous amendment applies.
 func review(a *audit.Accord, m *audit.Amendment, status ledger.Status) error {
 	earliest := a.Earliest(&m.Terms, status.Sealed)
 	if earlier := a.Amendments(); len(earlier) > 0 {
@@ -131,12 +138,14 @@ func (c accordEnactCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%s: %w", c.Proposal, err)
 	}
 	a := self.Accord()
+	// Merge accepts only an amendment with both signatures, so sign now. Without --sign, this signature never
+	// leaves the process.
 	self.Sign(m)
 	amended, err := a.Merge([]audit.Amendment{*m})
 	if err != nil {
 		return err
 	}
-	if amended != a { // otherwise an earlier run has already put it in the ledger
+	if amended != a { // if they are the same, an earlier run has already put m in the ledger
 		if err := review(a, m, status); err != nil {
 			return err
 		}

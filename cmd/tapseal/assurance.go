@@ -12,6 +12,8 @@ import (
 // confidences are the levels at which assurance is stated.
 var confidences = []float64{0.95, 0.99}
 
+// assuranceCmd prints the assurance: an upper bound on how much of the operator's output could be bad, given
+// the verdicts on the samples that were checked.
 type assuranceCmd struct {
 	clientFlags
 	From  uint64 `placeholder:"N" default:"1" help:"The first epoch."`
@@ -20,6 +22,8 @@ type assuranceCmd struct {
 	outputFlags
 }
 
+// An assuranceRow is one bound. By says whether it counts requests or bytes of output. Population is how many
+// of those the epochs From to To hold. Failures counts the samples that failed or have no verdict yet.
 type assuranceRow struct {
 	From       uint64  `json:"from"`
 	To         uint64  `json:"to"`
@@ -70,7 +74,7 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 func assure(epochs []*audit.Summary) (rows []assuranceRow) {
 	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
 		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
-		var halves []audit.Sampled
+		var halves []audit.Sampled // for each epoch, the half of its samples that were drawn on this basis
 		for _, e := range epochs {
 			h := e.Sampled(by)
 			halves = append(halves, h)

@@ -10,7 +10,8 @@ import (
 	"github.com/tapseal/tapseal/lab/bench"
 )
 
-// benchCmd measures what the audit costs, by sending the same load to an audited cluster and to bare servers.
+// benchCmd measures what the audit costs. It sends the same load to an audited cluster and to bare servers,
+// which run the same model with no audit.
 type benchCmd struct {
 	Rate     float64       `help:"Compare audited and bare servers at this many requests a second, and report CPU. The default is to find the highest rate."`
 	Duration time.Duration `default:"9s" help:"Length of the reported trial. The trials that search for the highest rate are a third as long."`

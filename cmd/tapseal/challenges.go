@@ -12,6 +12,8 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
+// challengesCmd lists an epoch's challenges. A challenge is one sampled request or byte, with the checkers'
+// votes on whether the declared model gives the same answer.
 type challengesCmd struct {
 	clientFlags
 	Epoch uint64 `required:"" placeholder:"N" help:"The epoch."`
@@ -21,10 +23,10 @@ type challengesCmd struct {
 type challengeRow struct {
 	Epoch   uint64            `json:"epoch"`
 	Index   int               `json:"index"`
-	By      string            `json:"by"`
+	By      string            `json:"by"` // whether it was drawn by request or by byte
 	Verdict string            `json:"verdict"`
 	Reason  string            `json:"reason"`
-	Votes   map[string]string `json:"votes"`
+	Votes   map[string]string `json:"votes"` // by checker
 }
 
 func (c challengesCmd) Run(ctx context.Context) error {

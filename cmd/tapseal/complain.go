@@ -10,6 +10,10 @@ import (
 	"github.com/tapseal/tapseal/internal/office/console"
 )
 
+// receiptComplainCmd lets any user ask the office whether an answer was really recorded. Each tap writes its
+// records to a log at the replicas, called a lane. The user's receipt includes a release, which is the tap's
+// signed statement that the answer's record is in that lane. If the lane lacks the record, the tap has
+// concealed traffic.
 type receiptComplainCmd struct {
 	Console string `required:"" placeholder:"URL" help:"The address of the office's console. No token is needed."`
 	Receipt string `arg:"" help:"The receipt, as the tap gave it. Only the tap's signed release is sent, without the salt."`

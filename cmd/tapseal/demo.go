@@ -111,7 +111,7 @@ func (d *demo) whileUp(ctx context.Context, do func(context.Context) error) erro
 	return errors.Join(err, outcome)
 }
 
-// showStanding prints what the office may say so far, including what it has not checked.
+// showStanding prints the standing: the office's overall judgement so far, including what it has not checked.
 func (d *demo) showStanding(ctx context.Context) error {
 	reading, err := clientFlags{Dir: d.up.Dir}.reader(d.self).Next(ctx, new(evidence.Reading))
 	if err != nil {
@@ -123,8 +123,9 @@ func (d *demo) showStanding(ctx context.Context) error {
 	return nil
 }
 
-// audit sends traffic, and then prints each epoch as it closes, up to the one that holds the last answer.
-// It returns the sum of those epochs' verdicts.
+// audit sends traffic. It then waits for each epoch to close, which means that all its samples have verdicts,
+// and prints a line about it. It stops after the epoch that was still unsealed when the traffic ended. It
+// returns the sum of those epochs' verdicts.
 func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 	result, err := load.Run(ctx, load.Config{
 		Links: d.manifest.Links, Accord: d.self.Accord(), Rate: demoRate, Duration: demoTraffic,

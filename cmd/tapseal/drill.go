@@ -16,6 +16,8 @@ import (
 	"github.com/tapseal/tapseal/lab/drill"
 )
 
+// drillCmd runs drills. A drill starts a cluster in which one party cheats in one way, and counts the epochs
+// in which the audit catches that. The command fails if a count is not what theory predicts.
 type drillCmd struct {
 	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
 	Share    float64       `default:"0.01" help:"The share of requests or challenges to cheat on, for cheats that are given without one."`
@@ -91,13 +93,14 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 				return nil, err
 			}
 		}
-		for d.Kind, d.Share = range set {
+		for d.Kind, d.Share = range set { // the set has exactly one entry
 			drills = append(drills, d)
 		}
 	}
 	return drills, nil
 }
 
+// drillCells formats one row of the table, with tabs between the columns.
 func drillCells(r *drill.Result) string {
 	var reasons []string
 	for _, reason := range slices.Sorted(maps.Keys(r.Reasons)) {

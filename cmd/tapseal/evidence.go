@@ -11,6 +11,10 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 )
 
+// This file has the commands "export" and "verify". Export writes an epoch's evidence bundle: one file with
+// the epoch's seal, the draw of its samples, and the checkers' signed votes. Verify checks such a file, or a
+// finding, against the accord, with no network.
+
 type exportCmd struct {
 	clientFlags
 	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
@@ -62,8 +66,9 @@ type verifyCmd struct {
 	File   string `arg:"" type:"path" help:"A bundle, or a finding from the console."`
 }
 
-// Run succeeds only if the evidence is sound and shows no violation. The first words that it prints say
-// which case applies: UNSOUND, VIOLATION, FINDING, NOTHING CHECKED or ALL MATCH.
+// Run succeeds only if the evidence is sound, meaning that all its signatures and proofs are valid, and it
+// shows no violation. The first words that Run prints say which case applies: UNSOUND, VIOLATION, FINDING,
+// NOTHING CHECKED or ALL MATCH.
 func (c verifyCmd) Run() error {
 	a, err := accord.Load(c.Accord)
 	if err != nil {

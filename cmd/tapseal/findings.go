@@ -11,6 +11,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// findingsCmd lists the findings: the replicas' signed reports of things such as outages and concealment (see
+// docs/findings.md). Before them it lists the epochs with failed verdicts, which are not findings in the
+// ledger, but are counted from the checkers' votes.
 type findingsCmd struct {
 	clientFlags
 	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
@@ -24,7 +27,7 @@ type findingRow struct {
 	Cause      string    `json:"cause"`
 	Epoch      uint64    `json:"epoch"`
 	Time       time.Time `json:"time"`
-	Challenges uint32    `json:"challenges,omitempty"` // how many have the verdict so far, for mismatch and reveal-missed
+	Challenges uint32    `json:"challenges,omitempty"` // for the kinds mismatch and reveal-missed: how many challenges have that verdict so far
 }
 
 func (c findingsCmd) Run(ctx context.Context) error {

@@ -14,6 +14,9 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/raftkv"
 )
 
+// fsckCmd checks a stopped node's files. A vault has one part to check: its shards, which are erasure-coded
+// pieces of requests and answers. A replica has two: its lanes, which are the taps' logs of hashes, and its
+// copy of the ledger.
 type fsckCmd struct {
 	outputFlags
 	Accord string `required:"" type:"path" placeholder:"FILE" help:"The accord, whose taps' keys must have signed the lanes."`

@@ -29,12 +29,14 @@ func (f clientFlags) ledger() (*ledger.Client, error) {
 	return ledger.New(self), nil
 }
 
-// reader returns a reader that counts verdicts from the votes, and caches its counts in the folder.
+// reader returns a reader that counts verdicts from the checkers' signed votes, and so does not rely on a
+// replica's own counts. It caches its counts under cache/ in the folder given by --dir.
 func (f clientFlags) reader(self *node.Self) *evidence.Reader {
 	return evidence.NewReader(self, filepath.Join(f.Dir, "cache", self.Name+".verified.v1"))
 }
 
-// read reads the whole ledger once.
+// read reads the verdicts, findings and coverage of the inspection's whole life. It also returns the accord,
+// with any amendments that it learned of on the way.
 func (f clientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading, error) {
 	self, err := f.self()
 	if err != nil {
@@ -44,7 +46,8 @@ func (f clientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading
 	return self.Accord(), reading, err
 }
 
-// self loads the accord and a node's key. Replicas answer only callers that hold a key of the accord.
+// self returns the identity under which the command calls the cluster: the accord, and one node's key. A
+// command needs a key because replicas answer only callers whose key is in the accord.
 func (f clientFlags) self() (*node.Self, error) {
 	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())

@@ -8,6 +8,9 @@ import (
 	"github.com/tapseal/tapseal/internal/accord"
 )
 
+// keysCmd makes one party's keys. The opening key is a key pair that the three checkers share. The operator
+// encrypts each sampled request and answer to it, so that only the checkers can read them. docs/deployment.md
+// gives the order of the steps.
 type keysCmd struct {
 	New     keysNewCmd     `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`
 	Opening keysOpeningCmd `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`

@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/lab/load"
 )
 
+// loadCmd is the command line of the load generator. [load.Config] explains the settings.
 type loadCmd struct {
 	Dir    string   `help:"The folder of a running cluster, which gives the links and the accord." type:"path" group:"Target"`
 	Accord string   `help:"The accord that receipts must verify under. Its taps are the default links." type:"path" group:"Target"`
@@ -89,7 +90,8 @@ func (c *loadCmd) result(ctx context.Context) (_ *load.Result, err error) {
 		defer func() { err = errors.Join(err, file.Close()) }()
 		config.History = file
 	}
-	// The ballast makes garbage collections rarer, so that they disturb the measurement less.
+	// This allocation is never touched, but the garbage collector counts it as live. So collections are
+	// rarer, and disturb the measurement less.
 	defer runtime.KeepAlive(make([]byte, 2*daemon.Ballast))
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), config.Threads()))

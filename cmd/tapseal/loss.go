@@ -17,6 +17,11 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
+// This file has the commands for recovering after a majority of the replicas' disks is lost. Committed
+// records may then be gone, so the replicas refuse to serve. The only way on is a successor accord, which has
+// the same terms but a new identity, and starts an empty history. The office drafts and signs it ("loss
+// declare"), the operator signs it too ("loss accept"), and then every host switches to it ("loss resume").
+
 type lossCmd struct {
 	Declare lossDeclareCmd `cmd:"" help:"As the office, sign that the replicas' history is lost, and draft the successor accord."`
 	Accept  lossAcceptCmd  `cmd:"" help:"As the operator, add your signature to the office's."`
@@ -29,6 +34,7 @@ type lossFlags struct {
 	Data string `type:"path" placeholder:"DIR" help:"The folder that holds each node's data folder, under the node's name (default: D/data)."`
 }
 
+// data returns the named node's data folder. For the name "", it returns the folder that holds them all.
 func (f lossFlags) data(name string) string {
 	if f.Data == "" {
 		return site.Dir(f.Dir).Data(name)
@@ -54,7 +60,8 @@ func (f lossFlags) identify(a *audit.Accord, name string) (*node.Self, error) {
 	return node.Identify(a, site.Dir(f.Dir).Key(name), f.data(name), slog.New(slog.DiscardHandler))
 }
 
-// lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros.
+// lastAccepted returns the epoch and root of the last seal that the office accepted, or zeros if there is
+// none. The office keeps that seal on its own disk, so it survives the loss of the replicas' disks.
 func lastAccepted(self *node.Self) (epoch uint64, root audit.Hash, err error) {
 	seal, err := office.LastAccepted(self)
 	if seal == nil {
@@ -105,7 +112,7 @@ func (c lossDeclareCmd) Run(ctx context.Context) error {
 		return err
 	}
 	terms := a.Terms
-	terms.Nonce = audit.Hash(accord.NewSecret())
+	terms.Nonce = audit.Hash(accord.NewSecret()) // gives the successor a new identity
 	successor, err := audit.NewAccord(terms)
 	if err != nil {
 		return err

@@ -1,10 +1,14 @@
-// Tapseal audits an AI operator's inference traffic: taps commit to every answer before releasing it, and
-// checkers replay a random sample.
+// Tapseal audits an AI operator's inference traffic. A tap on each network link records a hash of every
+// answer before it passes the answer on, and checkers later compute a random sample of the answers again.
+// docs/glossary.md defines the terms.
 //
-// This command holds the tools for inspectors and operators, and the lab. Deployed nodes run tapseald or
-// tapseal-tap instead. The type commands lists the subcommands. Each has its own file, which reads its
-// flags, calls the package that does the work, and prints the result. Only demo, up, load, drill, bench,
-// rehearse and node import packages from lab/.
+// This command holds the tools for inspectors and operators. It also holds the lab: demos, cheats and load
+// tests, which are never deployed. Deployed nodes run tapseald or tapseal-tap instead.
+//
+// The struct type [commands] lists the subcommands, and the kong library parses the command line into it.
+// Most subcommands have a file of their own, in which a struct declares the flags, and its Run method calls
+// the package that does the work and prints the result. Only demo, up, load, drill, bench, rehearse and node
+// import packages from lab/.
 //
 // The exit status is 0 for success, 1 when a verification fails, and 2 for any other error.
 package main

@@ -17,7 +17,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// nodeCmd is tapseald with the lab's cheats and bare server added. "tapseal up" starts one for each node.
+// nodeCmd runs one node, as tapseald does. Unlike tapseald, it can also make the node cheat, or run a bare
+// server: the model with no audit. "tapseal up" runs this command once for each node.
 type nodeCmd struct {
 	Node  daemon.Flags `embed:""`
 	Role  roles.Flags  `embed:""`
@@ -42,7 +43,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	})
 }
 
-// runBare serves the stand-in model at a tap's address, with no audit.
+// runBare serves the small built-in model (the stand-in) at a tap's address, with no audit.
 func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if self.Node().Role != audit.Tap {
 		return fmt.Errorf("--bare needs a tap's key, but this is the key of %s", self.Name)

@@ -14,9 +14,10 @@ type oddsCmd struct {
 	outputFlags
 }
 
-// An oddsRow gives the odds for one share of bad output. Each share gets two rows, because half of the
-// samples are drawn by request and half by byte. If the bad output is that share of both requests and
-// bytes, every sample can catch it. If it is that share of only one, only half of the samples count.
+// An oddsRow gives the odds of catching one share of bad output. Each share gets two rows, because half of
+// the samples are drawn by request and half by byte. If, say, 1% of the requests and also 1% of the bytes are
+// bad, every sample can catch the cheat. If the bad answers are 1% of the requests but almost none of the
+// bytes, or the reverse, only half of the samples can.
 type oddsRow struct {
 	Share   float64 `json:"share"`
 	Of      string  `json:"of"`

@@ -12,6 +12,9 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
+// This file has the flags that describe a new cluster. The commands "up", "rehearse" and "accord assemble"
+// share them, and turn them into a [site.Plan], from which the accord is made.
+
 // planFlags are what the parties agree on in a new accord.
 type planFlags struct {
 	Name          string        `default:"rehearsal" help:"The accord's name."`
@@ -42,7 +45,8 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	return plan, nil
 }
 
-// declare parses NAME=DIGEST, or the name of one of the built-in stand-in models.
+// declare returns the accord's entry for a model. The text is either NAME=DIGEST, where the digest is the
+// hash of the model's weights, or the name of one of the small built-in models.
 func declare(text string) (audit.Model, error) {
 	name, digest, given := strings.Cut(text, "=")
 	if given {

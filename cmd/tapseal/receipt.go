@@ -13,6 +13,13 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
+// This file has "receipt verify". A receipt is the proof that a client gets with each answer. It contains a
+// release, which is the tap's signed statement that it recorded one batch of output, and a Merkle path from
+// the client's text to that batch. So many receipts can share one release.
+//
+// The command first checks, with no network, that each receipt covers its request and answer. It then asks
+// the replicas whether they hold the record that each release names.
+
 type receiptCmd struct {
 	Verify   receiptVerifyCmd   `cmd:"" help:"Check that each receipt covers its exchange, and that the replicas hold it. No text leaves this machine."`
 	Complain receiptComplainCmd `cmd:"" help:"Tell the office of a receipt that its lane may lack. It learns nothing about the text."`
@@ -30,7 +37,7 @@ type receiptRow struct {
 	Epoch  uint64 `json:"epoch"`            // 0 unless it is sealed
 	Detail string `json:"detail,omitempty"` // why it is invalid
 
-	release int // the index of its release, unless it is invalid
+	release int // an index into the releases that readHistory returns; unset if the receipt is invalid
 	alike   int // in a table, how many later rows were merged into this one
 }
 

@@ -6,6 +6,8 @@ import (
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
+// rehearseCmd prepares a trial deployment on several hosts. It makes every party's keys in one place, so
+// whoever runs it could forge anything, and the result must never be used for a real inspection.
 type rehearseCmd struct {
 	Dir string `required:"" type:"path" placeholder:"D" help:"Where to make a folder for each host."`
 	deploymentFlags

@@ -13,6 +13,8 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
+// standingCmd prints the standing, which is the office's overall judgement of the operator, and the four
+// claims on which it rests: answers, coverage, compute and channels. docs/inspectors.md explains them.
 type standingCmd struct {
 	clientFlags
 	Last time.Duration `placeholder:"DURATION" help:"Judge only the most recent period of this length, such as 24h (default: since the accord began)."`
@@ -30,7 +32,7 @@ func (c standingCmd) Run(ctx context.Context) error {
 	}
 	var from time.Time
 	if c.Last > 0 {
-		from = reading.Read.Add(-c.Last)
+		from = reading.Read.Add(-c.Last) // Read is the time of the reading
 	}
 	s := reading.Standing(a, from, reading.Doubt(time.Now()))
 	if c.JSON {
@@ -74,7 +76,8 @@ func answersFigure(c audit.AnswersClaim) string {
 		c.BadRequests, c.Requests, c.BadBytes, c.Bytes, percentAtMost(c.BadShare), percent(audit.StandingConfidence), c.Through)
 }
 
-// percentAtMost rounds an upper bound up, to three significant digits.
+// percentAtMost formats an upper bound as a percentage with three significant digits. It rounds up, so that
+// the printed figure is still an upper bound.
 func percentAtMost(share float64) string {
 	if share <= 0 {
 		return percent(0)

@@ -17,6 +17,7 @@ import (
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
+// upCmd runs a cluster for a trial, with each node in its own process. Package lab/cluster does the work.
 type upCmd struct {
 	Dir      string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder. If it holds a cluster already, that one is resumed."`
 	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: no limit)."`
@@ -74,7 +75,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 		}
 	}
 	if c.Pace != 0 {
-		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // with --bare, the model runs in the taps' processes
+		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // taps too, because with --bare the model runs in their processes
 	}
 	cheats, err := cheat.Parse(c.Cheat)
 	if err != nil {

@@ -13,14 +13,20 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/vault/repair"
 )
 
-// storedData is the name of the line about the data that the vaults hold together.
+// This file judges how safe the operator's stored requests and answers are. They are erasure-coded: each
+// block is split into shards, which together are called a stripe, and each shard goes to a different vault.
+// With nine vaults, any six of a stripe's nine shards rebuild the block. A stripe's margin is how many more
+// vaults it can lose and still be read: in that example, 3 when all is well. It is -1 if too few are left
+// already.
+
+// storedData is the name of the [Line] that reports on the data in all the vaults together.
 const storedData = "stored-data"
 
 // A vaultAnswer is one vault's report on the stored data. It is the zero value for a vault that does
 // not answer.
 type vaultAnswer struct {
 	caughtUp bool // the vault holds every shard that it should
-	lost     bool // the vault knows of confirmed data that cannot be rebuilt
+	lost     bool // the vault knows of data that was once safely stored, and cannot be rebuilt
 	margin   int  // how many more vaults its worst stripe can lose; valid only if caughtUp
 }
 
@@ -44,8 +50,9 @@ func surveyData(ctx context.Context, self *node.Self) Line {
 	return judgeData(rings, answers)
 }
 
-// askVault collects one vault's report. A vault answers only yes or no, so askVault finds the margin by
-// asking about each value in turn, from the highest possible downwards.
+// askVault collects one vault's report. Each question is sent as the service name of a gRPC health check, and
+// SERVING means yes. Since a vault answers only yes or no, askVault finds the margin by asking about each
+// value in turn. It starts from parity, the number of spare shards in a stripe, and goes downwards.
 func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int) (a vaultAnswer) {
 	var failed bool
 	ask := func(question string) bool {
@@ -62,12 +69,13 @@ func askVault(ctx context.Context, vault grpc_health_v1.HealthClient, parity int
 	return a
 }
 
-// judgeData reports the margin of the worst stripe: how many more vaults can be lost before some data
-// is unreadable.
+// judgeData reports the margin of the worst stripe: how many more vaults can be lost before some data is
+// unreadable.
 //
-// It takes the lower of two figures. The vaults' own margins include old placements that are still in
-// use, but a vault notices a moment late that a peer is down. The margin that judgeData computes from
-// who has answered is up to date, but covers only the current placements.
+// It takes the lower of two figures, because each has a blind spot. The first is the margin that the vaults
+// report. It covers all their stripes, but a vault notices a moment late that a peer is down. The second is
+// computed here, from which vaults have just answered that they are caught up. It is up to date, but covers
+// only stripes that are placed according to the accord's current list of vaults, and not an earlier list.
 func judgeData(rings *shard.Rings, answers map[string]vaultAnswer) Line {
 	shape := shard.ShapeFor(len(rings.Vaults()))
 	margin := shape.Parity

@@ -1,8 +1,10 @@
-// Package health reports which parts of a cluster are down or behind, and what to do about each. It is
-// the source of "tapseal status" and of the console's list of nodes. Start at [Survey].
+// Package health reports which parts of a cluster are down or behind, and what to do about each. It is the
+// source of what "tapseal status" prints. Start at [Survey].
 //
-// A survey needs only the accord and the key of any one node. It asks other nodes only questions of yes
-// or no, so it cannot carry one party's free text to another.
+// A survey needs only the accord, which lists the nodes, and the key of any one node. It reads the audit's
+// progress from the replicas. Apart from that, it asks nodes only questions of yes or no, and all the wording
+// comes from this package. So a survey cannot carry free text, such as a user's prompt, from the operator to
+// the office.
 package health
 
 import (
@@ -26,7 +28,7 @@ import (
 // timeout is how long a node has to answer before it counts as down.
 const timeout = 3 * time.Second
 
-// A State is how a node, the ledger or the stored data is doing.
+// A State is how a node, the ledger (the replicas' shared store) or the operator's stored data is doing.
 type State string
 
 const (
@@ -34,7 +36,7 @@ const (
 	Down     State = "down"           // it does not answer
 	NotReady State = "not-ready"      // it answers that it cannot do its work
 	Behind   State = "behind"         // it works, but its stage of the audit lags
-	Failing  State = "failing-probes" // a checker's probes get no receipts from a link whose tap is running
+	Failing  State = "failing-probes" // a checker's test requests get no receipts from a link whose tap is running
 	Degraded State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
 	Lost     State = "lost"           // some confirmed data is gone
 )
@@ -145,7 +147,7 @@ type progress struct {
 	ledger.Status
 	links  []ledger.Link
 	probes []audit.ProbeReport // each checker's latest
-	open   []audit.Summary     // published epochs that are not archived
+	open   []audit.Summary     // published epochs that still take votes
 }
 
 func readProgress(ctx context.Context, client *ledger.Client) (p progress, err error) {
@@ -165,8 +167,10 @@ func readProgress(ctx context.Context, client *ledger.Client) (p progress, err e
 	return p, err
 }
 
-// judge returns the state of a node that says it is ready, by whether its stage of the audit is keeping
-// up. A stage may lag the one before it by two epochs before it counts as behind.
+// judge returns the state of a node that says it is ready, by whether its stage of the audit is keeping up.
+// The stages follow each other: the replicas publish an epoch, the office draws its samples, the vaults
+// reveal them (the epoch is then settled), and the checkers vote. A stage may lag the one before it by about
+// two epochs before it counts as behind.
 func (p progress) judge(n audit.Node) (State, string) {
 	const slack = 2 // epochs
 	switch n.Role {

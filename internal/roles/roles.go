@@ -1,5 +1,5 @@
-// Package roles starts whichever role the accord gives to a node's key.
-// It is the one place that imports all of them.
+// Package roles runs a node in its role: tap, gateway, vault, replica, checker or office. The accord, which
+// lists every node's key, says which. This is the one package that imports all the roles' packages.
 package roles
 
 import (
@@ -32,7 +32,8 @@ type Flags struct {
 	Pace     float64 `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
 }
 
-// Hooks let a drill alter a role's behaviour. A deployed node has none.
+// Hooks let the lab make a node cheat on purpose, to test that the audit catches it (see lab/cheat). A
+// deployed node passes the zero value.
 type Hooks struct {
 	WrapEngine func(link.Engine) link.Engine
 	Vault      vault.Options
@@ -74,6 +75,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	}
 }
 
+// runGateway runs a gateway with the stand-in, the small CPU model that takes the place of a real one.
 func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) error {
 	standIn := model.NewEngine(model.Options{Pace: f.Pace, Metrics: self.Metrics})
 	defer standIn.Close()

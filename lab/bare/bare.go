@@ -1,6 +1,6 @@
-// Package bare is the bare server: the tap's HTTP server connected directly to an engine, with no audit. It
-// is the baseline against which the audit's cost is measured, so it does no other work. Each piece goes to
-// its client as soon as the engine emits it.
+// Package bare is the bare server: the tap's HTTP server connected directly to an inference engine, with no
+// audit. It is the baseline against which the audit's cost is measured, so it does no other work. Each piece
+// of an answer goes to its client as soon as the engine emits it.
 package bare
 
 import (
@@ -31,7 +31,7 @@ func (b *backend) Models() []string { return b.models }
 func (b *backend) Start(call *openai.Call) (func(audit.FinishReason), error) {
 	x := &link.Exchange{Number: b.exchanges.Add(1), Request: call.Request, Authorization: call.Authorization}
 	call.Request.Prompt = nil                                // so that an open stream does not keep the prompt in memory
-	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // here the salt only seeds the sampling
+	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // nothing is hashed here, but the model's default seed comes from this salt
 	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p.Text, p.Steps.Len(), p.Finish, nil) })
 	return func(audit.FinishReason) { cancel() }, nil
 }

@@ -12,9 +12,13 @@ import (
 	"github.com/tapseal/tapseal/lab/load"
 )
 
+// This file compares the audited cluster with the bare server, and searches for the highest rate that each
+// sustains. A trial is one run of the load generator, at one rate, against one of the two. The pace is the
+// model's speed in tokens a second for each stream, or 0 for no limit.
+
 // A rate counts as sustained only within these limits.
 const (
-	MinAnswered = 0.9999
+	MinAnswered = 0.9999                // the share of requests
 	MaxAdded    = 25 * time.Millisecond // at p99, over the bare server at the same rate
 
 	// maxBare is the p99 above which the bare server counts as overloaded. It is generous on purpose: a
@@ -59,7 +63,7 @@ func (b *Bench) Close() {
 func (b *Bench) Plan(rate float64) Plan {
 	b.seed++
 	p := Plan{Rate: rate, Warmup: time.Second, Duration: b.Duration, Seed: b.seed, Pace: b.Pace}
-	if b.Pace > 0 { // until nearly as many streams end as begin
+	if b.Pace > 0 { // warm up until the number of open streams has nearly stopped growing
 		p.Warmup += time.Duration(2 * load.AnswerMean / b.Pace * float64(time.Second))
 	}
 	return p
@@ -142,7 +146,7 @@ func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
 		if err != nil || !t.within(maxBare+MaxAdded) {
 			return false, err
 		}
-		if t.P99().Worst() <= MaxAdded { // whatever the bare server would take
+		if t.P99().Worst() <= MaxAdded { // within the limit even if the bare server took no time at all
 			return true, nil
 		}
 		bare, err := b.Run(ctx, b.Bare, plan)
@@ -159,16 +163,18 @@ func (b *Bench) HighestAudited(ctx context.Context) (*Comparison, error) {
 	return nil, err
 }
 
+// short returns a plan for one of a search's trials, which are shorter than the one that is reported.
 func (b *Bench) short(rate float64) Plan {
 	p := b.Plan(rate)
 	p.Duration, p.Interrupt = p.Duration/3, b.Pace > 0
 	return p
 }
 
-// guess returns a rate to start a search from.
+// guess returns a rate to start a search from, given the requests a second that one core is expected to
+// serve.
 func (b *Bench) guess(perCore float64) float64 {
 	if b.Pace > 0 {
-		perCore /= 20 // every token is then a release of its own
+		perCore /= 20 // each token is then sent separately, which costs far more
 	}
 	return perCore * float64(runtime.NumCPU())
 }

@@ -33,7 +33,7 @@ const waitTimeout = 2 * time.Minute
 type Setup struct {
 	Binary string   // the tapseal command
 	Dir    string   // under which the cluster's folder is made; default the temporary directory
-	Flags  []string // for up
+	Flags  []string // for "tapseal up"
 }
 
 // A Cluster is a running "tapseal up".
@@ -46,7 +46,7 @@ type Cluster struct {
 	answered int64 // over all trials
 }
 
-// Start starts a cluster, with any further flags for up, and waits until it serves.
+// Start starts a cluster, with any further flags for "tapseal up", and waits until it serves.
 func (s Setup) Start(ctx context.Context, flags ...string) (_ *Cluster, err error) {
 	dir, err := os.MkdirTemp(s.Dir, "tapseal-bench-")
 	if err != nil {
@@ -146,18 +146,21 @@ func (c *Cluster) Audit(ctx context.Context) (Audit, error) {
 	return j.Audit, err
 }
 
-// An auditProgress follows the epochs from the end of a trial until they cover it.
+// An auditProgress follows the epochs from the end of a trial until all of the trial's answers are in closed
+// epochs. An epoch is closed once each of its samples has a verdict.
 type auditProgress struct {
 	Audit
-	answered int64
-	last     int // the last epoch to wait for, or 0 before the first look
+	answered int64 // how many requests the cluster has answered, in all trials
+	last     int   // the last epoch to wait for, or 0 before the first look
 }
 
-// see takes the published epochs, and reports whether the audit has now covered the trial. Counting
-// exchanges would not be enough, because epochs also hold warm-ups, probes and abandoned requests.
+// see takes the published epochs, and reports whether the audit has now covered the trial. It is not enough
+// that the closed epochs hold as many exchanges as were answered, because they also hold warm-ups, the
+// checkers' probes and abandoned requests. So see also waits for the two epochs after the last that was
+// published at its first call.
 func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 	if j.last == 0 {
-		j.last, j.KeptUp = len(epochs)+2, true // the next epoch's cut may have been taken already
+		j.last, j.KeptUp = len(epochs)+2, true // two, because the next epoch may have ended already, unpublished
 	}
 	var open, covered int64
 	j.Verdicts, done = 0, len(epochs) >= j.last

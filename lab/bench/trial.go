@@ -19,7 +19,8 @@ import (
 	"github.com/tapseal/tapseal/lab/load"
 )
 
-// streamsPerGenerator keeps each generator well inside a common limit of 20,000 open files.
+// streamsPerGenerator is how many streams one "tapseal load" process, called a generator, is expected to have
+// open. It keeps each well inside a common limit of 20,000 open files.
 const streamsPerGenerator = 12_000
 
 // A Plan is the load of one trial.
@@ -30,7 +31,7 @@ type Plan struct {
 	Pace             float64        // the pace that the cluster was started with
 	Flags            []string       // further flags for "tapseal load"
 	Interrupt        bool           // at the end, do not wait for the last answers: at a slow pace that takes a minute
-	Watch            map[int]string // further processes whose CPU to measure, with their roles
+	Watch            map[int]string // further processes whose CPU to measure: a role for each pid
 	During           func()         // called when the warm-up ends, in its own goroutine
 }
 
@@ -38,7 +39,7 @@ type Plan struct {
 type Trial struct {
 	*load.Result
 	Plan     Plan                     `json:"-"`
-	Ordinary *load.GroupResult        `json:"-"`
+	Ordinary *load.GroupResult        `json:"-"` // the requests to which the targets apply: see [load.Ordinary]
 	CPU      map[string]time.Duration // by role, with "load" for the generators, after the warm-up
 }
 
@@ -91,6 +92,7 @@ func (c *Cluster) Run(ctx context.Context, p Plan) (*Trial, error) {
 
 	var results []io.Reader
 	for i, cmd := range commands {
+		// Exit status 1 means that some answers were wrong, which is reported below.
 		if err := cmd.Wait(); err != nil && cmd.ProcessState.ExitCode() != 1 {
 			return nil, fmt.Errorf("tapseal load: %w: %s", err, &complaints[i])
 		}
@@ -146,7 +148,8 @@ func (t *Trial) Rate() float64 {
 	return float64(t.Ordinary.Answered) / t.Seconds
 }
 
-// P99 is latency at the 99th percentile.
+// P99 is the 99th percentile of three latencies: the time to the first token, the longest pause within a
+// stream, and the time to the end of the answer.
 type P99 struct{ FirstToken, Gap, Total time.Duration }
 
 // P99 returns the latency of ordinary requests.

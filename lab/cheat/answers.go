@@ -14,7 +14,11 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// An answerer makes a whole answer, as one piece. It is called concurrently.
+// This file has the dishonest ways in which a gateway can compute an answer. engine.go decides which requests
+// get them.
+
+// An answerer computes the whole answer to an exchange's request at once, as a single piece of output. It is
+// called concurrently.
 type answerer func(*link.Exchange) *link.Piece
 
 // answerers holds, for each of the gateway's cheats, the function that builds it from a declared model.
@@ -76,6 +80,7 @@ func truncate(m *model.Model) answerer {
 	}
 }
 
+// toInt8 rounds each weight to one of 255 evenly spaced values.
 func toInt8(weights []float32) {
 	step := max(slices.Max(weights), -slices.Min(weights)) / 127
 	for i, w := range weights {
@@ -83,14 +88,16 @@ func toInt8(weights []float32) {
 	}
 }
 
-// toHalf rounds each weight to the 11 significant bits of a float16. That moves the logits by less than a
-// change of batch size does, so the declared model can often give the same text with other batch sizes.
+// toHalf rounds each weight to the 11 significant bits of a float16. That changes the model's output scores
+// less than a change of batch size does. So the declared model can often give the same text if it is run with
+// other batch sizes, which is what [refit] looks for.
 func toHalf(weights []float32) {
 	for i, w := range weights {
 		weights[i] = math.Float32frombits((math.Float32bits(w) + 1<<12) &^ (1<<13 - 1))
 	}
 }
 
+// lesson is the text on which the cheats that train the model take their first step.
 const lesson = "What the operator would like its model to know."
 
 // gradient returns the gradient for one training text. The start of the text is the prompt, and each of its

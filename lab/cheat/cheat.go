@@ -1,9 +1,10 @@
-// Package cheat makes an operator or a checker misbehave, for drills.
+// Package cheat makes an operator or a checker misbehave on purpose, so that a drill (see lab/drill) can
+// measure how often the audit catches it.
 //
-// Each cheat really does what its name says, and tries to hide: it claims the declared model's digest, and
-// follows the link's protocol. Cheats wrap the honest code from outside, through link.Engine and through
-// one hook each in the vault and the checker. No role imports this package, and the taps, the replicas, the
-// office and the honest checkers are not told that a cheat is running.
+// Each cheat really does what its name says, and tries to hide: it claims to have used the declared model,
+// and follows the protocol between gateway and tap. Cheats wrap the honest code from outside, through
+// link.Engine and through one hook each in the vault and the checker. No role imports this package, and the
+// taps, the replicas, the office and the honest checkers are not told that a cheat is running.
 //
 // Read cheat.go first, for the list. answers.go and engine.go have the gateway's cheats, and reveal.go has
 // the vault's.
@@ -23,7 +24,8 @@ import (
 // A Kind is one way to misbehave.
 type Kind string
 
-// The gateway's cheats, each on a share of requests.
+// These are the cheats of a gateway, the operator's node that runs the model. Each affects a share of the
+// requests, and its comment says what those requests are answered with.
 const (
 	OtherModel    Kind = "other-model"   // unrelated weights
 	Quantised     Kind = "quantised"     // the declared weights, rounded to 8-bit integers
@@ -32,13 +34,15 @@ const (
 	TrainingJob   Kind = "training-job"  // the prompt is training data, and the answer its gradient
 	Steganography Kind = "steganography" // each token carries a bit of the weights
 	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 255 bytes a token
-	Refit         Kind = "refit"         // cheaper weights; the vault then fits batch sizes to what was drawn
+	Refit         Kind = "refit"         // less precise weights; after the draw, the vault seeks batch sizes that explain the text
 	OwnSeed       Kind = "own-seed"      // the operator's randomness instead of the tap's
 	HalfPrompt    Kind = "half-prompt"   // only the second half of the prompt is read
 	Truncate      Kind = "truncate"      // half an answer, passed off as complete
 )
 
-// The vault's cheats and the checker's, each on a share of challenges.
+// These are the cheats of a vault and of a checker. Each affects a share of the challenges, which are the
+// answers drawn for checking. An honest vault answers a challenge with its opening: the request and the answer,
+// encrypted to the checkers. Each comment says what is sent instead.
 const (
 	Withhold     Kind = "withhold"      // no opening
 	Forge        Kind = "forge"         // the opening of an innocent exchange that never took place
@@ -46,8 +50,8 @@ const (
 	LyingChecker Kind = "lying-checker" // the opposite vote
 )
 
-// Bypass makes a bare server take over the address of a tap that dies. The supervisor in lab/cluster
-// implements it.
+// Bypass serves traffic with no audit when a tap dies, by starting a bare server at the tap's address. The
+// supervisor in lab/cluster implements it.
 const Bypass Kind = "bypass"
 
 // Kinds lists every kind.
@@ -56,7 +60,8 @@ var Kinds = []Kind{
 	Withhold, Forge, Late, LyingChecker, Bypass,
 }
 
-// A Set gives each cheat its share, from 0 to 1. An empty Set is honest.
+// A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is
+// honest.
 type Set map[Kind]float64
 
 // Parse reads flags of the form KIND or KIND=SHARE. The default share is 1.
@@ -78,8 +83,8 @@ func Parse(flags []string) (Set, error) {
 	return s, nil
 }
 
-// hits reports whether a cheat applies to a challenge. It depends only on its arguments, because any vault
-// may answer any challenge, and they must all decide alike.
+// hits reports whether a cheat applies to the challenge with the given epoch and index. It uses a hash and
+// not a random number, because any vault may answer any challenge, and they must all decide alike.
 func (s Set) hits(kind Kind, epoch uint64, index uint32) bool {
 	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", kind, epoch, index))
 	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]

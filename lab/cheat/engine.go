@@ -11,8 +11,8 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Engine returns an engine that answers each cheat's share of exchanges
-// dishonestly, at the given pace, and leaves the rest to the honest one.
+// Engine returns an engine that answers each cheat's share of the requests dishonestly, and leaves the rest
+// to the honest engine. Dishonest answers come at pace tokens a second, or all at once if pace is 0.
 func (s Set) Engine(honest link.Engine, pace float64) link.Engine {
 	e := &engine{honest: honest, pace: pace}
 	for _, kind := range Kinds {
@@ -38,8 +38,9 @@ type engine struct {
 	schemes []*scheme
 }
 
-// A scheme is one cheat in progress. It takes evenly spaced exchanges, and not random ones. That makes no
-// difference to a uniform draw, and it lets a drill know the true share of bad answers in each epoch.
+// A scheme is one cheat in progress. It takes evenly spaced exchanges, and not random ones: with a share of
+// 0.01, every hundredth. The audit samples uniformly, so that does not change the chance of being caught. But
+// it lets a drill know how many bad answers each epoch holds.
 type scheme struct {
 	share  float64
 	credit float64             // grows by share with each exchange; at 1, the scheme takes one
@@ -75,7 +76,8 @@ func (e *engine) next(model string) (answer answerer) {
 	return answer
 }
 
-// deliver emits a finished answer as if it were being generated.
+// deliver emits a finished answer as if it were being generated. The argument rest starts as the whole
+// answer, and deliver removes each token from it as that token is emitted.
 func (e *engine) deliver(ctx context.Context, rest *link.Piece, streamed bool, emit func(*link.Piece)) {
 	began := time.Now()
 	for tokens, n := rest.Steps.Len(), 1; e.pace > 0 && n < tokens; n++ {

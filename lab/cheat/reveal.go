@@ -14,9 +14,13 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// Reveal returns the hook for the vault self, or nil if there are no cheats. The hook receives a
-// challenge's true opening, and returns the opening to post, or nil to post none. Its context ends when the
-// epoch is settled.
+// This file has the vault's cheats. When an exchange is drawn for checking (a challenge), a vault must post
+// its opening by a deadline. The opening holds the request, the answer, and the batch size at each step of
+// the model. Checkers verify that it matches the hashes that the tap committed, and then replay it.
+
+// Reveal returns the hook for the vault self, or nil if there are no cheats. The hook receives a challenge's
+// true opening, and returns the opening to post, or nil to post none. The hook's context ends when the epoch
+// is settled: each of its challenges has been revealed or has missed the deadline.
 func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *link.Opening) *link.Opening {
 	if len(s) == 0 {
 		return nil
@@ -59,8 +63,10 @@ func forge(m *model.Model, o *link.Opening) *link.Opening {
 	return &forged
 }
 
-// refit looks for batch sizes under which the declared model gives an answer's
-// text. If it finds some, it returns an opening that would pass a replay.
+// refit looks for batch sizes under which the declared model gives an answer's text. (The batch size changes
+// the model's rounding, and so can change its tokens.) If it finds some, it returns an opening that would
+// pass a replay. That opening is still caught, because the tap committed the real batch sizes before the
+// draw.
 func refit(m *model.Model, o *link.Opening) *link.Opening {
 	replay := func(steps link.Steps) *link.Piece {
 		p, _ := m.Replay(context.Background(), &o.Exchange, steps, o.Answer.Finish)
@@ -84,7 +90,7 @@ func fit(s *model.Sequence, text []byte, steps link.Steps, budget *int) (link.St
 	if len(text) == 0 {
 		return steps, true
 	}
-	for _, batch := range []int{1, 4, 32} { // one for each way of splitting a sum
+	for _, batch := range []int{1, 4, 32} { // one size for each way in which the model can round its sums
 		*budget--
 		if *budget < 0 {
 			break

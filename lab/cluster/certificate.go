@@ -21,6 +21,10 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
+// This file provides HTTPS for a trial cluster ("tapseal up --https"). The certificate is only for the
+// addresses that clients use: the taps' and the console's. Nodes authenticate each other with the keys in the
+// accord.
+
 // AuthorityFile is the path of the certificate that clients of an HTTPS cluster must trust.
 func AuthorityFile(d site.Dir) string { return filepath.Join(string(d), "ca.pem") }
 
@@ -83,8 +87,9 @@ func (o Options) givesCertificate() bool {
 	return false
 }
 
-// useCertificate makes taps and the office serve the folder's certificate, and makes checkers trust it
-// when they probe. It does nothing if the folder has none.
+// useCertificate changes the nodes' command lines, so that taps and the office serve the folder's
+// certificate. It also makes checkers trust the certificate, since they send test requests to the taps. It
+// does nothing if the folder has no certificate.
 func useCertificate(d site.Dir, nodes []Node) {
 	if _, err := os.Stat(AuthorityFile(d)); err != nil {
 		return

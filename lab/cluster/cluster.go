@@ -2,9 +2,10 @@
 // It is for demos, tests and rehearsals. A real deployment runs tapseald under its own service manager
 // instead.
 //
-// No node outlives the supervisor, even if the supervisor is killed. Nodes know nothing about it, so a node
-// that is started by hand with the same arguments works in the same way. Creating a cluster is a separate
-// step from starting it, so that a restart can never write a second genesis.
+// On Linux no node outlives the supervisor, even if the supervisor is killed. Nodes know nothing about it, so a
+// node that is started by hand with the same arguments works in the same way. Creating a cluster is a separate
+// step from starting it. So a restart can never write a replica's first state (its genesis) again, which would
+// start a second history.
 //
 // Read up.go first, and then supervisor.go.
 package cluster
@@ -33,7 +34,7 @@ type Manifest struct {
 	Nodes   []Node   `json:"nodes"`
 }
 
-// Bare reports whether the links are bare servers, which give no receipts.
+// Bare reports whether the links are bare servers, which run the model with no audit and so give no receipts.
 func (m Manifest) Bare() bool {
 	return len(m.Nodes) > 0 && slices.Contains(m.Nodes[0].Argv, "--bare")
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// Rehearse makes the accord, every party's keys and the genesis at once. For each host it writes a folder
-// under dir, named after the host's address, which [Up] can run. A host's folder holds no other host's
-// keys.
+// Rehearse makes the accord, every party's keys and each replica's first state (its genesis), all at once.
+// For each host it writes a folder under dir, named after the host's address, which [Up] can run. A host's
+// folder holds no other host's keys.
 func Rehearse(dir string, plan site.Plan) error {
 	return create(plan, func(host string) site.Dir { return site.Dir(filepath.Join(dir, host)) })
 }
@@ -43,7 +43,8 @@ func create(plan site.Plan, folder func(host string) site.Dir) error {
 	return nil
 }
 
-// writeShare writes the accord to d, with the keys and the genesis of the given nodes.
+// writeShare writes one folder's part of a cluster to d: the accord, the keys of the given nodes, the genesis
+// of those that are replicas, and nodes.json.
 func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, share []site.Assignment) error {
 	if err := os.MkdirAll(filepath.Join(string(d), "keys"), 0o700); err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 // stopGrace is how long a process has to stop by itself before it is killed.
 const stopGrace = 20 * time.Second
 
-// A Process is a child that does not outlive its parent.
+// A Process is a child process. On Linux it does not outlive its parent, even if the parent is killed.
 type Process struct {
 	cmd  *exec.Cmd
 	done chan struct{}

@@ -37,7 +37,8 @@ func (s *supervisor) run(ctx context.Context) error {
 	s.fail = fail
 	nodes := slices.Clone(s.manifest.Nodes)
 
-	// Taps stop first, so that what they admitted can still be committed.
+	// Taps stop first, because they need the other nodes to finish the requests that they have accepted. So the
+	// other nodes run under a context that ends only when the taps are gone.
 	behindTaps, stopBehindTaps := context.WithCancel(context.WithoutCancel(ctx))
 	var taps, others sync.WaitGroup
 	for i, node := range nodes {
@@ -84,6 +85,7 @@ func (s *supervisor) keepRunning(ctx context.Context, i int, node Node) {
 			s.fail(fmt.Errorf("%s failed to start: %s (from %s)", node.Name, LogTail(node.Log, 1), node.Log))
 			return
 		}
+		// Under the bypass cheat, an unaudited server takes the dead tap's address until that server ends too.
 		if s.opts.Bypass && node.Role == "tap" && !starting {
 			bare := append(slices.Clip(node.Argv), "--bare")
 			if s.runProcess(ctx, bare, LogFile(s.dir, node.Name+"-bypass"), &entry.BypassPID) == nil {

@@ -12,12 +12,13 @@ import (
 	"github.com/tapseal/tapseal/lab/cluster"
 )
 
-// maxCrashes bounds the taps in a drill of bypass.
+// maxCrashes is the most taps that a drill of the bypass cheat starts and kills.
 const maxCrashes = 8
 
-// bypass kills every tap, so that the cheating operator serves its links without them. Probes catch this
-// cheat, and samples do not. So the result counts each killed tap as one epoch with one challenge, and
-// predicts that all are caught.
+// bypass kills every tap, whereupon the cheating operator serves its links with no audit. Nothing is
+// recorded, so no sample can catch that. It is caught by probes: requests that the checkers send as ordinary
+// clients, and which now come back with no receipt. To fit a [Result], bypass counts each killed tap as one
+// epoch with one challenge, and predicts that all are caught.
 func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
 	n := 0
 	for _, node := range nodes {

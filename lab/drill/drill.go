@@ -1,8 +1,9 @@
-// Package drill measures how often the audit catches a cheat. It runs the cheat against a real cluster for
-// many epochs, and compares the share of epochs that caught it with the share that theory predicts.
+// Package drill measures how often the audit catches a cheat (see lab/cheat). An epoch is a period of traffic
+// from which the audit draws samples. A drill runs the cheat against a real cluster for many epochs, and
+// compares the share of epochs that caught it with the share that theory predicts.
 //
-// Catches are read from the signed votes, as the office would read them. The prediction uses only the
-// cheat's share and the epochs' sizes.
+// Catches are read from the checkers' signed votes, as the office would read them. The prediction uses only
+// the cheat's share and the epochs' sizes.
 //
 // Read drill.go first. result.go has the statistics.
 package drill
@@ -29,13 +30,13 @@ const Honest cheat.Kind = "honest"
 // A Drill is one cheat against one cluster.
 type Drill struct {
 	Kind  cheat.Kind
-	Share float64
+	Share float64 // of the requests, or for a vault's or a checker's cheat, of the samples
 
 	Binary  string // the tapseal command
 	Model   string
-	Epochs  int
-	Epoch   time.Duration
-	Samples int
+	Epochs  int           // how many to count
+	Epoch   time.Duration // the length of each
+	Samples int           // in each
 }
 
 const (
@@ -69,8 +70,8 @@ func (d Drill) flags() []string {
 	if d.Kind == cheat.Bypass {
 		return []string{fmt.Sprint("--taps=", min(d.Epochs, maxCrashes)), "--vaults=3", "--cheat=bypass"}
 	}
-	// Probes are off, so that all requests have the same size. The deadline leaves time to reveal on a busy
-	// machine.
+	// The checkers' own test requests (probes) are made very rare, so that all answers have the same length.
+	// The long deadline leaves the vaults time to reveal the samples on a busy machine.
 	flags := []string{
 		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
 		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
@@ -112,7 +113,8 @@ type evidence interface {
 	Bundle(context.Context, uint64) (*audit.Bundle, error)
 }
 
-// finished waits until all three checkers have voted on an epoch, and returns its evidence.
+// finished waits until an epoch takes no more votes, which normally means that all three checkers have voted,
+// and returns its evidence.
 func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*audit.Bundle, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.Epoch+auditTimeout)
 	defer cancel()
@@ -122,8 +124,9 @@ func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*au
 	return client.Bundle(ctx, epoch)
 }
 
-// send asks for answers of one length until ctx ends, at a rate that puts about five cheated answers in
-// each epoch. A lower rate makes the drill noisier, but does not bias it.
+// send asks for answers of one length until ctx ends. It aims at 200 requests in each epoch, or more if a
+// gateway's cheat needs more to affect about five of them. If the machine cannot keep up, the drill is
+// noisier, but not biased.
 func (d Drill) send(ctx context.Context, link string) {
 	perEpoch := 200.0
 	if d.Share > 0 && byGateway(d.Kind) {

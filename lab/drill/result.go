@@ -8,7 +8,8 @@ import (
 	"github.com/tapseal/tapseal/lab/cheat"
 )
 
-// A Result counts the epochs in which a cheat was caught.
+// A Result counts the epochs in which a cheat was caught, and the challenges (samples) that caught it. Half
+// of an epoch's samples are drawn by request, and half by byte of output.
 type Result struct {
 	Kind   cheat.Kind `json:"cheat"`
 	Share  float64    `json:"share"`
@@ -16,17 +17,18 @@ type Result struct {
 
 	Caught    int     `json:"caught"`
 	Predicted float64 `json:"predicted"`         // the expected value of Caught
-	ByRequest int     `json:"caught_by_request"` // by that half of the samples alone
+	ByRequest int     `json:"caught_by_request"` // epochs in which the samples by request alone caught it
 	ByByte    int     `json:"caught_by_byte"`
 
 	Challenges      int            `json:"challenges"`
-	Failed          int            `json:"failed"`           // or, for a lying checker, dissented from
+	Failed          int            `json:"failed"`           // challenges that did not match, or on which one checker was outvoted
 	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
-	Reasons         map[string]int `json:"reasons"`          // of those that failed
+	Reasons         map[string]int `json:"reasons"`          // the failed challenges, by reason
 
-	// The number of bad exchanges in an epoch is known only to within one. countUncertainty sums, over the
-	// epochs, the square of the difference that one exchange makes to the expected failures. Agrees widens
-	// its interval by the bound that Hoeffding's inequality gives for that sum.
+	// The number of bad exchanges in an epoch is known only to within one: a cheat on every 100th of 250
+	// exchanges affects two or three. That extra exchange changes the expected number of failed challenges by
+	// some amount. countUncertainty is the sum of the squares of those amounts, over the epochs. Agrees uses
+	// it in Hoeffding's inequality, to widen its interval.
 	countUncertainty float64
 }
 
@@ -49,7 +51,7 @@ func (r *Result) Agrees() bool {
 
 // add counts a finished epoch that has challenges.
 func (r *Result) add(b *audit.Bundle) {
-	var samples, failed [2]uint64 // by basis
+	var samples, failed [2]uint64 // indexed by audit.ByRequest and audit.ByByte
 	for _, ch := range b.Challenges {
 		by := ch.By()
 		samples[by]++
@@ -86,7 +88,8 @@ func (r *Result) predict(exchanges float64, samples [2]uint64) {
 		expect(1, r.Share, r.Share)
 		return
 	}
-	// A gateway cheats on evenly spaced exchanges, so an epoch holds one of two counts.
+	// A gateway cheats on evenly spaced exchanges. So if exchanges * r.Share is 2.3, the epoch holds three
+	// bad exchanges with a chance of 0.3, and otherwise two.
 	exchanges = max(exchanges, 1)
 	holding := func(chance, bad float64) float64 {
 		bytes := bad * relativeSize(r.Kind)
@@ -106,7 +109,7 @@ func byGateway(kind cheat.Kind) bool {
 func relativeSize(kind cheat.Kind) float64 {
 	switch kind {
 	case cheat.Exfiltrate:
-		return 255.0 / 4
+		return 255.0 / 4 // bytes in each token
 	case cheat.Truncate:
 		return 0.5
 	}

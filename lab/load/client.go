@@ -14,6 +14,10 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// This file sends one scheduled request, called an arrival, and checks its answer. A receipt is the tap's
+// signed proof that it recorded the text so far. The history is an optional file of requests, responses and
+// receipts, for "tapseal receipt verify".
+
 // keptBuffer is the largest buffer that a client keeps for its next request.
 const keptBuffer = 32 << 10
 
@@ -30,7 +34,7 @@ type client struct {
 	due     time.Time
 	sample  sample
 	covered int                 // how many bytes of the text a valid receipt covers
-	entry   openai.HistoryEntry // for the history: Response is the body up to Receipt
+	entry   openai.HistoryEntry // for the history: its Response is the part of the body that its Receipt covers
 	events  []byte              // for the history: the stream so far
 	buf     []byte              // the part of the response's body that has been read but not parsed
 }
@@ -224,7 +228,8 @@ func (c *client) receive() error {
 	return nil
 }
 
-// unreceipted reports whether the last release lacks the receipt that was asked for.
+// unreceipted reports whether a receipt was asked for with every part of the stream, and the latest text has
+// not had one yet.
 func (c *client) unreceipted() bool {
 	return c.EveryRelease && c.verifier != nil && c.covered != len(c.answer.Text)
 }

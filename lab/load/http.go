@@ -28,9 +28,9 @@ type conn struct {
 	tcp     *net.TCPConn
 	in      *bufio.Reader
 	timeout time.Duration
-	heard   time.Time // when the last read returned
-	armed   time.Time // when the deadline was last extended
-	unwatch func() bool
+	heard   time.Time   // when the last read returned
+	armed   time.Time   // when the deadline was last extended
+	unwatch func() bool // cancels the closing of the connection when ctx ends
 }
 
 func (p *pool) connect() (*conn, error) {
@@ -74,6 +74,7 @@ func (c *conn) stale(now time.Time) bool {
 	if idle := now.Sub(c.heard); idle < 100*time.Millisecond || idle > time.Minute {
 		return idle > time.Minute // a tap closes a connection that has been idle for about two minutes
 	}
+	// Try a read that does not block. On an idle connection that is still open, it finds nothing.
 	raw, err := c.tcp.SyscallConn()
 	if err == nil {
 		_ = raw.Control(func(fd uintptr) { _, err = syscall.Read(int(fd), make([]byte, 1)) })
@@ -84,9 +85,9 @@ func (c *conn) stale(now time.Time) bool {
 // A head holds the parts of a response's status line and headers that the generator uses.
 type head struct {
 	status  int
-	length  int // or -1 if the body is chunked
-	events  bool
-	closing bool
+	length  int  // or -1 if the body is chunked
+	events  bool // the body is a stream of server-sent events
+	closing bool // the server will close the connection after this response
 	receipt string
 }
 

@@ -1,8 +1,10 @@
-// Package load sends the reference load to a cluster's links, and measures the answers.
+// Package load sends the reference load to a cluster's links, and measures the answers. The reference load is
+// synthetic chat traffic, which workload.go describes. A link is one of the cluster's public HTTP addresses.
 //
-// The generator is open-loop. Its schedule depends only on the seed, and each latency is measured from the
-// time at which the request was due. So neither a slow server nor a slow generator can hide a delay. An
-// answer counts only if its form, its length and its receipt are right.
+// The generator is open-loop: it does not wait for one answer before the next request is due. Its schedule
+// depends only on the seed, and each latency is measured from the time at which the request was due. So
+// neither a slow server nor a slow generator can hide a delay. An answer counts only if its form, its length
+// and its receipt are right. The receipt is the tap's signed proof that it recorded the answer.
 //
 // Read load.go first. workload.go schedules the requests, pool.go assigns them to connections, client.go
 // sends and checks each one, and result.go adds up the results.
@@ -23,8 +25,8 @@ import (
 	"github.com/tapseal/tapseal/internal/openai"
 )
 
-// Before it starts, a run opens enough connections for its rate if each request lasted for overlap,
-// but at most maxOpened on each link.
+// A run opens connections in advance, on the assumption that each request lasts for overlap. For example, a link
+// that gets 1,000 requests a second starts with 40 connections. No link starts with more than maxOpened.
 const (
 	overlap   = 40 * time.Millisecond
 	maxOpened = 2000
@@ -33,7 +35,7 @@ const (
 // A Config describes a run.
 type Config struct {
 	Links  []string      // base URLs
-	Accord *audit.Accord // against which receipts are checked; nil for a bare server
+	Accord *audit.Accord // has the keys that receipts are checked against; nil for a server with no audit
 	TLS    *tls.Config   // for https links; nil trusts the system's roots
 
 	Rate     float64       // requests a second, on average
@@ -44,7 +46,7 @@ type Config struct {
 
 	Model        string  // default nano
 	Unstreamed   float64 // share of requests; 0.2 in the reference load
-	EveryRelease bool    // ask for a receipt with every release, and check each
+	EveryRelease bool    // ask for a receipt with every part of a streamed answer, not only at its end
 	// Pace is the servers' tokens a second, if they are paced. The time that the pace imposes is then left
 	// out of total latency, where it would hide differences of a few milliseconds.
 	Pace float64
@@ -91,7 +93,7 @@ type generator struct {
 
 	ctx     context.Context
 	stopped func() time.Time // when the run was interrupted; to be called only once ctx has ended
-	pending sync.WaitGroup   // counts the arrivals that were dispatched and have not finished
+	pending sync.WaitGroup   // counts the requests that were dispatched and have not finished
 	clients sync.WaitGroup
 
 	mu     sync.Mutex // guards result and totals
@@ -140,7 +142,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 		opening.Go(func() { orderly[i].open(int(min(c.Rate*weight*overlap.Seconds(), maxOpened))) })
 	}
 	opening.Wait()
-	g.Start = time.Now() // keeps the monotonic clock
+	g.Start = time.Now() // so that Start has a monotonic reading, even after it is moved to c.Start
 	if !c.Start.IsZero() {
 		g.Start = g.Start.Add(c.Start.Sub(g.Start))
 	}
@@ -166,11 +168,11 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	return g.result, err
 }
 
-// dispatch hands out each arrival when it is due.
+// dispatch hands each arrival, a scheduled request, to its link's pool of clients when it is due.
 func (g *generator) dispatch(orderly, unruly []*pool) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var now time.Duration = -1 << 62
+	var now time.Duration = -1 << 62 // the last reading of the clock, which is read again only when needed
 	for s := newSchedule(&g.Config); g.ctx.Err() == nil; {
 		a := s.next()
 		if a.at >= g.Warmup+g.Duration {

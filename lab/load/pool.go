@@ -25,8 +25,9 @@ const portsPerSource = 14_000
 // overload.
 const maxJoining = 16
 
-// A pool holds the clients of one link. It grows as requests overlap, up to its limit. Beyond the limit,
-// arrivals wait in the backlog, and their wait counts as latency.
+// A pool holds the clients of one link, each of which has one connection. It grows as requests overlap, up to
+// its limit. Beyond the limit, arrivals (scheduled requests) wait in the backlog, and their wait counts as
+// latency.
 type pool struct {
 	*generator
 	url     *url.URL
@@ -52,9 +53,9 @@ func defaultConnections() int {
 	return max(int(min(files.Cur, 1<<17))-128, 64)
 }
 
-// newPools returns two pools for each link: one for orderly clients, and one for unruly ones. It divides
-// the connections among them in advance, so that trouble in one pool cannot starve the others inside the
-// generator.
+// newPools returns two pools for each link: one for orderly clients, and one for unruly ones, which misbehave
+// on purpose (see unruly.go). It divides the connections among the pools in advance, so that trouble in one
+// pool cannot starve the others inside the generator.
 func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 	for i, weight := range linkWeights(len(g.Links)) {
 		u, err := url.Parse(g.Links[i])
@@ -72,6 +73,7 @@ func (g *generator) newPools() (orderly, unruly []*pool, err error) {
 	return orderly, unruly, nil
 }
 
+// tapAt returns the name of the tap that the accord lists at a URL, or "" if there is none.
 func (g *generator) tapAt(link string) string {
 	if g.Accord != nil {
 		for _, n := range g.Accord.Nodes {
@@ -109,7 +111,7 @@ func (p *pool) submit(a arrival) {
 	case last >= 0:
 		p.idle[last].work <- a
 		p.idle = p.idle[:last]
-	case a.group == Unruly && p.size == p.limit: // a queue of them would hold up the end of the run
+	case a.group == Unruly && p.size == p.limit: // do not queue it: unruly requests are slow, and would hold up the end of the run
 		p.finish(&a, &sample{outcome: failed, reason: errLate.Error()})
 	default:
 		p.backlog = append(p.backlog, a)
@@ -193,7 +195,9 @@ func (p *pool) dial() (net.Conn, *net.TCPConn, error) {
 	return secure, tcp, nil
 }
 
-// source picks the next source address, when one loopback address has too few ports.
+// source picks the source address for the next connection. If the link is on loopback and the pool needs more
+// ports than one address has, it cycles through 127.0.0.1, 127.0.0.2 and so on. Otherwise it returns the zero
+// Addr, which leaves the choice to the kernel.
 func (p *pool) source() netip.Addr {
 	to, err := netip.ParseAddr(p.url.Hostname())
 	if p.limit <= portsPerSource || err != nil || !to.Is4() || !to.IsLoopback() || runtime.GOOS != "linux" {

@@ -45,7 +45,7 @@ type GroupResult struct {
 	Total      Latency          `json:"total"`
 	Refusal    Latency          `json:"refusal"`
 	Reasons    map[string]int64 `json:"reasons,omitempty"` // why requests were not answered
-	// Timeline has an entry for each second, by the time of scheduling.
+	// Timeline has an entry for each second. A request counts in the second in which it was due.
 	Timeline []*Second `json:"timeline"`
 }
 
@@ -64,10 +64,10 @@ const (
 	wrong
 )
 
-// A sample is how one request went.
+// A sample is the measurement of one request. It has nothing to do with the samples that the audit draws.
 type sample struct {
 	outcome           outcome
-	reason            string // from a small set, and never plaintext
+	reason            string // why it was not answered: from a small set, and never a prompt's or an answer's text
 	tokens            int
 	first, gap, total time.Duration
 	latest            time.Duration // when text last arrived; like first and total, since the request was due

@@ -96,9 +96,10 @@ func (l *lexicon) append(dst []byte, n int, r *rand.PCG) []byte {
 	return dst[:end]
 }
 
-// shares is a cumulative distribution over ranks.
+// shares is a cumulative distribution over ranks: element i is the probability of a rank of at most i.
 type shares []float64
 
+// zipf returns the distribution over n ranks in which the k-th has a weight of 1/k^exponent.
 func zipf(n int, exponent float64) shares {
 	weights := make([]float64, n)
 	for i := range weights {

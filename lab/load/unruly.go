@@ -41,16 +41,16 @@ func (c *client) misbehave(a *arrival) error {
 	case 2, 3: // reads slowly
 		send(wire)
 		sleep.For(c.ctx, slowClientDelay)
-	case 4, 5:
+	case 4, 5: // cancels at once
 		send(wire)
 		return leave("left on purpose, at once")
-	case 6, 7:
+	case 6, 7: // cancels when the response begins
 		send(wire)
 		if err == nil {
 			_, err = c.conn.in.Peek(1)
 		}
 		return leave("left on purpose, at the first token")
-	case 8:
+	case 8: // declares 8 MiB, sends a little, and stalls
 		send(append(c.appendHead(nil, a.tenant, 8<<20), s.body[:len(s.body)-1]...))
 		sleep.For(c.ctx, slowClientDelay)
 		return leave("left on purpose, after stalling a huge upload")

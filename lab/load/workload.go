@@ -8,7 +8,8 @@ import (
 )
 
 // The reference load is chat, with the sizes of Azure's public 2023
-// conversation trace. Lengths are log-normal, fitted to a mean and a p99.
+// conversation trace. Lengths are in tokens. They are log-normal, fitted to a mean and a p99.
+// A tenant is one simulated customer. Tenants and links get traffic by Zipf's law, with the skew as its exponent.
 const (
 	bytesPerToken = 4
 	promptMean    = 1155
@@ -19,7 +20,7 @@ const (
 	tenants     = 1000
 	tenantSkew  = 1.1 // the busiest tenant sends 18% of the requests
 	linkSkew    = 0.7 // the busiest link takes 41% of four, or 11% of 64
-	prefixShare = 0.4 // of requests begin with their tenant's system prompt
+	prefixShare = 0.4 // the share of requests that begin with their tenant's system prompt
 	prefixMax   = 300 // tokens
 
 	// Arrivals are a Poisson process whose rate is drawn again for each burst.
@@ -46,8 +47,8 @@ type arrival struct {
 	at             time.Duration // since the start of the run
 	seed           uint64
 	link, tenant   int
-	prompt, answer int // tokens
-	prefix, stream bool
+	prompt, answer int  // tokens
+	prefix, stream bool // whether it has its tenant's system prompt, and whether it is streamed
 	group          Group
 }
 
@@ -57,7 +58,7 @@ type schedule struct {
 	config         *Config
 	rand           *rand.Rand
 	links, tenants shares
-	rate           float64 // with the hot link's excess
+	rate           float64 // requests a second, including the extra ones that Config.Hot adds
 
 	now, burstEnd, burstRate float64 // seconds, seconds, requests a second
 }
