@@ -53,7 +53,7 @@ To find that out quickly, a checker that starts probes each link eight times as 
 | The inspection being down | Twice `silence`, which is 10 s: enough for an election, and not for a lost majority |
 | Probes failing on a running link | `gap_budget`, once they work again |
 | Fewer than two checkers getting receipts from a link | `gap_budget` and 20 probe intervals, counted in whole epochs |
-| A silence that is still going on | 2 s, because watches show a quick restart only once it is over |
+| A silence that is still going on | 2.5 s, because watches show a quick restart only once it is over |
 
 An outage of 11 s showed as 11.7 s when every process was paused, 12.3 s when two replicas were killed, and 12.7 s when the cluster was stopped and started.
 The excess is the restart, and the last second of watches, which a crash loses. These are single runs on a 32-core machine shared with other jobs
