@@ -92,6 +92,9 @@ On a 32-core machine shared with other jobs, with 256 MB disks in memory, in one
 | The same, with one checker staying away and a grace period of 2 s | 2.9 s |
 | One replica dead, and a foreign file removed from another's disk | 1.1 s |
 
+A review then found that rival openings could still split the last room while a replica was down: the loser was refused by one replica, which is no majority, and went on to fill the other.
+It now stops as soon as the replicas that are left cannot make a majority (`TestARivalBlobLeavesTheLastRoomToTheWinnerWhileAReplicaIsDown`).
+
 ## What still needs a person
 
 - Bundles are kept for ever, and seals pile up in the ledger while nothing is archived. A disk that is full of those must be grown.

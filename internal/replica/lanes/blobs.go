@@ -54,31 +54,44 @@ func (inc *incarnation) roomIsScarce(size int) bool {
 	return !inc.space.Load().fits(oldestEpoch, few*size)
 }
 
-// winRoom sends the blobs in q to the replicas one at a time, in the accord's order, until a majority has stored them
-// or a majority has no room for them. It returns false only in the second case.
+// winRoom sends the blobs in q to the replicas one at a time, in the accord's order, until a majority has stored them.
+// It returns false if a replica has no room, and the rest could no longer make up a majority.
 //
 // Suppose that each replica has room for one more blob, and that several writers each send a blob to all replicas at once.
-// Each replica could then fill up with a different blob, and no blob would reach a majority. When the writers visit
-// the replicas in the same order, and those that have lost a majority stop, one of the blobs always gets through.
+// Each replica could then fill up with a different blob, and no blob would reach a majority. So the writers visit the
+// replicas in the same order, and one that cannot win stops before it takes any more room. With three replicas, one of
+// the blobs then gets through. With five, several writers can still split the room, and try again after the next sweep.
 //
 // This only settles who gets the room. The caller must still ask a majority to confirm that it holds the blobs.
 func (inc *incarnation) winRoom(ctx context.Context, q *pb.Question) bool {
-	stored, full := 0, 0
-	for _, to := range inc.everyone() {
+	order, stored := inc.everyone(), 0
+	for i, to := range order {
 		r, err := inc.askOne(ctx, to, q, shortTimeout)
 		if err != nil || !r.CaughtUp {
 			continue
 		}
-		if r.Full {
-			full++
-		} else {
+		if r.Full && !inc.isMajority(stored+inc.countInService(ctx, order[i+1:])) {
+			return false
+		}
+		if !r.Full {
 			stored++
 		}
-		if inc.isMajority(stored) || inc.isMajority(full) {
+		if inc.isMajority(stored) {
 			break
 		}
 	}
-	return !inc.isMajority(full)
+	return true
+}
+
+// countInService returns how many of the given replicas answer, and have caught up.
+func (inc *incarnation) countInService(ctx context.Context, replicas []int) (n int) {
+	hello := &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}
+	for r := range inc.ask(ctx, replicas, hello, shortTimeout) {
+		if r.CaughtUp {
+			n++
+		}
+	}
+	return n
 }
 
 func countFull(replies []reply) (n int) {

@@ -1,8 +1,10 @@
 package lanes
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -374,6 +376,28 @@ func TestAFullDiskCostsOnlyTime(t *testing.T) {
 	for i := range 3 {
 		s.readAll(i)
 		must(t, s.fsck(s.replica(i)))
+	}
+}
+
+// Each running replica has room for one blob, and the winner's is already on the first of them.
+// If the loser took the room on the other, neither could ever reach a majority.
+func TestARivalBlobLeavesTheLastRoomToTheWinnerWhileAReplicaIsDown(t *testing.T) {
+	for down, running := range [][]int{A: {B, C}, B: {A, C}, C: {A, B}} {
+		t.Run(fmt.Sprint("replica ", down), func(t *testing.T) {
+			const size = 1 << 20
+			s := newScript(t, 3)
+			s.reach(down)
+			for _, i := range running {
+				s.replica(i).disk.SetFree(size * 5 / 3)
+			}
+			s.wait()
+			winner, loser := [][]byte{bytes.Repeat([]byte{1}, size)}, [][]byte{bytes.Repeat([]byte{2}, size)}
+			must(t, s.replica(running[0]).inc.blobs.Put(1, winner))
+
+			err := s.on(running[1], func(inc *incarnation) error { return inc.putBlobs(context.Background(), 1, loser) })
+			s.want(errors.Is(err, ErrFull), "the loser should be refused for lack of room")
+			must(t, s.on(running[0], func(inc *incarnation) error { return inc.putBlobs(context.Background(), 1, winner) }))
+		})
 	}
 }
 
