@@ -144,6 +144,10 @@ func (r *run) loseMajority(ctx context.Context) {
 			count := nodesThatSay(these, "history is lost")
 			return unless(count == len(these), "%d say so: %v", count, unready(these))
 		})
+		f.await(ctx, "the office raises its own alarm", func() error {
+			office := f.rig.Role("office")
+			return unless(nodesThatSay(office, "contradicts") == 1, "it says only: %v", unready(office))
+		})
 		sleep(ctx, 10*time.Second)
 		if s, ok := f.askStanding(ctx); ok && s.Standing == "compliant" {
 			f.violate("standing", "the operator is compliant, though the replicas' history is lost")

@@ -26,7 +26,7 @@ var (
 )
 
 const (
-	longSchedules = 240
+	longSchedules = 400
 	simTick       = 200 * time.Millisecond
 )
 

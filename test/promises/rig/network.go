@@ -35,6 +35,9 @@ func (w *network) build(names []string) error {
 		os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0),
 		os.WriteFile("/proc/sys/net/ipv4/conf/all/rp_filter", []byte("0"), 0),
 		os.WriteFile("/proc/sys/net/ipv4/conf/default/rp_filter", []byte("0"), 0),
+		// The router has its address on lo, so it would answer no ARP request if it inherited arp_ignore=1 from the host.
+		os.WriteFile("/proc/sys/net/ipv4/conf/all/arp_ignore", []byte("0"), 0),
+		os.WriteFile("/proc/sys/net/ipv4/conf/default/arp_ignore", []byte("0"), 0),
 		run(script, "ip", "-batch", "-"))
 	for i, name := range names {
 		script := fmt.Sprintf("link set lo up\nlink set eth0 up\naddress add %s/32 dev eth0\nroute add default via %s dev eth0 onlink\n", address(i), router)
