@@ -288,13 +288,46 @@ The `dark-link` check was first given an allowance of 2 s. Then the replicas wer
 **Clean stops had loosened the soak.** When replicas learnt to resume after a clean stop, the soak began to excuse every replica that got SIGTERM from catching up. It now excuses one only if it exited cleanly,
 and enough peers were there to witness the stop and have not died since. Half of the clean restarts now also back the disk up, so that some old disks are copies of a clean stop.
 
+## The last check
+
+Someone who wrote none of the code repeated the check after the last fixes. Each run had a virtual machine with 8 AMD EPYC cores and 32 GB.
+The first four ran on `bd56d70`. The last three ran on `410307f`, whose product differs only in `winRoom`.
+
+| Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|
+| `--seed 7101 --amend --heavy` | 61 | 1,342 | 370,125 | 30,466 | 0 |
+| `--seed 7102 --replicas 5 --cheat --amend` | 57 | 1,212 | 341,565 | 31,424 | **1** |
+| `--seed 7103 --amend --scenarios all --heavy --storm 10s` | 13 | 190 | 72,389 | 6,691 | 0 |
+| `--seed 7104 --replicas 5 --cheat --amend --scenarios all --heavy --storm 10s` | 12 | 162 | 72,371 | 6,293 | 0 |
+| `--seed 7107 --amend --scenarios all --heavy --storm 10s` | 13 | 168 | 70,043 | 7,026 | 0 |
+| `--seed 7108 --replicas 5 --cheat --amend --scenarios all --heavy --storm 10s` | 12 | 180 | 69,774 | 6,896 | 0 |
+| `--seed 7109 --amend --heavy` | 31 | 816 | 185,823 | 15,709 | 0 |
+
+Every challenge of the honest runs matched. Each run with scenarios played all that suit its number of replicas. A link that was dark for 32 s showed as 32.3 to 32.7 s, in eight tries.
+A run with seed 7105 was stopped after two minutes and no violation, to move to the later version.
+
+**`tapseal standing` slows down as the inspection ages. This is not fixed.** In minute 52 of seed 7102, after about 1,240 epochs, the command gave no answer through five minutes of calm,
+while epochs went on closing. The soak gives each command 30 s and two processors. The run ended there, without its final checks.
+
+The command starts from an empty reading, and its cache holds only the epochs' counts. So every call fetches every watch, probe report and finding from each replica, and verifies each copy.
+On the runs with three replicas, one call took 2.8 s of processor time after about 570 epochs, and 10.8 s after about 1,230. The stacks that we sampled were all in those signature checks.
+Five replicas sign more watches and serve more copies of each, and the lying checker had added 1,192 findings. The soak does not keep a failed command's error,
+and the cluster was gone before we looked, so the timeout is inferred from these figures. The console keeps its reading, and pays this cost only when it starts.
+With hourly epochs, 1,240 is 52 days. The fix is to verify each distinct fact once, and to cache those of archived epochs. The soak's limit should stay as it is.
+
+**The rig hung on these machines at first.** Its namespace inherited `arp_ignore=1` from the host, so its router answered no ARP request. The first three starts were abandoned, and begun again with the same seeds.
+The rig now clears that setting in its own namespace.
+
+**Reading the changes found three things, all fixed.** The `lost-majority` scenario was meant to require the office's alarm, but an ordinary failed call had the same words.
+The vaults' long simulation had been cut from 400 schedules to 240 to save time; all 400 pass. And rival openings could split the last room [while a replica was down](full-replicas.md).
+
 ## What it does not show
 
 - The hours ran at 100 requests a second, and thousands only for minutes. A fault at full load is tested elsewhere, and only one at a time.
 - ext4 forgives some missing syncs, since one file's sync commits every earlier rename and creation. The lanes' simulation has a harsher disk.
 - The second verifier replays nothing, so a match rests on the checkers. It does not check the evidence of concealment, for which no run gives grounds.
 - Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
-- The scenarios, and the code since `81159ce`, have been soaked for minutes, and not for hours. No run takes a cluster through `tapseal loss`, or restores a majority from old copies.
+- The scenarios have been soaked for under an hour in all on the last versions. No run takes a cluster through `tapseal loss`, or restores a majority from old copies.
 - The hours' deadline is two minutes. Short ones have been run only for minutes.
 - Failing calls are those of `syscall`, on the data folder. Memory never runs out, and no read returns wrong bytes only once.
 - No node is started while it is short of descriptors, or starved: one that exits stays down until the fault ends.
