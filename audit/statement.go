@@ -90,15 +90,27 @@ const anyEpoch = 0
 // had in the given epoch, and any that an amendment gave it later, because a node may work on an old
 // epoch after its key has been replaced. It refuses a key that was retired before that epoch.
 func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
-	sig, oldest := s.signed(), a.At(epoch)
-	// Go back through the versions of the accord, from the latest amendment to the one in force in that epoch.
-	for terms := a; ; terms = terms.previous {
-		n, ok := terms.Node(sig.Signer)
-		if ok && slices.Contains(roles, n.Role) && ed25519.Verify(n.Key[:], a.message(s), sig.Signature[:]) {
+	sig, message := s.signed(), a.message(s)
+	for _, key := range a.keysSince(sig.Signer, epoch, roles) {
+		if ed25519.Verify(key[:], message, sig.Signature[:]) {
 			return nil
 		}
+	}
+	return fmt.Errorf("the %s lacks a valid signature by %q as %s", s.kind(), sig.Signer, roles)
+}
+
+// keysSince returns the keys that the named node has had in one of the roles, from the given epoch on.
+// The latest comes first, since most statements are new. Each key is listed only once, so that the cost
+// of verifying an old statement does not grow with amendments that left its signer's key alone.
+func (a *Accord) keysSince(name string, epoch uint64, roles []Role) (keys []Key) {
+	oldest := a.At(epoch)
+	for terms := a; ; terms = terms.previous {
+		n, ok := terms.Node(name)
+		if ok && slices.Contains(roles, n.Role) && !slices.Contains(keys, n.Key) {
+			keys = append(keys, n.Key)
+		}
 		if terms == oldest {
-			return fmt.Errorf("the %s lacks a valid signature by %q as %s", s.kind(), sig.Signer, roles)
+			return keys
 		}
 	}
 }

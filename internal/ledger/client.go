@@ -14,11 +14,13 @@ package ledger
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -74,6 +76,7 @@ type Client struct {
 	replicas  []string
 	preferred atomic.Uint32       // the index of the replica that answered last
 	uploads   *semaphore.Weighted // limits the bytes of openings in flight to maxUploads
+	checked   *sync.Map           // from a factID to its verification; nil unless made by VerifyingOnce
 }
 
 // New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has
@@ -86,7 +89,30 @@ func New(self *node.Self) *Client {
 
 // Pinned returns a client that asks only the named replica, and only once for each call.
 func (c *Client) Pinned(replica string) *Client {
-	return &Client{self: c.self, replicas: []string{replica}, uploads: c.uploads}
+	return &Client{self: c.self, replicas: []string{replica}, uploads: c.uploads, checked: c.checked}
+}
+
+// VerifyingOnce returns a client that verifies each distinct fact only once, even if it is pinned to several
+// replicas that all list that fact. It remembers every fact that it sees, so use it for one task and then drop it.
+func (c *Client) VerifyingOnce() *Client {
+	once := &Client{self: c.self, replicas: c.replicas, uploads: c.uploads, checked: new(sync.Map)}
+	once.preferred.Store(c.preferred.Load())
+	return once
+}
+
+// A factID identifies the inputs of a verification: an encoded fact, and the accord with its amendments.
+type factID struct {
+	hash   audit.Hash
+	accord *audit.Accord
+}
+
+// verify returns the result of check, which must verify the fact that data encodes.
+func (c *Client) verify(a *audit.Accord, data []byte, check func(*audit.Accord) error) error {
+	if c.checked == nil {
+		return check(a)
+	}
+	once, _ := c.checked.LoadOrStore(factID{sha256.Sum256(data), a}, sync.OnceValue(func() error { return check(a) }))
+	return once.(func() error)()
 }
 
 // An attempt makes a call on one replica and verifies the reply. Several attempts of one call may run
@@ -243,7 +269,7 @@ func verified[T any, F fact[T]](ctx context.Context, c *Client, r replicapb.Repl
 		if err := audit.Unmarshal(data, F(&facts[i])); err != nil {
 			return nil, err
 		}
-		if err := F(&facts[i]).Verify(a); err != nil {
+		if err := c.verify(a, data, F(&facts[i]).Verify); err != nil {
 			return nil, err
 		}
 	}

@@ -134,6 +134,23 @@ func TestOneReplicaWithABadBundleCannotBlockAnExport(t *testing.T) {
 	}
 }
 
+func TestPinnedClientsVerifyEachFactOnceBetweenThem(t *testing.T) {
+	t.Parallel()
+	c := nodetest.New(t, nil)
+	client, checks, forged := New(c.Self("office-0")).VerifyingOnce(), 0, errors.New("forged")
+	for _, replica := range c.Accord.Names(audit.Replica) {
+		for data, want := range map[string]error{"sound": nil, "unsound": forged} {
+			got := client.Pinned(replica).verify(c.Accord, []byte(data), func(*audit.Accord) error { checks++; return want })
+			if got != want {
+				t.Errorf("the %s fact from %s gave %v", data, replica, got)
+			}
+		}
+	}
+	if checks != 2 {
+		t.Errorf("two facts from three replicas took %d verifications", checks)
+	}
+}
+
 func TestASlowAnswerIsStillTaken(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, nil)

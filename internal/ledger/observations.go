@@ -59,7 +59,7 @@ func (c *Client) observationsPage(ctx context.Context, r replicapb.ReplicaClient
 		if err != nil {
 			return p, err
 		}
-		if err := f.Verify(a); err != nil {
+		if err := c.verify(a, data, f.Verify); err != nil {
 			return p, err
 		}
 		p.facts = append(p.facts, f)

@@ -83,6 +83,8 @@ func (r *Reader) Epochs(ctx context.Context, from uint64) ([]*audit.Summary, err
 // first time. If only part of the ledger could be read or verified, Next still returns a reading, with
 // Trouble set.
 func (r *Reader) Next(ctx context.Context, last *Reading) (*Reading, error) {
+	// Every replica lists the same facts, and a first reading has those of the inspection's whole life.
+	r = &Reader{r.self, r.ledger.VerifyingOnce(), r.replicas, r.cache}
 	started := time.Now()
 	listings, err := r.survey(ctx, func(ctx context.Context, l *listing) (err error) {
 		replica := r.ledger.Pinned(l.replica)
