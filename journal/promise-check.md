@@ -306,14 +306,19 @@ The first four ran on `bd56d70`. The last three ran on `410307f`, whose product 
 Every challenge of the honest runs matched. Each run with scenarios played all that suit its number of replicas. A link that was dark for 32 s showed as 32.3 to 32.7 s, in eight tries.
 A run with seed 7105 was stopped after two minutes and no violation, to move to the later version.
 
-**`tapseal standing` slows down as the inspection ages. This is not fixed.** In minute 52 of seed 7102, after about 1,240 epochs, the command gave no answer through five minutes of calm,
+**`tapseal standing` slows down as the inspection ages.** In minute 52 of seed 7102, after about 1,240 epochs, the command gave no answer through five minutes of calm,
 while epochs went on closing. The soak gives each command 30 s and two processors. The run ended there, without its final checks.
 
 The command starts from an empty reading, and its cache holds only the epochs' counts. So every call fetches every watch, probe report and finding from each replica, and verifies each copy.
 On the runs with three replicas, one call took 2.8 s of processor time after about 570 epochs, and 10.8 s after about 1,230. The stacks that we sampled were all in those signature checks.
 Five replicas sign more watches and serve more copies of each, and the lying checker had added 1,192 findings. The soak does not keep a failed command's error,
 and the cluster was gone before we looked, so the timeout is inferred from these figures. The console keeps its reading, and pays this cost only when it starts.
-With hourly epochs, 1,240 is 52 days. The fix is to verify each distinct fact once, and to cache those of archived epochs. The soak's limit should stay as it is.
+With hourly epochs, 1,240 is 52 days. The soak's limit should stay as it is.
+
+Two causes were then fixed. A reading now verifies each distinct fact once, not once for each replica. With five replicas and 400 epochs, that took a call from 1.8 s of processor time to 0.6 s (three runs each).
+The second cause explains why twice the epochs took four times as long. To verify a statement, we tried its signer's key in every version of the accord, from the latest back. So a statement by a key that had since been replaced
+failed once for each later amendment. Each distinct key is now tried once. We found this by reading, and did not time it. The cost still grows in proportion to the epochs, at about 1.5 ms each, since watches and
+probe reports are not cached. The hour with five replicas has not been repeated.
 
 **The rig hung on these machines at first.** Its namespace inherited `arp_ignore=1` from the host, so its router answered no ARP request. The first three starts were abandoned, and begun again with the same seeds.
 The rig now clears that setting in its own namespace.
