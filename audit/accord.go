@@ -33,6 +33,10 @@ const (
 // Roles lists every role.
 var Roles = []Role{Tap, Gateway, Vault, Replica, Office, Checker}
 
+// Inside reports whether nodes of the role belong to the operator. They may talk only to taps and to each other, so
+// that every byte which leaves the operator's site is written by a tap.
+func (r Role) Inside() bool { return r == Gateway || r == Vault }
+
 // Checkers is the number of checkers in every accord. Two that agree make a verdict.
 const Checkers = 3
 
@@ -187,7 +191,7 @@ func (t *Terms) check() error {
 		want(n.Key != Key{}, "%s has no key", n.Name)
 		want(owners[n.Key] == "", "%s has the same key as %s", n.Name, owners[n.Key])
 		want(validText.MatchString(n.Addr) && validText.MatchString(n.Public), "%s has an address that is not printable ASCII", n.Name)
-		want(n.Addr != "" || n.Role == Tap || n.Role == Office, "%s needs an addr", n.Name)
+		want(n.Addr != "" || n.Role == Office, "%s needs an addr", n.Name)
 		want(n.Role != Tap || n.Public != "" && len(n.Gateways) > 0, "%s needs a public URL and a gateway", n.Name)
 		if n.Addr != "" {
 			want(validAddr.MatchString(n.Addr), "the addr of %s should be like host:port, not %q", n.Name, n.Addr)

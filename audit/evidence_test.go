@@ -91,7 +91,7 @@ func (p *parties) closeEpoch() *audit.Bundle {
 			Proof:  audit.Proof{Index: uint64(at), Record: p.records[at], Path: p.laneTree().AppendPath(nil, at)},
 			Reveal: &audit.Reveal{Epoch: seal.Epoch, Index: sample.Index, Blob: audit.Hash(accord.NewSecret())},
 		}
-		p.Sign(challenge.Reveal, "vault-0")
+		p.Sign(challenge.Reveal, "tap-0")
 		for _, checker := range []string{"checker-0", "checker-1"} {
 			vote := audit.Vote{Epoch: seal.Epoch, Index: sample.Index, Blob: challenge.Reveal.Blob, Reason: audit.Replayed}
 			if i == len(samples)-1 {

@@ -45,6 +45,7 @@ type Fact interface {
 var factConstructors = []func() Fact{
 	func() Fact { return new(Vote) },
 	func() Fact { return new(Reveal) },
+	func() Fact { return new(Lapse) },
 	func() Fact { return new(LaneClaim) },
 	func() Fact { return new(Seal) },
 	func() Fact { return new(Cosignature) },

@@ -8,17 +8,18 @@ import (
 )
 
 // This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The
-// operator posts an opening, which is the sampled exchange's text and metadata, encrypted to the
-// checkers. A [Reveal] records that it did, or that it was too late. Each checker then runs the model
+// operator hands a tap an opening, which is the sampled exchange's text and metadata, and the tap posts it encrypted
+// to the checkers. A [Reveal] records that, or that the operator was too late. Each checker then runs the model
 // again and casts a [Vote], and two equal votes are the [Verdict].
 
-// A Reveal records whether the operator answered a challenge in time. Either a vault signs the hash of
-// the encrypted opening that it posted, or a replica signs that the deadline passed. The ledger keeps
-// whichever comes first.
+// A Reveal records whether the operator answered a challenge in time. Either a tap signs the hash of
+// the encrypted opening that it posted, or a replica gathers a majority's signatures that the deadline
+// passed. The ledger keeps whichever comes first.
 type Reveal struct {
-	Epoch uint64
-	Index uint32
-	Blob  Hash // the SHA-256 of the encrypted opening; zero if the deadline passed
+	Epoch  uint64
+	Index  uint32
+	Blob   Hash     // the SHA-256 of the encrypted opening; zero if the deadline passed
+	Lapses []Signed // only if the deadline passed: the signatures of the challenge's [Lapse], in the order of their names
 	Signed
 }
 
@@ -32,14 +33,23 @@ func (r *Reveal) body(c *canon.Coder) {
 	c.U64(&r.Epoch)
 	c.U32(&r.Index)
 	r.Blob.code(c)
+	if r.Missed() {
+		canon.List(c, &r.Lapses, func(s *Signed, c *canon.Coder) {
+			c.Name(&s.Signer)
+			c.Fixed(s.Signature[:])
+		})
+	}
 }
 
-// Verify checks that a vault signed the reveal, or that a replica did if it was missed.
+// Verify checks that a tap signed the reveal or, if it was missed, that a majority of replicas says so.
 func (r *Reveal) Verify(a *Accord) error {
-	if r.Missed() {
-		return a.checkSigned(r, r.Epoch, Replica)
+	if !r.Missed() {
+		return a.checkSigned(r, r.Epoch, Tap)
 	}
-	return a.checkSigned(r, r.Epoch, Vault)
+	if err := a.checkSigned(r, r.Epoch, Replica); err != nil {
+		return err
+	}
+	return r.checkLapses(a)
 }
 
 // MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
@@ -78,7 +88,7 @@ const (
 	UndeclaredModel                  // the answer names weights that the accord does not declare for the requested model
 	ImpossibleMetadata               // no run of the model could have had the committed metadata
 	DeadlinePassed                   // the operator posted no opening in time
-	BadOpening                       // the operator posted something that does not match the committed hash
+	BadOpening                       // a tap posted something that does not match the committed hash, which only a tap that was tampered with does
 )
 
 var reasons = [...]struct {

@@ -23,7 +23,7 @@ import (
 // also returns the ledger's status. The call that asks for the status fetches the amendments as a side
 // effect.
 func (f clientFlags) current(ctx context.Context) (*node.Self, ledger.Status, error) {
-	self, err := f.self()
+	self, err := f.anySelf()
 	if err != nil {
 		return nil, ledger.Status{}, err
 	}
@@ -34,7 +34,7 @@ func (f clientFlags) current(ctx context.Context) (*node.Self, ledger.Status, er
 type accordFetchCmd struct{ clientFlags }
 
 func (c accordFetchCmd) Run(ctx context.Context) error {
-	self, err := c.self()
+	self, err := c.anySelf()
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -46,13 +47,29 @@ func (f clientFlags) read(ctx context.Context) (*audit.Accord, *evidence.Reading
 	return self.Accord(), reading, err
 }
 
-// self returns the identity under which the command calls the cluster: the accord, and one node's key. A
-// command needs a key because replicas answer only callers whose key is in the accord.
+// self returns the identity under which the command calls the replicas: the accord, and one node's key. A
+// command needs a key because replicas answer only callers whose key is in the accord, and is not the operator's.
 func (f clientFlags) self() (*node.Self, error) {
+	outside, inside, err := f.selves()
+	if err == nil && outside == nil {
+		return nil, fmt.Errorf("the replicas do not answer the operator's keys, such as that of %s: ask the office, or use its console", inside.Name)
+	}
+	return outside, err
+}
+
+// anySelf is like self, but falls back on one of the operator's keys, with which the command calls the taps instead.
+func (f clientFlags) anySelf() (*node.Self, error) {
+	outside, inside, err := f.selves()
+	return cmp.Or(outside, inside), err
+}
+
+// selves returns an identity for each side of the taps: outside the operator's site, and inside it. Either is nil if
+// the folder has no such key, but not both.
+func (f clientFlags) selves() (outside, inside *node.Self, _ error) {
 	dir := site.Dir(f.Dir)
 	a, err := accord.Load(dir.Accord())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	names := []string{f.As}
 	if f.As == "" {
@@ -60,9 +77,17 @@ func (f clientFlags) self() (*node.Self, error) {
 	}
 	for _, name := range names {
 		var self *node.Self
-		if self, err = node.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler)); err == nil {
-			return self, nil
+		self, err = node.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler))
+		switch {
+		case err != nil:
+		case self.Node().Role.Inside():
+			inside = cmp.Or(inside, self)
+		default:
+			outside = cmp.Or(outside, self)
 		}
 	}
-	return nil, fmt.Errorf("no key to ask with: %w", err)
+	if outside == nil && inside == nil {
+		return nil, nil, fmt.Errorf("no key to ask with: %w", err)
+	}
+	return outside, inside, nil
 }

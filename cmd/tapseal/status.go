@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,14 +16,23 @@ type statusCmd struct {
 }
 
 func (c statusCmd) Run(ctx context.Context) error {
-	self, err := c.self()
+	outside, inside, err := c.selves()
 	if err != nil {
 		return err
 	}
-	lines := health.Survey(ctx, self)
-	unwell := slices.DeleteFunc(slices.Clone(lines), func(l health.Line) bool { return l.State == health.OK })
+	lines := health.Survey(ctx, outside, inside)
+	nodes, unchecked, unwell := len(cmp.Or(outside, inside).Accord().Nodes), 0, 0
+	for _, l := range lines {
+		if l.State == health.NotChecked {
+			unchecked++
+		} else if l.State != health.OK {
+			unwell++
+		}
+	}
 	if !c.All && !c.JSON {
-		lines = slices.DeleteFunc(lines, func(l health.Line) bool { return l.State == health.OK && l.Detail == "" })
+		lines = slices.DeleteFunc(lines, func(l health.Line) bool {
+			return (l.State == health.OK || l.State == health.NotChecked) && l.Detail == ""
+		})
 	}
 	err = printRows(c.outputFlags, lines, "NAME\tSTATE\tDETAIL\tWHAT TO DO", func(l health.Line) string {
 		return fmt.Sprintf("%s\t%s\t%s\t%s", l.Name, l.State, l.Detail, l.Advice)
@@ -30,10 +40,15 @@ func (c statusCmd) Run(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case len(unwell) > 0:
-		return verificationError{fmt.Errorf("down, not ready, behind, degraded or lost: %d; see docs/runbook.md", len(unwell))}
-	case !c.JSON:
-		fmt.Printf("All %d nodes are well.\n", len(self.Accord().Nodes))
+	case unwell > 0:
+		return verificationError{fmt.Errorf("down, not ready, behind, degraded or lost: %d; see docs/runbook.md", unwell)}
+	case c.JSON:
+	case unchecked == 0:
+		fmt.Printf("All %d nodes are well.\n", nodes)
+	case inside == nil:
+		fmt.Println("The nodes outside the operator's site are well. Its gateways and vaults were NOT checked: only it can do that, inside its site.")
+	default:
+		fmt.Println("The operator's nodes and the taps are well. The other parties' nodes were NOT checked: the operator's keys cannot reach them.")
 	}
 	return nil
 }

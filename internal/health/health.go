@@ -1,13 +1,13 @@
 // Package health reports which parts of a cluster are down or behind, and what to do about each. It is the
 // source of what "tapseal status" prints. Start at [Survey].
 //
-// A survey needs only the accord, which lists the nodes, and the key of any one node. It reads the audit's
-// progress from the replicas. Apart from that, it asks nodes only questions of yes or no, and all the wording
-// comes from this package. So a survey cannot carry free text, such as a user's prompt, from the operator to
-// the office.
+// A survey needs only the accord, which lists the nodes, and a node's key. A key reaches only its own side of the taps:
+// the operator's keys see its gateways and vaults, and any other key sees the rest. What no key at hand can reach is
+// reported as not checked. Nodes are asked only questions of yes or no, and all the wording comes from this package.
 package health
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,13 +32,14 @@ const timeout = 3 * time.Second
 type State string
 
 const (
-	OK       State = "ok"
-	Down     State = "down"           // it does not answer
-	NotReady State = "not-ready"      // it answers that it cannot do its work
-	Behind   State = "behind"         // it works, but its stage of the audit lags
-	Failing  State = "failing-probes" // a checker's test requests get no receipts from a link whose tap is running
-	Degraded State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
-	Lost     State = "lost"           // some confirmed data is gone
+	OK         State = "ok"
+	NotChecked State = "not-checked"    // it is on the other side of the taps from the keys at hand
+	Down       State = "down"           // it does not answer
+	NotReady   State = "not-ready"      // it answers that it cannot do its work
+	Behind     State = "behind"         // it works, but its stage of the audit lags
+	Failing    State = "failing-probes" // a checker's test requests get no receipts from a link whose tap is running
+	Degraded   State = "degraded"       // the stored data can survive the loss of fewer vaults than it normally can
+	Lost       State = "lost"           // some confirmed data is gone
 )
 
 // A Line is the health of one node, of the ledger, or of the stored data.
@@ -59,7 +60,7 @@ var advice = map[audit.Role]map[State]string{
 	audit.Vault: {
 		Down:     "start it, with an empty data folder if its disk is lost, and let it become ready before another stops",
 		NotReady: "its /readyz says why: it may be catching up, waiting for other vaults, or short of space; stop no other vault meanwhile",
-		Behind:   "check that the vaults reach each other and the replicas, or reveals will be missed",
+		Behind:   "check that the vaults reach each other and the taps, or reveals will be missed",
 	},
 	audit.Gateway: {
 		Down:     "start it; meanwhile its links use their other gateways",
@@ -77,26 +78,31 @@ var advice = map[audit.Role]map[State]string{
 	},
 	audit.Tap: {
 		Down:     "start it; its link serves nothing, and the gap counts against its budget",
-		NotReady: "check its network to the replicas; it refuses requests meanwhile",
+		NotReady: "check its network to the replicas and its gateways; it refuses requests meanwhile",
 	},
 }
 
 const lossAdvice = `put back the replicas' own disks, never copies; if they are gone, the office and the operator accept the loss with "tapseal loss"`
 
 // Survey returns a line for the ledger, one for each node of the accord, and one for the data that the vaults store.
-func Survey(ctx context.Context, self *node.Self) []Line {
+// inside has one of the operator's keys, and outside any other. One of them may be nil.
+func Survey(ctx context.Context, outside, inside *node.Self) []Line {
 	// Read the ledger first, because doing so fetches any amendments to the list of nodes.
-	progress, err := readProgress(ctx, ledger.New(self))
+	self := cmp.Or(outside, inside)
+	progress, err := readProgress(ctx, self)
 	nodes := self.Accord().Nodes
 	lines := make([]Line, len(nodes))
 	var wg sync.WaitGroup
-	var data Line
-	wg.Go(func() { data = surveyData(ctx, self) })
+	data := Line{Name: storedData, State: NotChecked}
+	if inside != nil {
+		inside.SetAccord(self.Accord())
+		wg.Go(func() { data = surveyData(ctx, inside) })
+	}
 	for i, n := range nodes {
 		wg.Go(func() {
-			line := Line{Name: n.Name, State: checkNode(ctx, self, n)}
-			if line.State == OK && err == nil {
-				line.State, line.Detail = progress.judge(n)
+			line := Line{Name: n.Name, State: checkNode(ctx, outside, inside, n)}
+			if state, detail := progress.judge(n); state != OK && err == nil && (line.State == OK || line.State == NotChecked) {
+				line.State, line.Detail = state, detail
 			}
 			line.Advice = advice[n.Role][line.State]
 			if err != nil && n.Role == audit.Checker && line.State == NotReady {
@@ -113,25 +119,49 @@ func Survey(ctx context.Context, self *node.Self) []Line {
 	if err != nil {
 		first = Line{"ledger", Down, "no replica can answer, so taps refuse requests", "start every replica that is down, and check the network between them"}
 	}
+	if err != nil && outside == nil {
+		first = Line{"ledger", Down, "no tap is in touch with the replicas", "start the taps, and check their network; ask the office about the replicas"}
+	}
 	if errors.Is(err, ledger.ErrHistoryLost) {
 		first = Line{"ledger", Down, "a majority of the replicas' disks are empty, damaged or old, so nothing is served or published", lossAdvice}
 	}
 	return slices.Concat([]Line{first}, lines, []Line{data})
 }
 
-// checkNode asks a node whether it is ready. Taps and the office serve no RPCs, so for them it only
-// checks that their public address accepts a connection.
-func checkNode(ctx context.Context, self *node.Self, n audit.Node) State {
+// checkNode finds out whether a node is ready, from whichever side of the taps can reach it. A tap has an address on
+// each side.
+func checkNode(ctx context.Context, outside, inside *node.Self, n audit.Node) State {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if public, err := url.Parse(n.Public); err == nil && n.Addr == "" {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", public.Host)
-		if err != nil {
-			return Down
-		}
-		conn.Close()
-		return OK
+	switch {
+	case inside != nil && (n.Role.Inside() || n.Role == audit.Tap && outside == nil):
+		return askReady(ctx, inside, n)
+	case outside == nil || n.Role.Inside():
+		return NotChecked
+	case n.Role != audit.Tap && n.Role != audit.Office:
+		return askReady(ctx, outside, n)
+	case n.Role == audit.Tap && inside != nil && askReady(ctx, inside, n) == Down:
+		return Down
 	}
+	return checkPublic(ctx, n)
+}
+
+// checkPublic checks that a tap's or the office's public address accepts a connection.
+func checkPublic(ctx context.Context, n audit.Node) State {
+	public, err := url.Parse(n.Public)
+	if err != nil {
+		return Down
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", public.Host)
+	if err != nil {
+		return Down
+	}
+	conn.Close()
+	return OK
+}
+
+// askReady asks a node whether it is ready.
+func askReady(ctx context.Context, self *node.Self, n audit.Node) State {
 	reply, err := grpc_health_v1.NewHealthClient(self.RPC.Dial(n.Name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	switch {
 	case err != nil:
@@ -150,17 +180,18 @@ type progress struct {
 	open   []audit.Summary     // published epochs that still take votes
 }
 
-func readProgress(ctx context.Context, client *ledger.Client) (p progress, err error) {
+func readProgress(ctx context.Context, self *node.Self) (p progress, err error) {
+	client := ledger.New(self)
 	ctx, cancel := context.WithTimeout(ctx, 2*timeout)
 	defer cancel()
-	if p.Status, err = client.Status(ctx); err != nil {
-		return p, err
+	if p.Status, err = client.Status(ctx); err != nil || self.Node().Role.Inside() {
+		return p, err // Taps pass on no more than this.
 	}
 	if p.links, err = client.Links(ctx); err != nil {
 		return p, err
 	}
 	p.probes, err = client.ProbeReports(ctx)
-	if err != nil && !errors.Is(err, ledger.ErrRejected) { // the operator's keys may not see them
+	if err != nil && !errors.Is(err, ledger.ErrRejected) { // a tap's key may not see them
 		return p, err
 	}
 	p.open, err = client.Epochs(ctx, p.Frozen+1, 0)

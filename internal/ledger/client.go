@@ -8,6 +8,9 @@
 // Every write is idempotent. [ErrUnavailable] leaves it unknown whether a write happened, and the
 // remedy is to make the same call again.
 //
+// The operator's nodes cannot reach the replicas. Their client asks the taps instead, and has only the calls that a
+// tap passes on, and those in relay.go.
+//
 // Read client.go first: it has the failover that every method goes through. epochs.go and facts.go have
 // the main methods.
 package ledger
@@ -73,8 +76,8 @@ const (
 // A Client calls the replicas on behalf of one node. It is safe for concurrent use.
 type Client struct {
 	self      *node.Self
-	replicas  []string
-	preferred atomic.Uint32       // the index of the replica that answered last
+	replicas  []string            // nil for one of the operator's nodes; see servers
+	preferred atomic.Uint32       // modulo the number of servers, the index of the one that answered last
 	uploads   *semaphore.Weighted // limits the bytes of openings in flight to maxUploads
 	checked   *sync.Map           // from a factID to its verification; nil unless made by VerifyingOnce
 }
@@ -82,10 +85,24 @@ type Client struct {
 // New returns a client that calls the replicas as self. Whenever a reply shows that the ledger has
 // amendments that self lacks, the client fetches them and updates self's accord.
 func New(self *node.Self) *Client {
-	c := &Client{self: self, replicas: self.Accord().Names(audit.Replica), uploads: semaphore.NewWeighted(maxUploads)}
-	c.preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)) % uint32(len(c.replicas)))
+	c := &Client{self: self, uploads: semaphore.NewWeighted(maxUploads)}
+	if !self.Node().Role.Inside() {
+		c.replicas = self.Accord().Names(audit.Replica)
+	}
+	c.preferred.Store(crc32.ChecksumIEEE([]byte(self.Name)))
 	return c
 }
+
+// servers returns the nodes that the client asks: the replicas, or else the taps, of which an amendment may add more.
+func (c *Client) servers() []string {
+	if c.replicas == nil {
+		return c.self.Accord().Names(audit.Tap)
+	}
+	return c.replicas
+}
+
+// AskAnother makes the next call start with another server than the one that answered last.
+func (c *Client) AskAnother() { c.preferred.Add(1) }
 
 // Pinned returns a client that asks only the named replica, and only once for each call.
 func (c *Client) Pinned(replica string) *Client {
@@ -115,6 +132,12 @@ func (c *Client) verify(a *audit.Accord, data []byte, check func(*audit.Accord) 
 	return once.(func() error)()
 }
 
+// A server is the connection to one replica or tap. Only a tap answers the calls of its relay.
+type server struct {
+	replicapb.ReplicaClient
+	relay replicapb.RelayClient
+}
+
 // An attempt makes a call on one replica and verifies the reply. Several attempts of one call may run
 // at once.
 type attempt[T any] func(context.Context, replicapb.ReplicaClient) (T, error)
@@ -135,12 +158,13 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 		err     error
 	}
 	var (
-		n         = len(c.replicas)
+		servers   = c.servers()
+		n         = len(servers)
 		answers   = make(chan answer, n)
 		stalls    = make(chan struct{})
 		busy      = make([]bool, n)
 		errs      = make([]error, n)
-		next      = int(c.preferred.Load())
+		next      = int(c.preferred.Load() % uint32(n))
 		lastAlive atomic.Pointer[time.Time] // when any replica with an attempt running last passed a check
 		askNext   = time.NewTimer(0)
 	)
@@ -149,7 +173,8 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 	ask := func(i int) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r := replicapb.NewReplicaClient(c.self.RPC.Dial(c.replicas[i]))
+		conn := c.self.RPC.Dial(servers[i])
+		r := server{replicapb.NewReplicaClient(conn), replicapb.NewRelayClient(conn)}
 		go monitor(ctx, r, &lastAlive, stalls)
 		value, err := try(ctx, r)
 		answers <- answer{i, value, err}
@@ -161,10 +186,13 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 				i := next
 				next = (next + 1) % n
 				if !busy[i] {
-					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", c.replicas[i])
+					busy[i], errs[i] = true, fmt.Errorf("%s: no answer", servers[i])
 					asked++
 					go ask(i)
-					break
+					// There may be dozens of taps and only one that works, so after the first they are all asked at once.
+					if c.replicas != nil || asked == 1 {
+						break
+					}
 				}
 			}
 			continue
@@ -175,7 +203,7 @@ func call[T any](caller context.Context, c *Client, try attempt[T]) (none T, _ e
 				return a.value, refusal
 			}
 			busy[a.replica] = false
-			errs[a.replica] = replicaError(c.replicas[a.replica], a.err)
+			errs[a.replica] = replicaError(servers[a.replica], a.err)
 			if n == 1 {
 				return none, unavailable(caller, errs)
 			}

@@ -45,6 +45,9 @@ func (c *Client) Await(ctx context.Context, done func(Status) bool) (Status, err
 		if err != nil || done(statusOf(p)) {
 			return statusOf(p), err
 		}
+		if c.replicas == nil && known != nil && statusOf(p).Drawn == known.Drawn {
+			c.AskAnother() // Unlike a replica's, a tap's answer can be out of date.
+		}
 		known = p
 	}
 }
@@ -59,6 +62,14 @@ func (c *Client) progress(ctx context.Context, known *replicapb.Progress) (*repl
 		}
 		return p, err
 	})
+}
+
+// Message returns the status as it travels.
+func (s Status) Message() *replicapb.Progress {
+	return &replicapb.Progress{
+		Time: int64(s.Time), Sealed: s.Sealed, Published: s.Published, Drawn: s.Drawn,
+		Settled: s.Settled, Frozen: s.Frozen, Amendments: s.Amendments, Findings: s.Findings,
+	}
 }
 
 func statusOf(p *replicapb.Progress) Status {
@@ -83,6 +94,11 @@ func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint
 	if err != nil {
 		return nil, nil, err
 	}
+	return c.parseSeal(ctx, r, epoch, reply)
+}
+
+// parseSeal is the part of [Client.seal] that follows the reply.
+func (c *Client) parseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64, reply *replicapb.Facts) (p *audit.Published, d *audit.Draw, err error) {
 	a, err := c.accord(ctx, r, reply.Amendments)
 	if err != nil {
 		return nil, nil, err
@@ -135,6 +151,8 @@ type Challenges struct {
 	Draw      *audit.Draw
 	Samples   []audit.Sample
 	Proofs    []audit.Proof
+
+	SealReply *replicapb.Facts // the reply that held Published and Draw, which a tap passes on
 }
 
 // Challenges returns an epoch's draw, with its samples and the record that each falls in. It has verified the seal,
@@ -150,7 +168,10 @@ func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, err
 		if ch.Proofs, err = ParseProofs(data); err != nil {
 			return nil, err
 		}
-		if ch.Published, ch.Draw, err = c.seal(ctx, r, epoch); err != nil {
+		if ch.SealReply, err = r.Seal(ctx, &replicapb.Epoch{Epoch: epoch}); err != nil {
+			return nil, err
+		}
+		if ch.Published, ch.Draw, err = c.parseSeal(ctx, r, epoch, ch.SealReply); err != nil {
 			return nil, err
 		}
 		return ch, ch.check(c.self.Accord())
@@ -233,7 +254,7 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 	// A large bundle takes seconds to verify, which must not count against the call's timeout.
 	// So unlike other replies it is verified after the call, and this loop moves on to the next replica.
 	var unsound error
-	for range c.replicas {
+	for range c.servers() {
 		data, err := call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]byte, error) {
 			return readStream(r.Bundle(ctx, &replicapb.Epoch{Epoch: epoch}))
 		})
@@ -245,7 +266,7 @@ func (c *Client) Bundle(ctx context.Context, epoch uint64) (*audit.Bundle, error
 			return b, nil
 		}
 		unsound = err
-		c.preferred.Store((c.preferred.Load() + 1) % uint32(len(c.replicas)))
+		c.AskAnother()
 	}
 	return nil, unsound
 }

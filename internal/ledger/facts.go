@@ -14,7 +14,7 @@ import (
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// This file has the calls that write facts, and those by which vaults and checkers exchange openings. An opening is a
+// This file has the calls that write facts, and those by which taps and checkers exchange openings. An opening is a
 // sampled exchange, encrypted to the checkers. It is too large for the ledger, so the replicas store it as a blob, and
 // a fact called a reveal names that blob by its hash.
 
@@ -26,9 +26,9 @@ const MaxBatch = 1024
 // itself.
 const maxBatchBytes = 8 << 20
 
-// maxUploads limits the bytes of openings that a client has in flight. A replica stops reading from a vault that has
+// maxUploads limits the bytes of openings that a client has in flight. A server stops reading from a caller that has
 // used up its quota of bytes (see package rpc). This is half of that quota, so an upload is never held up halfway.
-const maxUploads = 64 << 20
+const maxUploads = audit.LargestOpening
 
 // Submit writes signed facts, such as votes, probes or an amendment. It returns one result for each
 // fact: nil if the ledger has stored it, now or earlier, and otherwise ErrConflict, ErrFrozen or
@@ -74,7 +74,7 @@ func (c *Client) submit(ctx context.Context, batch *replicapb.Submission) ([]err
 	})
 }
 
-// An Opening is a vault's answer to one challenge, encrypted to the checkers. Several may have the same blob.
+// An Opening is the answer to one challenge, which a tap has encrypted to the checkers. Several may have the same blob.
 type Opening struct {
 	Index uint32
 	Blob  []byte
@@ -116,23 +116,6 @@ func (c *Client) Reveal(ctx context.Context, epoch uint64, openings ...Opening) 
 		results = append(results, some...)
 	}
 	return results, nil
-}
-
-// Reveals returns the reveals that an epoch has so far, in order of index. It returns ErrNotYet before the draw, and
-// ErrFrozen once the epoch is frozen. It skips the reveals for which wanted returns false, so that a caller who polls
-// does not verify the same signatures every time.
-func (c *Client) Reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) ([]audit.Reveal, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) ([]audit.Reveal, error) {
-		reply, err := r.Reveals(ctx, &replicapb.Epoch{Epoch: epoch})
-		if err != nil {
-			return nil, err
-		}
-		reply.Facts = slices.DeleteFunc(reply.Facts, func(data []byte) bool {
-			var reveal audit.Reveal
-			return audit.Unmarshal(data, &reveal) == nil && !wanted(reveal.Index)
-		})
-		return verified[audit.Reveal](ctx, c, r, reply)
-	})
 }
 
 // Opening returns the blob that a reveal names, or ErrFrozen. Only checkers may ask.

@@ -24,6 +24,7 @@ import (
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
+	"github.com/tapseal/tapseal/internal/tap/relay"
 	"github.com/tapseal/tapseal/proto/lanepb"
 )
 
@@ -237,21 +238,32 @@ func opening(epoch uint64, index uint32) []byte {
 	return fmt.Appendf(make([]byte, 3000), "%d %d", epoch, index)
 }
 
-// reveal plays the vault, for all but the first few of an epoch's challenges.
+// reveal posts openings as tap-0, for all but the first few of an epoch's challenges.
 func (c *cluster) reveal(epoch uint64, withheld int) int {
-	vault := c.client("vault-0")
-	ch, err := vault.Challenges(c.ctx, epoch)
+	tap := c.client("tap-0")
+	ch, err := tap.Challenges(c.ctx, epoch)
 	must(c.t, err)
 	var openings []ledger.Opening
 	for _, s := range ch.Samples[withheld:] {
 		openings = append(openings, ledger.Opening{Index: s.Index, Blob: opening(epoch, s.Index)})
 	}
-	results, err := vault.Reveal(c.ctx, epoch, openings...)
+	results, err := tap.Reveal(c.ctx, epoch, openings...)
 	must(c.t, err)
 	for _, err := range results {
 		must(c.t, err)
 	}
 	return len(ch.Samples)
+}
+
+// standBy runs the real relay of tap-0, which offers each draw, until stop is called.
+func (c *cluster) standBy() (stop func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	r := relay.New(c.Self("tap-0"))
+	running.Go(func() { r.Run(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	c.t.Cleanup(stop)
+	return stop
 }
 
 // check plays an honest checker until it has cast n votes.

@@ -14,14 +14,14 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/rules"
 )
 
-// A blob that no reveal names gets no verdict, so it would be a free way out of the operator's site.
+// A blob that no reveal names gets no verdict, so no checker has any business with it.
 func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, nil)
 	epoch := c.sealed(c.tap("tap-0").serve(5))
 	c.drawThrough(epoch)
 	weights, checker := []byte("weights"), c.client("checker-0")
-	_, err := c.client("vault-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: nil}, ledger.Opening{Index: 0, Blob: weights})
+	_, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: nil}, ledger.Opening{Index: 0, Blob: weights})
 	must(t, err)
 	for index := range uint32(2) {
 		_, err = checker.Opening(c.ctx, &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256(weights)})
@@ -32,7 +32,7 @@ func TestACheckerGetsOnlyTheBlobThatARevealNames(t *testing.T) {
 	must(t, err)
 }
 
-func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
+func TestATapCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, nil, nil)
 	epoch := c.sealed(c.tap("tap-0").serve(5))
@@ -50,8 +50,8 @@ func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 		for i := range 4 {
 			blob := fmt.Append(nil, call, i)
 			reveal := &audit.Reveal{Epoch: epoch, Blob: sha256.Sum256(blob)}
-			c.Sign(reveal, "vault-0")
-			offers, hashes = append(offers, rules.Offer{Caller: "vault-0", Data: audit.Marshal(reveal), Blobs: rules.NewBlobSet(blob)}), append(hashes, reveal.Blob)
+			c.Sign(reveal, "tap-0")
+			offers, hashes = append(offers, rules.Offer{Caller: "tap-0", Data: audit.Marshal(reveal), Blobs: rules.NewBlobSet(blob)}), append(hashes, reveal.Blob)
 		}
 		calls.Go(func() { r.submit(hungUp, stale, offers) })
 		if call == 3 {
@@ -67,24 +67,24 @@ func TestAVaultCannotLeaveBlobsThatNoRevealNames(t *testing.T) {
 	}
 }
 
-func TestAPartyThatUsesUpItsSlotsHoldsUpOnlyItself(t *testing.T) {
+func TestACallerThatUsesUpItsSlotsHoldsUpOnlyItself(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, nodetest.Counts{audit.Gateway: 2}, nil)
+	c := newCluster(t, nodetest.Counts{audit.Tap: 2}, nil)
 	links := func(name string, timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(c.ctx, timeout)
 		defer cancel()
 		_, err := c.client(name).Pinned("replica-0").Links(ctx)
 		return err
 	}
-	c.eventually("the replica answers", func() bool { return links("gateway-0", time.Minute) == nil })
-	gateways := c.replicas["replica-0"].queue.slots(audit.Node{Role: audit.Gateway})
-	must(t, gateways.Acquire(c.ctx, slotsPerParty))
-	if links("gateway-1", time.Second) == nil {
-		t.Error("a second key gave the operator more slots")
+	c.eventually("the replica answers", func() bool { return links("tap-1", time.Minute) == nil })
+	slots := c.replicas["replica-0"].queue.slots("tap-1")
+	must(t, slots.Acquire(c.ctx, slotsPerCaller))
+	if links("tap-1", time.Second) == nil {
+		t.Error("a caller got more than its slots")
 	}
-	for _, name := range []string{"vault-0", "checker-0", "office-0", "tap-0"} {
+	for _, name := range []string{"checker-0", "office-0", "tap-0"} {
 		c.eventually(name+" is answered", func() bool { return links(name, time.Minute) == nil })
 	}
-	gateways.Release(1)
-	c.eventually("the gateway has its turn", func() bool { return links("gateway-1", time.Minute) == nil })
+	slots.Release(1)
+	c.eventually("the tap has its turn", func() bool { return links("tap-1", time.Minute) == nil })
 }

@@ -12,24 +12,11 @@ import (
 // This file has the two tasks that follow an epoch from its draw until it is frozen, while the vaults reveal the
 // samples and the checkers vote on them. rules/deadline.go explains the deadlines, and rules/verdict.go the votes.
 
-// slowCall is how long, in ledger time, a replica may keep a vault waiting before it extends the deadlines.
-const slowCall = time.Second
-
-// watchReveals is the task that decides whether overdue reveals must stop service. It leaves the answer in r.stalled,
-// so that a tap's append need only read that.
-//
-// It also extends the deadlines while this replica is what holds the vaults up. That is so if a vault's call has been
-// here for longer than slowCall, or if this replica has just failed to serve a draw's proofs, without which a vault
-// cannot tell what to open.
+// watchReveals is the task that signs this replica's lapses, and decides whether overdue reveals must stop service. It
+// leaves that answer in r.stalled, so that a tap's append need only read that.
 func (r *replica) watchReveals(ctx context.Context, state rules.State) error {
 	r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
-	recently := state.Now() - slowCall
-	vaultIsWaiting := r.queue.vaultWaits(recently)
-	proofsAreFailing := time.Duration(r.proofsFailedAt.Load()) >= recently
-	if !vaultIsWaiting && !proofsAreFailing {
-		return nil
-	}
-	return r.commit(ctx, state.ExtendDeadlines()...)
+	return r.commit(ctx, r.stopwatch.Lapses(state, r.self.Name)...)
 }
 
 // judge returns the coordinator's task that enforces deadlines, makes findings from votes, and freezes finished epochs.

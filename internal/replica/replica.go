@@ -58,13 +58,15 @@ type replica struct {
 	ledger *raftkv.Store
 	lanes  *lanes.Store
 
-	epochStart     atomic.Pointer[epochStart]      // when this process first saw the open epoch
-	lastHeard      atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
-	latest         atomic.Pointer[progress]        // the last status that was computed
-	stalled        atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
-	proofsFailedAt atomic.Int64                    // the ledger time at which serving a draw's proofs last failed
-	counts         rules.VoteCountCache
-	forks          sync.Map // from audit.LaneID to an *audit.Fork that is not yet reported
+	started time.Time // the zero of the stopwatch's clock
+
+	epochStart atomic.Pointer[epochStart]      // when this process first saw the open epoch
+	lastHeard  atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
+	latest     atomic.Pointer[progress]        // the last status that was computed
+	stalled    atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
+	stopwatch  rules.Stopwatch
+	counts     rules.VoteCountCache
+	forks      sync.Map // from audit.LaneID to an *audit.Fork that is not yet reported
 
 	mayCosign      chan struct{} // closed by allowCosigning, once the office has had its chance to stop this replica
 	allowCosigning func()
@@ -101,7 +103,7 @@ func (r *replica) handOver(ctx context.Context) {
 }
 
 func newReplica(self *node.Self) *replica {
-	r := &replica{self: self, ledger: raftkv.New(self)}
+	r := &replica{self: self, started: time.Now(), ledger: raftkv.New(self)}
 	r.mayCosign = make(chan struct{})
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -32,6 +31,7 @@ func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
 			must(t, err)
 			c.drawThrough(epoch)
 			n := c.reveal(epoch, 2)
+			c.standBy()
 
 			reveal := &audit.Reveal{Epoch: epoch, Index: 2, Blob: sha256.Sum256(opening(epoch, 2))}
 			_, err = c.office.Opening(c.ctx, reveal)
@@ -263,48 +263,29 @@ func TestReplicasThatAreAllWipedNeverPublishASecondEpochOne(t *testing.T) {
 	}
 }
 
-// The replicas keep ticking, and pass the client's health checks. But for one whole window they get
-// to none of the vaults' calls, and for a second window they cannot serve the draw's proofs.
-func TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting(t *testing.T) {
+// The replicas keep ticking. But for more than a whole window no tap is running, and for a second one they get to none
+// of the tap's calls for the draw's proofs.
+func TestNoRevealIsMissedWhileNoTapCanOfferTheDraw(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 6*time.Second })
-	epoch, vault := c.sealed(c.tap("tap-0").serve(5)), c.client("vault-0")
-	for _, r := range c.replicas {
-		must(t, r.queue.slots(audit.Node{Role: audit.Vault}).Acquire(c.ctx, slotsPerParty))
-	}
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
+	epoch := c.sealed(c.tap("tap-0").serve(5))
 	c.drawThrough(epoch)
-	var calls sync.WaitGroup
-	var results []error
-	calls.Go(func() {
-		for results == nil && c.ctx.Err() == nil {
-			results, _ = vault.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
-		}
-	})
 	drawn, err := c.office.Challenges(c.ctx, epoch)
 	must(t, err)
 	c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+time.Second })
-	for _, r := range c.replicas {
-		r.queue.slots(audit.Node{Role: audit.Vault}).Release(slotsPerParty)
-	}
-	calls.Wait()
-	if len(results) != 1 || results[0] != nil {
-		t.Fatalf("the opening that waited got %v", results)
-	}
+	results, err := c.client("tap-0").Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+	must(t, errors.Join(append(results, err)...))
 
 	for _, r := range c.replicas {
-		must(t, r.lanes.DropBlobs(epoch))
+		must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
 	}
-	ctx, hangUp := context.WithCancel(c.ctx)
-	calls.Go(func() {
-		for ctx.Err() == nil {
-			vault.Challenges(ctx, epoch)
-		}
-	})
-	c.pass(drawn.Draw.Due - drawn.Draw.At + time.Second)
+	c.standBy()
+	c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
 	if c.status().Settled >= epoch {
 		t.Error("reveals were missed that no vault could learn of")
 	}
-	hangUp()
-	calls.Wait()
+	for _, r := range c.replicas {
+		r.queue.slots("tap-0").Release(slotsPerCaller)
+	}
 	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 }

@@ -20,19 +20,23 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// access says which roles may make each call. Every role may read hashes and counts, and only checkers may read openings.
+// outside lists the roles that may read hashes and counts. The operator's nodes cannot even connect (see rpc.MayTalk).
+var outside = []audit.Role{audit.Tap, audit.Replica, audit.Office, audit.Checker}
+
+// access says which roles may make each call. Only checkers may read openings.
 var access = rpc.Access{
-	pb.Replica_Status_FullMethodName:     audit.Roles,
-	pb.Replica_Links_FullMethodName:      audit.Roles,
-	pb.Replica_Amendments_FullMethodName: audit.Roles,
-	pb.Replica_Seal_FullMethodName:       audit.Roles,
-	pb.Replica_Proofs_FullMethodName:     audit.Roles,
-	pb.Replica_Reveals_FullMethodName:    audit.Roles,
-	pb.Replica_Epochs_FullMethodName:     audit.Roles,
-	pb.Replica_Bundle_FullMethodName:     audit.Roles,
+	pb.Replica_Status_FullMethodName:     outside,
+	pb.Replica_Links_FullMethodName:      outside,
+	pb.Replica_Amendments_FullMethodName: outside,
+	pb.Replica_Seal_FullMethodName:       outside,
+	pb.Replica_Proofs_FullMethodName:     outside,
+	pb.Replica_Closings_FullMethodName:   {audit.Tap},
+	pb.Replica_StandBy_FullMethodName:    {audit.Tap},
+	pb.Replica_Epochs_FullMethodName:     outside,
+	pb.Replica_Bundle_FullMethodName:     outside,
 	pb.Replica_Findings_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_Releases_FullMethodName:   {audit.Office, audit.Checker, audit.Replica},
-	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Vault, audit.Checker, audit.Office},
+	pb.Replica_Submit_FullMethodName:     {audit.Tap, audit.Checker, audit.Office},
 	pb.Replica_Draw_FullMethodName:       {audit.Office},
 	pb.Replica_Remind_FullMethodName:     {audit.Office},
 	pb.Replica_Unvoted_FullMethodName:    {audit.Checker},
@@ -106,10 +110,8 @@ func (s service) Status(ctx context.Context, req *pb.StatusRequest) (*pb.Progres
 		s.longPoll(ctx, state, func(state rules.State) bool {
 			// Ledger time changes at every tick, so leave it out of the comparison with what the caller knows.
 			p := s.progress(state)
-			now, reply = p.Time, &pb.Progress{
-				Time: req.Known.GetTime(), Sealed: p.Sealed, Published: p.Published, Drawn: p.Drawn,
-				Settled: p.Settled, Frozen: p.Frozen, Amendments: p.Amendments, Findings: p.Findings,
-			}
+			now, reply = p.Time, p.Message()
+			reply.Time = req.Known.GetTime()
 			return req.Known == nil || !proto.Equal(reply, req.Known)
 		})
 		reply.Time = int64(now)
@@ -212,26 +214,12 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 		if err := state.CheckUnderReview(req.Epoch); err != nil {
 			return nil, err
 		}
-		data, err := s.proofs(ctx, state, req.Epoch)
-		if err != nil && ctx.Err() == nil {
-			// A vault cannot answer a draw without its proofs, so watchReveals extends the deadlines.
-			s.proofsFailedAt.Store(int64(s.local().Now()))
-		}
-		return data, err
+		return s.proofs(ctx, state, req.Epoch)
 	})
 }
 
 func (s service) Bundle(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) error {
 	return s.stream(out, func(ctx context.Context, state rules.State) ([]byte, error) { return s.bundle(ctx, state, req.Epoch) })
-}
-
-func (s service) Reveals(ctx context.Context, req *pb.Epoch) (*pb.Facts, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.Facts, error) {
-		if err := state.CheckUnderReview(req.Epoch); err != nil {
-			return nil, err
-		}
-		return factsReply(state, 0, state.Reveals(req.Epoch)...), nil
-	})
 }
 
 func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
@@ -246,8 +234,7 @@ func (s service) Unvoted(ctx context.Context, req *pb.Cursor) (*pb.Facts, error)
 	})
 }
 
-// Opening gives out only a blob that a reveal names, and that will therefore be judged. Any other blob that a
-// vault has left here would be a way to pass data out of the operator's site unchecked.
+// Opening gives out only a blob that a reveal names, and that will therefore be judged.
 //
 // It tries this replica's own state first, and asks a quorum only if that fails.
 // A stale state does no harm, because the caller can tell the right blob by its hash.

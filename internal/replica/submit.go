@@ -17,7 +17,7 @@ import (
 )
 
 // This file writes the facts that other nodes submit. rules/admit.go decides which to accept. Most facts need only
-// that, but a vault's reveal comes with its opening, which is too large for the ledger. The opening is stored as a
+// that, but a tap's reveal comes with its opening, which is too large for the ledger. The opening is stored as a
 // blob on a majority of the replicas, and the reveal names it by its hash.
 
 // uploadBytes is how many bytes of openings a replica sends to the other replicas at once.
@@ -26,7 +26,7 @@ const uploadBytes = 16 << 20
 
 var errRival = errors.New("another opening of the challenge is being stored: offer this one again")
 
-// uploads are the openings that a replica is storing for vaults.
+// uploads are the openings that a replica is storing for taps.
 type uploads struct {
 	claiming sync.Mutex          // held while one call adds to claims
 	claims   sync.Map            // from a reveal's key to the hash of the blob that is being stored for it
@@ -39,11 +39,11 @@ const writeGrace = 5 * time.Second
 // submit writes the offers that the rules admit, and returns a result for each offer.
 //
 // A majority holds each opening before a reveal names it. The reveal is the commit point. A crash before it
-// leaves only a blob, which is deleted with the epoch, and the vault offers the opening again.
+// leaves only a blob, which is deleted with the epoch, and the tap offers the opening again.
 //
-// A blob that no reveal names takes room and is never judged, so a vault must have no way to leave many of them. For
-// that reason a replica stores only one blob at a time for each challenge, and goes on for writeGrace to write the
-// reveal even if the vault hangs up.
+// A blob that no reveal names takes room and is never judged. Vaults may hand one opening to many taps, each of which
+// encrypts it to a different blob. So a replica stores only one blob at a time for each challenge, and goes on for
+// writeGrace to write the reveal even if the tap hangs up.
 func (r *replica) submit(caller context.Context, state rules.State, offers []rules.Offer) ([]error, error) {
 	// ctx ends writeGrace after the caller's context does.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(caller))
@@ -64,7 +64,7 @@ func (r *replica) submit(caller context.Context, state rules.State, offers []rul
 		blobs    = map[uint64]rules.BlobSet{} // by epoch
 	)
 	// Claim all the challenges under one lock. Several challenges can fall in one exchange, and share its opening. If
-	// two vaults with rival blobs for that exchange could each win some of them, both blobs would be stored.
+	// two taps with rival blobs for that exchange could each win some of them, both blobs would be stored.
 	r.uploads.claiming.Lock()
 	for i, t := range writes {
 		if t == nil {

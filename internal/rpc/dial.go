@@ -73,5 +73,8 @@ func (e *Endpoint) dialTCP(ctx context.Context, name string) (net.Conn, error) {
 	if !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
 	}
+	if !MayTalk(e.node().Role, n.Role) {
+		return nil, ErrOtherSide
+	}
 	return new(net.Dialer).DialContext(ctx, "tcp", n.Addr)
 }

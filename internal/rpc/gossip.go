@@ -35,6 +35,8 @@ import (
 //     dialled, it takes them only while it is not ready.
 //
 // A node sends amendments only to a key that is in its accord.
+//
+// The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica".
 
 const (
 	gossipProtocol = "tapseal-amendments/1" // named in the TLS handshake
@@ -47,12 +49,12 @@ const (
 // the replicas' addresses that those give. It reports whether a replica answered.
 func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
-	known := e.config.Accord()
+	known, role := e.config.Accord(), e.node().Role
 	if e.gossipWithReplicas(ctx, known, true) {
 		return true
 	}
 	others := slices.DeleteFunc(slices.Clone(known.Nodes), func(n audit.Node) bool {
-		return n.Addr == "" || n.Role == audit.Replica || n.Name == e.config.Name
+		return n.Addr == "" || n.Role == Upstream(role) || !MayTalk(role, n.Role) || n.Name == e.config.Name
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	return anyOf(others[:min(hints, len(others))], func(n audit.Node) bool {
@@ -73,7 +75,7 @@ func (e *Endpoint) OfferAmendments(ctx context.Context) {
 // answered. If learn is false, it only offers amendments, and takes none.
 func (e *Endpoint) gossipWithReplicas(ctx context.Context, a *audit.Accord, learn bool) bool {
 	replicas := slices.DeleteFunc(slices.Clone(a.Nodes), func(n audit.Node) bool {
-		return n.Role != audit.Replica || n.Name == e.config.Name
+		return n.Role != Upstream(e.node().Role) || n.Name == e.config.Name
 	})
 	return anyOf(replicas, func(n audit.Node) bool {
 		_, fromReplica, err := e.gossipWith(ctx, n.Addr, learn)
@@ -132,7 +134,12 @@ func admitGossip(config *tls.Config) {
 func (srv *Server) serveGossip(conn net.Conn, state tls.ConnectionState) {
 	ctx, cancel := context.WithTimeout(srv.running, gossipTimeout)
 	defer cancel()
-	if caller, err := srv.endpoint.Peer(state); err == nil {
+	caller, err := srv.endpoint.Peer(state)
+	if errors.Is(err, ErrOtherSide) {
+		conn.Close()
+		return
+	}
+	if err == nil {
 		if metered := srv.endpoint.meter(conn, caller); metered != nil {
 			conn = metered
 		}
@@ -167,7 +174,7 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	if err != nil {
 		return nil, false, err
 	}
-	if peer, err := peerIn(a, state); err != nil || peer.Role != audit.Replica {
+	if peer, err := peerIn(a, state); err != nil || peer.Role != Upstream(e.node().Role) {
 		return a, false, nil
 	}
 	_, err = e.config.Adopt(a.Amendments())

@@ -84,7 +84,7 @@ func TestAmendmentsAreLearntFromAReplicaWhoseKeyTheyIntroduce(t *testing.T) {
 	h.replace("replica-2", false)
 	h.replace("replica-1", false)
 	h.start("replica-1", h.latest)
-	for _, name := range []string{"replica-0", "tap-0", "vault-0"} {
+	for _, name := range []string{"replica-0", "tap-0", "vault-0"} { // The vault learns from the tap.
 		stale := h.start(name, h.Accord)
 		h.wantLearnt(stale, asking(stale))
 	}

@@ -30,12 +30,11 @@ type quota struct {
 // quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
 // so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own key.
 func quotaOf(caller, at audit.Node) (quota, bool) {
-	operator := func(n audit.Node) bool { return n.Role == audit.Gateway || n.Role == audit.Vault }
 	switch {
-	case caller.Name == at.Name, operator(caller) && operator(at), caller.Role == audit.Replica && at.Role == audit.Replica:
+	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside(), caller.Role == audit.Replica && at.Role == audit.Replica:
 		return quota{}, false
-	case at.Role == audit.Replica && caller.Role == audit.Vault:
-		return quota{conns: 16, calls: 1024, in: 128 << 20, unread: 32 << 20}, true // "in" has room for six of the largest openings
+	case at.Role == audit.Tap && caller.Role == audit.Vault, at.Role == audit.Replica && caller.Role == audit.Tap:
+		return quota{conns: 16, calls: 256, in: 2 * audit.LargestOpening, unread: 32 << 20}, true // these calls carry openings
 	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
 		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // replayers and the command line call with these keys too
 	}
@@ -68,6 +67,9 @@ func (e *Endpoint) meter(conn net.Conn, caller audit.Node) *meteredConn {
 	}
 	logSometimes := rate.Sometimes{Interval: time.Minute}
 	throttled := func() {
+		if caller.Role.Inside() {
+			return // A tap's log and metrics may leave the site, so the operator must not be able to write to them.
+		}
 		e.throttled.Add(1)
 		logSometimes.Do(func() { e.config.Log.Warn("a caller is over its quota", "caller", caller.Name) })
 	}

@@ -8,6 +8,8 @@
 // gateway to vault, and tap to replica. Those use a cheaper protocol, the framed stream, which sends
 // length-prefixed messages on a TLS connection of its own (stream.go). One port serves both kinds.
 //
+// The operator's nodes may connect only to taps and to each other (tls.go).
+//
 // Nodes belong to parties that distrust each other, so a server protects itself in two ways. Each
 // method lists the roles that may call it, and a method that lists none cannot be called
 // (server.go). And a caller from another party has a quota of connections, calls and bytes, so

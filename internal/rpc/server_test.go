@@ -18,11 +18,11 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// serveSubmit starts a server that lets vaults call Submit, and answers that it is unimplemented.
+// serveSubmit starts a server that lets taps call Submit, and answers that it is unimplemented.
 func serveSubmit(t *testing.T) (*nodetest.Cluster, context.Context) {
 	c := nodetest.New(t, nil)
 	server := c.Self("replica-0")
-	srv := server.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: {audit.Vault}})
+	srv := server.RPC.Server(rpc.Access{pb.Replica_Submit_FullMethodName: {audit.Tap}})
 	pb.RegisterReplicaServer(srv, pb.UnimplementedReplicaServer{})
 	go server.RPC.Serve(t.Context(), srv)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
@@ -32,7 +32,7 @@ func serveSubmit(t *testing.T) (*nodetest.Cluster, context.Context) {
 
 func TestAWrongRoleIsRefusedBeforeItsMessageIsRead(t *testing.T) {
 	c, ctx := serveSubmit(t)
-	call, err := c.Self("gateway-0").RPC.Dial("replica-0").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Replica_Submit_FullMethodName, grpc.WaitForReady(true))
+	call, err := c.Self("checker-0").RPC.Dial("replica-0").NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, pb.Replica_Submit_FullMethodName, grpc.WaitForReady(true))
 	if err == nil {
 		err = call.RecvMsg(new(pb.Results))
 	}
@@ -41,9 +41,29 @@ func TestAWrongRoleIsRefusedBeforeItsMessageIsRead(t *testing.T) {
 	}
 }
 
+// The operator need not run our code, so this caller dials for itself and accepts any server.
+func TestOnlyTapsAcceptTheOperatorsKeys(t *testing.T) {
+	c := nodetest.New(t, nil)
+	config := c.Self("vault-0").RPC.TLS("")
+	config.VerifyConnection, config.NextProtos = nil, []string{"h2"}
+	for name, want := range map[string]bool{"tap-0": true, "gateway-0": true, "replica-0": false, "checker-0": false} {
+		server := c.Self(name)
+		go server.RPC.Serve(t.Context(), server.RPC.Server())
+		var conn *tls.Conn
+		nodetest.Eventually(t, name+" to listen", func() bool {
+			conn, _ = tls.Dial("tcp", server.Node().Addr, config)
+			return conn != nil
+		})
+		defer conn.Close()
+		if _, err := conn.Read(make([]byte, 1)); (err == nil) != want {
+			t.Errorf("a vault read from %s, and got %v", name, err)
+		}
+	}
+}
+
 func TestAMessageOfMillionsOfFieldsIsNotDecoded(t *testing.T) {
 	c, ctx := serveSubmit(t)
-	client := pb.NewReplicaClient(c.Self("vault-0").RPC.Dial("replica-0"))
+	client := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial("replica-0"))
 	for want, blobs := range map[codes.Code][][]byte{
 		codes.Internal:      make([][]byte, 2<<20),
 		codes.Unimplemented: {make([]byte, 4<<20)},
@@ -105,7 +125,7 @@ func TestStoppingDoesNotWaitForAStrangersHandshake(t *testing.T) {
 
 func TestAStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 	c, ctx := serveSubmit(t)
-	call, err := pb.NewReplicaClient(c.Self("vault-0").RPC.Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
+	call, err := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial("replica-0")).Bundle(ctx, nil, grpc.WaitForReady(true))
 	if err == nil {
 		_, err = call.Recv()
 	}

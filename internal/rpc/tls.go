@@ -18,9 +18,30 @@ func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
-// Peer returns the accord's node at the other end of a connection.
+// ErrOtherSide refuses a connection between one of the operator's nodes and a node that is outside its site.
+var ErrOtherSide = errors.New("the operator's nodes talk only to taps and to each other")
+
+// MayTalk reports whether nodes of two roles may connect. A firewall must enforce the same rule, since the operator
+// need not run this program (see docs/deployment.md).
+func MayTalk(a, b audit.Role) bool {
+	return a == audit.Tap || b == audit.Tap || a.Inside() == b.Inside()
+}
+
+// Upstream returns the role from which nodes of the given role learn what the ledger holds.
+func Upstream(r audit.Role) audit.Role {
+	if r.Inside() {
+		return audit.Tap
+	}
+	return audit.Replica
+}
+
+// Peer returns the accord's node at the other end of a connection, if this node may talk to it.
 func (e *Endpoint) Peer(state tls.ConnectionState) (audit.Node, error) {
-	return peerIn(e.config.Accord(), state)
+	n, err := peerIn(e.config.Accord(), state)
+	if err == nil && !MayTalk(e.node().Role, n.Role) {
+		return audit.Node{}, ErrOtherSide
+	}
+	return n, err
 }
 
 // peerIn returns the node of an accord that is at the other end of a connection.

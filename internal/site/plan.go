@@ -22,7 +22,7 @@ type Plan struct {
 
 	// FirstPort is the first port that is used on each host. Each node takes two ports, in the order of
 	// the host's list: one for its service, and then one for its monitor, which serves its health and
-	// metrics. If FirstPort is 0, the nodes get ports that are free on this machine, which suits only a
+	// metrics. A tap takes a third, for the operator's nodes. If FirstPort is 0, the nodes get ports that are free on this machine, which suits only a
 	// cluster that will run here.
 	FirstPort int
 }
@@ -35,6 +35,7 @@ type Assignment struct {
 	Prefix  []string `json:"prefix,omitempty"`
 
 	service string // host:port
+	inner   string // a tap's host:port for the operator's nodes
 }
 
 // assign gives every node its addresses, and returns the nodes sorted by role and number. Each role's
@@ -43,14 +44,18 @@ func (p Plan) assign() ([]Assignment, error) {
 	var assigned []Assignment
 	used := map[string]int{}
 	for _, host := range p.Hosts {
-		ports, err := p.ports(used[host.Address], 2*len(host.Nodes))
-		if err != nil {
-			return nil, err
-		}
-		used[host.Address] += len(ports)
-		addr := func(i int) string { return net.JoinHostPort(host.Address, strconv.Itoa(ports[i])) }
-		for i, name := range host.Nodes {
-			assigned = append(assigned, Assignment{name, host.Address, addr(2*i + 1), host.Prefix, addr(2 * i)})
+		for _, name := range host.Nodes {
+			need := 2
+			if role, _ := SplitName(name); role == string(audit.Tap) {
+				need++
+			}
+			ports, err := p.ports(used[host.Address], need)
+			if err != nil {
+				return nil, err
+			}
+			used[host.Address] += need
+			addr := func(i int) string { return net.JoinHostPort(host.Address, strconv.Itoa(ports[i])) }
+			assigned = append(assigned, Assignment{name, host.Address, addr(1), host.Prefix, addr(0), addr(need - 1)})
 		}
 	}
 	slices.SortFunc(assigned, func(a, b Assignment) int {
@@ -108,7 +113,7 @@ func (p Plan) terms(assigned []Assignment) audit.Terms {
 		case Replayer:
 			continue
 		case audit.Tap:
-			n.Public = scheme + at.service
+			n.Addr, n.Public = at.inner, scheme+at.service
 			n.Gateways = gatewaysBehind(number, count[audit.Tap], count[audit.Gateway])
 		case audit.Office:
 			n.Public = scheme + at.service

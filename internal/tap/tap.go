@@ -14,6 +14,8 @@
 //   - conn.go sends it to the gateway, and receives the answer in frames;
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
 //   - release.go waits for the replicas, and hands the text to the client.
+//
+// The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
 
 import (
@@ -24,12 +26,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/tap/relay"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -42,6 +46,7 @@ type Options struct {
 // A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
 type tap struct {
 	self    *node.Self
+	relay   *relay.Relay
 	limiter *rate.Limiter
 	session atomic.Pointer[session] // nil between lanes
 
@@ -55,7 +60,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	if err != nil {
 		return err
 	}
-	t := &tap{self: self, limiter: rate.NewLimiter(rate.Inf, 0)}
+	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0)}
 	if opts.MaxRate > 0 {
 		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate/10)) // bursts of 100 ms
 	}
@@ -78,9 +83,14 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	go func() { t.openLanes(lanes); close(stopped) }()
 	defer func() { stop(); <-stopped }()
 	policy := self.Accord().Policy
-	return openai.Serve(ctx, listener, t, openai.Options{
-		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error { return t.relay.Run(ctx) })
+	running.Go(func() error {
+		return openai.Serve(ctx, listener, t, openai.Options{
+			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
+		})
 	})
+	return running.Wait()
 }
 
 // openLanes runs one session after another until ctx ends, each on a new lane.
@@ -148,7 +158,7 @@ func (t *tap) Models() (names []string) {
 // commit now, if the link is over its rate limit, or if no gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
-	if s == nil || s.writer.Err() != nil {
+	if s == nil || s.writer.Err() != nil || t.relay.Err() != nil {
 		return nil, openai.ErrUnavailable
 	}
 	if !t.limiter.Allow() {

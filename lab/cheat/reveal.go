@@ -3,10 +3,11 @@ package cheat
 import (
 	"bytes"
 	"context"
-	"errors"
 	"reflect"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
@@ -14,9 +15,9 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// This file has the vault's cheats. When an exchange is drawn for checking (a challenge), a vault must post
+// This file has the vault's cheats. When an exchange is drawn for checking (a challenge), a vault must hand in
 // its opening by a deadline. The opening holds the request, the answer, and the batch size at each step of
-// the model. Checkers verify that it matches the hashes that the tap committed, and then replay it.
+// the model. A tap posts it only if it matches the committed hashes, and the checkers then replay it.
 
 // Reveal returns the hook for the vault self, or nil if there are no cheats. The hook receives a challenge's
 // true opening, and returns the opening to post, or nil to post none. The hook's context ends when the epoch
@@ -43,14 +44,10 @@ func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *lin
 	}
 }
 
-// postLate posts a true opening after its deadline, and logs whether the replicas accepted it.
+// postLate hands in a true opening after its deadline, and logs whether a tap accepted it.
 func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *link.Opening) {
-	blob, err := link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(self.Accord(), sample.Epoch)
-	if err == nil {
-		var results []error
-		results, err = client.Reveal(context.Background(), sample.Epoch, ledger.Opening{Index: sample.Index, Blob: blob})
-		err = errors.Join(append(results, err)...)
-	}
+	blob := canon.Encode(link.Join(map[uint32]*link.Opening{sample.Index: o}).Code)
+	err := client.HandIn(context.Background(), sample.Epoch, time.Minute, blob)
 	self.Log.Info("posted an opening late", "epoch", sample.Epoch, "index", sample.Index, "accepted", err == nil, "error", err)
 }
 

@@ -27,7 +27,8 @@ const (
 	Replica_Remind_FullMethodName       = "/tapseal.replica.Replica/Remind"
 	Replica_Seal_FullMethodName         = "/tapseal.replica.Replica/Seal"
 	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
-	Replica_Reveals_FullMethodName      = "/tapseal.replica.Replica/Reveals"
+	Replica_Closings_FullMethodName     = "/tapseal.replica.Replica/Closings"
+	Replica_StandBy_FullMethodName      = "/tapseal.replica.Replica/StandBy"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
 	Replica_Epochs_FullMethodName       = "/tapseal.replica.Replica/Epochs"
@@ -44,6 +45,9 @@ const (
 //
 // Replica is how every other role uses the ledger. Each answer is linearizable, and each
 // call may be repeated, on any replica. Nothing here can hold plaintext.
+//
+// The operator's nodes cannot reach the replicas. Taps answer them instead, from what they
+// hold already: Status, Amendments, Seal and Proofs, and the service Relay.
 type ReplicaClient interface {
 	// Status says how far epochs have come. If the request gives the progress that the caller
 	// knows, the call first waits up to a second for that to change.
@@ -62,8 +66,11 @@ type ReplicaClient interface {
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
 	Proofs(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
-	// Reveals returns the audit.Reveal facts that an epoch has so far.
-	Reveals(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
+	// Closings names the earlier seals that a vault needs, beside the given epoch's, to know every lane that is closed.
+	Closings(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*EpochList, error)
+	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
+	// from this replica's own state, without a quorum, because the tap asks every replica.
+	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
 	Unvoted(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
@@ -179,10 +186,20 @@ func (c *replicaClient) Proofs(ctx context.Context, in *Epoch, opts ...grpc.Call
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_ProofsClient = grpc.ServerStreamingClient[Data]
 
-func (c *replicaClient) Reveals(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error) {
+func (c *replicaClient) Closings(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*EpochList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Facts)
-	err := c.cc.Invoke(ctx, Replica_Reveals_FullMethodName, in, out, cOpts...)
+	out := new(EpochList)
+	err := c.cc.Invoke(ctx, Replica_Closings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *replicaClient) StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StandByReply)
+	err := c.cc.Invoke(ctx, Replica_StandBy_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -284,6 +301,9 @@ func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts 
 //
 // Replica is how every other role uses the ledger. Each answer is linearizable, and each
 // call may be repeated, on any replica. Nothing here can hold plaintext.
+//
+// The operator's nodes cannot reach the replicas. Taps answer them instead, from what they
+// hold already: Status, Amendments, Seal and Proofs, and the service Relay.
 type ReplicaServer interface {
 	// Status says how far epochs have come. If the request gives the progress that the caller
 	// knows, the call first waits up to a second for that to change.
@@ -302,8 +322,11 @@ type ReplicaServer interface {
 	Seal(context.Context, *Epoch) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
 	Proofs(*Epoch, grpc.ServerStreamingServer[Data]) error
-	// Reveals returns the audit.Reveal facts that an epoch has so far.
-	Reveals(context.Context, *Epoch) (*Facts, error)
+	// Closings names the earlier seals that a vault needs, beside the given epoch's, to know every lane that is closed.
+	Closings(context.Context, *Epoch) (*EpochList, error)
+	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
+	// from this replica's own state, without a quorum, because the tap asks every replica.
+	StandBy(context.Context, *Data) (*StandByReply, error)
 	// Unvoted returns the reveals after the cursor that lack the caller's vote. It waits up to a second for one.
 	Unvoted(context.Context, *Cursor) (*Facts, error)
 	// Opening returns the encrypted opening that a reveal names.
@@ -354,8 +377,11 @@ func (UnimplementedReplicaServer) Seal(context.Context, *Epoch) (*Facts, error) 
 func (UnimplementedReplicaServer) Proofs(*Epoch, grpc.ServerStreamingServer[Data]) error {
 	return status.Error(codes.Unimplemented, "method Proofs not implemented")
 }
-func (UnimplementedReplicaServer) Reveals(context.Context, *Epoch) (*Facts, error) {
-	return nil, status.Error(codes.Unimplemented, "method Reveals not implemented")
+func (UnimplementedReplicaServer) Closings(context.Context, *Epoch) (*EpochList, error) {
+	return nil, status.Error(codes.Unimplemented, "method Closings not implemented")
+}
+func (UnimplementedReplicaServer) StandBy(context.Context, *Data) (*StandByReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method StandBy not implemented")
 }
 func (UnimplementedReplicaServer) Unvoted(context.Context, *Cursor) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method Unvoted not implemented")
@@ -539,20 +565,38 @@ func _Replica_Proofs_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_ProofsServer = grpc.ServerStreamingServer[Data]
 
-func _Replica_Reveals_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Replica_Closings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Epoch)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ReplicaServer).Reveals(ctx, in)
+		return srv.(ReplicaServer).Closings(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Replica_Reveals_FullMethodName,
+		FullMethod: Replica_Closings_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Reveals(ctx, req.(*Epoch))
+		return srv.(ReplicaServer).Closings(ctx, req.(*Epoch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Replica_StandBy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Data)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).StandBy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_StandBy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).StandBy(ctx, req.(*Data))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -730,8 +774,12 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Replica_Seal_Handler,
 		},
 		{
-			MethodName: "Reveals",
-			Handler:    _Replica_Reveals_Handler,
+			MethodName: "Closings",
+			Handler:    _Replica_Closings_Handler,
+		},
+		{
+			MethodName: "StandBy",
+			Handler:    _Replica_StandBy_Handler,
 		},
 		{
 			MethodName: "Unvoted",

@@ -213,7 +213,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	}
 }
 
-// An operator posts openings that hold a prompt and cannot be parsed, in the
+// An operator that has stolen a tap's key posts openings that hold a prompt and cannot be parsed, in the
 // hope that an error message will carry the prompt to the office as a reason.
 func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	longtest.Variant(t) // package checker tests this in one process
@@ -224,8 +224,8 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	answer(t, c, question(""))
 	epoch := drawnEpoch(t, c)
 
-	vault := wire.selves["vault-0"]
-	client := ledger.New(vault)
+	tap := wire.selves["tap-0"]
+	client := ledger.New(tap)
 	for i, sample := range must(client.Challenges(t.Context(), epoch)).Samples {
 		o := &link.Opening{Exchange: link.Exchange{Request: link.Request{Model: marker, Prompt: []byte(marker)}}}
 		o.Answer.Text = []byte(marker)
@@ -237,7 +237,7 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 		case 2:
 			o.Answer.Steps = link.Steps{}.Append(1, len(marker)) // it is well formed, and opens nothing
 		}
-		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(vault.Accord(), epoch))})); refused[0] != nil {
+		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(tap.Accord(), epoch))})); refused[0] != nil {
 			t.Fatal(refused[0])
 		}
 	}

@@ -68,7 +68,7 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	t.Parallel()
 	var allowed []string
-	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Observations ProbeReports Releases") {
+	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Findings Observations ProbeReports Releases") {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
 	c := harness.Start(t, "--vaults=3")
@@ -79,7 +79,14 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 		}
 		refusals := 0
 		for _, n := range office.Accord().Nodes {
-			if n.Addr == "" || n.Role == audit.Office || n.Role == audit.Tap { // they serve no other node
+			if n.Addr == "" { // the office serves no other node
+				continue
+			}
+			if n.Role.Inside() { // the office cannot even connect; see TestOnlyTapsAcceptTheOperatorsKeys
+				if code := call(t.Context(), office.RPC.Dial(n.Name), method); code != codes.Unavailable {
+					t.Errorf("%s answered the office's %s with %s", n.Name, method, code)
+				}
+				refusals++
 				continue
 			}
 			switch code := call(t.Context(), office.RPC.Dial(n.Name), method); code {
@@ -108,7 +115,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 
 	office, checker := c.As("office-0"), c.As("checker-0")
 	a, asOffice := office.Accord(), ledger.New(office)
-	reveal := must(asOffice.Reveals(t.Context(), epoch, func(uint32) bool { return true }))[0]
+	reveal := *must(asOffice.Bundle(t.Context(), epoch)).Challenges[0].Reveal
 	if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("the office asked for an opening, and got %v", err)
 	}

@@ -47,6 +47,9 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 			if role == audit.Tap || role == audit.Office {
 				n.Addr, n.Public = "", "http://"+n.Addr
 			}
+			if role == audit.Tap {
+				n.Addr = fmt.Sprintf("%s:%d", host, port+1000)
+			}
 			for g := 0; role == audit.Tap && g < count(audit.Gateway); g++ {
 				n.Gateways = append(n.Gateways, fmt.Sprintf("gateway-%d", g))
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/operator/retention"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
@@ -17,21 +18,23 @@ import (
 // tasks among themselves in shares (see shares.go). The shares that this vault takes go through three stages:
 //
 //   - gather groups the samples by exchange;
-//   - open reads an exchange, and builds one encrypted blob for all of its samples;
-//   - post, in reveal.go, sends the blobs to the ledger.
+//   - open reads an exchange, and builds one blob, a joint opening, for all of its samples;
+//   - deliver, in deliver.go, hands the blobs to a tap.
 type epochWork struct {
 	*revealer
 	epoch        uint64
-	step, window time.Duration // the time between polls of the ledger, and from the draw to the deadline
+	step, window time.Duration // the time between looks at the other vaults, and from the draw to the deadline
 	ready        chan posting  // never blocks, as its capacity is the number of challenges; unposted bounds the bytes
 	running      sync.WaitGroup
 }
 
-// A posting is a blob that is ready for the ledger, with the challenges that it answers.
+// A posting is a blob that is ready for a tap, with the challenges that it answers.
 type posting struct {
 	tasks   []*task
 	blob    []byte
 	release func() // stops counting the blob in revealer.unposted
+
+	handedIn time.Time // when a tap last took it
 }
 
 // timeout returns how long an attempt may wait for the vaults to send one segment. Attempts are numbered from 0.
@@ -140,9 +143,7 @@ func (w *epochWork) open(ctx context.Context, tasks []*task, first ticket, restU
 		opened, err := w.read(opener, tasks, attempt > 0)
 		release := w.unposted.hold(ctx, w.epoch, blobSize(opened))
 		giveBack()
-		if failure := w.encrypt(ctx, opened, release); failure != nil {
-			opened, err = nil, failure
-		}
+		w.join(ctx, opened, release)
 		tasks = slices.DeleteFunc(tasks, func(t *task) bool { return opened[t] != nil || t.settled() })
 		if err != nil && len(tasks) > 0 {
 			w.noteFailure(tasks[0], attempt, err)
@@ -248,9 +249,9 @@ func blobSize(opened map[*task]*link.Opening) int {
 	return exchange + prefixes
 }
 
-// encrypt joins the openings of one exchange into an encrypted blob, and passes the blob to post. release is called
-// once the blob has been posted, or at once if there is no blob.
-func (w *epochWork) encrypt(ctx context.Context, opened map[*task]*link.Opening, release func()) error {
+// join joins the openings of one exchange into a blob, and passes the blob to deliver. release is called once the
+// blob's challenges are settled, or at once if there is no blob.
+func (w *epochWork) join(ctx context.Context, opened map[*task]*link.Opening, release func()) {
 	if w.options.Reveal != nil {
 		opened = w.intercept(ctx, opened)
 	}
@@ -264,15 +265,9 @@ func (w *epochWork) encrypt(ctx context.Context, opened map[*task]*link.Opening,
 	}
 	if len(tasks) == 0 {
 		release()
-		return nil
+		return
 	}
-	blob, err := link.Join(byIndex).Encrypt(w.self.Accord(), w.epoch)
-	if err != nil {
-		release()
-		return err
-	}
-	w.ready <- posting{tasks, blob, release}
-	return nil
+	w.ready <- posting{tasks: tasks, blob: canon.Encode(link.Join(byIndex).Code), release: release}
 }
 
 // intercept passes each opening to Options.Reveal, and returns the openings that come back unchanged. A replacement
@@ -291,12 +286,8 @@ func (w *epochWork) intercept(ctx context.Context, opened map[*task]*link.Openin
 				defer mu.Unlock()
 				kept[t] = o
 			} else if o != nil {
-				blob, err := link.Join(map[uint32]*link.Opening{t.Index: o}).Encrypt(w.self.Accord(), w.epoch)
-				if err != nil {
-					w.noteFailure(t, 0, err)
-					return
-				}
-				w.ready <- posting{[]*task{t}, blob, func() {}}
+				alone := link.Join(map[uint32]*link.Opening{t.Index: o})
+				w.ready <- posting{tasks: []*task{t}, blob: canon.Encode(alone.Code), release: func() {}}
 			}
 		})
 	}

@@ -107,25 +107,22 @@ func TestASegmentStillBeingWrittenIsNotPruned(t *testing.T) {
 }
 
 // A power loss leaves a stripe too short to rebuild. A vault that holds nothing of that lane, and
-// starts after it was closed, must still look for the seal, or its backlog stays for ever.
-func TestAVaultLooksForTheSealOfALaneThatItCannotRepair(t *testing.T) {
+// starts after it was closed, never sees the closing seal. It must learn from a later one, or its backlog stays for ever.
+func TestALaterSealEndsTheRepairOfALaneThatItLacks(t *testing.T) {
 	t.Parallel()
 	ring := vaulttest.Start(t, 5)
 	ctx, kill := context.WithCancel(t.Context())
 	l := ring.Link(ring.ClientUntil(ctx), 1)
 	filler(t, l, 1)
-	closing, _ := l.Cut()
-	closing.Closed = true
-	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.HasUnknownLanes(4) })
+	later, _ := l.Cut()
+	later.Head.Lane.Number++
+	nodetest.Eventually(t, "the last vault to hold a shard", func() bool { return ring.Gauge(4, "bytes") > 0 })
 	kill() // or it would send the wiped vault whatever that had not yet acknowledged
 	ring.Wipe(0, 1, 2, 3)
 	ring.Restart(0)
 	nodetest.Eventually(t, "a repair to fail", func() bool { return ring.Gauge(0, "repair_rounds") > 0 && ring.Gauge(0, "repair_backlog") > 0 })
-	if !ring.HasUnknownLanes(0) {
-		t.Fatal("it would not look for the seal")
-	}
-	ring.Settled(closing)
-	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 && !ring.HasUnknownLanes(0) })
+	ring.Settled(later)
+	nodetest.Eventually(t, "the backlog to go", func() bool { return ring.Gauge(0, "repair_backlog") == 0 })
 }
 
 // A probe arrives some time after a burst, and is open at the cut. It must not share a segment with the burst or

@@ -9,8 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/health/grpc_health_v1"
+
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -29,27 +30,32 @@ const (
 	maxSpread    = 20 * time.Second
 )
 
-// postEvery is how long openings are batched for one call to the ledger. Whatever its size, a call and the votes
-// that follow it cost each replica six fsyncs, behind which users' requests would wait.
-const postEvery = 300 * time.Millisecond
+// pollEvery is how often a vault asks a tap which challenges still need an opening.
+const pollEvery = 250 * time.Millisecond
+
+// askRevealing is the question by which a vault asks another whether it is handing in openings at present.
+const askRevealing = "revealing"
 
 // A revealer answers draws. It keeps nothing on disk. Its work is always the challenges that have no reveal in the
 // ledger, so after a crash this vault, or another, simply starts on those again.
 //
 // Each challenge is a task, which is settled once the ledger has a reveal for it. An epoch is settled once all its
 // tasks are. The tasks are divided into shares (shares.go), and a schedule says which vault takes each share, and
-// when (schedule.go). The vault groups a share's tasks by exchange, and builds one encrypted blob for each group
-// (open.go). A blob with its tasks is a posting, which this file sends to the ledger.
+// when (schedule.go). The vault groups a share's tasks by exchange, and builds one joint opening for each group
+// (open.go). That opening with its tasks is a posting, which goes to a tap (deliver.go).
 //
 // The commit point of a reveal is the ledger's write of the reveal fact. The ledger keeps the first one for each
-// challenge, so posting an opening twice is harmless.
+// challenge, so handing in an opening twice is harmless.
 type revealer struct {
 	self        *node.Self
 	ledger      *ledger.Client
+	courier     *ledger.Client // for openings; unlike ledger, it stays with one tap for as long as that works
 	options     Options
 	queue       openerQueue   // for first attempts
 	retries     chan struct{} // a semaphore for retries, which are kept apart so that lost data delays no other sample
 	attemptTime atomic.Int64  // in nanoseconds: the last attempt's duration, or half the previous value if that is more
+
+	activeUntil atomic.Pointer[time.Time] // until when the vault says that it is revealing
 
 	unposted unposted
 
@@ -58,7 +64,7 @@ type revealer struct {
 }
 
 func newRevealer(self *node.Self, client *ledger.Client, options Options) *revealer {
-	r := &revealer{self: self, ledger: client, options: options, retries: make(chan struct{}, openers)}
+	r := &revealer{self: self, ledger: client, courier: ledger.New(self), options: options, retries: make(chan struct{}, openers)}
 	gauge := func(name, help string, n *atomic.Int64) {
 		self.Gauge("vault_"+name, help, func() float64 { return float64(n.Load()) })
 	}
@@ -67,7 +73,7 @@ func newRevealer(self *node.Self, client *ledger.Client, options Options) *revea
 	self.Gauge("vault_opening_bytes", "Size of the openings that are waiting to be posted.", func() float64 { return float64(r.unposted.bytes(allEpochs)) })
 	gauge("openings_failed", "Attempts at an opening that failed, since the start.", &r.failed)
 	gauge("openings_fetched_bytes", "Compressed bytes that openings fetched from the vaults, since the start.", &r.fetched)
-	gauge("reveals", "Reveals by this vault that the ledger took, since the start.", &r.posted)
+	gauge("reveals", "Challenges whose openings a tap took from this vault, since the start.", &r.posted)
 	return r
 }
 
@@ -82,7 +88,7 @@ func (r *revealer) run(ctx context.Context) {
 		if !ok {
 			return
 		}
-		for epoch := max(known.Drawn, status.Settled) + 1; epoch <= status.Drawn; epoch++ {
+		for epoch := max(known.Drawn, known.Settled, status.Settled) + 1; epoch <= status.Drawn; epoch++ {
 			ctx, stop := context.WithCancel(ctx)
 			stops[epoch] = stop
 			epochs.Go(func() { r.revealEpoch(ctx, epoch, status) })
@@ -93,7 +99,7 @@ func (r *revealer) run(ctx context.Context) {
 				delete(stops, epoch)
 			}
 		}
-		known = status
+		known.Drawn, known.Settled = max(known.Drawn, status.Drawn), max(known.Settled, status.Settled) // One tap may lag another.
 	}
 }
 
@@ -113,7 +119,9 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	for i := range tasks {
 		tasks[i] = newTask(ctx, Challenge{drawn.Samples[i], drawn.Proofs[i].Record})
 	}
-	schedule := revealSchedule{vaults: r.self.Accord().Names(audit.Vault), self: r.self.Name, window: drawn.Draw.Due - drawn.Draw.At}
+	// The draw's own times are one replica's word, so they may hurry the vault, but cannot make it wait or give up.
+	window, age := r.self.Accord().At(epoch).Policy.Window(len(tasks)), max(0, status.Time-drawn.Draw.At)
+	schedule := revealSchedule{vaults: r.self.Accord().Names(audit.Vault), self: r.self.Name, window: window}
 	untaken := divide(tasks, len(schedule.vaults))
 
 	// The openings should be in before they are due, and before the next draw. Spreading them may use a third of
@@ -126,7 +134,13 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 
 	w := &epochWork{revealer: r, epoch: epoch, step: schedule.step(), window: schedule.window, ready: make(chan posting, len(tasks))}
 	defer w.running.Wait()
-	w.running.Go(func() { w.post(ctx) })
+	w.running.Go(func() { w.deliver(ctx) })
+	r.pollReveals(ctx, epoch, tasks)
+	w.running.Go(func() {
+		for sleep.For(ctx, min(pollEvery, schedule.step())) {
+			r.pollReveals(ctx, epoch, tasks)
+		}
+	})
 	// One goroutine gathers shares in the order in which they were taken, so this vault's own come before those
 	// that it takes over.
 	gathering := make(chan func(), len(untaken))
@@ -136,12 +150,13 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 			gather()
 		}
 	})
-	for poll := 0; ; poll++ {
-		active, err := r.pollReveals(ctx, epoch, tasks)
-		// The first poll has nothing to compare with, and a failed poll shows nothing, so neither finds a vault
-		// quiet. A quiet vault has revealed nothing since the last poll, and its shares may be taken over.
-		quiet := func(vault string) bool { return poll > 0 && err == nil && !active[vault] }
-		elapsed := status.Time - drawn.Draw.At + time.Since(began) // since the draw
+	for first := true; len(untaken) > 0; first = false {
+		// A quiet vault is not handing in openings, and its shares may be taken over. At first nobody has had the time to.
+		quiet := func(string) bool { return false }
+		if !first {
+			quiet = r.quietVaults(ctx, schedule)
+		}
+		elapsed := age + time.Since(began) // since the draw
 		untaken = slices.DeleteFunc(untaken, (*share).settled)
 		if mine := schedule.take(untaken, elapsed, quiet); len(mine) > 0 {
 			untaken = slices.DeleteFunc(untaken, func(s *share) bool { return slices.Contains(mine, s) })
@@ -154,95 +169,39 @@ func (r *revealer) revealEpoch(ctx context.Context, epoch uint64, status ledger.
 	}
 }
 
-// pollReveals settles the tasks that have gained a reveal in the ledger since the last poll. It returns the names
-// of the nodes that signed those reveals.
-func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task) (map[string]bool, error) {
-	reveals, err := r.ledger.Reveals(ctx, epoch, func(index uint32) bool { return int(index) < len(tasks) && !tasks[index].settled() })
-	active := map[string]bool{}
-	for _, reveal := range reveals {
-		if reveal.Epoch == epoch {
-			tasks[reveal.Index].settle()
-			active[reveal.Signer] = true
-		}
-	}
-	return active, err
-}
-
-// post sends blobs to the ledger until ctx ends. It sends the first at once, and after that whatever has become ready
-// since the last call. When calls are slow it puts fewer blobs in each, so that some get through soon. Each reveal
-// that the ledger accepts extends the deadline of the rest.
-func (w *epochWork) post(ctx context.Context) {
-	var waiting []posting
-	slowCall := 2 * w.step // a call that takes longer than this is slow
-	limit := 64            // the most postings in the next call
-	for {
-		if len(waiting) == 0 {
-			select {
-			case <-ctx.Done():
-				return
-			case p := <-w.ready:
-				waiting = append(waiting, p)
-			}
-		}
-		for len(w.ready) > 0 {
-			waiting = append(waiting, <-w.ready)
-		}
-		batch, began := waiting[:min(limit, len(waiting))], time.Now()
-		failpoint.At("reveal")
-		again, answered, err := w.send(ctx, batch)
-		if !answered || time.Since(began) > slowCall {
-			limit = max(len(batch)/8, 1)
-		} else {
-			limit = min(max(limit, 2*len(batch)), ledger.MaxBatch)
-		}
-		// Near the limit on unposted bytes, waiting to fill a batch would stall the openers.
-		nearLimit := w.unposted.bytes(w.epoch) > unpostedBytes/4
-		for _, p := range batch {
-			if !slices.ContainsFunc(p.tasks, func(t *task) bool { return again[t] }) {
-				p.release()
-			} else {
-				p.tasks = slices.DeleteFunc(p.tasks, func(t *task) bool { return !again[t] })
-				waiting = append(waiting, p)
-			}
-		}
-		waiting = slices.Clone(waiting[len(batch):]) // The clone lets the posted blobs be freed.
-		if err != nil {
-			if !sleep.For(ctx, ledgerRetry) {
-				return
-			}
-			w.self.Log.Warn("cannot post openings; retrying", "epoch", w.epoch, "err", err)
-		} else if len(waiting) == 0 && !nearLimit {
-			// Let the next batch fill, but for at most half a step. The other vaults poll once a step, and take over
-			// the shares of a vault that has revealed nothing.
-			sleep.For(ctx, min(postEvery, slowCall/4)-time.Since(began))
+// pollReveals settles the tasks that have gained a reveal in the ledger. After a failure, the next poll will.
+func (r *revealer) pollReveals(ctx context.Context, epoch uint64, tasks []*task) {
+	revealed, _ := r.courier.Revealed(ctx, epoch)
+	for _, t := range tasks {
+		if revealed.Has(t.Index) {
+			t.settle()
 		}
 	}
 }
 
-// send submits a reveal for each unsettled challenge of some postings. It returns the tasks that must be submitted
-// again, and whether the ledger answered at all. err is the failure of the call, or else one of the rejections.
-// A task that gets ErrConflict or ErrFrozen is not submitted again, because another reveal has settled it first.
-func (w *epochWork) send(ctx context.Context, batch []posting) (again map[*task]bool, answered bool, err error) {
-	var tasks []*task
-	var openings []ledger.Opening
-	for _, p := range batch {
-		for _, t := range p.tasks {
-			if !t.settled() {
-				tasks, openings = append(tasks, t), append(openings, ledger.Opening{Index: t.Index, Blob: p.blob})
+// active reports whether a tap has lately taken an opening from this vault.
+func (r *revealer) active() bool {
+	until := r.activeUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// quietVaults asks the other vaults whether they are active. One that does not say so within half a step is quiet.
+func (r *revealer) quietVaults(ctx context.Context, schedule revealSchedule) (quiet func(vault string) bool) {
+	ctx, cancel := context.WithTimeout(ctx, schedule.step()/2)
+	defer cancel()
+	var active sync.Map
+	var asking sync.WaitGroup
+	for _, name := range schedule.vaults {
+		asking.Go(func() {
+			reply, _ := grpc_health_v1.NewHealthClient(r.self.RPC.Dial(name)).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: askRevealing})
+			if reply.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING {
+				active.Store(name, true)
 			}
-		}
+		})
 	}
-	results, err := w.ledger.Reveal(ctx, w.epoch, openings...)
-	again, answered = map[*task]bool{}, err == nil
-	for i, t := range tasks {
-		switch {
-		case !answered:
-			again[t] = true
-		case results[i] == nil:
-			w.posted.Add(1)
-		case errors.Is(results[i], ledger.ErrRejected): // The replica may only be lagging.
-			again[t], err = true, results[i]
-		}
+	asking.Wait()
+	return func(vault string) bool {
+		_, isActive := active.Load(vault)
+		return !isActive
 	}
-	return again, answered, err
 }

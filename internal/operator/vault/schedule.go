@@ -13,7 +13,7 @@ import (
 // Each share has its own order of the vaults, and the first vault starts at once. A later one takes over in either
 // of two cases:
 //
-//   - Every vault before it is quiet, which means that it revealed nothing during the last step (at most 2 s). The
+//   - Every vault before it is quiet, which means that it handed in nothing during the last step (at most 2 s). The
 //     second vault waits for at least one step after the draw, the third for two, and so on. A dead vault's shares
 //     are thus spread over the others within a step or two, while vaults that are merely busy are left alone.
 //   - Much of the time has gone, whatever the others seem to be doing. The second vault starts after a third of the
@@ -24,7 +24,7 @@ type revealSchedule struct {
 	window time.Duration // from the draw to the deadline
 }
 
-// step returns how often a vault checks what the others have revealed.
+// step returns how often a vault asks whether the others are revealing.
 func (r revealSchedule) step() time.Duration { return min(r.window/16, 2*time.Second) }
 
 // take returns the shares that this vault should start on, given the time that has elapsed since the draw.

@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// unpostedBytes is the backpressure limit on openings: a vault reads no more while this many bytes wait for the
-// ledger. Reads that are under way still finish, so the total can exceed it by one opening for each of them.
+// unpostedBytes is the backpressure limit on openings: a vault reads no more while this many bytes wait for their
+// reveals. Reads that are under way still finish, so the total can exceed it by one opening for each of them.
 const unpostedBytes = 16 << 20
 
 // unposted counts the bytes of openings that have been read and not yet posted. The zero value is ready to use.

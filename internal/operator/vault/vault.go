@@ -3,14 +3,13 @@
 //
 //   - It stores the shards that gateways send (server.go, and package store).
 //   - It rebuilds from its peers the shards that it should have and does not (repair.go, and package repair).
-//   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go and open.go).
+//   - It reveals the samples that are drawn (reveal.go, then shares.go, schedule.go, open.go and deliver.go).
 //   - It prunes what can no longer be drawn (run.go and watermarks.go).
 //
 // It guarantees that:
 //
 //   - a shard is acknowledged only after it is fsynced;
-//   - it opens only the samples of a draw that it has verified, and an opening leaves it only encrypted to the
-//     checkers;
+//   - it opens only the samples of a draw that it has verified, and gives an opening only to a tap;
 //   - nothing is pruned until every draw that could need it has been settled, however long that takes.
 //
 // A vault stores and serves shards from the moment that it starts. That is safe because a vault with an old or
@@ -52,7 +51,7 @@ const (
 	scrubPause = 2 * time.Second
 )
 
-// A Vault stores, repairs and prunes shards. It does not talk to the ledger itself: [Run] tells it which epochs are
+// A Vault stores, repairs and prunes shards. It does not follow the audit itself: [Run] tells it which epochs are
 // settled, and runs the [revealer] beside it. An epoch is settled once each of its samples has been revealed or has
 // missed its deadline.
 type Vault struct {
@@ -62,6 +61,8 @@ type Vault struct {
 	pauses      pauseDetector
 	rings       atomic.Pointer[accordRings]
 	repairState atomic.Pointer[repair.State] // what repair last found
+
+	revealing func() bool // answers askRevealing; nil if no revealer runs beside the vault
 
 	pruned  atomic.Uint64 // the latest epoch for which pruning has finished
 	space   atomic.Int32  // a spaceState
@@ -154,7 +155,12 @@ func (v *Vault) Serve(ctx context.Context) error {
 		Note: func() string {
 			return fmt.Sprintf("the stored data can bear the loss of %d more of the vaults", v.report().Margin)
 		},
-		Answer: func(question string) bool { return v.report().Answer(question) },
+		Answer: func(question string) bool {
+			if question == askRevealing {
+				return v.revealing != nil && v.revealing()
+			}
+			return v.report().Answer(question)
+		},
 	})
 	srv := v.self.RPC.Server(access)
 	vaultpb.RegisterVaultServer(srv, server{Vault: v})

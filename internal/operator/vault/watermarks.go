@@ -27,6 +27,9 @@ type watermarks struct {
 // example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must stay.
 // Whatever the lane recorded after the cut has numbers at or above the watermark too. Those exchanges stay until a
 // later seal covers them or closes the lane.
+//
+// A tap opens its lanes in order, and a seal has every lane that is open. So a lane that the seal lacks, although it has
+// a later lane of the same tap, was closed by an earlier seal, which this vault may never have seen.
 func (w *watermarks) advance(seal *audit.Seal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -40,6 +43,17 @@ func (w *watermarks) advance(seal *audit.Seal) {
 		}
 		w.lanes[e.Head.Lane] = max(w.lanes[e.Head.Lane], oldest)
 	}
+	highest := map[string]uint64{}
+	for _, e := range seal.Cut {
+		highest[e.Head.Lane.Tap] = max(highest[e.Head.Lane.Tap], e.Head.Lane.Number)
+	}
+	for tap, number := range highest {
+		for earlier := (audit.LaneID{Tap: tap, Number: 1}); earlier.Number < number; earlier.Number++ {
+			if w.lanes[earlier] != math.MaxUint64 && seal.Entry(earlier) == nil {
+				w.lanes[earlier] = math.MaxUint64
+			}
+		}
+	}
 	w.epoch.Store(max(w.epoch.Load(), seal.Epoch))
 }
 
@@ -48,16 +62,4 @@ func (w *watermarks) oldest(lane audit.LaneID) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.lanes[lane]
-}
-
-// knows reports whether each of the lanes was in some seal that has been applied.
-func (w *watermarks) knows(lanes map[audit.LaneID]bool) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for lane := range lanes {
-		if _, ok := w.lanes[lane]; !ok {
-			return false
-		}
-	}
-	return true
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// This file decides on the facts that nodes other than replicas submit: a tap's claim to a new lane, a vault's reveal,
+// This file decides on the facts that nodes other than replicas submit: a tap's claim to a new lane, its reveals,
 // a checker's votes, probes and probe reports, and amendments to the accord. [State.Admit] makes the checks that are
 // common to all of them, and then calls the rule for the kind of fact. The office's draw comes another way, through
 // draw.go.
@@ -134,7 +134,7 @@ func (s State) checkChallenge(epoch uint64, index uint32) error {
 	return nil
 }
 
-// admitReveal takes a vault's reveal. Replicas cannot decrypt the opening, so they check only its size and hash.
+// admitReveal takes a tap's reveal. Replicas cannot decrypt the opening, so they check only its size and hash.
 func (s State) admitReveal(r *audit.Reveal, blobs BlobSet) (*kv.Txn, error) {
 	if err := s.checkChallenge(r.Epoch, r.Index); err != nil {
 		return nil, err

@@ -8,7 +8,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// After a draw, the vaults must post an opening for each challenge: the sampled exchange, encrypted to the checkers. A
+// After a draw, the vaults must hand a tap an opening for each challenge, which the tap encrypts and posts. A
 // challenge that gets none is marked as missed, which accuses the operator of hiding something. Either way the ledger
 // gets one fact for the challenge, its reveal, which names the opening or records the miss.
 //
@@ -33,9 +33,10 @@ import (
 //  3. An opening that comes after due is accepted, but makes a reveals-overdue finding. So does one that
 //     is in time, if the vaults are so slow that draws are piling up behind them.
 //  4. If openings are still coming after overdue, replicas stop service until the epoch is settled.
-//  5. While a replica keeps a vault waiting, the silence is not the vault's fault. The replica then
-//     extends the deadline, so that half a window is always left. An operator could cause that on purpose
-//     with a flood of calls, so an extension stops service just as an opening does under rule 4.
+//  5. A passed deadline is not enough: a majority of replicas must also have signed that it lapsed, which each does
+//     by its own clock, and only for time in which a tap was standing by (lapse.go). Until then openings are still
+//     taken. An operator could hold that up by cutting off its taps, so service stops once half a further window
+//     has gone by, and the epoch is overdue.
 //  6. While the replicas have no room for an epoch's openings, all three times keep moving. See full.go.
 //
 // For example, take a window of 100 s and an Overdue of 180 s. An epoch with four challenges is drawn
@@ -54,7 +55,7 @@ import (
 // no time of its own, so the coordinator notices new ones by comparing their number with this record.
 type revealProgress struct {
 	// quietSince is when the present window began: at the draw, or when the coordinator last noticed
-	// an opening for this epoch or an earlier one. A deadline extension also moves it forward.
+	// an opening for this epoch or an earlier one.
 	quietSince time.Duration
 	// awaited is how many challenges had no reveal at that time. It is set to 0 when the deadline passes.
 	awaited uint32
@@ -121,10 +122,10 @@ func (s State) quietSince(epoch uint64) time.Duration {
 // unless another opening comes first or an earlier epoch has a later deadline.
 func (s State) Deadline(epoch uint64) time.Duration { return s.quietSince(epoch) + s.window(epoch) }
 
-// EnforceDeadlines applies rules 1 to 3. The coordinator calls it about once a tick.
+// EnforceDeadlines applies rules 1 to 3, and 5. The coordinator calls it about once a tick.
 //
 // Missing a deadline takes two calls. The first closes the epoch's reveal progress. That is the commit point, after
-// which no new opening is admitted. The second writes a missed reveal for each challenge that has no reveal. If the
+// which no new opening is admitted, and it waits for a majority's lapses. The second writes a missed reveal for each challenge that has no reveal. If the
 // coordinator crashes between the two, its successor finds the closed progress and writes the misses.
 //
 // The misses must not be written while the progress is open. Openings are noticed only by counting reveals, so the
@@ -152,6 +153,11 @@ func (s State) EnforceDeadlines() (txns []kv.Txn) {
 		switch {
 		case openingCame:
 			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: s.Now(), awaited: unrevealed}))
+		case s.Now() > deadline && !s.lapsed(epoch):
+			if s.heldUp(epoch, deadline) {
+				// Service stops now. There may never be an opening or a miss to explain why, so report it here.
+				txns = append(txns, s.reportSlowReveals(epoch, p.awaited)...)
+			}
 		case s.Now() > deadline:
 			// The checkers' time to vote runs from Deadline(epoch), so make that the deadline which really applied.
 			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: deadline - s.window(epoch), awaited: 0}))
@@ -163,16 +169,16 @@ func (s State) EnforceDeadlines() (txns []kv.Txn) {
 // recordMisses writes a reveal with no opening for each challenge that has no reveal. Each is a transaction of
 // its own, because an opening that was admitted just before the deadline may still arrive and take its key first.
 func (s State) recordMisses(epoch uint64) (txns []kv.Txn) {
-	for index := range s.ChallengeCount(epoch) {
-		miss := &audit.Reveal{Epoch: epoch, Index: index}
-		if !keyOf(miss).exists(s) {
+	for index := range s.unrevealed(epoch) {
+		miss := &audit.Reveal{Epoch: epoch, Index: index, Lapses: s.validLapses(epoch, index)}
+		if len(miss.Lapses) == s.Accord.Majority() {
 			txns = append(txns, unlessFrozen(epoch, create(s.signed(miss))))
 		}
 	}
 	return txns
 }
 
-// reportSlowReveals applies rule 3 to an epoch that has just had an opening or an extension.
+// reportSlowReveals applies rule 3 to an epoch that has just had an opening, or whose misses are held up.
 // awaited is how many openings the epoch lacked before that.
 func (s State) reportSlowReveals(epoch uint64, awaited uint32) []kv.Txn {
 	began, due := s.revealPeriod(epoch)
@@ -195,34 +201,24 @@ func (s State) reportSlowReveals(epoch uint64, awaited uint32) []kv.Txn {
 	return nil
 }
 
-// StalledEpoch applies rule 4. It returns the first epoch whose openings are overdue and still coming,
-// or 0 if service may go on. It starts after an epoch that the caller knows to be settled.
+// heldUp reports whether an epoch is overdue, and its misses have been waiting for the replicas' lapses for half a
+// window since the given deadline.
+func (s State) heldUp(epoch uint64, deadline time.Duration) bool {
+	return s.Now() > max(deadline+s.window(epoch)/2, s.overdueAt(epoch))
+}
+
+// StalledEpoch applies rules 4 and 5. It returns the first epoch that is overdue and whose openings are still coming or
+// whose misses are held up, or 0 if service may go on. It starts after an epoch that the caller knows to be settled.
 func (s State) StalledEpoch(settled uint64) uint64 {
+	var deadline time.Duration
 	for epoch, drawn := max(settled, s.LastFrozen())+1, s.LastDrawn(); epoch <= drawn; epoch++ {
-		if s.awaitsOpenings(epoch) && s.quietSince(epoch) > s.overdueAt(epoch) {
+		if !s.awaitsOpenings(epoch) {
+			continue
+		}
+		deadline = max(deadline, s.Deadline(epoch))
+		if s.quietSince(epoch) > s.overdueAt(epoch) || s.heldUp(epoch, deadline) {
 			return epoch
 		}
 	}
 	return 0
-}
-
-// ExtendDeadlines applies rule 5: it leaves every unsettled epoch at least half of its window.
-// A replica calls it while it is keeping a vault waiting.
-//
-// Ledger time slows down with the replicas, but that is not enough. A tick does not queue behind the vaults'
-// calls, and does not write a file as an opening does. So ticks can be brisk while openings are stuck.
-func (s State) ExtendDeadlines() (txns []kv.Txn) {
-	for epoch, drawn := s.LastFrozen()+1, s.LastDrawn(); epoch <= drawn; epoch++ {
-		// extended is the quietSince that would leave exactly half of the window.
-		p, extended := s.progress(epoch), s.Now()-s.window(epoch)/2
-		if p.closed() || extended <= s.quietSince(epoch) {
-			continue
-		}
-		txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: extended, awaited: p.awaited}))
-		if extended > s.overdueAt(epoch) {
-			// Service stops now. There may never be an opening or a miss to explain why, so report it here.
-			txns = append(txns, s.reportSlowReveals(epoch, p.awaited)...)
-		}
-	}
-	return txns
 }

@@ -15,18 +15,18 @@ func TestADeadlineOfSilenceSettlesWhatWasNotRevealed(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	must(t, w.Reveal(epoch, 0, "at once"))
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	w.Skip(100 * time.Second)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	late := &audit.Reveal{Epoch: epoch, Index: 1, Blob: sha256.Sum256(nil)}
-	w.SignAs(late, "vault-0")
-	_, slow, err := w.State().Admit(rules.Offer{Caller: "vault-0", Data: audit.Marshal(late), Blobs: rules.NewBlobSet(nil)}, nil)
+	w.SignAs(late, "tap-0")
+	_, slow, err := w.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(late), Blobs: rules.NewBlobSet(nil)}, nil)
 	must(t, err)
 
 	w.Skip(rules.TickEvery)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	want(t, w.Reveal(epoch, 2, "too late"), rules.ErrConflict)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	want(t, rules.ConflictError(late, w.Commit(*slow)[0].Conflict), rules.ErrConflict)
 	for index := range uint32(4) {
 		r := w.State().Reveal(epoch, index)
@@ -57,8 +57,8 @@ func TestNoEpochIsMissedWhileItWaitsBehindOneWithALongerDeadline(t *testing.T) {
 		settled uint64
 	}{{200 * time.Second, 0}, {41 * time.Second, short}} {
 		w.Skip(c.wait)
-		w.Commit(w.State().EnforceDeadlines()...) // records that the deadline has passed
-		w.Commit(w.State().EnforceDeadlines()...) // writes the misses
+		w.Commit(w.EnforceDeadlines()...) // records that the deadline has passed
+		w.Commit(w.EnforceDeadlines()...) // writes the misses
 		state := w.State()
 		if missed := state.Reveal(short, 0) != nil; missed != (c.settled > 0) || state.LastSettled(0) != c.settled {
 			t.Fatalf("at %v, epoch %d is settled, and the later one's being missed is %v", state.Now(), state.LastSettled(0), missed)
@@ -73,28 +73,24 @@ func TestMissesAreNotTakenForOpeningsThoughTheCoordinatorWasOvertaken(t *testing
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	w.Skip(100*time.Second + rules.TickEvery)
-	paused := w.State().EnforceDeadlines()
+	paused := w.EnforceDeadlines()
 	must(t, w.Reveal(epoch, 0, "just before the note"))
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	w.Commit(paused...)
 	w.Skip(time.Second)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	if owed := w.State().Unrevealed(epoch); owed != 3 {
 		t.Errorf("%d openings are owed a second after one came", owed)
 	}
 	w.WantFindings()
 }
 
-func TestAFloodThatKeepsTheDeadlineAwayStopsService(t *testing.T) {
+func TestKeepingTheTapsFromStandingByStopsService(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	d, overdue := w.State().Draw(epoch), w.Accord.Policy.Overdue.Duration
-	if len(w.State().ExtendDeadlines()) > 0 {
-		t.Error("a fresh deadline was moved")
-	}
 	for window := d.Due - d.At; w.State().Now() < d.Due+overdue+window; w.Skip(window / 4) {
-		w.Commit(w.State().ExtendDeadlines()...)
-		w.Commit(w.State().EnforceDeadlines()...)
+		w.Commit(w.State().EnforceDeadlines()...) // No replica signs a lapse.
 	}
 	if state := w.State(); state.Unrevealed(epoch) != 4 || state.StalledEpoch(0) != epoch {
 		t.Errorf("%d openings are owed, and epoch %d has stopped service", state.Unrevealed(epoch), state.StalledEpoch(0))
@@ -143,7 +139,7 @@ func runRace(t *testing.T, every time.Duration, withholds func(index uint32) boo
 				}
 			}
 		}
-		w.Commit(append(w.State().EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+		w.Commit(append(w.EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
 		for state = w.State(); settled < state.LastSettled(settled); settled++ {
 			r.pending = max(r.pending, state.Now()-state.Draw(settled+1).At)
 			for index := range state.ChallengeCount(settled + 1) {

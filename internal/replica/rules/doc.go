@@ -18,7 +18,7 @@
 //	sealed     a seal has fixed the epoch's cut                              seal.go
 //	published  a majority of replicas has cosigned the seal                  seal.go
 //	drawn      the office has drawn the samples, and the deadline runs       draw.go
-//	settled    every challenge has an opening, or is marked as missed        deadline.go
+//	settled    every challenge has an opening, or is marked as missed        deadline.go, lapse.go
 //	frozen     the verdicts are in, and no more votes are taken              verdict.go, archive.go
 //	archived   a summary and an evidence bundle have replaced the facts      archive.go
 //	forgotten  the records have expired, and the seal has left the ledger    archive.go

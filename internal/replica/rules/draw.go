@@ -49,9 +49,6 @@ func (s State) Reveal(epoch uint64, index uint32) *audit.Reveal {
 	return keyOf(&audit.Reveal{Epoch: epoch, Index: index}).get(s)
 }
 
-// Reveals returns an epoch's encoded reveals, in the order of their challenges.
-func (s State) Reveals(epoch uint64) [][]byte { return reveals(epoch).encoded(s) }
-
 // Unrevealed returns how many of an epoch's challenges have neither an opening nor a recorded miss.
 func (s State) Unrevealed(epoch uint64) int {
 	return int(s.ChallengeCount(epoch)) - reveals(epoch).count(s)
@@ -85,10 +82,8 @@ func (s State) AdmitDraw(d *audit.Draw) ([]audit.Sample, error) {
 // The transaction is valid only until the next tick. If it could be applied later,
 // part of the vaults' time would be gone before they could see the draw.
 func (s State) RecordDraw(d audit.Draw, picked []audit.Sample, proofs Chunks) kv.Txn {
-	policy := s.policy(d.Epoch)
-	stretch := max(1, float64(len(picked))/float64(policy.Samples))
 	d.At = s.Now()
-	d.Due = d.At + time.Duration(stretch*float64(policy.Deadline.Duration))
+	d.Due = d.At + s.policy(d.Epoch).Window(len(picked))
 	drawn := samples{count: uint32(len(picked)), proofs: proofs}
 	for i := range min(len(picked), 2) {
 		drawn.by[i] = picked[i].By

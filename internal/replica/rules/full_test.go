@@ -19,7 +19,7 @@ func passFull(w *rulestest.World, from uint64, d time.Duration) {
 	for ; d > 0; d -= step {
 		w.Commit(w.State().RecordNoRoom(from, w.State().Now()+step)...)
 		w.Skip(step)
-		w.Commit(append(w.State().EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+		w.Commit(append(w.EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
 	}
 }
 
@@ -31,9 +31,9 @@ func TestNobodyIsLateForWhatFullReplicasRefuse(t *testing.T) {
 	want(t, w.Draw(next), rules.ErrNotYet)
 
 	w.Skip(90 * time.Second) // of the deadline of 100
-	w.Commit(append(w.State().EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
+	w.Commit(append(w.EnforceDeadlines(), w.State().ReportOverdueDraw()...)...)
 	w.RevealAll(epoch)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	must(t, w.Draw(next))
 	w.WantFindings()
 
@@ -54,8 +54,8 @@ func TestFullReplicasDoNotExtendAnEpochThatTheyHaveRoomFor(t *testing.T) {
 		t.Fatal("only the oldest epoch should be missed")
 	}
 	w.Skip(101 * time.Second)
-	w.Commit(w.State().EnforceDeadlines()...)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	if r := w.State().Reveal(later, 0); r == nil || !r.Missed() {
 		t.Fatal("the later epoch should be missed a deadline after there was room again")
 	}
@@ -67,7 +67,7 @@ func TestASweepDeletesNothingThatARevealCanStillNeed(t *testing.T) {
 	// admit does what submit does before its commit, and returns the blob that it would have stored.
 	admit := func(index uint32, opening string) (kv.Txn, audit.Hash) {
 		state, r := w.State(), &audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(opening))}
-		w.SignAs(r, "vault-0")
+		w.SignAs(r, "tap-0")
 		_, stored := state.SaltOpenings(epoch, rules.NewBlobSet([]byte(opening)))
 		return state.WithStoredOpening(rules.Create(rules.FactEntry(r)), r, stored[r.Blob]), stored[r.Blob]
 	}

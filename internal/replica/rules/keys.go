@@ -131,6 +131,11 @@ func reveals(epoch uint64) prefix[*audit.Reveal] {
 	return prefix[*audit.Reveal]{audit.EpochPrefix(epoch) + "reveal/", statement[audit.Reveal]()}
 }
 
+// lapses returns the keys epoch/EPOCH/lapse/INDEX/REPLICA of one challenge, from which its miss is put together.
+func lapses(epoch uint64, index uint32) prefix[*audit.Lapse] {
+	return prefix[*audit.Lapse]{fmt.Sprintf("%slapse/%08d/", audit.EpochPrefix(epoch), index), statement[audit.Lapse]()}
+}
+
 // votes returns the keys epoch/EPOCH/vote/INDEX/CHECKER.
 func votes(epoch uint64) prefix[*audit.Vote] {
 	return prefix[*audit.Vote]{audit.EpochPrefix(epoch) + "vote/", statement[audit.Vote]()}

@@ -191,10 +191,10 @@ func TestCheckersThatWakePastTheDeadlineMakeNoRevealLate(t *testing.T) {
 	w := rulestest.New(t, 1)
 	epoch := w.DrawnEpoch()
 	w.RevealAll(epoch)
-	w.Commit(w.State().EnforceDeadlines()...)
+	w.Commit(w.EnforceDeadlines()...)
 	w.Skip(24 * time.Hour)
 	c := w.State().CountVotes(epoch)
-	if len(w.State().EnforceDeadlines()) > 0 || w.State().MayFreeze(epoch, c, 24*time.Hour) {
+	if len(w.EnforceDeadlines()) > 0 || w.State().MayFreeze(epoch, c, 24*time.Hour) {
 		t.Fatal("the epoch moved on without its checkers")
 	}
 	w.Commit(w.State().JudgeVotes(epoch, c)...)
@@ -255,16 +255,16 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 		"a vote on another blob":       {&audit.Vote{Epoch: 1, Reason: audit.Replayed}, "checker-1", "not on the challenge's reveal"},
 		"a vote beyond the draw":       {&audit.Vote{Epoch: 1, Index: 4, Reason: audit.Replayed}, "checker-1", "has no challenge"},
 		"a vote in an undrawn epoch":   {&audit.Vote{Epoch: 2, Reason: audit.Replayed}, "checker-1", "has no challenge"},
-		"a reveal beyond the draw":     {&audit.Reveal{Epoch: 1, Index: 4, Blob: blob}, "vault-0", "has no challenge"},
-		"a reveal with another blob":   {&audit.Reveal{Epoch: 1, Index: 1, Blob: audit.Hash{1}}, "vault-0", "does not name the blob"},
+		"a reveal beyond the draw":     {&audit.Reveal{Epoch: 1, Index: 4, Blob: blob}, "tap-0", "has no challenge"},
+		"a reveal with another blob":   {&audit.Reveal{Epoch: 1, Index: 1, Blob: audit.Hash{1}}, "tap-0", "does not name the blob"},
 		"a reveal by a checker":        {&audit.Reveal{Epoch: 1, Index: 1, Blob: blob}, "checker-0", "lacks a valid signature"},
-		"a deadline, said by a vault":  {&audit.Reveal{Epoch: 1, Index: 1}, "vault-0", "lacks a valid signature"},
+		"a deadline, said by a tap":    {&audit.Reveal{Epoch: 1, Index: 1}, "tap-0", "lacks a valid signature"},
 		"a deadline, said out of turn": {&audit.Reveal{Epoch: 1, Index: 1}, "replica-1", "does not name the blob"},
 		"a lane out of order":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 3}}, "tap-0", "the next lane"},
 		"a lane opened twice":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Nonce: audit.Hash{1}}, "tap-0", "another fact"},
 		"another tap's lane":           {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
 		"a probe of no lane":           {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
-		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
+		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0"}}, "checker-0", "names no tap"},
 		"a finding":                    {&audit.Finding{Cause: audit.DrawOverdue}, "replica-1", "only replicas make"},
 	} {
 		before := w.View.Revision()

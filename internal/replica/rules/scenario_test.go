@@ -216,10 +216,10 @@ func (s *scenario) start(t *testing.T) {
 	s.Open("tap-0")
 }
 
-// wait until=TIME [vault-kept-waiting] [no-room-from=EPOCH] [unattended]
+// wait until=TIME [no-standby] [no-room-from=EPOCH] [unattended]
 //
 // moves ledger time on a second at a time. After each second the coordinator watches the lanes, and judges.
-// Meanwhile the replicas may be keeping a vault waiting, or lack room for the blobs of an epoch and all later ones.
+// Meanwhile no tap may be standing by, or the replicas may lack room for the blobs of an epoch and all later ones.
 // With unattended, time moves on in one step and no rule runs.
 func (s *scenario) wait() {
 	until := s.duration("until", 0)
@@ -233,9 +233,6 @@ func (s *scenario) wait() {
 		}
 		s.Skip(step)
 		s.Listen()
-		if s.has("vault-kept-waiting") {
-			s.Commit(s.State().ExtendDeadlines()...)
-		}
 		s.judge()
 		s.printChanges()
 	}
@@ -368,14 +365,14 @@ func (s *scenario) draw() {
 
 // reveal [epoch=1] index=(INDEX, ...) [unnoticed] [delay=NAME]
 //
-// has a vault offer openings. The coordinator then judges at once, unless they are to go unnoticed for now.
+// has a tap offer openings. The coordinator then judges at once, unless they are to go unnoticed for now.
 func (s *scenario) reveal() {
 	indexes, _ := s.values("index")
 	for _, index := range indexes {
 		blob := []byte("opening")
 		r := &audit.Reveal{Epoch: s.number("epoch", 1), Index: uint32(s.parseNumber(index)), Blob: sha256.Sum256(blob)}
-		s.SignAs(r, "vault-0")
-		_, txn, err := s.State().Admit(rules.Offer{Caller: "vault-0", Data: audit.Marshal(r), Blobs: rules.NewBlobSet(blob)}, nil)
+		s.SignAs(r, "tap-0")
+		_, txn, err := s.State().Admit(rules.Offer{Caller: "tap-0", Data: audit.Marshal(r), Blobs: rules.NewBlobSet(blob)}, nil)
 		if err != nil {
 			s.printf("refused: %v", err)
 			return
@@ -389,10 +386,14 @@ func (s *scenario) reveal() {
 	}
 }
 
-// judge [delay=NAME]
+// judge [no-standby] [delay=NAME]
 //
 // is one round of the coordinator's: it enforces deadlines, and reports draws and verdicts that are overdue.
+// Before it, a majority signs the lapses that are due, unless no tap is standing by.
 func (s *scenario) judge() {
+	if !s.has("no-standby") {
+		s.SignLapses()
+	}
 	state := s.State()
 	txns := append(state.EnforceDeadlines(), state.ReportOverdueDraw()...)
 	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {

@@ -210,6 +210,3 @@ func (r *Ring) check(err error) {
 		r.t.Fatal(err)
 	}
 }
-
-// HasUnknownLanes reports whether a running vault would go looking for older seals.
-func (r *Ring) HasUnknownLanes(number int) bool { return r.nodes[number].vault.HasUnknownLanes() }

@@ -248,9 +248,28 @@ func (w *World) DrawnEpoch() uint64 {
 	return epoch
 }
 
-// Reveal offers an opening as vault-0.
+// Reveal offers an opening as tap-0.
 func (w *World) Reveal(epoch uint64, index uint32, blob string) error {
-	return w.Offer(&audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(blob))}, "vault-0", []byte(blob))
+	return w.Offer(&audit.Reveal{Epoch: epoch, Index: index, Blob: sha256.Sum256([]byte(blob))}, "tap-0", []byte(blob))
+}
+
+// SignLapses has a majority of replicas sign the lapses of every epoch whose deadline has passed in ledger time, as
+// they do if a tap has been standing by all along.
+func (w *World) SignLapses() {
+	state := w.State()
+	for epoch := state.LastFrozen() + 1; epoch <= state.LastDrawn(); epoch++ {
+		for _, name := range w.Accord.Names(audit.Replica)[:w.Accord.Majority()] {
+			if state.Unrevealed(epoch) > 0 && state.Now() > state.Deadline(epoch) {
+				w.Commit(w.As(name).SignLapses(epoch, name, nil)...)
+			}
+		}
+	}
+}
+
+// EnforceDeadlines calls SignLapses, and then returns the coordinator's transactions for the deadlines.
+func (w *World) EnforceDeadlines() []kv.Txn {
+	w.SignLapses()
+	return w.State().EnforceDeadlines()
 }
 
 // RevealAll posts an opening for each of an epoch's challenges.

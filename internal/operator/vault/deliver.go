@@ -1,0 +1,95 @@
+package vault
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/internal/failpoint"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// This file hands an epoch's openings to the taps, which are the only way out of the operator's site. Any tap will do.
+
+const (
+	// deliverEvery is how long openings are gathered for one call.
+	deliverEvery = 50 * time.Millisecond
+	// callBytes limits the openings in one call. One that is larger goes by itself.
+	callBytes = 4 << 20
+	// leastPatience is the shortest time that a tap gets to take some openings, and then to post them.
+	leastPatience = time.Second
+)
+
+// deliver hands postings to a tap until ctx ends.
+//
+// A tap keeps an opening only in memory, and may die or lose the replicas before it has posted it. So the vault keeps
+// each posting until its challenges are settled, and hands it in again whenever that takes long. A tap ignores what it
+// already has.
+func (w *epochWork) deliver(ctx context.Context) {
+	var held []posting // those that are due to be handed in come first
+	patience := max(2*w.step, leastPatience)
+	for timeout := patience; ; {
+		for len(w.ready) > 0 {
+			held = append(held, <-w.ready)
+		}
+		held = slices.DeleteFunc(held, posting.releaseIfSettled)
+		slices.SortStableFunc(held, func(a, b posting) int { return a.handedIn.Compare(b.handedIn) })
+		var blobs [][]byte
+		size := 0
+		for _, p := range held {
+			size += len(p.blob)
+			if time.Since(p.handedIn) < patience || len(blobs) > 0 && size > callBytes {
+				break
+			}
+			blobs = append(blobs, p.blob)
+		}
+		if len(blobs) == 0 {
+			if !sleep.For(ctx, deliverEvery) {
+				return
+			}
+			continue
+		}
+
+		failpoint.At("reveal")
+		err := w.courier.HandIn(ctx, w.epoch, timeout, blobs...)
+		switch {
+		case ctx.Err() != nil || errors.Is(err, ledger.ErrFrozen):
+			return
+		case errors.Is(err, ledger.ErrRejected):
+			w.self.Log.Error("a tap refuses an opening; check that both run the same version", "epoch", w.epoch, "err", err)
+		case err != nil:
+			w.self.Log.Warn("cannot hand in openings; retrying", "epoch", w.epoch, "err", err)
+			timeout = min(2*timeout, max(patience, w.window)) // If every tap is slow, giving up on each in turn delivers nothing.
+			sleep.For(ctx, ledgerRetry)
+			continue
+		}
+		timeout = max(timeout/2, patience)
+		w.noteHandedIn(held[:len(blobs)])
+		if len(blobs) == len(held) || size <= callBytes {
+			sleep.For(ctx, deliverEvery)
+		}
+	}
+}
+
+// noteHandedIn records that a tap has just taken some postings.
+func (w *epochWork) noteHandedIn(postings []posting) {
+	for i := range postings {
+		p := &postings[i]
+		if p.handedIn.IsZero() {
+			w.posted.Add(int64(len(p.tasks)))
+			w.activeUntil.Store(new(time.Now().Add(w.step + leastPatience)))
+		}
+		p.handedIn = time.Now()
+	}
+}
+
+// releaseIfSettled releases a posting whose challenges all have their reveals, and reports whether it did.
+func (p posting) releaseIfSettled() bool {
+	if slices.ContainsFunc(p.tasks, func(t *task) bool { return !t.settled() }) {
+		return false
+	}
+	p.release()
+	return true
+}

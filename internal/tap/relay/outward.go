@@ -1,0 +1,203 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// This file takes openings from the vaults, and posts them to the replicas.
+//
+// Openings have a share of the tap to themselves, and cannot exceed it. They come in on their own port and wait in no
+// queue with clients' requests. One goroutine at a time checks them, and maxHeld bounds the memory of those that were
+// taken. Each vault's quota (see package rpc) bounds the bytes that are still on their way in.
+
+const (
+	// postEvery is how often the tap posts what it has taken. It keeps to its own clock, so that a vault cannot choose
+	// the moment more finely than this. Each call also costs every replica several fsyncs, whatever its size.
+	postEvery = 250 * time.Millisecond
+	// stuckAfter is how long an opening may go unrecorded before the tap sends the vaults to other taps, and
+	// repostAfter how long a replica's word that it has recorded one is believed without a majority's.
+	stuckAfter  = 1500 * time.Millisecond
+	repostAfter = 2 * time.Second
+	// maxHeld is the size of the held openings at which the tap takes no more. The oldest epoch has this much to
+	// itself, because replicas that are short of room take only that epoch's openings.
+	maxHeld = 16 << 20
+)
+
+var errUnsound = status.Error(codes.InvalidArgument, "an opening does not match what was drawn and committed")
+
+// A posting is an encrypted opening that the tap holds until a majority has recorded its reveals.
+type posting struct {
+	blob    []byte
+	indexes []uint32 // its challenges that are not yet revealed, in order
+	taken   time.Time
+	posted  time.Time // when a replica last answered for it; guarded by draw.posting
+}
+
+// Open takes each sound opening, and drops the others. It leaves no trace of those but its answer to the vault.
+func (s service) Open(ctx context.Context, req *pb.Openings) (*pb.Empty, error) {
+	d, err := s.draw(ctx, req.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	if len(req.Openings) > 0 {
+		select {
+		case s.checking <- struct{}{}:
+			defer func() { <-s.checking }()
+		case <-ctx.Done():
+			return nil, errAskAnother
+		}
+	}
+	if !s.hasRoom(req.Epoch) {
+		return nil, errAskAnother
+	}
+	var refusal error
+	for _, data := range req.Openings {
+		if !s.take(d, data) {
+			refusal = errUnsound
+		}
+		if ctx.Err() != nil {
+			return nil, errAskAnother
+		}
+	}
+	return new(pb.Empty), refusal
+}
+
+// hasRoom reports whether the tap could post more of an epoch's openings promptly.
+func (r *Relay) hasRoom(epoch uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	held := 0
+	for e, d := range r.draws {
+		for _, p := range d.postings {
+			if e == epoch || epoch > r.status.Settled+1 {
+				held += len(p.blob)
+			}
+		}
+	}
+	oldest, stuck := r.waiting(stuckAfter)
+	return held < maxHeld && !(stuck && oldest <= epoch)
+}
+
+// take rebuilds and encrypts one opening, and reports whether it was sound. The caller holds r.checking, so nothing
+// else takes the same challenges meanwhile.
+func (r *Relay) take(d *draw, data []byte) bool {
+	a := r.self.Accord()
+	fresh, indexes, sound := d.rebuild(a, data, func(index uint32) bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return d.taken.Has(index) || d.revealed.Has(index)
+	})
+	if len(indexes) == 0 {
+		return sound
+	}
+	blob, err := fresh.Encrypt(a, d.Draw.Epoch)
+	if err != nil {
+		return false // The accord's key is not one to which anything can be encrypted.
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, index := range indexes {
+		d.taken.Add(index)
+	}
+	d.postings = append(d.postings, &posting{blob: blob, indexes: indexes, taken: time.Now()})
+	return true
+}
+
+// waiting returns the oldest epoch of which the tap has held an opening for at least the given time. The caller holds
+// r.mu.
+func (r *Relay) waiting(atLeast time.Duration) (epoch uint64, ok bool) {
+	for _, epoch := range slices.Sorted(maps.Keys(r.draws)) {
+		if slices.ContainsFunc(r.draws[epoch].postings, func(p *posting) bool { return time.Since(p.taken) >= atLeast }) {
+			return epoch, true
+		}
+	}
+	return 0, false
+}
+
+// confirm notes as revealed the challenges that are in a majority of the replicas' sets, and drops the postings that
+// have no others. The caller holds Relay.mu.
+func (d *draw) confirm(sets []audit.ChallengeSet, majority int) {
+	for index := range uint32(len(d.Samples)) {
+		holders := 0
+		for _, set := range sets {
+			if set.Has(index) {
+				holders++
+			}
+		}
+		if holders >= majority {
+			d.revealed.Add(index)
+		}
+	}
+	d.postings = slices.DeleteFunc(d.postings, func(p *posting) bool {
+		p.indexes = slices.DeleteFunc(p.indexes, d.revealed.Has)
+		return len(p.indexes) == 0
+	})
+}
+
+// post sends the held openings to the replicas at each tick, until ctx ends. The commit point of an
+// opening is the ledger's write of its reveals. Until a majority reports those, the tap retries by itself, with the same
+// bytes, so a vault has no say in that either.
+func (r *Relay) post(ctx context.Context) {
+	client, ticker := ledger.New(r.self), time.NewTicker(postEvery)
+	defer ticker.Stop()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		// Each epoch has at most one call under way. A later epoch's may wait for room at the replicas, which must not
+		// hold up an earlier one's.
+		r.mu.Lock()
+		for _, d := range r.draws {
+			if len(d.postings) > 0 && d.posting.TryLock() {
+				calls.Go(func() {
+					defer d.posting.Unlock()
+					r.postEpoch(ctx, client, d)
+				})
+			}
+		}
+		r.mu.Unlock()
+	}
+}
+
+// postEpoch posts one epoch's openings, in the order of their challenges. The caller holds d.posting.
+func (r *Relay) postEpoch(ctx context.Context, client *ledger.Client, d *draw) {
+	var openings []ledger.Opening
+	var owners []*posting
+	again := false
+	r.mu.Lock()
+	slices.SortFunc(d.postings, func(p, q *posting) int { return cmp.Compare(p.indexes[0], q.indexes[0]) })
+	for _, p := range d.postings {
+		if time.Since(p.posted) < repostAfter {
+			continue
+		}
+		again = again || !p.posted.IsZero()
+		for _, index := range p.indexes {
+			openings, owners = append(openings, ledger.Opening{Index: index, Blob: p.blob}), append(owners, p)
+		}
+	}
+	r.mu.Unlock()
+	if again {
+		client.AskAnother() // No majority has borne out what the last replica said.
+	}
+
+	results, _ := client.Reveal(ctx, d.Draw.Epoch, openings...) // Without results, the next tick tries again.
+	for i := range results {
+		owners[i].posted = time.Now()
+	}
+}

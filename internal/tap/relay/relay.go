@@ -1,0 +1,261 @@
+// Package relay is the part of a tap that stands between the operator's nodes and the audit. Gateways and vaults can
+// reach nothing outside their site, so that every byte which leaves it is written by a tap (P8). The relay:
+//
+//   - follows the audit, by asking every replica on its own schedule (relay.go);
+//   - passes inward what it has learned: amendments, draws with their proofs, and what may be pruned (inward.go);
+//   - takes openings from the vaults, and rebuilds each from only what its commitment binds (rebuild.go);
+//   - posts them, encrypted with its own randomness (outward.go).
+//
+// Only rebuild.go and outward.go let the operator affect what the tap sends, so start a review there. All other calls
+// from the operator's nodes are answered from memory. None is logged or counted, because a tap's log and metrics may be
+// read outside the site.
+package relay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// A Relay holds what a tap knows of the audit, and the openings that it has yet to see recorded. It keeps nothing on
+// disk: after a crash it learns the one again from the replicas, and gets the other again from the vaults.
+type Relay struct {
+	self     *node.Self
+	ledger   *ledger.Client
+	checking chan struct{} // a semaphore: one call's openings are checked at a time
+	failing  atomic.Bool   // see Err
+
+	mu       sync.Mutex
+	changed  chan struct{}        // closed and replaced whenever the fields below may have changed
+	replies  map[string]reply     // each replica's latest
+	status   ledger.Status        // what a majority has reported; no field ever decreases
+	draws    map[uint64]*draw     // of the epochs after status.Settled, as far as they have been fetched
+	prunable map[uint64]*pb.Facts // see ledger.Client.PrunableSeals
+}
+
+// A reply is a replica's answer to a standby, and when the call began.
+type reply struct {
+	*pb.StandByReply
+	asked time.Time
+}
+
+// New returns a relay that does nothing until Run is called.
+func New(self *node.Self) *Relay {
+	return &Relay{
+		self: self, ledger: ledger.New(self), checking: make(chan struct{}, 1),
+		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{},
+	}
+}
+
+// Run serves the operator's nodes at the tap's address, until ctx ends.
+func (r *Relay) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, replica := range r.self.Accord().Names(audit.Replica) {
+		tasks.Go(func() { r.standBy(ctx, replica) })
+	}
+	for _, task := range []func(context.Context){r.fetchDraws, r.fetchPrunable, r.post, r.watch} {
+		tasks.Go(func() { task(ctx) })
+	}
+	return r.self.RPC.Serve(ctx, r.server())
+}
+
+// standBy keeps telling one replica which draws the tap offers, and learns from the replies what that replica holds.
+func (r *Relay) standBy(ctx context.Context, replica string) {
+	// A connection of its own keeps the statements from waiting behind large openings.
+	conn := r.self.RPC.DialNew(replica)
+	defer conn.Close()
+	var nonce audit.Hash
+	for asked := time.Now(); ctx.Err() == nil; asked = time.Now() {
+		request := new(pb.Data)
+		if standby := r.statement(); standby.Offered > standby.Settled {
+			standby.Nonce = nonce
+			r.self.Sign(&standby)
+			request.Data = audit.Marshal(&standby)
+		}
+		call, cancel := context.WithTimeout(ctx, audit.StandbyWithin)
+		answer, err := pb.NewReplicaClient(conn).StandBy(call, request)
+		copy(nonce[:], answer.GetNonce())
+		// A replica counts only once the tap has all of its amendments. So the tap never offers a draw without
+		// the terms of its epoch, which name the key that its openings must be encrypted to.
+		if err == nil && answer.Progress.GetAmendments() <= uint64(len(r.self.Accord().Amendments())) {
+			r.update(func() { r.learn(replica, reply{answer, asked}) })
+		} else if err == nil {
+			_, _ = r.ledger.Pinned(replica).Amendments(call) // The next round tries again.
+		}
+		cancel()
+		sleep.For(ctx, audit.StandbyEvery-time.Since(asked))
+	}
+}
+
+// statement returns what the tap can say at present, unsigned. It offers nothing unless it reaches a majority.
+func (r *Relay) statement() audit.Standby {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.inTouch() {
+		return audit.Standby{}
+	}
+	waiting, _ := r.waiting(0)
+	return audit.Standby{Settled: r.status.Settled, Offered: r.offered(), Waiting: waiting}
+}
+
+// offered returns the last epoch up to which the tap holds every unsettled draw. The caller holds r.mu.
+func (r *Relay) offered() uint64 {
+	epoch := r.status.Settled
+	for r.draws[epoch+1] != nil {
+		epoch++
+	}
+	return epoch
+}
+
+// inTouch reports whether a majority of the replicas has lately answered. The caller holds r.mu.
+func (r *Relay) inTouch() bool {
+	return r.majority(func(a reply) bool { return time.Since(a.asked) <= audit.StandbyWithin })
+}
+
+// majority reports whether something holds for a majority of the replicas' latest replies. The caller holds r.mu.
+func (r *Relay) majority(holds func(reply) bool) bool {
+	lacking := r.self.Accord().Majority()
+	for _, a := range r.replies {
+		if holds(a) {
+			lacking--
+		}
+	}
+	return lacking <= 0
+}
+
+// learn takes a replica's reply. The tap acts only on what a majority says, since the vaults would prune on the word
+// that an epoch is settled, and stop offering an opening on the word that it is recorded. The caller holds r.mu.
+func (r *Relay) learn(replica string, latest reply) {
+	r.replies[replica] = latest
+	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
+		for _, candidate := range r.replies {
+			value := field(candidate.Progress)
+			if value > known && r.majority(func(a reply) bool { return field(a.Progress) >= value }) {
+				known = value
+			}
+		}
+		return known
+	}
+	s := &r.status
+	s.Time = time.Duration(agreed(uint64(s.Time), func(p *pb.Progress) uint64 { return uint64(p.GetTime()) }))
+	s.Sealed, s.Published = agreed(s.Sealed, (*pb.Progress).GetSealed), agreed(s.Published, (*pb.Progress).GetPublished)
+	s.Drawn, s.Settled = agreed(s.Drawn, (*pb.Progress).GetDrawn), agreed(s.Settled, (*pb.Progress).GetSettled)
+	s.Frozen, s.Findings = agreed(s.Frozen, (*pb.Progress).GetFrozen), agreed(s.Findings, (*pb.Progress).GetFindings)
+
+	maps.DeleteFunc(r.draws, func(epoch uint64, _ *draw) bool { return epoch <= s.Settled })
+	for epoch, d := range r.draws {
+		var sets []audit.ChallengeSet
+		for _, a := range r.replies {
+			sets = append(sets, a.Revealed[epoch])
+		}
+		d.confirm(sets, r.self.Accord().Majority())
+	}
+}
+
+// fetchDraws fetches and verifies each draw, oldest first, as soon as a majority has it.
+func (r *Relay) fetchDraws(ctx context.Context) {
+	var epoch uint64
+	for r.await(ctx, func() bool { epoch = r.offered() + 1; return epoch <= r.status.Drawn }) {
+		drawn, err := r.ledger.Challenges(ctx, epoch)
+		if err != nil {
+			r.ledger.AskAnother() // A refusal is one replica's word.
+			sleep.For(ctx, audit.StandbyEvery)
+			continue
+		}
+		d := newDraw(drawn)
+		r.update(func() { r.draws[epoch] = d })
+	}
+}
+
+// fetchPrunable fetches and verifies the seals that let the vaults prune, each time that another epoch is settled.
+func (r *Relay) fetchPrunable(ctx context.Context) {
+	var settled uint64
+	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.lastPrunable() }) {
+		seals, err := r.ledger.PrunableSeals(ctx, settled, r.prunable) // Only this goroutine writes r.prunable.
+		if err != nil {
+			r.ledger.AskAnother()
+			sleep.For(ctx, audit.StandbyEvery)
+			continue
+		}
+		r.update(func() { r.prunable = seals })
+	}
+}
+
+// lastPrunable returns the epoch of the latest seal in r.prunable, or 0. The caller holds r.mu.
+func (r *Relay) lastPrunable() uint64 {
+	return slices.Max(slices.AppendSeq([]uint64{0}, maps.Keys(r.prunable)))
+}
+
+var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
+
+// Err returns an error if the tap must not serve. No deadline runs while a tap cannot stand by, so an operator that
+// hinders it must lose the link's service for that.
+func (r *Relay) Err() error {
+	if r.failing.Load() {
+		return errFailing
+	}
+	return nil
+}
+
+// watch keeps Err up to date. Time in which the tap fails to stand by adds to a debt, and time in which it succeeds
+// pays that off. The tap serves while the debt is within the policy's Overdue. So a moment's success now and then does
+// not keep it serving: in the long run, the deadlines' clock runs for at least half of the time that it serves.
+func (r *Relay) watch(ctx context.Context) {
+	var debt time.Duration
+	for last := time.Now(); sleep.For(ctx, audit.StandbyEvery); last = time.Now() {
+		step := min(time.Since(last), audit.StandbyWithin) // A tap that was paused was not serving.
+		limit := r.self.Accord().At(r.self.Epoch()).Policy.Overdue.Duration
+		r.mu.Lock()
+		prompt := r.majority(func(a reply) bool { return a.Prompt && time.Since(a.asked) <= audit.StandbyWithin })
+		_, stuck := r.waiting(stuckAfter)
+		switch {
+		case !prompt || stuck || r.offered() < r.status.Drawn:
+			debt = min(debt+step, limit+audit.StandbyEvery)
+		case r.status.Settled >= r.status.Drawn:
+			debt = 0
+		default:
+			debt = max(debt-step, 0)
+		}
+		r.mu.Unlock()
+		r.failing.Store(debt > limit)
+	}
+}
+
+// update calls change under r.mu, and wakes the callers of await.
+func (r *Relay) update(change func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change()
+	close(r.changed)
+	r.changed = make(chan struct{})
+}
+
+// await waits until done returns true, or returns false when ctx ends. It calls done under r.mu.
+func (r *Relay) await(ctx context.Context, done func() bool) bool {
+	for ctx.Err() == nil {
+		r.mu.Lock()
+		ok, changed := done(), r.changed
+		r.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
