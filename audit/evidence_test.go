@@ -45,7 +45,8 @@ func (p *parties) publish() audit.Published {
 	seal := audit.Seal{Epoch: 1, Previous: p.Accord.ID(), Length: time.Second, Cut: make([]audit.Entry, 1)}
 	entry := &seal.Cut[0]
 	if was := p.previous; was != nil {
-		seal.Epoch, seal.Previous = was.Seal.Epoch+1, was.Seal.Root()
+		next := was.Seal.Next()
+		seal.Epoch, seal.Previous, seal.Earlier = next.Epoch, next.Previous, next.Earlier
 		entry.FromSize, entry.From = was.Seal.Cut[0].Head.Size, was.Seal.Cut[0].Head.Counters.Totals
 	}
 	totals := entry.From
@@ -63,7 +64,7 @@ func (p *parties) publish() audit.Published {
 	p.Sign(&seal, "replica-0")
 	published := audit.Published{Seal: seal}
 	for _, replica := range []string{"replica-0", "replica-1"} {
-		cosignature := audit.Cosignature{Epoch: seal.Epoch, Root: seal.Root()}
+		cosignature := *seal.Cosignature()
 		p.Sign(&cosignature, replica)
 		published.Cosignatures = append(published.Cosignatures, cosignature)
 	}
@@ -222,7 +223,7 @@ func TestBundlesVerifyAcrossAnAmendment(t *testing.T) {
 func TestStockVerifiersAcceptCheckpointsAndProofs(t *testing.T) {
 	p := newParties(t)
 	b := p.secondEpoch()
-	checkpoint, root := must(b.Published.Checkpoint(p.Accord)), b.Published.Seal.Root()
+	checkpoint, root := must(b.Published.Checkpoint(p.Accord)), b.Published.Seal.LogRoot()
 	var verifiers []note.Verifier
 	for i := range 3 {
 		replica, _ := p.Accord.Node(fmt.Sprint("replica-", i))
@@ -238,6 +239,11 @@ func TestStockVerifiersAcceptCheckpointsAndProofs(t *testing.T) {
 	}
 	if _, err := note.Open(bytes.Replace(checkpoint, []byte("\n2\n"), []byte("\n3\n"), 1), note.VerifierList(verifiers...)); err == nil {
 		t.Error("sumdb/note accepts a checkpoint with another epoch")
+	}
+
+	before, leaf := b.Previous.Seal.LogRoot(), b.Published.Seal.Root()
+	if err := proof.VerifyConsistency(rfc6962.DefaultHasher, 1, 2, [][]byte{rfc6962.DefaultHasher.HashLeaf(leaf[:])}, before[:], root[:]); err != nil {
+		t.Errorf("transparency-dev/merkle, from the first checkpoint to the second: %v", err)
 	}
 
 	head := b.Published.Seal.Cut[0].Head

@@ -71,7 +71,7 @@ func ExampleDraw_Samples() {
 	// by byte in lane tap-0/1 <nil>
 }
 
-// An epoch's root is a signed note, which stock transparency tools can check.
+// An epoch's checkpoint is a signed note, which stock transparency tools can check.
 func ExamplePublished_Checkpoint() {
 	accord, bundle := exampleAccord(), readExampleBundle()
 	var replicas []note.Verifier

@@ -16,8 +16,8 @@ import (
 
 // This file defines how an epoch ends. A [Seal] lists the signed head of each tap's lane, and that list
 // is called the cut. The records between the previous cut and this one are the epoch's traffic. Each
-// replica then signs the seal's root in a [Cosignature], and a majority of those makes the seal
-// [Published].
+// replica then signs the log of all roots up to this seal's (epochlog.go) in a [Cosignature], and a
+// majority of those makes the seal [Published].
 
 // An Entry is one lane's part of an epoch: the records from FromSize up to Head.Size.
 type Entry struct {
@@ -44,6 +44,7 @@ func (e *Entry) Added() Totals {
 type Seal struct {
 	Epoch    uint64        // from 1
 	Previous Hash          // the root of the epoch before; for the first, the accord's identity
+	Earlier  CompactRange  // of the epoch log, up to the epoch before
 	Length   time.Duration // how long the epoch lasted, by the replicas' monotonic clocks
 	UnixTime uint64        // in seconds, by the signer's wall clock; no verdict depends on it
 	Cut      []Entry       // in the order of LaneID.Compare
@@ -56,6 +57,7 @@ func (s *Seal) Key() string { return fmt.Sprintf("seal/%010d", s.Epoch) }
 func (s *Seal) header(c *canon.Coder) {
 	c.U64(&s.Epoch)
 	s.Previous.code(c)
+	s.Earlier.code(c)
 	codeDuration(c, &s.Length)
 	c.U64(&s.UnixTime)
 }
@@ -100,6 +102,9 @@ func (s *Seal) Verify(a *Accord) error {
 	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
 		return errors.New("epochs start at 1, from the accord's identity")
 	}
+	if err := s.Earlier.checkPrecedes(s.Epoch); err != nil {
+		return err
+	}
 	limit := math.MaxInt64 / uint64(len(s.Cut)+1) // so that the epoch's totals cannot overflow
 	for i := range s.Cut {
 		e := &s.Cut[i]
@@ -132,6 +137,9 @@ func (s *Seal) Follows(prev *Seal) error {
 	if s.Epoch != prev.Epoch+1 || prev.Epoch > 0 && s.Previous != prev.Root() {
 		return fmt.Errorf("epoch %d does not name the root of epoch %d", s.Epoch, prev.Epoch)
 	}
+	if prev.Epoch > 0 && !slices.Equal(s.Earlier, prev.Next().Earlier) {
+		return fmt.Errorf("epoch %d does not continue the epoch log of epoch %d", s.Epoch, prev.Epoch)
+	}
 	for i := range prev.Cut {
 		was := &prev.Cut[i]
 		continued := s.Entry(was.Head.Lane) != nil
@@ -153,11 +161,11 @@ func (s *Seal) Follows(prev *Seal) error {
 	return nil
 }
 
-// A Cosignature is one replica's signature on an epoch's number and root. It signs the text of the
-// epoch's checkpoint: see [Published.Checkpoint].
+// A Cosignature is one replica's signature on the epoch log, as it is once an epoch is sealed. It signs
+// the text of the epoch's checkpoint: see [Published.Checkpoint].
 type Cosignature struct {
-	Epoch uint64
-	Root  Hash
+	Epoch   uint64 // which is the log's size
+	LogRoot Hash
 	Signed
 }
 
@@ -167,7 +175,7 @@ func (s *Cosignature) Verify(a *Accord) error { return a.checkSigned(s, s.Epoch,
 
 func (s *Cosignature) body(c *canon.Coder) {
 	c.U64(&s.Epoch)
-	s.Root.code(c)
+	s.LogRoot.code(c)
 }
 
 // Published is a seal with the cosignatures of a majority of replicas.
@@ -186,15 +194,15 @@ func (p *Published) Verify(a *Accord) error {
 	if err := p.Seal.Verify(a); err != nil {
 		return err
 	}
-	return a.checkCosigned(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
+	return a.checkCosigned(p.Seal.Epoch, p.Seal.LogRoot(), p.Cosignatures)
 }
 
-// checkCosigned verifies that a majority of distinct replicas cosigned the root, and that none of the
-// cosignatures is for another root or epoch.
+// checkCosigned verifies that a majority of distinct replicas cosigned the log's root, and that none of
+// the cosignatures is for another root or epoch.
 func (a *Accord) checkCosigned(epoch uint64, root Hash, cosignatures []Cosignature) error {
 	signers := map[string]bool{}
 	for _, co := range cosignatures {
-		if co.Epoch != epoch || co.Root != root {
+		if co.Epoch != epoch || co.LogRoot != root {
 			return fmt.Errorf("%s cosigned another root than that of epoch %d", co.Signer, epoch)
 		}
 		if err := co.Verify(a); err != nil {
@@ -219,16 +227,15 @@ func (a *Accord) checkpointText(epoch uint64, root Hash) string {
 // checkpoints.
 func (n Node) VerifierKey() (string, error) { return note.NewEd25519VerifierKey(n.Name, n.Key[:]) }
 
-// Checkpoint returns the epoch's root and cosignatures as a signed note, in the checkpoint format of
-// transparency logs (https://c2sp.org/tlog-checkpoint). The line that usually gives the tree's size
-// gives the epoch's number.
+// Checkpoint returns the epoch log's size and root at this epoch, with the cosignatures, as a signed note
+// in the checkpoint format of transparency logs (https://c2sp.org/tlog-checkpoint).
 func (p *Published) Checkpoint(a *Accord) ([]byte, error) {
-	return a.checkpoint(p.Seal.Epoch, p.Seal.Root(), p.Cosignatures)
+	return a.checkpoint(p.Seal.Epoch, p.Seal.LogRoot(), p.Cosignatures)
 }
 
 // Checkpoint returns the same note as [Published.Checkpoint].
 func (s *Summary) Checkpoint(a *Accord) ([]byte, error) {
-	return a.checkpoint(s.Epoch, s.Root, s.Cosignatures)
+	return a.checkpoint(s.Epoch, s.LogRoot(), s.Cosignatures)
 }
 
 // checkpoint assembles the signed note. A note identifies each signature by a hash of its key, and an

@@ -74,7 +74,7 @@ func Sign(a *Accord, s Statement, signer string, key ed25519.PrivateKey) {
 // message returns the bytes that s's signature covers.
 func (a *Accord) message(s Statement) []byte {
 	if co, ok := s.(*Cosignature); ok {
-		return []byte(a.checkpointText(co.Epoch, co.Root)) // the signed-note format, so that transparency logs' tools can verify it
+		return []byte(a.checkpointText(co.Epoch, co.LogRoot)) // the signed-note format, so that transparency logs' tools can verify it
 	}
 	return canon.Append(a.Domain(s.kind()), func(c *canon.Coder) {
 		s.body(c)

@@ -43,6 +43,7 @@ type Summary struct {
 	Epoch        uint64
 	Root         Hash
 	Previous     Hash
+	Earlier      CompactRange // the seal's, which leads from Root to what was cosigned
 	Cosignatures []Cosignature
 	Time         time.Time // of the seal, by one replica's wall clock; no verdict depends on it
 	Length       time.Duration
@@ -65,6 +66,7 @@ func (s *Summary) body(c *canon.Coder) {
 	c.U64(&s.Epoch)
 	s.Root.code(c)
 	s.Previous.code(c)
+	s.Earlier.code(c)
 	canon.List(c, &s.Cosignatures, codeSigned)
 	codeTime(c, &s.Time)
 	codeDuration(c, &s.Length)
@@ -93,7 +95,7 @@ func codeTime(c *canon.Coder, t *time.Time) {
 // Summary returns the unsigned summary of a published epoch that has not been drawn.
 func (p *Published) Summary() *Summary {
 	return &Summary{
-		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Cosignatures: p.Cosignatures,
+		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
 		Time: time.Unix(int64(p.Seal.UnixTime), 0).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
 	}
 }
@@ -164,7 +166,10 @@ func (s *Summary) State() string {
 
 // Verify checks the cosignatures and the replica's signature. It cannot check the counts.
 func (s *Summary) Verify(a *Accord) error {
-	if err := a.checkCosigned(s.Epoch, s.Root, s.Cosignatures); err != nil {
+	if err := s.Earlier.checkPrecedes(s.Epoch); err != nil {
+		return err
+	}
+	if err := a.checkCosigned(s.Epoch, s.LogRoot(), s.Cosignatures); err != nil {
 		return err
 	}
 	return a.checkSigned(s, s.Epoch, Replica)

@@ -75,7 +75,7 @@ func published(c *nodetest.Cluster, length time.Duration, cosigners ...string) [
 	c.Sign(seal, "replica-0")
 	facts := [][]byte{audit.Marshal(seal)}
 	for _, name := range cosigners {
-		co := &audit.Cosignature{Epoch: 1, Root: seal.Root()}
+		co := seal.Cosignature()
 		c.Sign(co, name)
 		facts = append(facts, audit.Marshal(co))
 	}

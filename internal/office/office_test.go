@@ -15,7 +15,7 @@ import (
 func history(a *audit.Accord, n int, length time.Duration) []*audit.Seal {
 	seals := []*audit.Seal{nil, {Epoch: 1, Previous: a.ID(), Length: length}}
 	for last := seals[1]; len(seals) <= n; last = seals[len(seals)-1] {
-		seals = append(seals, &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Length: length})
+		seals = append(seals, &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Earlier: last.Next().Earlier, Length: length})
 	}
 	return seals
 }
@@ -40,7 +40,7 @@ func TestOnlyARootThatExtendsTheLastIsAccepted(t *testing.T) {
 		"the next of another history":  {false, ours[1], nil, theirs[2]},
 		"a second epoch 1":             {false, ours[2], nil, theirs[1]},
 		"an epoch skipped":             {false, ours[1], nil, ours[3]},
-		"a lane dropped":               {false, open, nil, &audit.Seal{Epoch: 2, Previous: open.Root()}},
+		"a lane dropped":               {false, open, nil, open.Next()},
 		"an old disk, another history": {false, ours[2], theirs[3:5], theirs[5]},
 		"a chain that ends elsewhere":  {false, nil, ours[1:5], theirs[5]},
 		"a chain with a hole":          {false, nil, ours[1:4], ours[5]},

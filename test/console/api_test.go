@@ -95,8 +95,12 @@ func TestTheAPIAgreesWithTheLedgerAndItsDocumentation(t *testing.T) {
 	}
 	must(note.Open(get(t, c.Console+"/checkpoint", ""), note.VerifierList(verifiers...)))
 	checkpoint := must(note.Open(get(t, fmt.Sprint(c.Console, "/checkpoints/", bad.Epoch), ""), note.VerifierList(verifiers...)))
-	var root audit.Hash
-	must(0, root.UnmarshalText([]byte(bad.Root)))
+	var bundle audit.Bundle
+	must(0, audit.Unmarshal(api("/epochs/%d/bundle", bad.Epoch), &bundle))
+	if bundle.Published.Seal.Root().String() != bad.Root {
+		t.Errorf("the bundle has another root than %s", bad.Root)
+	}
+	root := bundle.Published.Seal.LogRoot()
 	if want := fmt.Sprintf("%s\n%d\n%s\n", a.Origin(), bad.Epoch, base64.StdEncoding.EncodeToString(root[:])); checkpoint.Text != want || len(checkpoint.Sigs) < a.Majority() {
 		t.Errorf("the checkpoint is %q, with %d signatures", checkpoint.Text, len(checkpoint.Sigs))
 	}

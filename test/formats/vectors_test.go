@@ -177,7 +177,7 @@ func (e *epoch) seal(records []audit.Record) {
 	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixTime: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
 	e.sign(&p.Seal, "replica-0")
 	for _, name := range []string{"replica-0", "replica-2"} {
-		co := audit.Cosignature{Epoch: 1, Root: p.Seal.Root()}
+		co := *p.Seal.Cosignature()
 		e.sign(&co, name)
 		p.Cosignatures = append(p.Cosignatures, co)
 	}

@@ -24,7 +24,8 @@ type history struct {
 
 	mu       sync.Mutex
 	epochs   map[uint64]*epoch
-	last     verify.Seal // of the last bundle that was audited
+	logRoots map[uint64]verify.Hash // by the epoch log's size
+	last     verify.Seal            // of the last bundle that was audited
 	lanes    map[verify.Lane]*lane
 	findings map[findingRow]time.Time
 	kept     []*exchange // some whole exchanges, to be asked about later
@@ -85,7 +86,7 @@ type findingRow struct {
 
 func newHistory(r *recorder, accord verify.Hash) *history {
 	return &history{
-		recorder: r, last: verify.Seal{Root: accord},
+		recorder: r, last: verify.Seal{Root: accord}, logRoots: map[uint64]verify.Hash{},
 		epochs: map[uint64]*epoch{}, lanes: map[verify.Lane]*lane{}, findings: map[findingRow]time.Time{},
 	}
 }
@@ -116,9 +117,18 @@ func (h *history) isClosed(n uint64) bool {
 	return h.epochs[n] != nil && !h.epochs[n].heardClosed.IsZero()
 }
 
-func (h *history) sawRoot(who string, n uint64, root string) {
+// sawCheckpoint takes the root of the epoch log at size n, which must be the one that epoch n's bundle gives.
+func (h *history) sawCheckpoint(who string, n uint64, root verify.Hash) {
 	defer h.lock()()
-	h.root(who, n, root)
+	h.logRoot(who, n, root)
+}
+
+func (h *history) logRoot(who string, n uint64, root verify.Hash) {
+	h.count("reports of a root", 1)
+	if was, known := h.logRoots[n]; known && was != root {
+		h.violate("P2", "%s says that the epoch log of size %d has the root %x, and it had %x", who, n, root, was)
+	}
+	h.logRoots[n] = root
 }
 
 func (h *history) root(who string, n uint64, root string) *epoch {
@@ -230,6 +240,7 @@ func (h *history) sawBundle(asked time.Time, b *verify.Bundle) {
 		*map[string]*int{"match": &row.Match, "mismatch": &row.Mismatch, "reveal-missed": &row.Missed}[c.Verdict.Outcome()]++
 	}
 	h.summary("the bundle", asked, row)
+	h.logRoot("the bundle", b.Epoch, b.LogRoot)
 	h.challenges(asked, b.Epoch, rows)
 	if b.Epoch <= h.last.Epoch {
 		h.count("bundles checked again later", 1)

@@ -158,7 +158,7 @@ func (r *run) askOffice(ctx context.Context) {
 		if n, root, err := r.accord.Checkpoint(string(page)); err != nil {
 			r.violate("P2", "the office's checkpoint %q: %v", page, err)
 		} else {
-			r.history.sawRoot("the office's checkpoint", n, fmt.Sprintf("%x", root))
+			r.history.sawCheckpoint("the office's checkpoint", n, root)
 		}
 	}
 	var list struct{ Epochs []epochRow }

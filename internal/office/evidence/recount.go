@@ -51,7 +51,7 @@ func (r *Reader) recount(ctx context.Context, listings []*listing, known []*audi
 	for i, epochHints := range hints {
 		first := epochHints[0]
 		if epochs[i] == nil {
-			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &audit.Summary{Epoch: first.Epoch, Root: first.Root})
+			epochs[i] = cmp.Or(r.cache.get(first.Epoch, first.Root), &audit.Summary{Epoch: first.Epoch, Root: first.Root, Earlier: first.Earlier})
 		}
 		for _, h := range epochHints {
 			if h.Root != epochs[i].Root {

@@ -37,7 +37,7 @@ func mismatchedEpoch(t testing.TB, c *nodetest.Cluster) *audit.Bundle {
 	*seal = audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []audit.Entry{{Head: head}}}
 	c.Sign(seal, "replica-1")
 	for _, replica := range []string{"replica-1", "replica-2"} {
-		cosignature := audit.Cosignature{Epoch: 1, Root: seal.Root()}
+		cosignature := *seal.Cosignature()
 		c.Sign(&cosignature, replica)
 		b.Published.Cosignatures = append(b.Published.Cosignatures, cosignature)
 	}

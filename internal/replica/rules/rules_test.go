@@ -71,7 +71,7 @@ func TestEveryRecordIsInExactlyOneEpoch(t *testing.T) {
 func TestAReplicaCosignsOnlyASealThatFollows(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.DrawnEpoch()
-	dropsALane := &audit.Seal{Epoch: 2, Previous: w.State().Seal(1).Root()}
+	dropsALane := w.State().Seal(1).Next()
 	w.Commit(w.State().ForceSeal(dropsALane))
 	if txns, err := w.As("replica-2").Cosign("replica-2"); err == nil || len(txns) != 1 {
 		t.Fatalf("got %d cosignatures and %v, want epoch 1's and a refusal", len(txns), err)

@@ -308,7 +308,7 @@ func (s *scenario) forgeSeal() {
 	state := s.State()
 	last, id := state.Seal(state.LastSealed()), s.lane()
 	from := rules.HeadIn(last, id)
-	seal := &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Length: last.Length}
+	seal := &audit.Seal{Epoch: last.Epoch + 1, Previous: last.Root(), Earlier: last.Next().Earlier, Length: last.Length}
 	if s.has("skip-record") {
 		from = s.HeadAt(id, from.Size+1)
 	}

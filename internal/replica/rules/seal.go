@@ -115,7 +115,7 @@ func (s State) NextSeal(edges []Edge, heads []audit.Head, age, previousAge time.
 	}
 	var found []*audit.Finding
 	if previous != nil {
-		seal.Previous = previous.Root()
+		seal.Previous, seal.Earlier = previous.Root(), previous.Next().Earlier
 		seal.Length += s.servedAfterCut(previous, previousAge)
 		found = s.sealOverdue(previous.Epoch, previousAge)
 	}
@@ -186,7 +186,7 @@ func (s State) Cosign(name string) (txns []kv.Txn, _ error) {
 		if err := s.checkSeal(seal); err != nil {
 			return txns, fmt.Errorf("refusing to cosign epoch %d: %w", epoch, err)
 		}
-		cosignature := s.signed(&audit.Cosignature{Epoch: epoch, Root: seal.Root()})
+		cosignature := s.signed(seal.Cosignature())
 		txns = append(txns, unlessFrozen(epoch, create(cosignature)))
 	}
 	return txns, nil

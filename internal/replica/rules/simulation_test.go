@@ -254,7 +254,7 @@ func (s *schedule) check(before, state rules.State) {
 				s.log("epoch %d has %s at %d, closed: %v", f.Epoch, e.Head.Lane, e.Head.Size, e.Closed)
 			}
 		case *audit.Cosignature:
-			if f.Root != s.roots[f.Epoch-1] {
+			if seal := state.Seal(f.Epoch); seal.Root() != s.roots[f.Epoch-1] || f.LogRoot != seal.LogRoot() {
 				s.fatalf("%s cosigned another root for epoch %d", f.Signer, f.Epoch)
 			}
 		case *audit.Finding:

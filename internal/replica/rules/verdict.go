@@ -71,7 +71,7 @@ func (s State) votesByChallenge(epoch uint64) [][]audit.Vote {
 func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
 	p := s.CosignedSeal(epoch)
 	return &audit.Summary{
-		Epoch: epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Cosignatures: p.Cosignatures,
+		Epoch: epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
 		Time: time.Unix(int64(p.Seal.UnixTime), 0), Length: p.Seal.Length, Totals: p.Seal.Totals(),
 		Drawn: samplesKey(epoch).exists(s), Reveals: c.Reveals, Participation: c.Participation,
 		ByRequest: c.Verdicts[audit.ByRequest], ByByte: c.Verdicts[audit.ByByte],

@@ -120,7 +120,7 @@ func (a *Accord) checkpointText(epoch uint64, root Hash) string {
 	return fmt.Sprintf("tapseal/%x\n%d\n%s\n", a.ID, epoch, base64.StdEncoding.EncodeToString(root[:]))
 }
 
-// Checkpoint checks a signed note, and returns the root that a majority of replicas signed.
+// Checkpoint checks a signed note, and returns the epoch log's size and root that a majority of replicas signed.
 func (a *Accord) Checkpoint(note string) (epoch uint64, root Hash, _ error) {
 	text, signatures, _ := strings.Cut(note, "\n\n")
 	if lines := strings.Split(text, "\n"); len(lines) == 3 {

@@ -30,6 +30,8 @@ type Entry struct {
 type Seal struct {
 	Epoch, Length  uint64
 	Previous, Root Hash
+	Earlier        []Hash // the compact range of the epoch log before this epoch
+	LogRoot        Hash
 	Entries        []Entry
 }
 
@@ -118,7 +120,10 @@ func (r *reader) totals() Totals { return Totals{r.u64(), r.u64()} }
 
 func (a *Accord) published(r *reader) (s Seal) {
 	body := r.at
-	s.Epoch, s.Previous, s.Length, _ = r.u64(), r.hash(), r.u64(), r.u64()
+	s.Epoch, s.Previous = r.u64(), r.hash()
+	r.each(func() { s.Earlier = append(s.Earlier, r.hash()) })
+	r.require(len(s.Earlier) == bits.OnesCount64(s.Epoch-1), "the compact range has the wrong length")
+	s.Length, _ = r.u64(), r.u64()
 	leaves := [][]byte{append(tag("epoch"), r.since(body)...)}
 	r.each(func() {
 		head := r.at
@@ -128,11 +133,12 @@ func (a *Accord) published(r *reader) (s Seal) {
 	})
 	a.signed(r, body, s.Epoch, "seal", "replica")
 	s.Root = treeRoot(leaves)
+	s.LogRoot = fold(sum([]byte{0}, s.Root[:]), s.Earlier)
 	signers := map[string]bool{}
 	r.each(func() {
-		r.require(r.u64() == s.Epoch && r.hash() == s.Root, "a cosignature is for another root")
+		r.require(r.u64() == s.Epoch && r.hash() == s.LogRoot, "a cosignature is for another root")
 		signer := r.name()
-		r.require(a.signs(s.Epoch, "replica", signer, []byte(a.checkpointText(s.Epoch, s.Root)), r.take(64)), "a cosignature is wrong")
+		r.require(a.signs(s.Epoch, "replica", signer, []byte(a.checkpointText(s.Epoch, s.LogRoot)), r.take(64)), "a cosignature is wrong")
 		signers[signer] = true
 	})
 	r.require(a.isMajority(signers), "no majority cosigned")
@@ -165,10 +171,28 @@ func treeRoot(leaves [][]byte) Hash {
 	return sum([]byte{1}, left[:], right[:])
 }
 
+// fold joins a hash to each of the subtrees on its left, nearest first.
+func fold(h Hash, subtrees []Hash) Hash {
+	for _, left := range subtrees {
+		h = sum([]byte{1}, left[:], h[:])
+	}
+	return h
+}
+
+// continuesLog reports whether s has the compact range that results from adding the previous seal's root to its range.
+func (s Seal) continuesLog(previous Seal) bool {
+	k := bits.TrailingZeros64(previous.Epoch)
+	merged := fold(sum([]byte{0}, previous.Root[:]), previous.Earlier[:k])
+	return slices.Equal(s.Earlier, append([]Hash{merged}, previous.Earlier[k:]...))
+}
+
 // Follows checks that s takes up every lane exactly where the previous seal left it.
 func (s Seal) Follows(previous Seal) error {
 	if s.Epoch != previous.Epoch+1 || s.Previous != previous.Root {
 		return fmt.Errorf("epoch %d does not name the root of epoch %d", s.Epoch, previous.Epoch)
+	}
+	if previous.LogRoot != (Hash{}) && !s.continuesLog(previous) {
+		return fmt.Errorf("epoch %d does not continue the epoch log", s.Epoch)
 	}
 	before := map[Lane]Entry{}
 	for _, e := range previous.Entries {

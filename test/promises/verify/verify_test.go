@@ -87,7 +87,7 @@ func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {
 	if fmt.Sprintf("%x %x", b.Root, b.Seed) != v.EpochRoot+" "+v.Seed || !slices.Equal(samples, v.Samples) {
 		t.Errorf("root %x, seed %x, samples %v", b.Root, b.Seed, samples)
 	}
-	if epoch, root, err := a.Checkpoint(v.Checkpoint); err != nil || epoch != b.Epoch || root != b.Root {
+	if epoch, root, err := a.Checkpoint(v.Checkpoint); err != nil || epoch != b.Epoch || root != b.LogRoot {
 		t.Errorf("the checkpoint has epoch %d, root %x, %v", epoch, root, err)
 	}
 	for _, bad := range v.Invalid {
