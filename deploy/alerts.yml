@@ -85,6 +85,20 @@ groups:
         annotations:
           summary: "A challenge ended as mismatch or reveal-missed; run tapseal epochs"
           runbook: docs/runbook.md#a-challenge-is-a-mismatch-or-reveal-missed
+      - alert: TapsealWitnessConflict
+        expr: tapseal_witness_conflict > 0
+        for: 5m # an office that has just started may know fewer epochs than the witness
+        labels: {severity: page}
+        annotations:
+          summary: "The witness {{ $labels.witness }} has seen another history of the epochs"
+          runbook: docs/runbook.md#a-witness-is-behind-or-has-seen-another-history
+      - alert: TapsealWitnessBehind
+        expr: tapseal_witness_behind_epochs > 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The witness {{ $labels.witness }} is not cosigning the epoch log"
+          runbook: docs/runbook.md#a-witness-is-behind-or-has-seen-another-history
       - alert: TapsealTapRefusing
         expr: sum by (instance) (rate(tapseal_http_errors_total{code=~"overloaded|unavailable"}[5m])) > 1
         for: 5m

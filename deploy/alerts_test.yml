@@ -76,6 +76,19 @@ tests:
           - {labels: '{alertname="TapsealChallengeFailed",instance="down"}', value: 1}
       - {expr: "ALERTS{alertstate='firing'}", eval_time: 28h, exp_samples: []}
 
+  - name: a witness in conflict pages, one that stays behind is a ticket, and one that is an epoch late is neither
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_witness_conflict{witness="forked"}', values: 1x60}
+      - {series: 'tapseal_witness_behind_epochs{witness="dead"}', values: 2x60}
+      - {series: 'tapseal_witness_behind_epochs{witness="slow"}', values: 1x60}
+    promql_expr_test:
+      - expr: count by (alertname, witness) (ALERTS{alertstate='firing'})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TapsealWitnessConflict",witness="forked"}', value: 1}
+          - {labels: '{alertname="TapsealWitnessBehind",witness="dead"}', value: 1}
+
   - name: the worst vault's margin decides, a restart raises nothing, and lost data pages at once
     interval: 1m
     input_series:

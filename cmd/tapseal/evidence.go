@@ -19,7 +19,7 @@ type exportCmd struct {
 	clientFlags
 	Epoch      uint64 `required:"" placeholder:"N" help:"The epoch."`
 	Out        string `required:"" type:"path" placeholder:"FILE" help:"Where to write the evidence."`
-	Checkpoint bool   `help:"Write only the epoch's root, as a signed note for transparency tools. The epoch need only be published."`
+	Checkpoint bool   `help:"Write only the epoch's checkpoint, as a signed note for transparency tools. The epoch need only be published."`
 }
 
 func (c exportCmd) Run(ctx context.Context) error {

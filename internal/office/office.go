@@ -46,6 +46,9 @@ type office struct {
 // Run runs the office as self until ctx ends. It serves the console if the accord gives the office a
 // public address.
 func Run(ctx context.Context, self *node.Self, options console.Options) error {
+	if len(options.Witnesses) > 0 && self.Node().Public == "" {
+		return errors.New("witnesses need the console: give the office a public address in the accord")
+	}
 	last, err := LastAccepted(self)
 	if err != nil {
 		return err

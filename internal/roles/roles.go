@@ -23,13 +23,14 @@ import (
 // Flags are the command-line flags that only some roles use.
 type Flags struct {
 	daemon.TLSFlags
-	MaxRate  float64 `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
-	Capacity int64   `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
-	Token    string  `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
-	Webhook  string  `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
-	Probes   string  `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
-	Replayer bool    `help:"With a checker's key: run one of that checker's replayers."`
-	Pace     float64 `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
+	MaxRate  float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
+	Capacity int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
+	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
+	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
+	Witness  []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
+	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
+	Replayer bool     `help:"With a checker's key: run one of that checker's replayers."`
+	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
 }
 
 // Hooks let the lab make a node cheat on purpose, to test that the audit catches it (see lab/cheat). A
@@ -69,7 +70,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		options.Probes = f.Probes
 		return checker.Run(ctx, self, options)
 	case audit.Office:
-		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, TLS: publicTLS})
+		return office.Run(ctx, self, console.Options{Token: f.Token, Webhook: f.Webhook, Witnesses: f.Witness, TLS: publicTLS})
 	default:
 		return fmt.Errorf("this binary cannot run a %s", role)
 	}

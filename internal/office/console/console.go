@@ -6,7 +6,7 @@
 // sites, and work without JavaScript.
 //
 // If [Options.Token] is set, the pages and the API require it. Otherwise they are served only to this
-// machine. The exceptions, which are public by design, are the epochs' signed roots (checkpoints) and
+// machine. The exceptions, which are public by design, are the log of epochs' roots (epochlog.go) and
 // users' complaints about receipts (public.go).
 //
 // Read console.go first, for the routes. snapshot.go keeps a reading of the ledger up to date in the
@@ -35,14 +35,16 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/office/epochlog"
 	"github.com/tapseal/tapseal/internal/office/evidence"
 )
 
 // Options are the console's settings.
 type Options struct {
-	Token   string      // the password and bearer token; without one, only this machine may use the console
-	Webhook string      // a URL to which each finding and each change of standing is posted
-	TLS     *tls.Config // without it, plain HTTP
+	Token     string      // the password and bearer token; without one, only this machine may use the console
+	Webhook   string      // a URL to which each finding and each change of standing is posted
+	Witnesses []string    // outside witnesses of the epoch log, each as KEY@URL
+	TLS       *tls.Config // without it, plain HTTP
 }
 
 //go:embed pages static
@@ -57,6 +59,9 @@ type console struct {
 	alarm  func() error // returns why the office has stopped drawing, or nil
 	pages  *template.Template
 
+	log       *epochlog.Log
+	witnesses []*epochlog.Witness
+
 	snapshot atomic.Pointer[snapshot]
 	replicas atomic.Pointer[[]Replica]
 	bundles  bundleCache
@@ -65,7 +70,7 @@ type console struct {
 
 func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	c := &console{
-		Options: o, self: self, ledger: ledger.New(self), alarm: alarm,
+		Options: o, self: self, ledger: ledger.New(self), alarm: alarm, log: epochlog.New(self),
 		pages:  template.Must(template.New("").Funcs(helpers).ParseFS(files, "pages/*.html")),
 		public: rate.NewLimiter(100, 100),
 	}
@@ -106,6 +111,13 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 			return err
 		}
 		background = append(background, hook.run)
+	}
+	for _, keyAtURL := range o.Witnesses {
+		witness, err := c.addWitness(keyAtURL)
+		if err != nil {
+			return err
+		}
+		background = append(background, witness.Run)
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -160,6 +172,7 @@ func (c *console) handler() http.Handler {
 	mux.HandleFunc("POST /logout", c.logout)
 	mux.Handle("GET /checkpoint", c.api((*query).checkpoint))
 	mux.Handle("GET /checkpoints/{epoch}", c.api((*query).checkpoint))
+	mux.HandleFunc("GET /tile/", c.tile)
 	mux.Handle("POST "+ComplaintPath, c.api((*query).complain))
 	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")

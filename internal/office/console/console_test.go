@@ -35,13 +35,16 @@ type world struct {
 func newWorld(epochs int) *world {
 	w := &world{read: time.Now()}
 	half := audit.Verdicts{Challenges: 1500, Match: 1500}
+	seal := &audit.Seal{Epoch: 1}
 	for i := range epochs {
 		w.epochs = append(w.epochs, audit.Summary{
+			Root: seal.Root(), Earlier: seal.Earlier,
 			Epoch: uint64(i + 1), Time: w.read.Add(-time.Duration(epochs-1-i)*time.Hour - time.Minute), Length: time.Hour,
 			Totals: audit.Totals{Exchanges: 100e6 + rand.Uint64N(44e6), Bytes: 80e9 + rand.Uint64N(40e9)},
 			Drawn:  true, Reveals: 3000, ByRequest: half, ByByte: half, Bundle: audit.Hash{1},
 			Participation: []audit.Participation{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
 		})
+		seal = seal.Next()
 	}
 	for i := range 64 {
 		w.links = append(w.links, ledger.Link{Tap: fmt.Sprint("tap-", i), Lane: 1})
@@ -111,6 +114,7 @@ func (w *world) console(t testing.TB, o Options) *console {
 		r.Findings = append(r.Findings, &w.findings[i])
 	}
 	c.snapshot.Store(newSnapshot(r))
+	c.log.Extend(r.Epochs) // a test that replaces an epoch gets a log that ends before it
 	for i := range *c.replicas.Load() {
 		(*c.replicas.Load())[i].Serving = true
 	}

@@ -44,6 +44,7 @@ type Overview struct {
 	Links     []Link    `json:"links"`
 	Checkers  []Checker `json:"checkers"`
 	Replicas  []Replica `json:"replicas"`
+	Log       EpochLog  `json:"log"`
 }
 
 // An Item is something that needs attention.
@@ -121,6 +122,10 @@ func (q *query) overview() (any, error) {
 		Epochs: newEpochs(newestFirst(s.Epochs[max(len(s.Epochs)-8, 0):])),
 		Links:  q.links(standing.Claims.Coverage, p.From), Checkers: q.checkers(epochs), Replicas: *q.console.replicas.Load(),
 	}
+	o.Log, err = q.console.epochLog()
+	if err != nil {
+		return nil, err
+	}
 	o.Attention = append([]Item{}, slices.Concat(q.currentProblems(o), groupFindings(findings), earlierViolations(s.findings[len(findings):]))...) // never null
 	// An outage of the inspection, or failing probes, make coverage unconfirmed without any finding, so
 	// list that here.
@@ -160,6 +165,11 @@ func (q *query) currentProblems(o *Overview) (items []Item) {
 	}
 	if down := names(o.Replicas, func(r Replica) (string, bool) { return r.Name, !r.Serving }); len(down) > 0 {
 		add("/#replicas", "No answer from %s. Service needs %d of the %d replicas.", listNames(down), q.accord.Majority(), len(o.Replicas))
+	}
+	for _, w := range o.Log.Witnesses {
+		if w.Conflict {
+			add("/#witnesses", "The witness %s says that it has seen another history of the epochs.", w.Name)
+		}
 	}
 	return items
 }

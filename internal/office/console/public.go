@@ -11,24 +11,9 @@ import (
 	"github.com/tapseal/tapseal/audit"
 )
 
-// This file has the two things that anyone may do without the token: fetch an epoch's signed root, and
-// complain. A complaint asks the replicas whether the answer for which a user holds a receipt was really
-// recorded. The file also has the client for complaints, which the command line uses.
-
-// checkpoint returns the root of the requested epoch, or else of the latest epoch, as a signed note in
-// the format of transparency logs.
-func (q *query) checkpoint() (any, error) {
-	epoch := uint64(len(q.snapshot.Epochs))
-	if q.PathValue("epoch") != "" {
-		epoch = q.pathNumber("epoch")
-	}
-	e, err := q.snapshot.epoch(epoch)
-	if err != nil {
-		return nil, err
-	}
-	note, err := e.Checkpoint(q.accord)
-	return file{contentType: "text/plain; charset=utf-8", data: note}, err
-}
+// This file lets anyone complain, without the token. A complaint asks the replicas whether the answer
+// for which a user holds a receipt was really recorded. The file also has the client for complaints,
+// which the command line uses.
 
 // ComplaintPath is where a user posts a complaint.
 const ComplaintPath = apiPrefix + "/complaints"

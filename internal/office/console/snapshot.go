@@ -39,6 +39,9 @@ func (c *console) watch(ctx context.Context) {
 		started := time.Now()
 		next, err := reader.Next(ctx, c.snapshot.Load().Reading)
 		if err == nil {
+			err = c.log.Extend(next.Epochs)
+		}
+		if err == nil {
 			c.snapshot.Store(newSnapshot(next))
 			err = next.Trouble
 		}

@@ -1,0 +1,171 @@
+// Package epochlog publishes the epoch log, which is the RFC 6962 tree of all epochs' roots. It makes the
+// log's tiles and checkpoints (log.go), and has outside witnesses cosign the checkpoints (witness.go).
+//
+// It stores nothing. The ledger keeps each epoch's cosigned root for ever, and the tree is rebuilt from
+// those at every start, so an office that has lost its disk serves the same bytes as before.
+package epochlog
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"filippo.io/torchwood"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node"
+)
+
+// ErrNotFound means that the log has no such tile or checkpoint, or does not have it yet.
+var ErrNotFound = errors.New("the epoch log does not have that")
+
+// A Log is the epoch log, as far as the office has read it. It only grows, and is safe for concurrent use.
+//
+// The office adds its own signature to each checkpoint, and witnesses are told that key alone. A witness
+// accepts a checkpoint with any one signature that it knows. If it knew the replicas' keys, one lying
+// replica could send it a false checkpoint, and it would refuse the true log from then on.
+type Log struct {
+	self *node.Self
+
+	mu     sync.RWMutex     // guards the slices' lengths; their elements never change
+	epochs []*audit.Summary // epoch n is at index n-1
+	hashes storedHashes
+}
+
+// storedHashes holds every complete node of a tree, in the order of [tlog.StoredHashIndex].
+type storedHashes []tlog.Hash
+
+func (s storedHashes) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		if index >= int64(len(s)) {
+			return nil, ErrNotFound
+		}
+		hashes[i] = s[index]
+	}
+	return hashes, nil
+}
+
+// New returns an empty log, whose checkpoints self signs.
+func New(self *node.Self) *Log { return &Log{self: self} }
+
+func (l *Log) read() ([]*audit.Summary, storedHashes) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.epochs, l.hashes
+}
+
+// Size returns the number of epochs in the log.
+func (l *Log) Size() uint64 {
+	epochs, _ := l.read()
+	return uint64(len(epochs))
+}
+
+// Extend adds those of the epochs that the log lacks. The list starts at epoch 1, and its cosignatures
+// must have been verified. Extend stops at an epoch whose checkpoint is not that of the roots before it.
+func (l *Log) Extend(epochs []*audit.Summary) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for n := len(l.epochs); n < len(epochs); n++ {
+		e := epochs[n]
+		added, err := tlog.StoredHashes(int64(n), e.Root[:], l.hashes)
+		if err != nil {
+			return err
+		}
+		hashes := append(l.hashes, added...)
+		root, err := tlog.TreeHash(int64(n+1), hashes)
+		if err != nil {
+			return err
+		}
+		if audit.Hash(root) != e.LogRoot() {
+			return fmt.Errorf("the replicas cosigned a log at epoch %d that does not extend the epochs before it", e.Epoch)
+		}
+		l.epochs, l.hashes = append(l.epochs, e), hashes
+	}
+	return nil
+}
+
+// Tile returns a hash tile or an entry bundle, by its path in https://c2sp.org/tlog-tiles, such as
+// "tile/0/001" or "tile/entries/002.p/7". Each entry is an epoch's root.
+func (l *Log) Tile(path string) (data []byte, _ error) {
+	tile, err := torchwood.ParseTilePath(path)
+	if err != nil || torchwood.TilePath(tile) != path {
+		return nil, ErrNotFound
+	}
+	epochs, hashes := l.read()
+	// The first two conditions keep the arithmetic of the third from overflowing.
+	size, level := int64(len(epochs)), max(tile.L, 0)
+	if level > 7 || uint64(tile.N) > uint64(size) || tile.N*torchwood.TileWidth+int64(tile.W) > size>>(level*torchwood.TileHeight) {
+		return nil, ErrNotFound
+	}
+	if tile.L >= 0 {
+		return tlog.ReadTileData(tile, hashes)
+	}
+	for _, e := range epochs[tile.N*torchwood.TileWidth:][:tile.W] {
+		data, err = torchwood.AppendTileEntry(data, e.Root[:])
+		if err != nil {
+			return nil, err
+		}
+	}
+	return data, nil
+}
+
+// Checkpoint returns the log's checkpoint at the given size, signed by a majority of replicas and by the
+// office.
+func (l *Log) Checkpoint(size uint64) ([]byte, error) {
+	epochs, _ := l.read()
+	if size < 1 || size > uint64(len(epochs)) {
+		return nil, ErrNotFound
+	}
+	cosigned, err := epochs[size-1].Checkpoint(l.self.Accord())
+	if err != nil {
+		return nil, err
+	}
+	signer, err := l.signer()
+	if err != nil {
+		return nil, err
+	}
+	text, _ := splitNote(cosigned)
+	signed, err := note.Sign(&note.Note{Text: text}, signer)
+	_, signature := splitNote(signed)
+	return append(cosigned, signature...), err
+}
+
+// splitNote returns a signed note's text, with its last newline, and its signature lines.
+func splitNote(signed []byte) (text, signatures string) {
+	text, signatures, _ = strings.Cut(string(signed), "\n\n")
+	return text + "\n", signatures
+}
+
+// Key returns the key that a witness needs in order to follow the log, in the format of package note. It is
+// the office's public key, under the name of the log's origin.
+func (l *Log) Key() (string, error) {
+	return note.NewEd25519VerifierKey(l.self.Accord().Origin(), l.self.Key.Public().(ed25519.PublicKey))
+}
+
+// signer returns the private half of [Log.Key]. Package note takes a private key only in its own text format.
+func (l *Log) signer() (note.Signer, error) {
+	key, err := l.Key()
+	if err != nil {
+		return nil, err
+	}
+	const ed25519Type = 1
+	name, rest, _ := strings.Cut(key, "+")
+	hash, _, _ := strings.Cut(rest, "+")
+	secret := base64.StdEncoding.EncodeToString(append([]byte{ed25519Type}, l.self.Key.Seed()...))
+	return note.NewSigner(fmt.Sprintf("PRIVATE+KEY+%s+%s+%s", name, hash, secret))
+}
+
+// consistencyProof proves that the log at the old size is a prefix of the log at the given size.
+func (l *Log) consistencyProof(old, size uint64) (tlog.TreeProof, error) {
+	if old == 0 {
+		return nil, nil
+	}
+	_, hashes := l.read()
+	return tlog.ProveTree(int64(size), int64(old), hashes)
+}

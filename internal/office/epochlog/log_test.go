@@ -1,0 +1,163 @@
+package epochlog
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"filippo.io/torchwood"
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// history returns n epochs without cosignatures. Histories of different dates share no root.
+func history(n int, date uint64) (epochs []*audit.Summary) {
+	for seal := (&audit.Seal{Epoch: 1, UnixTime: date}); len(epochs) < n; seal = seal.Next() {
+		epochs = append(epochs, (&audit.Published{Seal: *seal}).Summary())
+	}
+	return epochs
+}
+
+func newLog(t testing.TB, epochs []*audit.Summary) *Log {
+	l := New(nodetest.New(t, nodetest.Counts{}).Self("office-0"))
+	must(0, l.Extend(epochs))
+	return l
+}
+
+// The largest size, which is seven years of hourly epochs, has tiles on three levels. A client may hold a checkpoint
+// of any earlier size, and needs the partial tiles of that size.
+func TestAStockClientReadsTheTilesOfEverySize(t *testing.T) {
+	epochs := history(1<<16+300, 0)
+	l := newLog(t, epochs)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		data, err := l.Tile(r.URL.Path[1:])
+		if err != nil {
+			http.NotFound(w, r)
+		}
+		w.Write(data)
+	}))
+	defer server.Close()
+	for _, size := range []int64{1, 2, 255, 256, 257, 1 << 16, int64(len(epochs))} {
+		client := must(torchwood.NewClient(must(torchwood.NewTileFetcher(server.URL))))
+		tree := tlog.Tree{N: size, Hash: tlog.Hash(epochs[size-1].LogRoot())}
+		for _, i := range []int64{0, size / 2, size - 1} {
+			entry, proof, err := client.Entry(t.Context(), tree, i)
+			if err != nil || !bytes.Equal(entry, epochs[i].Root[:]) || tlog.CheckRecord(proof, size, tree.Hash, i, tlog.RecordHash(entry)) != nil {
+				t.Errorf("entry %d of %d: %x, %v", i, size, entry, err)
+			}
+		}
+	}
+}
+
+func TestTheLogStopsAtAnEpochOfAnotherHistory(t *testing.T) {
+	l := newLog(t, history(5, 0))
+	if err := l.Extend(history(7, 1)); err == nil || l.Size() != 5 {
+		t.Errorf("the log has %d epochs, and the error is %v", l.Size(), err)
+	}
+	if err := l.Extend(history(7, 0)); err != nil || l.Size() != 7 {
+		t.Errorf("back on its own history, the log has %d epochs, and the error is %v", l.Size(), err)
+	}
+}
+
+func FuzzTilePath(f *testing.F) {
+	l := newLog(f, history(300, 0))
+	sizes := map[string]int{
+		"tile/0/000": 256 * 32, "tile/0/001.p/44": 44 * 32, "tile/1/000.p/1": 32, "tile/entries/001.p/44": 44 * 34,
+		"tile/0/001": 0, "tile/0/001.p/45": 0, "tile/1/000.p/2": 0, "tile/entries/001": 0, "tile/data/000": 0,
+		"tile/1152921504606846976/000": 0, "tile/entries/x072/x057/x594/x037/x927/936": 0,
+	}
+	for path := range sizes {
+		f.Add(path)
+	}
+	f.Fuzz(func(t *testing.T, path string) {
+		data, err := l.Tile(path)
+		if want, known := sizes[path]; known && len(data) != want || (len(data) == 0) != errors.Is(err, ErrNotFound) {
+			t.Errorf("%q gives %d bytes, %v", path, len(data), err)
+		}
+	})
+}
+
+func newCosigner(seed byte) *torchwood.CosignatureSigner {
+	return must(torchwood.NewCosignatureSigner("witness.example", ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))))
+}
+
+func cosign(l *Log, size uint64, by note.Signer) string {
+	text, _ := splitNote(must(l.Checkpoint(size)))
+	_, line := splitNote(must(note.Sign(&note.Note{Text: text}, by)))
+	return line
+}
+
+func TestOnlyAWitnessesOwnValidCosignatureIsKept(t *testing.T) {
+	l, signer := newLog(t, history(5, 0)), newCosigner(1)
+	good := cosign(l, 5, signer)
+	for name, c := range map[string]struct {
+		status         int
+		answer         string
+		kept, conflict bool
+	}{
+		"a cosignature":           {200, good, true, false},
+		"and somebody else's":     {200, cosign(l, 5, newCosigner(2)) + good, true, false},
+		"another key":             {200, cosign(l, 5, newCosigner(2)), false, false},
+		"another checkpoint":      {200, cosign(l, 4, signer), false, false},
+		"nothing":                 {200, "", false, false},
+		"an unknown log":          {404, "", false, false},
+		"a longer log":            {409, "6\n", false, true},
+		"another root":            {409, "5\n", false, true},
+		"a size that never suits": {409, "3\n", false, false},
+		"a proof that fails":      {422, "", false, true},
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(c.status)
+			fmt.Fprint(w, c.answer)
+		}))
+		w := must(NewWitness(l, signer.Verifier().String()+"@"+server.URL))
+		err := w.Submit(t.Context())
+		server.Close()
+		want := ""
+		if c.kept {
+			want = good
+		}
+		if (err == nil) != c.kept || w.Cosignature(5) != want || w.Status().Conflict != c.conflict {
+			t.Errorf("%s: %v, %q, %+v", name, err, w.Cosignature(5), w.Status())
+		}
+		if w.Submit(t.Context()) == nil || w.Status().Conflict != c.conflict {
+			t.Errorf("%s, and then no answer: %+v", name, w.Status())
+		}
+	}
+}
+
+func FuzzWitnessAnswer(f *testing.F) {
+	l, signer := newLog(f, history(5, 0)), newCosigner(1)
+	checkpoint := must(l.Checkpoint(5))
+	f.Add(200, cosign(l, 5, signer))
+	f.Add(409, "3\n")
+	f.Fuzz(func(t *testing.T, status int, answer string) {
+		w := must(NewWitness(l, signer.Verifier().String()+"@http://witness.example"))
+		c, err := w.readAnswer(5, checkpoint, status, []byte(answer))
+		if w.old > 5 {
+			t.Fatalf("the next proof would start at %d", w.old)
+		}
+		if err != nil {
+			return
+		}
+		_, err = note.Open([]byte(string(checkpoint)+c.signature), note.VerifierList(signer.Verifier()))
+		if err != nil || strings.Count(c.signature, "\n") != 1 {
+			t.Errorf("kept %q: %v", c.signature, err)
+		}
+	})
+}
