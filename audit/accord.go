@@ -206,7 +206,7 @@ func (t *Terms) check() error {
 			want(roles[g] == Gateway, "%s lists %q, which is not a gateway", n.Name, g)
 		}
 	}
-	want(count[Replica] == 3 || count[Replica] == 5, "there must be 3 or 5 replicas, not %d", count[Replica])
+	want(count[Replica] >= 3 && count[Replica] <= 6, "there must be from 3 to 6 replicas, not %d", count[Replica])
 	want(count[Checker] == Checkers, "there must be %d checkers, not %d", Checkers, count[Checker])
 	want(count[Office] == 1, "there must be one office, not %d", count[Office])
 	want(count[Tap] > 0 && count[Vault] > 0, "there must be a tap and a vault")

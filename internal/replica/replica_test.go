@@ -20,7 +20,7 @@ import (
 )
 
 func TestAnEpochGoesFromItsSealToItsBundleAsTheCoordinatorDies(t *testing.T) {
-	for _, replicas := range []int{3, 5} {
+	for _, replicas := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, nodetest.Counts{audit.Replica: replicas}, func(p *audit.Policy) {

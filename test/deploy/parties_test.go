@@ -140,7 +140,7 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	good := site.Dir(filepath.Join(dir, "h")).Accord()
 	harness.Must(t, "accord", "check", good)
 	for want, edit := range map[string][2]string{
-		"there must be 3 or 5 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
+		"there must be from 3 to 6 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
 		"gateway-0 is named twice":                    {"name = 'gateway-1'", "name = 'gateway-0'"},
 		`lists "gateway-1", which is not a gateway`:   {"name = 'gateway-1'", "name = 'gateway-9'"},
 		"accord.toml:":                                {"epoch = '10s'", "epoch = 'soon'"},

@@ -133,7 +133,7 @@ func TestBypassHoldsADeadTapsAddress(t *testing.T) {
 func TestMistakesExitWithStatusTwoAndSayWhy(t *testing.T) {
 	t.Parallel()
 	for want, args := range map[string][]string{
-		"3 or 5 replicas": {"up", "--replicas=2"},
+		"3 to 6 replicas": {"up", "--replicas=2"},
 		"other-model":     {"up", "--cheat=unheard-of"},
 		"0 to 1":          {"up", "--cheat=withhold=2"},
 		"unknown flag":    {"up", "--nonsense"},

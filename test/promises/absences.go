@@ -76,7 +76,7 @@ func (a *absences) mayResume(replica string, from, to time.Time) bool {
 		}
 	}
 	unfit[replica] = true
-	return a.replicas-len(unfit) >= a.replicas/2
+	return a.replicas-len(unfit) >= (a.replicas-1)/2
 }
 
 // outages returns the lengths of the times, since the one given, in which a majority of replicas was dead or paused.
@@ -91,7 +91,7 @@ func (a *absences) outages(since time.Time) (lengths []time.Duration) {
 	slices.SortFunc(changes, time.Time.Compare)
 	var began time.Time
 	for _, t := range changes {
-		down := len(a.throughout(t.Add(1), t.Add(1), "")) > a.replicas/2
+		down := len(a.throughout(t.Add(1), t.Add(1), "")) > (a.replicas-1)/2
 		if down && began.IsZero() {
 			began = t
 		} else if !down && !began.IsZero() {
@@ -107,7 +107,7 @@ func (a *absences) outages(since time.Time) (lengths []time.Duration) {
 func (a *absences) useless(from, to time.Time, tap string) (useless map[string]bool, noMajority bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	minority := a.replicas / 2
+	minority := (a.replicas - 1) / 2
 	useless = a.throughout(from, to, tap)
 	for replica, started := range a.started {
 		peers := a.throughout(started, to, "")

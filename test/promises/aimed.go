@@ -61,7 +61,7 @@ func (f *fault) lastCopy() {
 	if len(replicas) < f.Replicas || tap == nil {
 		return
 	}
-	last, full, wiped := replicas[:1], replicas[1:1+f.Replicas/2], replicas[1+f.Replicas/2:]
+	last, full, wiped := replicas[:1], replicas[1:(f.Replicas+1)/2], replicas[(f.Replicas+1)/2:]
 	for _, n := range wiped {
 		started, ok := f.mayDamage(n)
 		if !ok {

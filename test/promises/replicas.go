@@ -39,7 +39,7 @@ func (f *fault) deadReplica() {
 // restarted cleanly, and after one's disk was briefly full. A copy of a disk from an earlier clean stop must not be trusted.
 func (f *fault) bareMajority() {
 	order := f.shuffled(f.rig.Role("replica"))
-	dead, live := order[:f.Replicas/2], order[f.Replicas/2:]
+	dead, live := order[:(f.Replicas-1)/2], order[(f.Replicas-1)/2:]
 	defer f.stop(dead, syscall.SIGKILL)()
 	for _, n := range live {
 		start := f.stop(nodes{n}, syscall.SIGTERM)
@@ -128,7 +128,7 @@ func nodesThatSay(these nodes, reason string) (count int) {
 func (r *run) loseMajority(ctx context.Context) {
 	r.play(ctx, 0, scenario{lostMajority, func(f *fault) {
 		order := f.shuffled(f.rig.Role("replica"))
-		stale, wiped := order[:f.Replicas/2], order[f.Replicas/2:]
+		stale, wiped := order[:(f.Replicas-1)/2], order[(f.Replicas-1)/2:]
 		heal, healBack := f.drop(stale, f.rig.Nodes), f.drop(f.rig.Nodes, stale)
 		f.awaitAudit(ctx)
 		killed := [2]nodes{wiped, order}[f.rng.IntN(2)]

@@ -129,7 +129,7 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 
 				// From here on there is no majority without it.
 				c.waitConnected(victim)
-				c.Kill(others[:n/2]...)
+				c.Kill(others[:(n-1)/2]...)
 				c.waitEpochs(2)
 				c.wantNoFailure(tr)
 				c.wantAllKept(tr)
@@ -141,6 +141,21 @@ func TestOneFaultyReplicaFailsNoRequest(t *testing.T) {
 			})
 		})
 	}
+}
+
+// With four replicas, which is what the deployment guide recommends, losing one fails no request either.
+func TestLosingOneReplicaOfFourFailsNoRequest(t *testing.T) {
+	t.Parallel()
+	c := start(t, shape{replicas: 4, taps: 2})
+	tr := c.startTraffic()
+	c.waitEpochs(1)
+	victim, _ := c.leader()
+	c.waitConnected(victim)
+	c.Kill(victim)
+	c.waitEpochs(2)
+	c.wantNoFailure(tr)
+	c.wantAllKept(tr)
+	c.wantNoGap()
 }
 
 // waitConnected waits until every tap gets acknowledgements from all the replicas again, including the named one.

@@ -12,7 +12,7 @@ import (
 func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
-		{"commit at a minority", "../../tap/lanewriter/sender.go", "held[len(held)/2])", "held[len(held)/2+1])"},
+		{"commit at a minority", "../../tap/lanewriter/sender.go", "held[(len(held)-1)/2])", "held[len(held)/2+1])"},
 		{"keep an ack from an old incarnation", "../../tap/lanewriter/sender.go", "f.held > 0 && f.incarnation < id", "false && f.incarnation < id"},
 		{"count an answer from an old incarnation", "quorum.go", "r.Incarnations[r.from] < latest[r.from]", "false"},
 		{"reply before the sync", "answer.go", "return incarnations, inc.logStore.Sync()", "return incarnations, nil"},
@@ -40,4 +40,9 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
+}
+
+func TestTheSimulationCatchesACommitByHalfOfTheReplicas(t *testing.T) {
+	longtest.Only(t)
+	longtest.WantCaught(t, "../../tap/lanewriter/sender.go", "held[(len(held)-1)/2])", "held[len(held)/2])", "-run=^TestSimulationOfEvenClusters$")
 }

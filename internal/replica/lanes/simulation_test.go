@@ -27,7 +27,18 @@ var (
 const longSchedules = 4000
 
 // TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
-func TestSimulation(t *testing.T) {
+func TestSimulation(t *testing.T) { runSchedules(t, simulationKeys(t), 1) }
+
+// TestSimulationOfEvenClusters runs a quarter as many: even seeds with four replicas, odd ones with six.
+func TestSimulationOfEvenClusters(t *testing.T) {
+	runSchedules(t, [2]*nodetest.Cluster{
+		nodetest.New(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}),
+		nodetest.New(t, nodetest.Counts{audit.Replica: 6, audit.Tap: 2}),
+	}, 4)
+}
+
+// runSchedules runs the usual number of schedules, divided by fewer.
+func runSchedules(t *testing.T, keys [2]*nodetest.Cluster, fewer int) {
 	n := 24
 	if longtest.On() {
 		n = longSchedules
@@ -35,7 +46,7 @@ func TestSimulation(t *testing.T) {
 	if *schedules > 0 {
 		n = *schedules
 	}
-	keys := simulationKeys(t)
+	n /= fewer
 	if *oneSeed >= 0 {
 		simulate(t, keys, *oneSeed, t.Logf)
 		return

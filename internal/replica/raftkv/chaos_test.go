@@ -83,7 +83,7 @@ func (h *history) step(ctx context.Context, s *Store, rng *rand.Rand) error {
 
 func TestNothingConfirmedIsLostUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	for _, n := range []int{3, 5} {
+	for _, n := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			rounds := 12

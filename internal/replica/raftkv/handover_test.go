@@ -51,11 +51,11 @@ func (c *cluster) copyFolder(h *host) (restore func()) {
 
 func TestABareMajorityRestartsCleanlyInTurnAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, n := range []int{3, 5} {
+	for _, n := range []int{3, 4, 5, 6} {
 		t.Run(fmt.Sprint(n, " replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, n)
-			dead, survivors := c.hosts[:n/2], c.hosts[n/2:]
+			dead, survivors := c.hosts[:(n-1)/2], c.hosts[(n-1)/2:]
 			c.kill(dead...)
 			record := &history{t: t, values: map[string]string{}, winners: map[string]bool{}}
 			ctx, stop := context.WithCancel(t.Context())

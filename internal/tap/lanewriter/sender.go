@@ -249,12 +249,12 @@ func (s *Sender) mergeIncarnations(incarnations []uint64) {
 // commit advances the committed size to what a majority holds, updates the
 // measured commit times, and frees the records that are no longer needed.
 func (s *Sender) commit(now time.Duration) {
-	held := make([]uint64, 0, 5)
+	held := make([]uint64, 0, 6)
 	for i := range s.replicas {
 		held = append(held, s.replicas[i].held)
 	}
 	slices.Sort(held)
-	s.committed = max(s.committed, held[len(held)/2])
+	s.committed = max(s.committed, held[(len(held)-1)/2]) // a majority holds at least this much
 	for len(s.batches) > 1 && s.batches[1].size <= s.committed {
 		s.batches = slices.Delete(s.batches, 0, 1)
 		s.latest, s.fastest = now-s.batches[0].signed, s.fastest+(now-s.measured)/fastestDecay

@@ -25,7 +25,7 @@ import (
 var flags struct {
 	Seed        uint64        `default:"1" help:"Chooses the faults and the requests."`
 	Duration    time.Duration `default:"1h" help:"No round starts after this long."`
-	Replicas    int           `default:"3" enum:"3,5" help:"3 or 5."`
+	Replicas    int           `default:"3" enum:"3,4,5,6" help:"From 3 to 6."`
 	Rate        float64       `default:"100" help:"Mean requests a second."`
 	Cheat       bool          `help:"One link serves another model, and one checker lies."`
 	Withhold    bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
