@@ -140,12 +140,12 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	good := site.Dir(filepath.Join(dir, "h")).Accord()
 	harness.Must(t, "accord", "check", good)
 	for want, edit := range map[string][2]string{
-		"there must be from 3 to 6 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
-		"gateway-0 is named twice":                    {"name = 'gateway-1'", "name = 'gateway-0'"},
-		`lists "gateway-1", which is not a gateway`:   {"name = 'gateway-1'", "name = 'gateway-9'"},
-		"accord.toml:":                                {"epoch = '10s'", "epoch = 'soon'"},
-		"cannot read":                                 {"version = 1", "version = 2"},
-		"smaples":                                     {"samples =", "smaples ="},
+		"there must be from 3 to 6 replicas, not 2": {"role = 'replica'", "role = 'vault'"},
+		"gateway-0 is named twice":                  {"name = 'gateway-1'", "name = 'gateway-0'"},
+		`lists "gateway-1", which is not a gateway`: {"name = 'gateway-1'", "name = 'gateway-9'"},
+		"accord.toml:": {"epoch = '10s'", "epoch = 'soon'"},
+		"cannot read":  {"version = 1", "version = 2"},
+		"smaples":      {"samples =", "smaples ="},
 		"replica-1 has the same address as replica-0": {"h:7002", "h:7000"},
 		"should be like host:port":                    {"h:7002", "h"},
 		"should be like http://host:port":             {"http://h:", "ftp://h:"},
