@@ -127,12 +127,13 @@ func TestATamperedBundleSaysWhatIsWrong(t *testing.T) {
 		change func(*parties, *audit.Bundle)
 		want   string
 	}{
-		"a smaller lane":     {func(_ *parties, b *audit.Bundle) { b.Published.Seal.Cut[0].Head.Size-- }, "the root: the head lacks a valid signature"},
-		"a shorter epoch":    {func(p *parties, b *audit.Bundle) { b.Published.Seal.Length--; p.Sign(&b.Published.Seal, "replica-0") }, "cosigned another root"},
-		"one cosignature":    {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures = b.Published.Cosignatures[:1] }, "cosigned by 1 replicas"},
-		"one cosigner twice": {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }, "the root"},
-		"the office cosigns": {func(p *parties, b *audit.Bundle) { p.Sign(&b.Published.Cosignatures[1], "office-0") }, "cosignature lacks a valid signature"},
-		"no previous root":   {func(_ *parties, b *audit.Bundle) { b.Previous = nil }, "the link to the previous root"},
+		"a smaller lane":         {func(_ *parties, b *audit.Bundle) { b.Published.Seal.Cut[0].Head.Size-- }, "the root: the head lacks a valid signature"},
+		"a shorter epoch":        {func(p *parties, b *audit.Bundle) { b.Published.Seal.Length--; p.Sign(&b.Published.Seal, "replica-0") }, "cosigned another root"},
+		"a longer compact range": {func(_ *parties, b *audit.Bundle) { b.Published.Seal.Earlier = make(audit.CompactRange, 2) }, "has 2 hashes, and needs 1"},
+		"one cosignature":        {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures = b.Published.Cosignatures[:1] }, "cosigned by 1 replicas"},
+		"one cosigner twice":     {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }, "the root"},
+		"the office cosigns":     {func(p *parties, b *audit.Bundle) { p.Sign(&b.Published.Cosignatures[1], "office-0") }, "cosignature lacks a valid signature"},
+		"no previous root":       {func(_ *parties, b *audit.Bundle) { b.Previous = nil }, "the link to the previous root"},
 		"another previous root": {func(p *parties, b *audit.Bundle) {
 			p.records, p.previous = nil, nil
 			b.Previous = new(p.publish())

@@ -183,6 +183,11 @@ func (e *epoch) seal(records []audit.Record) {
 	}
 	e.vectors["head"], e.vectors["seal"] = hex.EncodeToString(audit.Marshal(&head)), hex.EncodeToString(audit.Marshal(&p.Seal))
 	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(p.Checkpoint(e.accord)))
+	var log []object // of this epoch and seven empty ones
+	for seal := &p.Seal; seal.Epoch <= 8; seal = seal.Next() {
+		log = append(log, object{"epoch": seal.Epoch, "root": seal.Root(), "earlier": append([]audit.Hash{}, seal.Earlier...), "log_root": seal.LogRoot()})
+	}
+	e.vectors["epoch_log"] = log
 }
 
 // judge draws the samples, gives each a proof, a reveal and two votes, and signs the bundle.
