@@ -177,12 +177,17 @@ func (e *epoch) seal(records []audit.Record) {
 	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixTime: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
 	e.sign(&p.Seal, "replica-0")
 	for _, name := range []string{"replica-0", "replica-2"} {
-		co := audit.Cosignature{Epoch: 1, Root: p.Seal.Root()}
+		co := *p.Seal.Cosignature()
 		e.sign(&co, name)
 		p.Cosignatures = append(p.Cosignatures, co)
 	}
 	e.vectors["head"], e.vectors["seal"] = hex.EncodeToString(audit.Marshal(&head)), hex.EncodeToString(audit.Marshal(&p.Seal))
 	e.vectors["epoch_root"], e.vectors["checkpoint"] = p.Seal.Root(), string(must(p.Checkpoint(e.accord)))
+	var log []object // of this epoch and seven empty ones
+	for seal := &p.Seal; seal.Epoch <= 8; seal = seal.Next() {
+		log = append(log, object{"epoch": seal.Epoch, "root": seal.Root(), "earlier": append([]audit.Hash{}, seal.Earlier...), "log_root": seal.LogRoot()})
+	}
+	e.vectors["epoch_log"] = log
 }
 
 // judge draws the samples, gives each a proof, a reveal and two votes, and signs the bundle.
