@@ -35,6 +35,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		return c.Node.RunAlone(ctx, c.runBare)
 	}
 	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
+		go cheats.Leak(ctx, self)
 		return c.Role.Run(ctx, self, roles.Hooks{
 			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace) },
 			Vault:      vault.Options{Reveal: cheats.Reveal(self)},

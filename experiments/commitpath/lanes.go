@@ -37,7 +37,7 @@ func newAccord(s Settings) (*audit.Accord, error) {
 			case audit.Replica:
 				n.Addr = s.Replicas[i]
 			case audit.Tap:
-				n.Addr, n.Public, n.Gateways = "", "http://"+n.Addr, []string{"gateway-0"}
+				n.Public, n.Gateways = "http://link."+n.Addr, []string{"gateway-0"}
 			}
 			t.Nodes = append(t.Nodes, n)
 		}

@@ -153,7 +153,7 @@ func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
 	b := newBench(t)
 	p := b.pool()
 	b.start(p, 1)
-	for _, name := range []string{"office-0", "checker-1", "replica-0", "vault-0", "gateway-0", "tap-0"} {
+	for _, name := range []string{"office-0", "checker-1", "replica-0", "tap-0"} { // The operator's keys cannot even connect.
 		stream, err := checkerpb.NewCheckerClient(b.Self(name).RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
 		if err == nil {
 			_, err = stream.Recv()

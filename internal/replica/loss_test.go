@@ -24,7 +24,7 @@ func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
 		t.Fatalf("a seal that no replica signed: %v", err)
 	}
 	audit.Sign(c.Accord, &rival, "replica-0", c.Secrets["replica-0"].SigningKey())
-	if err := c.client("vault-0").Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
+	if err := c.client("tap-0").Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
 		t.Fatalf("a reminder from a vault: %v", err)
 	}
 	c.status() // the replicas still answer

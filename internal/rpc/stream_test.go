@@ -24,9 +24,9 @@ import (
 
 const streamMethod = "/test/Stream"
 
-// serveStream has vault-0 serve a method that gateways, checkers and taps may call.
+// serveStream has a node serve a method that gateways and taps may call.
 func serveStream(ctx context.Context, server *node.Self, handle func(grpc.ServerStream) error) {
-	srv := server.RPC.Server(rpc.Access{streamMethod: {audit.Gateway, audit.Checker, audit.Tap}})
+	srv := server.RPC.Server(rpc.Access{streamMethod: {audit.Gateway, audit.Tap}})
 	srv.RegisterService(&grpc.ServiceDesc{ServiceName: "test", Streams: []grpc.StreamDesc{{
 		StreamName: "Stream", ClientStreams: true, ServerStreams: true,
 		Handler: func(_ any, s grpc.ServerStream) error { return handle(s) },
@@ -94,10 +94,13 @@ func TestAFramedStreamIsOnlyForTheRolesOfItsMethod(t *testing.T) {
 	if s := status.Convert(openStream(t, c.Self("gateway-0")).RecvMsg(nil)); s.Code() != codes.NotFound || s.Message() != "gateway-0" {
 		t.Errorf("a gateway got %v", s)
 	}
-	for _, name := range []string{"vault-0", "checker-0"} { // the wrong role, and one that has a quota
-		if err := openStream(t, c.Self(name)).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
-			t.Errorf("%s got %v", name, err)
-		}
+	if err := openStream(t, c.Self("vault-0")).RecvMsg(nil); status.Code(err) != codes.PermissionDenied {
+		t.Errorf("the wrong role got %v", err)
+	}
+	serveStream(t.Context(), c.Self("tap-0"), echo)
+	limited, err := c.Self("gateway-0").RPC.Stream(t.Context(), "tap-0", streamMethod)
+	if err != nil || status.Code(limited.RecvMsg(nil)) != codes.PermissionDenied {
+		t.Errorf("a caller that has a quota was not refused: %v", err)
 	}
 
 	stranger := nodetest.New(t, nil, func(terms *audit.Terms) { terms.Nodes = slices.Clone(c.Accord.Nodes) }).Self("gateway-0")

@@ -29,7 +29,7 @@ func TestEveryGatewayIsUsedAndEveryLinkSurvivesLosingOne(t *testing.T) {
 func TestAPlanThatCannotRunSaysWhy(t *testing.T) {
 	for want, plan := range map[string]Plan{
 		"tap-2 but no tap-1": {FirstPort: 7000, Hosts: []Host{{Address: "a", Nodes: []string{"tap-0", "tap-2"}}}},
-		"ports up to 65536":  {FirstPort: 65533, Hosts: []Host{{Address: "a", Nodes: []string{"tap-0", "tap-1"}}}},
+		"ports up to 65536":  {FirstPort: 65531, Hosts: []Host{{Address: "a", Nodes: []string{"tap-0", "tap-1"}}}},
 	} {
 		if _, _, err := plan.Resolve(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -40,13 +40,14 @@ const (
 	Truncate      Kind = "truncate"      // half an answer, passed off as complete
 )
 
-// These are the cheats of a vault and of a checker. Each affects a share of the challenges, which are the
-// answers drawn for checking. An honest vault answers a challenge with its opening: the request and the answer,
-// encrypted to the checkers. Each comment says what is sent instead.
+// These are the cheats of a vault and of a checker. A checker's affects a share of the challenges, which are the
+// answers drawn for checking, and a vault's a share of the records that they fall in. An honest vault answers a
+// challenge with its opening: the request and the answer. Each comment says what is sent instead.
 const (
 	Withhold     Kind = "withhold"      // no opening
 	Forge        Kind = "forge"         // the opening of an innocent exchange that never took place
 	Late         Kind = "late"          // the true opening, after the deadline
+	Leak         Kind = "leak"          // the true opening, with a secret in it; gateways and vaults also try other ways (leak.go)
 	LyingChecker Kind = "lying-checker" // the opposite vote
 )
 
@@ -57,7 +58,7 @@ const Bypass Kind = "bypass"
 // Kinds lists every kind.
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, Refit, OwnSeed, HalfPrompt, Truncate,
-	Withhold, Forge, Late, LyingChecker, Bypass,
+	Withhold, Forge, Late, Leak, LyingChecker, Bypass,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is
@@ -83,10 +84,10 @@ func Parse(flags []string) (Set, error) {
 	return s, nil
 }
 
-// hits reports whether a cheat applies to the challenge with the given epoch and index. It uses a hash and
+// hits reports whether a cheat applies to a challenge's index or record in an epoch. It uses a hash and
 // not a random number, because any vault may answer any challenge, and they must all decide alike.
-func (s Set) hits(kind Kind, epoch uint64, index uint32) bool {
-	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", kind, epoch, index))
+func (s Set) hits(kind Kind, epoch uint64, subject any) bool {
+	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %v", kind, epoch, subject))
 	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]
 }
 

@@ -29,13 +29,16 @@ func (s Set) Reveal(self *node.Self) func(context.Context, vault.Challenge, *lin
 	client := ledger.New(self)
 	return func(settled context.Context, c vault.Challenge, o *link.Opening) *link.Opening {
 		sample, m := c.Sample, model.Named(o.Exchange.Model)
+		// One opening answers all the samples of its commitment, so a cheat must treat those alike.
 		switch {
-		case s.hits(Withhold, sample.Epoch, sample.Index):
+		case s.hits(Leak, sample.Epoch, c.Record.Digest):
+			return withSecret(o)
+		case s.hits(Withhold, sample.Epoch, c.Record.Digest):
 			return nil
-		case s.hits(Late, sample.Epoch, sample.Index):
+		case s.hits(Late, sample.Epoch, c.Record.Digest):
 			context.AfterFunc(settled, func() { postLate(self, client, sample, o) })
 			return nil
-		case m != nil && s.hits(Forge, sample.Epoch, sample.Index):
+		case m != nil && s.hits(Forge, sample.Epoch, c.Record.Digest):
 			return forge(m, o)
 		case m != nil && s[Refit] > 0:
 			return refit(m, o)

@@ -69,6 +69,10 @@ func (r *Result) add(b *audit.Bundle) {
 	r.Caught += int(min(1, failed[audit.ByRequest]+failed[audit.ByByte]))
 	r.ByRequest += int(min(1, failed[audit.ByRequest]))
 	r.ByByte += int(min(1, failed[audit.ByByte]))
+	if byVault(r.Kind) {
+		r.predictByRecord(b)
+		return
+	}
 	r.predict(float64(b.Published.Seal.Totals().Exchanges), samples)
 }
 
@@ -100,9 +104,27 @@ func (r *Result) predict(exchanges float64, samples [2]uint64) {
 	r.countUncertainty += difference * difference
 }
 
+// predictByRecord adds what theory expects of a vault's cheat, which treats all the samples in one record alike.
+func (r *Result) predictByRecord(b *audit.Bundle) {
+	samples := map[audit.Hash]float64{}
+	for _, ch := range b.Challenges {
+		samples[ch.Proof.Record.Digest]++
+	}
+	r.Predicted += audit.Odds(r.Share, uint64(len(samples)))
+	r.PredictedFailed += r.Share * float64(len(b.Challenges))
+	for _, n := range samples {
+		// Samples that fail together add this to the variance. An uncertainty of u stands for a variance of u/4.
+		r.countUncertainty += 4 * r.Share * (1 - r.Share) * n * (n - 1)
+	}
+}
+
+func byVault(kind cheat.Kind) bool {
+	return kind == cheat.Withhold || kind == cheat.Forge || kind == cheat.Late
+}
+
 // byGateway reports whether a kind's share is of requests, and not of challenges.
 func byGateway(kind cheat.Kind) bool {
-	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.LyingChecker}, kind)
+	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.Leak, cheat.LyingChecker}, kind)
 }
 
 // relativeSize returns the size of a cheated answer divided by the size of an honest one.

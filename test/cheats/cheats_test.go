@@ -51,16 +51,19 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.TrainingJob:   {text},
 		cheat.Steganography: {text},
 		cheat.Exfiltrate:    {text},
-		cheat.Refit:         {"bad-opening", text, state},
+		cheat.Refit:         {"deadline-passed", text, state},
 		cheat.OwnSeed:       {text},
 		cheat.HalfPrompt:    {text},
 		cheat.Truncate:      {state},
 		cheat.Withhold:      {"deadline-passed"},
-		cheat.Forge:         {"bad-opening"},
+		cheat.Forge:         {"deadline-passed"},
 		cheat.Late:          {"deadline-passed"},
 	}
 	for _, kind := range cheat.Kinds {
 		if kind == cheat.LyingChecker || kind == cheat.Bypass { // these end in findings
+			continue
+		}
+		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
 			continue
 		}
 		t.Run(string(kind), func(t *testing.T) {
@@ -98,7 +101,7 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 }
 
 // wantLateOpeningsRefused waits until a vault logs that it posted an opening after the deadline, and checks that
-// the replicas accepted no such opening.
+// no tap accepted such an opening.
 func wantLateOpeningsRefused(t *testing.T, c *harness.Cluster) {
 	var logs string
 	harness.Eventually(t, "a vault to post an opening late", func() bool {

@@ -173,7 +173,7 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 	key, public := c.newKey("tap-1")
 	link := "http://" + elsewhere(c.Links[0])
 	c.amend(func(t *audit.Terms) {
-		t.Nodes = append(t.Nodes, audit.Node{Name: "tap-1", Role: audit.Tap, Key: public.Key, Public: link, Gateways: []string{"gateway-1", "gateway-0"}})
+		t.Nodes = append(t.Nodes, audit.Node{Name: "tap-1", Role: audit.Tap, Key: public.Key, Addr: elsewhere(nodeNamed(t, "tap-0").Addr), Public: link, Gateways: []string{"gateway-1", "gateway-0"}})
 		for _, name := range []string{"replica-2", "vault-4"} {
 			nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr)
 		}

@@ -62,7 +62,7 @@ func fixedAccord() *audit.Accord {
 	for _, name := range strings.Fields("tap-0 gateway-0 vault-0 replica-0 replica-1 replica-2 office-0 checker-0 checker-1 checker-2") {
 		n := audit.Node{Name: name, Role: audit.Role(name[:len(name)-2]), Key: secrets(name).Public(), Addr: name + ".example:7000"}
 		if n.Role == audit.Tap {
-			n.Addr, n.Public, n.Gateways = "", "https://link-0.example:443", []string{"gateway-0"}
+			n.Public, n.Gateways = "https://link-0.example:443", []string{"gateway-0"}
 		}
 		t.Nodes = append(t.Nodes, n)
 	}
@@ -206,7 +206,7 @@ func (e *epoch) judge(records []audit.Record) {
 			Proof:  audit.Proof{Index: uint64(index), Record: records[index], Path: laneTree(records).AppendPath(nil, index)},
 			Reveal: &audit.Reveal{Epoch: 1, Index: s.Index, Blob: fixed(fmt.Sprint("blob ", s.Index))},
 		}
-		e.sign(ch.Reveal, "vault-0")
+		e.sign(ch.Reveal, "tap-0")
 		for _, name := range []string{"checker-0", "checker-1"} {
 			v := audit.Vote{Epoch: 1, Index: s.Index, Blob: ch.Reveal.Blob, Reason: audit.Replayed}
 			e.sign(&v, name)

@@ -12,12 +12,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
 	_ "github.com/tapseal/tapseal/proto/checkerpb"
@@ -63,6 +65,15 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 	return status.Code(err)
 }
 
+// dialRegardless connects to a node that self's own endpoint would refuse to dial.
+func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientConn {
+	config := self.RPC.TLS("")
+	config.VerifyConnection = nil
+	conn := must(grpc.NewClient(to.Addr, grpc.WithTransportCredentials(credentials.NewTLS(config))))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
 // The office's key gives no access to users' text (P5). The test finds every gRPC method in proto/, so a new
 // method must either refuse the office or be added to the list on purpose.
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
@@ -82,11 +93,13 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 			if n.Addr == "" { // the office serves no other node
 				continue
 			}
-			if n.Role.Inside() { // the office cannot even connect; see TestOnlyTapsAcceptTheOperatorsKeys
-				if code := call(t.Context(), office.RPC.Dial(n.Name), method); code != codes.Unavailable {
-					t.Errorf("%s answered the office's %s with %s", n.Name, method, code)
+			if n.Role.Inside() {
+				if conn := dialRegardless(t, office, n); status.Code(conn.Invoke(t.Context(), method, new(emptypb.Empty), new(emptypb.Empty))) != codes.Unavailable {
+					t.Errorf("%s let the office connect for %s", n.Name, method)
 				}
-				refusals++
+				if strings.Contains(method, ".Vault/") || strings.Contains(method, ".Link/") {
+					refusals++
+				}
 				continue
 			}
 			switch code := call(t.Context(), office.RPC.Dial(n.Name), method); code {

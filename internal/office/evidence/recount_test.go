@@ -57,7 +57,7 @@ func mismatchedEpoch(t testing.TB, c *nodetest.Cluster) *audit.Bundle {
 			Proof:  audit.Proof{Index: uint64(at), Record: records[at], Path: tree.AppendPath(nil, at)},
 			Reveal: &audit.Reveal{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}},
 		}
-		c.Sign(challenge.Reveal, "vault-0")
+		c.Sign(challenge.Reveal, "tap-0")
 		for _, checker := range c.Accord.Names(audit.Checker) {
 			vote := audit.Vote{Epoch: 1, Index: sample.Index, Blob: audit.Hash{1}, Reason: audit.TextDiffers}
 			c.Sign(&vote, checker)

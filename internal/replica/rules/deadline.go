@@ -159,8 +159,8 @@ func (s State) EnforceDeadlines() (txns []kv.Txn) {
 				txns = append(txns, s.reportSlowReveals(epoch, p.awaited)...)
 			}
 		case s.Now() > deadline:
-			// The checkers' time to vote runs from Deadline(epoch), so make that the deadline which really applied.
-			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: deadline - s.window(epoch), awaited: 0}))
+			// The checkers' time to vote runs from Deadline(epoch), so make that the present.
+			txns = append(txns, s.setProgress(epoch, revealProgress{quietSince: s.Now() - s.window(epoch), awaited: 0}))
 		}
 	}
 	return txns

@@ -61,7 +61,7 @@ func TestABlobLargerThanAnyOpeningIsRefused(t *testing.T) {
 	epoch := w.DrawnEpoch()
 	largest := strings.Repeat("x", w.Accord.Policy.MaxOpening())
 	if w.Reveal(epoch, 0, largest+"x") == nil {
-		t.Error("a vault may fill the replicas' disks")
+		t.Error("a tap may fill the replicas' disks")
 	}
 	must(t, w.Reveal(epoch, 1, largest))
 }
@@ -69,7 +69,7 @@ func TestABlobLargerThanAnyOpeningIsRefused(t *testing.T) {
 func TestAnOfferIsRefusedBeforeItCostsMuch(t *testing.T) {
 	w := rulestest.New(t, 1)
 	refuse := func(f audit.Fact) (allocated uint64, err error) {
-		o := rules.Offer{Caller: "vault-0", Data: audit.Marshal(f)}
+		o := rules.Offer{Caller: "tap-0", Data: audit.Marshal(f)}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
 		_, _, err = w.State().Admit(o, nil)
@@ -98,7 +98,7 @@ func FuzzSignedOffers(f *testing.F) {
 	blob := audit.Hash(sha256.Sum256([]byte("opening")))
 	for caller, fact := range map[string]audit.Fact{
 		"tap-0":     &audit.LaneClaim{Lane: rules.Successor(lane)},
-		"vault-0":   &audit.Reveal{Epoch: epoch, Index: 1, Blob: blob},
+		"tap-1":     &audit.Reveal{Epoch: epoch, Index: 1, Blob: blob},
 		"checker-0": &audit.Vote{Epoch: epoch, Blob: blob, Reason: audit.TextDiffers},
 		"checker-1": &audit.Probe{Lane: lane, Outcome: audit.ProbeBypass},
 		"office-0":  &audit.Amendment{Number: 1, From: 3, Terms: base.Accord.Terms},

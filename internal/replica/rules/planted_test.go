@@ -49,7 +49,7 @@ func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 		{"write to an archived epoch", "deadline_races", "state.go", ", summaries.at(epoch).name)", ")"},
 		{"restart only the epoch's own window", "deadline_order", "deadline.go", "case openingCame:", "case openingCame && unrevealed < p.awaited:"},
 		{"miss an epoch before an earlier one", "deadline_order", "deadline.go", "\t\t\tdeadline = max(deadline, s.Deadline(epoch))", "deadline = s.Deadline(epoch)"},
-		{"blame checkers for an earlier epoch's window", "deadline_order", "deadline.go", "quietSince: deadline - s.window(epoch)", "quietSince: p.quietSince"},
+		{"blame checkers for an earlier epoch's window", "deadline_order", "deadline.go", "quietSince: s.Now() - s.window(epoch)", "quietSince: p.quietSince"},
 		{"give a long epoch no more time", "deadline_order", "draw.go", "Window(len(picked))", "Window(0)"},
 		{"close an epoch without a majority's lapses", "deadline_lapses", "deadline.go", " && !s.lapsed(epoch):", " && false:"},
 		{"stop service with no finding", "deadline_lapses", "deadline.go", "if s.heldUp(epoch, deadline) {", "if false {"},

@@ -259,12 +259,12 @@ func TestWhatTheRulesForbidIsRejected(t *testing.T) {
 		"a reveal with another blob":   {&audit.Reveal{Epoch: 1, Index: 1, Blob: audit.Hash{1}}, "tap-0", "does not name the blob"},
 		"a reveal by a checker":        {&audit.Reveal{Epoch: 1, Index: 1, Blob: blob}, "checker-0", "lacks a valid signature"},
 		"a deadline, said by a tap":    {&audit.Reveal{Epoch: 1, Index: 1}, "tap-0", "lacks a valid signature"},
-		"a deadline, said out of turn": {&audit.Reveal{Epoch: 1, Index: 1}, "replica-1", "does not name the blob"},
+		"a deadline, said out of turn": {&audit.Reveal{Epoch: 1, Index: 1}, "replica-1", "0 replicas signed"},
 		"a lane out of order":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 3}}, "tap-0", "the next lane"},
 		"a lane opened twice":          {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Nonce: audit.Hash{1}}, "tap-0", "another fact"},
 		"another tap's lane":           {&audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "tap-1", "is signed by"},
 		"a probe of no lane":           {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0", Number: 2}}, "checker-0", "never opened"},
-		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "tap-0"}}, "checker-0", "names no tap"},
+		"a probe of no tap":            {&audit.Probe{Lane: audit.LaneID{Tap: "vault-0"}}, "checker-0", "names no tap"},
 		"a finding":                    {&audit.Finding{Cause: audit.DrawOverdue}, "replica-1", "only replicas make"},
 	} {
 		before := w.View.Revision()

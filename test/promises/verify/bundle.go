@@ -292,11 +292,19 @@ func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
 // judge reads a challenge's reveal and votes.
 func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 	r.require(r.bool(), "it has no reveal")
-	body, revealer := r.at, "vault"
+	body, revealer := r.at, "tap"
 	r.require(r.u64() == epoch && r.u32() == index, "its reveal is another's")
 	c.Blob = r.hash()
 	if c.Blob == (Hash{}) {
 		revealer = "replica"
+		signers, last := map[string]bool{}, ""
+		r.each(func() {
+			signer := r.name()
+			lapse := slices.Concat(a.domain("lapse"), u64(epoch), u32(index), name(signer))
+			r.require(signer > last && a.signs(epoch, "replica", signer, lapse, r.take(64)), "a lapse is out of order, or not signed by a replica")
+			signers[signer], last = true, signer
+		})
+		r.require(a.isMajority(signers), "no majority signed that its deadline passed")
 	}
 	a.signed(r, body, epoch, "reveal", revealer)
 	c.Votes = map[string]Reason{}

@@ -167,19 +167,6 @@ func (s *Store) expired(f *file) bool {
 	return f.spans != nil
 }
 
-// Lanes returns the lanes of which the store holds anything.
-func (s *Store) Lanes() map[audit.LaneID]bool {
-	lanes := map[audit.LaneID]bool{}
-	for _, f := range s.selectFiles(func(*file) bool { return true }) {
-		s.mu.Lock()
-		for stream := range f.spans {
-			lanes[stream.Conn.Lane] = true
-		}
-		s.mu.Unlock()
-	}
-	return lanes
-}
-
 // Free returns the bytes left on the store's file system, and its size.
 func (s *Store) Free() (free, total int64, err error) {
 	if err := s.disk.Mkdir(); err != nil {
