@@ -197,10 +197,13 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	}
 
 	// The office listens only for its console and calls only replicas, so this is all that either received.
-	for _, route := range [][2]string{{"tap", "replica"}, {"vault", "replica"}, {"checker", "replica"}, {"replica", "replica"}, {"replica", "office"}} {
+	for _, route := range [][2]string{{"tap", "replica"}, {"checker", "replica"}, {"replica", "replica"}, {"replica", "office"}} {
 		if len(wire.heard(route[0], route[1])) < 1000 {
 			t.Errorf("the wiretap missed what %ss sent to %ss", route[0], route[1])
 		}
+	}
+	if sent := len(wire.heard("vault", "replica")) + len(wire.heard("gateway", "replica")); sent > 0 {
+		t.Errorf("the operator's nodes sent the replicas %d bytes (P8)", sent)
 	}
 	s.wantNoneIn(t, "what the replicas received", wire.heard("", "replica"))
 	s.wantNoneIn(t, "what the office received", wire.heard("", "office"))
