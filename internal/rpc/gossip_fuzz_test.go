@@ -14,7 +14,7 @@ func FuzzReadAmendments(f *testing.F) {
 	terms := audit.Terms{
 		Name: "test", Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second), Models: []audit.Model{{Name: "nano", Digest: audit.Hash{1}}},
 		Nodes: []audit.Node{
-			{Name: "tap-0", Role: audit.Tap, Addr: "h:2", Public: "http://h:1", Gateways: []string{"gateway-0"}},
+			{Name: "tap-0", Role: audit.Tap, Addr: "h:99", Public: "http://h:1", Gateways: []string{"gateway-0"}},
 			{Name: "office-0", Role: audit.Office, Public: "http://h:2"},
 			{Name: "gateway-0", Role: audit.Gateway, Addr: "h:3"},
 			{Name: "vault-0", Role: audit.Vault, Addr: "h:4"},

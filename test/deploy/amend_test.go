@@ -234,8 +234,8 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		t.DrawKey, t.OpeningKey = publics["office-0"].Draw, openingKey.Key
 	})
 	// The old processes are left alone until their keys are no longer good for the open epoch.
-	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=gateway-1")) > from })
-	if result := c.Run("epochs", "--as=gateway-0"); result.Exit != 2 {
+	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=replica-1")) > from })
+	if result := c.Run("epochs", "--as=checker-0"); result.Exit != 2 {
 		t.Errorf("a retired key is still answered: %+v", result)
 	}
 	for _, name := range names {

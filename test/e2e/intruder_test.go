@@ -38,6 +38,7 @@ func everyMethod() map[string]string {
 		&lanepb.Lanes_ServiceDesc:      "replica-0",
 		&raftkvpb.Peer_ServiceDesc:     "replica-0",
 		&replicapb.Replica_ServiceDesc: "replica-0",
+		&replicapb.Relay_ServiceDesc:   "tap-0",
 	} {
 		for _, m := range service.Methods {
 			methods["/"+service.ServiceName+"/"+m.MethodName] = target
@@ -110,8 +111,12 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 		if strings.Contains(method, ".Replica/") {
 			continue // the office has business there
 		}
-		if code := send(t.Context(), office, target, method, nil); code != codes.PermissionDenied {
-			t.Errorf("the office's %s ended with %v, want it denied", method, code)
+		want := codes.PermissionDenied
+		if n, _ := a.Node(target); n.Role.Inside() {
+			want = codes.Unavailable // it cannot even connect
+		}
+		if code := send(t.Context(), office, target, method, nil); code != want {
+			t.Errorf("the office's %s ended with %v, want %v", method, code, want)
 		}
 	}
 
@@ -120,6 +125,9 @@ func TestCorruptAndUnauthorisedMessagesHarmNothing(t *testing.T) {
 	for _, name := range []string{"tap-0", "gateway-1", "vault-1", "office-0", "checker-1"} {
 		self := as(a, name, must(accord.LoadSecrets(dir.Key(name))))
 		for method, target := range methods {
+			if self.Node().Role.Inside() && strings.Contains(method, ".Replica/") {
+				target = "tap-0" // which answers the operator's nodes in the replicas' place
+			}
 			for _, message := range [][]byte{nil, {0xff, 0xff, 0xff}, junk(random), junk(random), junk(random)} {
 				ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond) // some calls wait for news
 				send(ctx, self, target, method, message)

@@ -19,6 +19,8 @@ import (
 //   - there is one prefix for each commitment, in a fixed order, and none whose challenges have been answered before;
 //   - each prefix names the lowest of the challenges that it answers, and the tap posts the opening for them all.
 //
+// TestNoChangeToAnOpeningSurvivesRebuilding fails if the format gains another field that no hash binds.
+//
 // A vault can still choose when to hand in each commitment's opening, to which taps, and with which others of the same
 // exchange. docs/threat-model.md counts those choices.
 
@@ -76,8 +78,7 @@ func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32)
 	if _, sound := given.Verify(a, d.Samples, d.Proofs); !sound {
 		return nil, nil, false
 	}
-	exchange := link.Exchange{TextSalt: given.Exchange.TextSalt, MetaSalt: given.Exchange.MetaSalt, Request: given.Exchange.Request}
-	given.Answer.Exchange = 0
+	given.Exchange.Number, given.Answer.Exchange = 0, 0
 	openings := map[uint32]*link.Opening{}
 	var seen audit.ChallengeSet
 	for _, p := range given.Prefixes {
@@ -91,7 +92,7 @@ func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32)
 		lowest := same[0]
 		if same = slices.DeleteFunc(same, answered); len(same) > 0 {
 			answer, _ := given.Answer.Split(p.Extent)
-			openings[lowest] = &link.Opening{Exchange: exchange, Answer: answer, Leaves: p.Leaves}
+			openings[lowest] = &link.Opening{Exchange: given.Exchange, Answer: answer, Leaves: p.Leaves}
 			indexes = append(indexes, same...)
 		}
 	}
