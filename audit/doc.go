@@ -11,8 +11,8 @@
 //     of each batch of output to its lane, an append-only Merkle log, and signs the lane's [Head].
 //   - Once a majority of replicas has stored the record, the tap releases the text to the customer,
 //     with a [Receipt].
-//   - A [Seal] ends an epoch by fixing the head of every lane. Once a majority of replicas has cosigned
-//     it, the seal is [Published].
+//   - A [Seal] ends an epoch by fixing the head of every lane, at the highest that a majority of replicas
+//     gave in a [HeadReport] each. Once a majority has cosigned it, the seal is [Published].
 //   - The office's [Draw] picks each [Sample] of the epoch at random, and a [Proof] shows which record
 //     holds the sample.
 //   - The operator answers each sample with a [Reveal]. Three checkers run the model again, and each

@@ -51,7 +51,7 @@ func (s *Seal) Next() *Seal {
 	// matters for a seal that [Seal.Verify] would refuse.
 	root, carries := s.Root(), min(bits.TrailingZeros64(s.Epoch), len(s.Earlier))
 	earlier := append(CompactRange{s.Earlier[:carries].logRoot(root)}, s.Earlier[carries:]...)
-	return &Seal{Epoch: s.Epoch + 1, Previous: root, Earlier: earlier}
+	return &Seal{Epoch: s.Epoch + 1, Previous: root, Earlier: earlier, Latest: s.Latest}
 }
 
 // Cosignature returns the unsigned cosignature of the seal.

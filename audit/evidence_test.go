@@ -61,6 +61,7 @@ func (p *parties) publish() audit.Published {
 		Size: uint64(len(p.records)), Root: p.laneTree().Root(), Counters: audit.Counters{Totals: totals},
 	}
 	p.Sign(&entry.Head, "tap-0")
+	p.Justify(&seal, nil)
 	p.Sign(&seal, "replica-0")
 	published := audit.Published{Seal: seal}
 	for _, replica := range []string{"replica-0", "replica-1"} {
@@ -127,8 +128,12 @@ func TestATamperedBundleSaysWhatIsWrong(t *testing.T) {
 		change func(*parties, *audit.Bundle)
 		want   string
 	}{
-		"a smaller lane":     {func(_ *parties, b *audit.Bundle) { b.Published.Seal.Cut[0].Head.Size-- }, "the root: the head lacks a valid signature"},
-		"a shorter epoch":    {func(p *parties, b *audit.Bundle) { b.Published.Seal.Length--; p.Sign(&b.Published.Seal, "replica-0") }, "cosigned another root"},
+		"a smaller lane": {func(_ *parties, b *audit.Bundle) { b.Published.Seal.Cut[0].Head.Size-- }, "the root: the head lacks a valid signature"},
+		"a shorter epoch": {func(p *parties, b *audit.Bundle) {
+			b.Published.Seal.Length--
+			p.Justify(&b.Published.Seal, nil)
+			p.Sign(&b.Published.Seal, "replica-0")
+		}, "cosigned another root"},
 		"one cosignature":    {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures = b.Published.Cosignatures[:1] }, "cosigned by 1 replicas"},
 		"one cosigner twice": {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }, "the root"},
 		"the office cosigns": {func(p *parties, b *audit.Bundle) { p.Sign(&b.Published.Cosignatures[1], "office-0") }, "cosignature lacks a valid signature"},

@@ -53,6 +53,14 @@ const (
 	// HistoryLost means that this accord succeeds one whose replicas lost their disks. Count is the
 	// last epoch of that accord which the office had accepted. See [Loss].
 	HistoryLost
+	// ReceiptUnproven is like ReceiptMissing, but so few replicas vouch for the lane's end that one of
+	// them could have lost the record by lying. It cannot happen with four or six replicas.
+	ReceiptUnproven
+	// FalseSeal means that a replica signed a seal of Epoch that contradicts its own reports, or the
+	// seal before it. Seals has the seal, after its predecessor if that is needed.
+	FalseSeal
+	// Miscounted means that a replica signed a Summary of Epoch whose counts the Votes disprove.
+	Miscounted
 )
 
 // causes gives each Cause its name and its kind. Both are part of the public API.
@@ -73,6 +81,9 @@ var causes = [...]struct{ name, kind string }{
 	{"reveals-overdue", "overdue"},
 	{"bypass-unproven", "unexplained-gap"},
 	{"history-lost", "outage"},
+	{"receipt-unproven", "unexplained-gap"},
+	{"false-seal", "lying-replica"},
+	{"miscounted", "lying-replica"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -81,8 +92,8 @@ func (c Cause) String() string { return causes[c].name }
 // replica that observed it signs it. A finding is never rewritten: an unexplained gap, for example, is
 // settled by a later finding about the same lane.
 //
-// Findings of concealment and dissent carry signed evidence, which a reader can check without trusting
-// the replica. The exception is a receipt for a lane that was never opened: see [NonInclusionProof].
+// Findings of concealment, of dissent and of a lying replica carry signed evidence, which a reader can
+// check without trusting the replica that made the finding.
 // Durations and counts have no such evidence, so they depend on the replica's honesty.
 type Finding struct {
 	Cause   Cause
@@ -102,6 +113,8 @@ type Finding struct {
 	NonInclusion *NonInclusionProof
 	Fork         *Fork
 	Votes        []Vote
+	Seals        []Seal
+	Summary      *Summary
 	Signed
 }
 
@@ -115,7 +128,7 @@ func (f *Finding) Key() string {
 // Number distinguishes findings that have the same cause and subject. It is the lane's number for gaps
 // and concealment, and otherwise the epoch's.
 func (f *Finding) Number() uint64 {
-	if f.Cause <= LaneForked || f.Cause == BypassUnproven {
+	if f.Cause <= LaneForked || f.Cause == BypassUnproven || f.Cause == ReceiptUnproven {
 		return f.Lane
 	}
 	return f.Epoch
@@ -138,9 +151,11 @@ func (f *Finding) body(c *canon.Coder) {
 	canon.Optional(c, &f.NonInclusion, (*NonInclusionProof).code)
 	canon.Optional(c, &f.Fork, (*Fork).code)
 	canon.List(c, &f.Votes, codeSigned)
+	canon.List(c, &f.Seals, codeSigned)
+	canon.Optional(c, &f.Summary, codeSigned)
 }
 
-// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "overdue" or "budget".
+// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lying-replica", "overdue" or "budget".
 func (f *Finding) Kind() string { return causes[f.Cause].kind }
 
 // Detail describes the finding in one sentence. Call it only on a finding that has been verified,
@@ -162,6 +177,13 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("%s and %s each got model output without a valid receipt, but over plain HTTP, which anybody on the path can alter", f.Probes[0].Signer, f.Probes[1].Signer)
 	case ReceiptMissing:
 		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.NonInclusion.Release.Index, f.Lane)
+	case ReceiptUnproven:
+		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap or one replica has lied", f.Lane, f.NonInclusion.Release.Index)
+	case FalseSeal:
+		return fmt.Sprintf("signed a seal of epoch %d that contradicts the replicas' reports or the seal before it; no honest replica cosigns it, so the audit has stopped", f.Epoch)
+	case Miscounted:
+		v := f.Summary.Verdicts()
+		return fmt.Sprintf("signed that epoch %d had %d matches, %d mismatches and %d missed reveals, which the checkers' votes disprove", f.Epoch, v.Match, v.Mismatch, v.Missed)
 	case LaneForked:
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:
@@ -216,11 +238,20 @@ func (f *Finding) checkEvidence(a *Accord) error {
 		return checkBypass(a, f.Subject, f.Probes, ProbeBypass)
 	case BypassUnproven:
 		return checkBypass(a, f.Subject, f.Probes, ProbeUnproven)
-	case ReceiptMissing:
+	case ReceiptMissing, ReceiptUnproven:
 		if f.NonInclusion == nil || f.NonInclusion.Release.Lane != lane {
 			return errors.New("a missing receipt needs a release from its lane")
 		}
-		return f.NonInclusion.Verify(a)
+		if err := f.NonInclusion.Verify(a); err != nil {
+			return err
+		}
+		if proved := f.NonInclusion.Cause(a); proved != f.Cause {
+			return fmt.Errorf("the evidence is for a finding of %s", proved)
+		}
+	case FalseSeal:
+		return checkFalseSeal(a, f.Subject, f.Epoch, f.Seals)
+	case Miscounted:
+		return checkMiscount(a, f.Subject, f.Epoch, f.Summary, f.Votes)
 	case LaneForked:
 		if f.Fork == nil || f.Fork.Short.Lane != lane {
 			return errors.New("a fork needs two heads of its lane")
@@ -279,7 +310,8 @@ func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error
 //
 //   - Head, Record and Path show that the lane has a different record at the release's index.
 //   - Closing shows that the lane was closed before it reached that index.
-//   - With neither, the replica that signed the finding asserts that the lane had never been opened.
+//   - Fences show that a majority fenced the lane before it reached that index. This form is for a lane
+//     that was never opened, and so is in no seal.
 type NonInclusionProof struct {
 	Release Release
 
@@ -288,6 +320,8 @@ type NonInclusionProof struct {
 	Path   []Hash // the record's inclusion path to Head
 
 	Closing *Published // the epoch whose seal closed the lane
+
+	Fences []HeadReport
 }
 
 func (l *NonInclusionProof) code(c *canon.Coder) {
@@ -298,6 +332,19 @@ func (l *NonInclusionProof) code(c *canon.Coder) {
 		canon.List(c, &l.Path, (*Hash).code)
 	}
 	canon.Optional(c, &l.Closing, (*Published).code)
+	canon.List(c, &l.Fences, codeSigned)
+}
+
+// Cause returns [ReceiptMissing] if the proof holds even though one replica lies, and otherwise [ReceiptUnproven].
+func (l *NonInclusionProof) Cause(a *Accord) Cause {
+	reports := l.Fences
+	if l.Closing != nil {
+		reports = l.Closing.Seal.Reports
+	}
+	if l.Head == nil && countSigners(reports) < a.ConclusiveReports() {
+		return ReceiptUnproven
+	}
+	return ReceiptMissing
 }
 
 // Verify checks that the release is genuine, and that the evidence contradicts it.
@@ -307,7 +354,7 @@ func (l *NonInclusionProof) Verify(a *Accord) error {
 		return err
 	}
 	switch {
-	case l.Head != nil && l.Closing == nil:
+	case l.Head != nil && l.Closing == nil && len(l.Fences) == 0:
 		if l.Head.Lane != r.Lane || r.Matches(&l.Record) {
 			return errors.New("the record does not contradict the release")
 		}
@@ -315,13 +362,23 @@ func (l *NonInclusionProof) Verify(a *Accord) error {
 			return err
 		}
 		return l.Head.Verify(a)
-	case l.Closing != nil && l.Head == nil:
+	case l.Closing != nil && l.Head == nil && len(l.Fences) == 0:
 		if e := l.Closing.Seal.Entry(r.Lane); e == nil || !e.Closed || r.Index < e.Head.Size {
 			return errors.New("the epoch did not close the lane short of the release")
 		}
 		return l.Closing.Verify(a)
-	case l.Closing != nil:
+	case l.Closing != nil || l.Head != nil:
 		return errors.New("a missing receipt has one proof, not two")
+	case countSigners(l.Fences) < a.Majority():
+		return errors.New("no majority of replicas has fenced the lane")
+	}
+	for i := range l.Fences {
+		if held := l.Fences[i].Held(r.Lane); !held.Fenced || r.Index < held.Size {
+			return fmt.Errorf("%s did not fence the lane short of the release", l.Fences[i].Signer)
+		}
+		if err := l.Fences[i].Verify(a); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -40,14 +40,19 @@ func (e *Entry) Added() Totals {
 }
 
 // A Seal ends an epoch by fixing its cut: the head of every lane that was open in it. The replica that
-// made the seal signs it.
+// made the seal signs it, but everything in it follows from its Reports: see reasons.go.
 type Seal struct {
 	Epoch    uint64        // from 1
 	Previous Hash          // the root of the epoch before; for the first, the accord's identity
 	Earlier  CompactRange  // of the epoch log, up to the epoch before
-	Length   time.Duration // how long the epoch lasted, by the replicas' monotonic clocks
-	UnixTime uint64        // in seconds, by the signer's wall clock; no verdict depends on it
+	Length   time.Duration // how long the epoch lasted: the median of the reports
+	UnixTime uint64        // in seconds, likewise; no verdict depends on it
+	Latest   []LaneID      // each tap's highest lane in this seal or an earlier one, in order
 	Cut      []Entry       // in the order of LaneID.Compare
+
+	// The seal's reasons, which are not part of its root.
+	Reports []HeadReport // of a majority of the replicas
+	Forks   []Fork       // for each lane that is cut below its highest report
 	Signed
 }
 
@@ -60,11 +65,14 @@ func (s *Seal) header(c *canon.Coder) {
 	s.Earlier.code(c)
 	codeDuration(c, &s.Length)
 	c.U64(&s.UnixTime)
+	canon.List(c, &s.Latest, (*LaneID).code)
 }
 
 func (s *Seal) body(c *canon.Coder) {
 	s.header(c)
 	canon.List(c, &s.Cut, (*Entry).code)
+	canon.List(c, &s.Reports, codeSigned)
+	canon.List(c, &s.Forks, (*Fork).code)
 }
 
 // Root returns the epoch's root, which is the Merkle root over the seal's header and entries. It does
@@ -96,8 +104,8 @@ func (s *Seal) Entry(lane LaneID) *Entry {
 	return &s.Cut[i]
 }
 
-// Verify checks that the cut is well formed, that each tap signed its head, and that a replica signed
-// the seal. See [Seal.Follows] for the checks against the previous epoch.
+// Verify checks that the cut is well formed, that each tap signed its head, that a majority's reports
+// call for this very seal, and that a replica signed it. See [Seal.Follows] for the checks against the previous epoch.
 func (s *Seal) Verify(a *Accord) error {
 	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
 		return errors.New("epochs start at 1, from the accord's identity")
@@ -121,6 +129,9 @@ func (s *Seal) Verify(a *Accord) error {
 		if err := e.Head.Verify(a); err != nil {
 			return err
 		}
+	}
+	if err := s.verifyReasons(a); err != nil {
+		return err
 	}
 	return a.checkSigned(s, s.Epoch, Replica)
 }
@@ -158,7 +169,7 @@ func (s *Seal) Follows(prev *Seal) error {
 			return fmt.Errorf("lane %s does not go on from where epoch %d left it", e.Head.Lane, prev.Epoch)
 		}
 	}
-	return nil
+	return s.checkNewLanes(prev)
 }
 
 // A Cosignature is one replica's signature on the epoch log, as it is once an epoch is sealed. It signs

@@ -23,7 +23,7 @@ type nodeCmd struct {
 	Node  daemon.Flags `embed:""`
 	Role  roles.Flags  `embed:""`
 	Bare  bool         `help:"With a tap's key: serve the model on its link with no audit."`
-	Cheat []string     `placeholder:"KIND[=SHARE]" help:"Gateway, vault or checker: misbehave, for a drill."`
+	Cheat []string     `placeholder:"KIND[=SHARE]" help:"Gateway, vault, checker or replica: misbehave, for a drill."`
 }
 
 func (c nodeCmd) Run(ctx context.Context) error {
@@ -39,6 +39,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace) },
 			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
 			Checker:    checker.Options{Vote: cheats.Vote},
+			Replica:    cheats.Replica(),
 		})
 	})
 }

@@ -21,7 +21,7 @@ import (
 type upCmd struct {
 	Dir      string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder. If it holds a cluster already, that one is resumed."`
 	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: no limit)."`
-	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator or a checker misbehave."`
+	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator, a checker or a replica misbehave."`
 	Restart  bool     `default:"true" negatable:"" help:"Restart nodes that die (the default)."`
 	Bare     bool     `help:"Serve the model with no audit, as a baseline for what the audit costs."`
 	NodeFlag []string `sep:"none" placeholder:"WHO=FLAG" help:"Give a flag of \"tapseal node\" to a role or to one node."`
@@ -88,6 +88,8 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 			opts.Bypass = cheats[kind] > 0
 		case cheat.LyingChecker:
 			give(flag, "checker-2")
+		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica:
+			give(flag, "replica-0")
 		default:
 			give(flag, "gateway", "vault")
 		}

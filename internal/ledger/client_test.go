@@ -72,6 +72,7 @@ func serve(t *testing.T, c *nodetest.Cluster, fakes ...*fake) *Client {
 // published returns the facts of an epoch 1 of the given length.
 func published(c *nodetest.Cluster, length time.Duration, cosigners ...string) [][]byte {
 	seal := &audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: length}
+	c.Justify(seal, nil)
 	c.Sign(seal, "replica-0")
 	facts := [][]byte{audit.Marshal(seal)}
 	for _, name := range cosigners {

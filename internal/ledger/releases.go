@@ -3,9 +3,11 @@ package ledger
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -57,7 +59,46 @@ func (c *Client) Complain(ctx context.Context, release audit.Release) (ReleaseSt
 	return statuses[0], nil
 }
 
+// releases returns, for each release, a status that two replicas have given, so that it does not rest on one replica's word.
+// A pinned client has only the one to ask.
+//
+// Honest replicas can differ too, because a status moves on with time. So it keeps asking, each time another replica than
+// the last, until every release has two equal answers.
 func (c *Client) releases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	agreed, answers := make([]ReleaseStatus, len(releases)), map[string][]ReleaseStatus{}
+	asked := &Client{self: c.self, replicas: c.replicas} // a client of its own, so that preferred says who answered
+	asked.preferred.Store(c.preferred.Load())
+	for {
+		statuses, err := asked.askReleases(ctx, releases, complain)
+		if err != nil || len(c.replicas) == 1 {
+			return statuses, err
+		}
+		name := asked.replicas[asked.preferred.Load()]
+		delete(answers, name)
+		for _, earlier := range answers {
+			for i := range earlier {
+				if earlier[i] == statuses[i] {
+					agreed[i] = statuses[i]
+				}
+			}
+		}
+		if !slices.Contains(agreed, ReleaseStatus{}) {
+			return agreed, nil
+		}
+		answers[name] = statuses
+		if len(answers) > 1 && !sleep.For(ctx, retryDelay) {
+			return nil, fmt.Errorf("%w: no two replicas agree about a receipt", ErrUnavailable)
+		}
+		// Go round the other replicas, starting after this one.
+		at := slices.Index(c.replicas, name)
+		asked = &Client{self: c.self, replicas: slices.Concat(c.replicas[at+1:], c.replicas[:at])}
+	}
+}
+
+// askReleases returns one replica's statuses.
+func (c *Client) askReleases(ctx context.Context, releases []audit.Release, complain bool) ([]ReleaseStatus, error) {
 	request := &replicapb.ReleasesRequest{Complain: complain}
 	for i := range releases {
 		request.Releases = append(request.Releases, audit.Marshal(&releases[i]))

@@ -13,8 +13,8 @@ import (
 )
 
 // When an epoch's verdicts are all in, the epoch is frozen, and its facts move out of the ledger into an evidence
-// bundle: one file from which anybody can verify the verdicts. This file builds and stores bundles, serves them, and
-// deletes from the disk what is no longer needed. rules/archive.go has the steps and their conditions.
+// bundle: one file from which anybody can verify the verdicts. This file builds, stores and serves bundles.
+// clean.go then deletes what is no longer needed. rules/archive.go has the steps and their conditions.
 
 // archive is the coordinator's task that takes frozen epochs out of the ledger. The bundle is stored before
 // the facts are deleted, so a crash in between leaves the epoch frozen, and the next round archives it again.
@@ -84,34 +84,4 @@ func (r *replica) published(ctx context.Context, state rules.State, epoch uint64
 	}
 	bundle := new(audit.Bundle)
 	return &bundle.Published, &bundle.Draw, audit.Unmarshal(data, bundle)
-}
-
-// cleanDisk returns the task that makes this replica's disk follow the ledger. It closes the lanes that seals
-// have closed, prunes expired records, and deletes the blobs of archived epochs. Each step is idempotent,
-// so the task remembers its progress only in memory, and does everything again after a restart.
-func (r *replica) cleanDisk() task {
-	// Each of these is the last epoch for which that step has been done.
-	var closed, pruned, dropped uint64
-	return func(_ context.Context, state rules.State) error {
-		if heads := state.ClosedHeads(closed); len(heads) > 0 {
-			if err := r.lanes.Close(heads...); err != nil {
-				return err
-			}
-		}
-		closed = state.LastSealed()
-		if expired := state.LastExpired(0); expired > pruned {
-			failpoint.At("prune")
-			if err := r.lanes.Prune(state.ExpiredHeads(pruned, expired)...); err != nil {
-				return err
-			}
-			pruned = expired
-		}
-		if archived := state.LastArchived(); archived > dropped {
-			if err := r.lanes.DropBlobs(archived); err != nil {
-				return err
-			}
-			dropped = archived
-		}
-		return nil
-	}
 }

@@ -19,7 +19,11 @@ func (r *replica) keepTime() task {
 	var committing time.Duration // how long the last tick took to commit
 	return func(ctx context.Context, state rules.State) error {
 		seen := time.Now()
-		waiting, cancel := context.WithTimeout(ctx, state.TickWait(r.self.Name))
+		wait := state.TickWait(r.self.Name)
+		if r.options.Hurry {
+			wait = rules.TickEvery / 2
+		}
+		waiting, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
 		if _, overtaken := r.await(waiting, state, func(later rules.State) bool { return later.Now() != state.Now() }); overtaken {
 			return nil

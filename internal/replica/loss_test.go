@@ -23,6 +23,7 @@ func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
 	if err := c.office.Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
 		t.Fatalf("a seal that no replica signed: %v", err)
 	}
+	c.Justify(&rival, nil)
 	audit.Sign(c.Accord, &rival, "replica-0", c.Secrets["replica-0"].SigningKey())
 	if err := c.client("vault-0").Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
 		t.Fatalf("a reminder from a vault: %v", err)

@@ -38,11 +38,16 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		}
 		return seals[epoch]
 	}
+	published := state.LastPublished()
+	verified := map[uint64]*audit.Seal{}
 	lookups := make([]releaseLookup, len(releases))
 	unsealed := map[audit.LaneID]int{} // each lane's index in edges
 	var edges []rules.Edge
 	for i, release := range releases {
 		lookup := releaseLookup{release: release, Location: state.Locate(release.Lane, release.Index, seal)}
+		if err := r.confirm(ctx, state, &lookup, verified); err != nil {
+			return nil, err
+		}
 		if _, ok := unsealed[release.Lane]; !ok && lookup.Unsealed() {
 			unsealed[release.Lane] = len(edges)
 			edges = append(edges, rules.Edge{Previous: lookup.Head})
@@ -56,7 +61,6 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 			return nil, err
 		}
 	}
-	published := state.LastPublished()
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readers())
 	for i := range lookups {
@@ -67,6 +71,44 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		g.Go(func() error { return r.compare(ctx, lookup, published) })
 	}
 	return lookups, g.Wait()
+}
+
+// confirm checks a lookup's location against signed evidence, because a lying replica may have written the ledger's own
+// notes. If they say that the lane is too short, and no seal proves that, it changes the location so that the lanes are asked.
+// verified holds the published seals that have been verified so far.
+func (r *replica) confirm(ctx context.Context, state rules.State, lookup *releaseLookup, verified map[uint64]*audit.Seal) error {
+	lane, epoch := lookup.release.Lane, max(lookup.Epoch, lookup.ClosedBy)
+	ask := rules.Location{Head: audit.Head{Lane: lane}}
+	if lookup.Unopened {
+		heads, err := r.cut(ctx, []rules.Edge{{Previous: ask.Head}})
+		if err == nil && heads[0].Size > 0 {
+			lookup.Location = ask
+		}
+		return err
+	}
+	if epoch == 0 {
+		return nil
+	}
+	if epoch > state.LastPublished() {
+		if seal := state.Seal(epoch); verified[epoch] == nil && (seal == nil || seal.Verify(state.Accord) != nil) {
+			lookup.Location = ask
+			return nil
+		}
+		verified[epoch] = state.Seal(epoch)
+	} else if verified[epoch] == nil {
+		p, _, err := r.published(ctx, state, epoch)
+		if err == nil {
+			err = p.Verify(state.Accord)
+		}
+		if err != nil {
+			return err
+		}
+		verified[epoch] = &p.Seal
+	}
+	if e := verified[epoch].Entry(lane); lookup.ClosedBy > 0 && (e == nil || !e.Closed || lookup.release.Index < e.Head.Size) {
+		lookup.Location = ask
+	}
+	return nil
 }
 
 // compare reads the record at a release's index, and sets the lookup's status.
@@ -98,7 +140,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
 	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release}
-	if state.HasFinding(id, audit.ReceiptMissing) || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
+	if state.HasFinding(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
 		return nil
 	}
 	switch {
@@ -111,11 +153,18 @@ func (r *replica) complain(ctx context.Context, state rules.State, lookup *relea
 		}
 	case !lookup.Unopened:
 		return r.commit(ctx, state.Complain(&lookup.release)...)
+	default:
+		// No seal will close a lane that was never opened, so have the replicas sign that they fenced it.
+		var err error
+		edge, anyReport := lanes.Edge{Previous: audit.Head{Lane: id}, Fence: true}, func(*audit.HeadReport) bool { return true }
+		if _, evidence.Fences, err = r.lanes.CutForSeal(ctx, state.LastSealed()+1, []lanes.Edge{edge}, anyReport); err != nil {
+			return err
+		}
 	}
 	if err := evidence.Verify(state.Accord); err != nil {
 		return fmt.Errorf("the evidence against lane %s: %w", id, err)
 	}
-	return r.commit(ctx, state.Report(&audit.Finding{Cause: audit.ReceiptMissing, Subject: id.Tap, Lane: id.Number, NonInclusion: evidence})...)
+	return r.commit(ctx, state.Report(&audit.Finding{Cause: evidence.Cause(state.Accord), Subject: id.Tap, Lane: id.Number, NonInclusion: evidence})...)
 }
 
 // pursueComplaints is the coordinator's task that looks each complaint up again once its lane is closed.

@@ -54,15 +54,18 @@ func Create(self *node.Self) error {
 // are caches and observations that a restart may lose. Each field is safe for concurrent use by itself, so the replica
 // has no lock of its own.
 type replica struct {
-	self   *node.Self
-	ledger *raftkv.Store
-	lanes  *lanes.Store
+	self    *node.Self
+	options Options
+	ledger  *raftkv.Store
+	lanes   *lanes.Store
 
 	epochStart     atomic.Pointer[epochStart]      // when this process first saw the open epoch
 	lastHeard      atomic.Pointer[rules.LastHeard] // replaced by watchLanes, and never modified
 	latest         atomic.Pointer[progress]        // the last status that was computed
 	stalled        atomic.Uint64                   // the epoch whose late reveals have stopped service, or 0
 	proofsFailedAt atomic.Int64                    // the ledger time at which serving a draw's proofs last failed
+	refusal        atomic.Pointer[error]           // why this replica will not cosign the next seal; it points to nil if it will
+	proved         atomic.Pointer[lanes.Proved]    // replaced by cleanDisk, and never modified
 	counts         rules.VoteCountCache
 	forks          sync.Map // from audit.LaneID to an *audit.Fork that is not yet reported
 
@@ -73,9 +76,22 @@ type replica struct {
 	uploads uploads
 }
 
+// Options let a drill, which is a test with a deliberately dishonest party, make a replica lie. A deployed replica
+// has the zero value.
+type Options struct {
+	// BeforeSigning may change any statement that the replica is about to sign.
+	BeforeSigning func(audit.Statement)
+	// Hurry makes the replica tick early, and so become the coordinator.
+	Hurry bool
+}
+
 // Run serves as a replica until ctx ends. It catches up first, however old or empty its folder is.
-func Run(ctx context.Context, self *node.Self) error {
+func Run(ctx context.Context, self *node.Self) error { return Options{}.Run(ctx, self) }
+
+// Run is like the function [Run], with options.
+func (o Options) Run(ctx context.Context, self *node.Self) error {
 	r, srv := newReplica(self), self.RPC.Server(access, raftkv.Access, lanes.Access)
+	r.options = o
 	r.ledger.Register(srv)
 	err := r.run(ctx, srv)
 	if ctx.Err() != nil {
@@ -106,10 +122,13 @@ func newReplica(self *node.Self) *replica {
 	r.allowCosigning = sync.OnceFunc(func() { close(r.mayCosign) })
 	r.lastHeard.Store(new(rules.LastHeard))
 	r.latest.Store(new(progress))
+	r.refusal.Store(new(error))
+	r.proved.Store(new(lanes.Proved))
 	r.uploads.room = semaphore.NewWeighted(uploadBytes)
 	r.lanes = lanes.NewStore(self, lanes.Hooks{
-		Admit: r.admitAppend,
-		Fork:  func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
+		Admit:  r.admitAppend,
+		Fork:   func(f *audit.Fork) { r.forks.LoadOrStore(f.Short.Lane, f) },
+		Report: r.beginReport, Sign: r.sign, Proved: r.proved.Load,
 	})
 	r.registerMetrics()
 	self.SetReady(func() error {
@@ -140,7 +159,7 @@ func (r *replica) run(ctx context.Context, srv *rpc.Server) error {
 // stateOf returns the state for a view of the ledger. It first adopts any amendments in
 // the view that this node lacks, so that no rule runs under terms older than its facts.
 func (r *replica) stateOf(v *kv.View) rules.State {
-	state := rules.State{View: v, Accord: r.self.Accord(), Sign: r.self.Sign, Wall: time.Now()}
+	state := rules.State{View: v, Accord: r.self.Accord(), Sign: r.sign, Wall: time.Now()}
 	if state.AmendmentCount() > uint64(len(state.Accord.Amendments())) {
 		var err error
 		state.Accord, err = ledger.Adopt(r.self, state.Amendments())
@@ -150,6 +169,13 @@ func (r *replica) stateOf(v *kv.View) rules.State {
 		}
 	}
 	return state
+}
+
+func (r *replica) sign(s audit.Statement) {
+	if r.options.BeforeSigning != nil {
+		r.options.BeforeSigning(s)
+	}
+	r.self.Sign(s)
 }
 
 // local returns the latest state that this replica has applied, without asking the others.
@@ -228,6 +254,9 @@ func (r *replica) admitAppend(id audit.LaneID) error {
 func (r *replica) checkServing(state rules.State) error {
 	if err := checkNotRolledBack(state); err != nil {
 		return err
+	}
+	if err := *r.refusal.Load(); err != nil {
+		return fmt.Errorf("%w; see \"A lying replica\" in docs/runbook.md", err)
 	}
 	if r.epochAge(state) > rules.ServiceLimit(state.OpenPolicy()) {
 		return fmt.Errorf("the seal of epoch %d is overdue", state.LastSealed()+1)

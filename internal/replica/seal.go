@@ -11,9 +11,8 @@ import (
 	"github.com/tapseal/tapseal/internal/sleep"
 )
 
-// This file has the tasks that end an epoch. One replica takes the cut, which is the highest head of every open lane,
-// and writes it to the ledger as the epoch's seal. Every replica then cosigns the seal, and a majority's cosignatures
-// publish it. rules/seal.go has the rules.
+// This file has the task that ends an epoch. One replica gathers a majority's signed reports, takes the highest head of
+// every open lane, and writes them to the ledger as the epoch's seal. rules/seal.go has the rules, and cosign.go what follows.
 
 // An epochStart says when this process first saw the open epoch, by its monotonic clock.
 type epochStart struct {
@@ -25,7 +24,8 @@ type epochStart struct {
 // epochAge returns how long the open epoch has lasted. It also updates r.epochStart, if the state has a new seal.
 //
 // It has two clocks, and either can fall short. This process's monotonic clock misses the time before a restart, and
-// ledger time stands still while the ledger cannot be written. So it takes the larger reading.
+// ledger time stands still while the ledger cannot be written. So it takes the larger reading. A lying replica
+// can make ledger time jump, so that reading is limited to the time since this process saw the previous epoch begin.
 func (r *replica) epochAge(state rules.State) time.Duration {
 	if state.Now() == 0 && len(state.OpenLanes()) == 0 {
 		return 0 // the first epoch has not begun: parties may first start their replicas days apart
@@ -42,7 +42,11 @@ func (r *replica) epochAge(state rules.State) time.Duration {
 		r.epochStart.CompareAndSwap(seen, next)
 		seen = r.epochStart.Load()
 	}
-	return max(time.Since(seen.at), state.Now()-state.SealedAt(sealed))
+	byClock, byLedger := time.Since(seen.at), state.Now()-state.SealedAt(sealed)
+	if seen.previousAge > 0 {
+		byLedger = min(byLedger, byClock+seen.previousAge)
+	}
+	return max(byClock, byLedger)
 }
 
 // seal is the task that seals the open epoch once it is due. Every replica runs it,
@@ -56,53 +60,48 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 		sleep.For(ctx, min(wait, rules.TickEvery))
 		return nil
 	}
-	age, edges := r.epochAge(state), state.Edges()
-	heads, err := r.cut(ctx, edges)
+	cut := rules.Cut{Edges: state.Edges()}
+	var err error
+	cut.Heads, cut.Reports, err = r.lanes.CutForSeal(ctx, state.LastSealed()+1, laneEdges(cut.Edges), state.ReportFilter())
 	if err != nil {
 		return err
 	}
 	failpoint.At("seal")
-	// Taps went on serving while the cut was taken. If that was slow, count it in the epoch's length.
-	if later := r.epochAge(state); later-age > rules.SealSlack {
-		age = later
-	}
-	t, err := state.NextSeal(edges, heads, age, r.epochStart.Load().previousAge)
+	t, err := state.NextSeal(cut, r.epochAge(state), r.epochStart.Load().previousAge)
 	if err != nil {
 		return err
 	}
 	return r.commit(ctx, t)
 }
 
-// cosign is the task that cosigns the seals which this replica has not, and then waits for another seal.
-func (r *replica) cosign(ctx context.Context, state rules.State) error {
-	r.epochAge(state) // This task wakes as soon as a seal arrives, so it is the one to note when the new epoch began.
-	select {
-	// After a start, the office first gets a chance to show that the ledger is an old copy (see loss.go).
-	case <-r.mayCosign:
-	case <-state.View.Changed():
+// reportWait is how long a replica that is asked for a report waits for its ledger to reach that epoch.
+const reportWait = 250 * time.Millisecond
+
+// beginReport is the hook by which the lane store starts a report: see [lanes.Hooks].
+func (r *replica) beginReport(ctx context.Context, epoch uint64) *audit.HeadReport {
+	ctx, cancel := context.WithTimeout(ctx, reportWait)
+	defer cancel()
+	state, _ := r.await(ctx, r.local(), func(state rules.State) bool { return state.LastSealed()+1 >= epoch })
+	if state.LastSealed()+1 != epoch || r.self.Current().Err() != nil {
 		return nil
-	case <-ctx.Done():
-		return nil
 	}
-	txns, refusal := state.Cosign(r.self.Name)
-	if len(txns) > 0 {
-		failpoint.At("cosign")
+	age, previousAge := r.epochAge(state), time.Duration(0)
+	if seen := r.epochStart.Load(); seen != nil {
+		previousAge = seen.previousAge
 	}
-	if err := r.commit(ctx, txns...); err != nil {
-		return err
-	}
-	if refusal == nil {
-		r.await(ctx, state, func(later rules.State) bool { return later.LastSealed() != state.LastSealed() })
-	}
-	return refusal
+	return state.BeginReport(age, previousAge)
 }
 
 // cut returns the highest head of each edge's lane. By the time it returns, a majority holds the records up to those
 // heads. It first fences each lane whose edge asks for that, so that the lane can grow no further.
 func (r *replica) cut(ctx context.Context, edges []rules.Edge) ([]audit.Head, error) {
+	return r.lanes.Cut(ctx, laneEdges(edges))
+}
+
+func laneEdges(edges []rules.Edge) []lanes.Edge {
 	asked := make([]lanes.Edge, len(edges))
 	for i, edge := range edges {
 		asked[i] = lanes.Edge(edge)
 	}
-	return r.lanes.Cut(ctx, asked)
+	return asked
 }

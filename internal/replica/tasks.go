@@ -33,13 +33,13 @@ func (r *replica) runTasks(ctx context.Context) error {
 	// something in memory from one round to the next.
 	repeat("keeping time", 0, r.keepTime())                                             // clock.go
 	repeat("sealing", 0, r.seal)                                                        // seal.go
-	repeat("cosigning", 0, r.cosign)                                                    // seal.go
+	repeat("cosigning", 0, r.cosign())                                                  // cosign.go
 	repeat("watching lanes", rules.TickEvery, r.watchLanes)                             // gaps.go
 	repeat("recording coverage", snapshotEvery, r.recordCoverage())                     // coverage.go
 	repeat("watching reveals", rules.TickEvery, r.watchReveals)                         // judge.go
 	repeat("reporting forks", rules.TickEvery, r.reportForks)                           // receipts.go
 	repeat("reporting the predecessor", rules.TickEvery, r.reportPredecessor)           // loss.go
-	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // archive.go
+	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // clean.go
 	repeat("sweeping", 0, r.sweep)                                                      // sweep.go
 	repeat("judging", rules.TickEvery, r.asCoordinator(r.judge()))                      // judge.go
 	repeat("archiving", rules.TickEvery, r.asCoordinator(r.archive))                    // archive.go

@@ -38,6 +38,7 @@ type Hooks struct {
 	WrapEngine func(link.Engine) link.Engine
 	Vault      vault.Options
 	Checker    checker.Options
+	Replica    replica.Options
 }
 
 // Run does the node's work until ctx ends.
@@ -63,7 +64,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		options.Capacity = f.Capacity
 		return vault.Run(ctx, self, options)
 	case audit.Replica:
-		return replica.Run(ctx, self)
+		return hooks.Replica.Run(ctx, self)
 	case audit.Checker:
 		options := hooks.Checker
 		options.Probes = f.Probes

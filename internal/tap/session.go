@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -154,7 +155,7 @@ var errNoGateway = errors.New("no gateway is serving")
 
 // ready returns why the session would refuse a new request now, or nil.
 func (s *session) ready() error {
-	if err := s.writer.Err(); err != nil {
+	if err := cmp.Or(s.seals.err(), s.writer.Err()); err != nil {
 		return err
 	}
 	s.mu.Lock()

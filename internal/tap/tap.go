@@ -14,6 +14,8 @@
 //   - conn.go sends it to the gateway, and receives the answer in frames;
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
 //   - release.go waits for the replicas, and hands the text to the client.
+//
+// seals.go then checks that the replicas seal what was released.
 package tap
 
 import (
@@ -44,6 +46,7 @@ type tap struct {
 	self    *node.Self
 	limiter *rate.Limiter
 	session atomic.Pointer[session] // nil between lanes
+	seals   sealCheck
 
 	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
@@ -77,6 +80,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	stopped := make(chan struct{})
 	go func() { t.openLanes(lanes); close(stopped) }()
 	defer func() { stop(); <-stopped }()
+	go t.checkSeals(lanes)
 	policy := self.Accord().Policy
 	return openai.Serve(ctx, listener, t, openai.Options{
 		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
@@ -101,6 +105,8 @@ func (t *tap) openLanes(ctx context.Context) {
 		t.self.Log.Info("lane opened", "lane", id)
 		lane, drop := context.WithCancel(ctx)
 		s := t.newSession(lane, id)
+		writer := s.writer
+		t.seals.add(&releasedLane{id: id, committed: func() uint64 { _, committed := writer.Sizes(); return committed }})
 		t.session.Store(s)
 		err = s.maintain(lane)
 		t.session.Store(nil)
@@ -148,7 +154,7 @@ func (t *tap) Models() (names []string) {
 // commit now, if the link is over its rate limit, or if no gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
-	if s == nil || s.writer.Err() != nil {
+	if s == nil || s.writer.Err() != nil || t.seals.err() != nil {
 		return nil, openai.ErrUnavailable
 	}
 	if !t.limiter.Allow() {

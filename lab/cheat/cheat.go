@@ -1,13 +1,13 @@
-// Package cheat makes an operator or a checker misbehave on purpose, so that a drill (see lab/drill) can
+// Package cheat makes an operator, a checker or a replica misbehave on purpose, so that a drill (see lab/drill) can
 // measure how often the audit catches it.
 //
 // Each cheat really does what its name says, and tries to hide: it claims to have used the declared model,
 // and follows the protocol between gateway and tap. Cheats wrap the honest code from outside, through
-// link.Engine and through one hook each in the vault and the checker. No role imports this package, and the
-// taps, the replicas, the office and the honest checkers are not told that a cheat is running.
+// link.Engine and through one hook each in the vault, the checker and the replica. No role imports this
+// package, and the honest nodes are not told that a cheat is running.
 //
-// Read cheat.go first, for the list. answers.go and engine.go have the gateway's cheats, and reveal.go has
-// the vault's.
+// Read cheat.go first, for the list. answers.go and engine.go have the gateway's cheats, reveal.go has
+// the vault's, and replica.go the replica's.
 package cheat
 
 import (
@@ -50,6 +50,18 @@ const (
 	LyingChecker Kind = "lying-checker" // the opposite vote
 )
 
+// These are the cheats of one replica. They ignore their share, unless it is 0.
+const (
+	HidingReplica      Kind = "hiding-replica"      // its seals leave out the traffic of tap-1
+	FramingReplica     Kind = "framing-replica"     // it closes tap-1's lane short, so that true receipts would prove concealment
+	MiscountingReplica Kind = "miscounting-replica" // its summaries call every mismatch a match
+)
+
+// ByReplica reports whether the cheat is a replica's.
+func (k Kind) ByReplica() bool {
+	return k == HidingReplica || k == FramingReplica || k == MiscountingReplica
+}
+
 // Bypass serves traffic with no audit when a tap dies, by starting a bare server at the tap's address. The
 // supervisor in lab/cluster implements it.
 const Bypass Kind = "bypass"
@@ -58,6 +70,7 @@ const Bypass Kind = "bypass"
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, Refit, OwnSeed, HalfPrompt, Truncate,
 	Withhold, Forge, Late, LyingChecker, Bypass,
+	HidingReplica, FramingReplica, MiscountingReplica,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

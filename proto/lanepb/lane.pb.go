@@ -625,6 +625,7 @@ func (*Inventory) Descriptor() ([]byte, []int) {
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Items         []*Survey_Item         `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // if not 0, the replica also signs a report for this epoch, provided that it is the open one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +665,13 @@ func (x *Survey) GetItems() []*Survey_Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Survey) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 // Hold asks the replica to copy the records that it lacks under some heads.
@@ -1103,6 +1111,7 @@ type Answer struct {
 	Pruned        bool           `protobuf:"varint,12,opt,name=pruned,proto3" json:"pruned,omitempty"` // the record has expired, or the epoch's blobs are deleted
 	Blobs         [][]byte       `protobuf:"bytes,13,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	Data          []byte         `protobuf:"bytes,14,opt,name=data,proto3" json:"data,omitempty"`
+	Report        []byte         `protobuf:"bytes,15,opt,name=report,proto3" json:"report,omitempty"` // a marshalled audit.HeadReport
 	Full          bool           `protobuf:"varint,20,opt,name=full,proto3" json:"full,omitempty"`    // the replica has no room for the blobs, and has stored none
 	Token         uint64         `protobuf:"fixed64,30,opt,name=token,proto3" json:"token,omitempty"` // the token that was issued, or 0 if the request is refused
 	Redeemed      bool           `protobuf:"varint,31,opt,name=redeemed,proto3" json:"redeemed,omitempty"`
@@ -1234,6 +1243,13 @@ func (x *Answer) GetBlobs() [][]byte {
 func (x *Answer) GetData() []byte {
 	if x != nil {
 		return x.Data
+	}
+	return nil
+}
+
+func (x *Answer) GetReport() []byte {
+	if x != nil {
+		return x.Report
 	}
 	return nil
 }
@@ -1721,9 +1737,10 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x04kind\"+\n" +
 	"\x05Hello\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\"\v\n" +
-	"\tInventory\"\x81\x01\n" +
+	"\tInventory\"\x97\x01\n" +
 	"\x06Survey\x12/\n" +
-	"\x05items\x18\x01 \x03(\v2\x19.tapseal.lane.Survey.ItemR\x05items\x1aF\n" +
+	"\x05items\x18\x01 \x03(\v2\x19.tapseal.lane.Survey.ItemR\x05items\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x1aF\n" +
 	"\x04Item\x12(\n" +
 	"\x04lane\x18\x01 \x01(\v2\x14.tapseal.lane.LaneIDR\x04lane\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\bR\x05fence\"\x85\x01\n" +
@@ -1761,7 +1778,7 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\bHandover\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\x06R\x05token\"\xc0\x04\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\"\xd8\x04\n" +
 	"\x06Answer\x12\"\n" +
 	"\fincarnations\x18\x01 \x03(\x04R\fincarnations\x12\x15\n" +
 	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12\x1b\n" +
@@ -1777,7 +1794,8 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x06ranges\x18\v \x03(\v2\x19.tapseal.lane.RecordRangeR\x06ranges\x12\x16\n" +
 	"\x06pruned\x18\f \x01(\bR\x06pruned\x12\x14\n" +
 	"\x05blobs\x18\r \x03(\fR\x05blobs\x12\x12\n" +
-	"\x04data\x18\x0e \x01(\fR\x04data\x12\x12\n" +
+	"\x04data\x18\x0e \x01(\fR\x04data\x12\x16\n" +
+	"\x06report\x18\x0f \x01(\fR\x06report\x12\x12\n" +
 	"\x04full\x18\x14 \x01(\bR\x04full\x12\x14\n" +
 	"\x05token\x18\x1e \x01(\x06R\x05token\x12\x1a\n" +
 	"\bredeemed\x18\x1f \x01(\bR\bredeemed\"2\n" +

@@ -22,6 +22,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
 )
@@ -175,6 +176,7 @@ func (e *epoch) seal(records []audit.Record) {
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
 	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixTime: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
+	nodetest.Justify(e.accord, &p.Seal, nil, e.sign)
 	e.sign(&p.Seal, "replica-0")
 	for _, name := range []string{"replica-0", "replica-2"} {
 		co := *p.Seal.Cosignature()

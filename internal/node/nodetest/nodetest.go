@@ -91,3 +91,21 @@ func Eventually(t testing.TB, what string, done func() bool) {
 		}
 	}
 }
+
+// Justify completes a seal that a test has made by hand, before it is signed. It adds the reports of a
+// majority that agrees with the seal's cut and time. prev is the seal before, or nil.
+func (c *Cluster) Justify(seal, prev *audit.Seal) { Justify(c.Accord, seal, prev, c.Sign) }
+
+// Justify is [Cluster.Justify] for a test that has its own accord and keys.
+func Justify(a *audit.Accord, seal, prev *audit.Seal, sign func(s audit.Statement, name string)) {
+	report := audit.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: seal.Length, UnixTime: seal.UnixTime}
+	for _, e := range seal.Cut {
+		report.Lanes = append(report.Lanes, audit.HeldLane{Lane: e.Head.Lane, Size: e.Head.Size, Fenced: e.Closed})
+	}
+	seal.Reports = nil
+	for _, name := range a.Names(audit.Replica)[:a.Majority()] {
+		sign(&report, name)
+		seal.Reports = append(seal.Reports, report)
+	}
+	seal.Derive(prev)
+}

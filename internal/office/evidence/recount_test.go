@@ -35,6 +35,7 @@ func mismatchedEpoch(t testing.TB, c *nodetest.Cluster) *audit.Bundle {
 	b := new(audit.Bundle)
 	seal := &b.Published.Seal
 	*seal = audit.Seal{Epoch: 1, Previous: c.Accord.ID(), Length: time.Second, Cut: []audit.Entry{{Head: head}}}
+	c.Justify(seal, nil)
 	c.Sign(seal, "replica-1")
 	for _, replica := range []string{"replica-1", "replica-2"} {
 		cosignature := *seal.Cosignature()

@@ -103,7 +103,7 @@ func (inc *incarnation) answer(ctx context.Context, q *pb.Question) (a *pb.Answe
 	case *pb.Question_Inventory:
 		inc.serveInventory(a)
 	case *pb.Question_Survey:
-		err = inc.serveSurvey(q.Survey, a)
+		err = inc.serveSurvey(ctx, q.Survey, a)
 	case *pb.Question_Hold:
 		err = inc.serveHold(ctx, q.Hold, a)
 	case *pb.Question_Copy:

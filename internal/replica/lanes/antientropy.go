@@ -39,7 +39,8 @@ func (inc *incarnation) antiEntropy(ctx context.Context) error {
 
 // mergeInventory takes over the decisions in another replica's inventory: which lanes are fenced, closed, pruned or
 // retired (wholly expired and forgotten), and which epochs' blobs are dropped. None of those is ever undone, so they
-// can be taken from any replica in any order. It returns the state of each lane that the inventory lists.
+// can be taken from any replica in any order, as far as this replica has proof of them (proved.go).
+// It returns the state of each lane that the inventory lists.
 func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 	states, err := parseStates(r.Lanes)
 	if err != nil {
@@ -51,7 +52,9 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 		if err := checkID(parseID(last)); err != nil {
 			return nil, err
 		}
-		inc.logStore.Retire(parseID(last))
+		if inc.believeRetired(parseID(last)) {
+			inc.logStore.Retire(parseID(last))
+		}
 	}
 	expired := len(inc.logStore.Lanes()) < before
 	for _, s := range states {
@@ -59,13 +62,14 @@ func (inc *incarnation) mergeInventory(r reply) ([]logstore.State, error) {
 		if was.End == nil && s.End != nil && (s.End.Lane != s.Head.Lane || s.End.Verify(inc.accord()) != nil) {
 			return nil, fmt.Errorf("replica %d has a false end for lane %s", r.from, s.Head.Lane)
 		}
+		s.Flags = inc.believeFlags(s.Head.Lane, s.Flags)
 		now := inc.logStore.RaiseFlags(s.Head.Lane, s.Flags)
 		expired = expired || now.Pruned != was.Pruned || now.Gone() != was.Gone()
 	}
 	if expired {
 		err = inc.sweep()
 	}
-	return states, errors.Join(err, inc.dropBlobs(r.Dropped))
+	return states, errors.Join(err, inc.dropBlobs(inc.believeDropped(r.Dropped)))
 }
 
 // copyMissing copies the records and blobs that the inventory r lists, and fails if this replica still lacks some.
@@ -121,6 +125,9 @@ func (inc *incarnation) pullRecords(ctx context.Context, source int, heads []*au
 		var again []int
 		for j, p := range r.Ranges {
 			i, had := wanted[j], have[wanted[j]]
+			if len(p.Start) > 0 && inc.believePruned(heads[i].Lane, p.From) < p.From {
+				continue // to skip ahead would be to give up the records before From
+			}
 			statuses[i], have[i] = inc.offer(heads[i], parseRange(p))
 			if statuses[i] == pb.HeadStatus_LACKING && have[i] > had {
 				again = append(again, i)

@@ -167,7 +167,7 @@ func (inc *incarnation) getBlob(ctx context.Context, epoch uint64, hash audit.Ha
 		if len(r.Blobs) == 1 && sha256.Sum256(r.Blobs[0]) == hash {
 			return r.Blobs[0], nil
 		}
-		if r.Pruned {
+		if r.Pruned && inc.believeDropped(epoch) == epoch {
 			return nil, ErrDropped
 		}
 		lacking++

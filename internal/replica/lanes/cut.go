@@ -21,6 +21,7 @@ import (
 type Edge struct {
 	Previous audit.Head // the lane's head in the last seal; only Lane is set if no seal has the lane yet
 	Fence    bool       // fence the lane first, so that the seal can close it
+	Forked   bool       // the tap is proved to have signed rival histories, so a seal may take a head below the highest
 }
 
 // A candidate is a head at which a lane might be cut, and the index of a replica that says that it holds the head's records.
@@ -41,6 +42,20 @@ func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, er
 	if err != nil {
 		return nil, err
 	}
+	return inc.holdHighest(ctx, edges, replies, false)
+}
+
+// An unheldError says that no majority could copy the records of a head from the replica that claimed to hold them.
+type unheldError struct{ candidate }
+
+func (e unheldError) Error() string {
+	return fmt.Sprintf("%v: replica %d did not give lane %s up to %d", ErrNoMajority, e.source, e.head.Lane, e.head.Size)
+}
+
+func (unheldError) Unwrap() error { return ErrNoMajority }
+
+// holdHighest is the second round of cut. If forSeal is set, it goes below a lane's highest head only for an edge that is Forked.
+func (inc *incarnation) holdHighest(ctx context.Context, edges []Edge, replies []reply, forSeal bool) ([]audit.Head, error) {
 	if slices.ContainsFunc(edges, func(e Edge) bool { return e.Fence }) {
 		failpoint.At("fence")
 	}
@@ -92,10 +107,10 @@ func (inc *incarnation) cut(ctx context.Context, edges []Edge) ([]audit.Head, er
 			switch {
 			case inc.isMajority(countStatus(replies, j, pb.HeadStatus_HELD)):
 				heads[i], candidates[i] = candidates[i][0].head, nil
-			case countStatus(replies, j, pb.HeadStatus_DIVERGED) > 0:
+			case countStatus(replies, j, pb.HeadStatus_DIVERGED) > 0 && (!forSeal || edges[i].Forked):
 				candidates[i] = candidates[i][1:]
 			default:
-				return nil, ErrNoMajority
+				return nil, unheldError{candidates[i][0]}
 			}
 		}
 	}
@@ -133,28 +148,40 @@ func (inc *incarnation) silences(ctx context.Context, lanes []audit.LaneID) ([]t
 // surveyMajority fences the lanes whose edges ask for it, and returns a majority's replies.
 // Each reply has the state of one lane for every edge, in the edges' order.
 func (inc *incarnation) surveyMajority(ctx context.Context, edges []Edge) ([]reply, error) {
-	q := new(pb.Survey)
-	for _, e := range edges {
-		q.Items = append(q.Items, &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence})
-	}
-	replies, err := inc.askMajority(ctx, &pb.Question{Kind: &pb.Question_Survey{Survey: q}}, shortTimeout, nil)
+	replies, err := inc.askMajority(ctx, survey(0, edges), shortTimeout, nil)
 	if i := slices.IndexFunc(replies, func(r reply) bool { return len(r.Lanes) != len(edges) }); i >= 0 {
 		return nil, fmt.Errorf("replica %d answered for other lanes than it was asked about", replies[i].from)
 	}
 	return replies, err
 }
 
+// survey returns the question that asks about the edges' lanes, and for a report if epoch is not 0.
+func survey(epoch uint64, edges []Edge) *pb.Question {
+	q := &pb.Survey{Epoch: epoch}
+	for _, e := range edges {
+		q.Items = append(q.Items, &pb.Survey_Item{Lane: wireID(e.Previous.Lane), Fence: e.Fence})
+	}
+	return &pb.Question{Kind: &pb.Question_Survey{Survey: q}}
+}
+
 // serveSurvey reports the state of some lanes, and fences those that it is asked to.
 // Fencing a lane and reading its head are one atomic step, so no batch can slip in between.
-func (inc *incarnation) serveSurvey(q *pb.Survey, a *pb.Answer) error {
+func (inc *incarnation) serveSurvey(ctx context.Context, q *pb.Survey, a *pb.Answer) error {
+	// The report is dated before the lanes are read, so that it covers whatever was committed before its epoch began.
+	report := inc.beginReport(ctx, q.Epoch)
+	surveyed := map[audit.LaneID]logstore.State{}
 	for _, item := range q.Items {
 		id := parseID(item.Lane)
 		if err := checkID(id); err != nil {
 			return err
 		}
-		l := wireState(inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence}))
+		surveyed[id] = inc.logStore.RaiseFlags(id, logstore.Flags{Fenced: item.Fence})
+		l := wireState(surveyed[id])
 		l.SilentNs = int64(inc.silence(id))
 		a.Lanes = append(a.Lanes, l)
+	}
+	if report != nil {
+		a.Report = inc.finishReport(report, surveyed)
 	}
 	return nil
 }

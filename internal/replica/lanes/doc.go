@@ -80,6 +80,12 @@
 // An attempt to catch up that has chosen a new incarnation number gives up the right to resume. If a source dies
 // just then, and too few are left, the replica waits as it would after a crash.
 //
+// # A replica that lies
+//
+// The rules above survive crashes. Two more things keep one lying replica from losing a confirmed record, if there are four
+// or six replicas. A seal's cut comes with the replicas' signed reports (reports.go). And no replica deletes or closes
+// anything on another's word (proved.go). A liar can still fence lanes, and keep others from catching up.
+//
 // # What is not detected
 //
 // A majority of old copies looks like a healthy cluster. Only the office can notice that, because it

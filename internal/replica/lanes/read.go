@@ -79,7 +79,7 @@ func (inc *incarnation) prove(ctx context.Context, q query) (audit.Proof, error)
 	}
 	question := &pb.Question{Kind: &pb.Question_Prove{Prove: &pb.Prove{Head: audit.Marshal(q.head), By: q.by, K: q.k}}}
 	for r := range inc.ask(ctx, inc.others(), question, shortTimeout) {
-		if r.Pruned {
+		if r.Pruned && inc.believePruned(q.head.Lane, q.head.Size) == q.head.Size {
 			return audit.Proof{}, ErrPruned
 		}
 		for _, p := range r.Ranges {

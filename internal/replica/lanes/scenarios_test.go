@@ -186,7 +186,7 @@ func TestAFencedTapCommitsNothingMore(t *testing.T) {
 	s.reach(C)
 	s.reach(s.node)
 	s.on(A, func(inc *incarnation) error {
-		_, err := inc.cut(context.Background(), []Edge{{s.last(), true}})
+		_, err := inc.cut(context.Background(), []Edge{{Previous: s.last(), Fence: true}})
 		return err
 	})
 	for _, i := range []int{A, B, C} {

@@ -52,6 +52,13 @@ type Hooks struct {
 	// Fork is given verified proof that a lane has two histories. It may be called many times for one lane.
 	// This replica has already fenced the lane.
 	Fork func(*audit.Fork)
+	// Report returns this replica's report for an epoch, with no lanes or signature yet, or nil if that epoch
+	// is not the open one. Unlike the other hooks, it may wait a moment. Sign signs the finished report.
+	Report func(ctx context.Context, epoch uint64) *audit.HeadReport
+	Sign   func(audit.Statement)
+	// Proved returns what this replica has verified to be closed or expired. It gives up no records or blobs
+	// beyond that on another replica's word. If the hook is nil, other replicas are believed.
+	Proved func() *Proved
 }
 
 // folder returns where a replica with the given data folder keeps its lanes and blobs.
@@ -127,6 +134,26 @@ func (s *Store) Cut(ctx context.Context, edges []Edge) ([]audit.Head, error) {
 		return nil, err
 	}
 	return inc.cut(ctx, edges)
+}
+
+// CutForSeal is like [Store.Cut], but also returns the signed reports that call for those heads, of which there are at
+// least a majority. It leaves out any report that usable refuses, or whose records cannot be fetched.
+func (s *Store) CutForSeal(ctx context.Context, epoch uint64, edges []Edge, usable func(*audit.HeadReport) bool) ([]audit.Head, []audit.HeadReport, error) {
+	inc, err := s.ready()
+	if err != nil {
+		return nil, nil, err
+	}
+	return inc.cutForSeal(ctx, epoch, edges, usable)
+}
+
+// Hold returns nil once this replica has synced every record under each of the heads, which it copies from the others if
+// need be. It fails if heads[i] does not extend previous[i].
+func (s *Store) Hold(ctx context.Context, heads, previous []audit.Head) error {
+	inc, err := s.ready()
+	if err != nil {
+		return err
+	}
+	return inc.holdAll(ctx, heads, previous)
 }
 
 // Silence returns, for each lane, how long its tap has been silent. It asks a majority, and takes the shortest answer.
@@ -228,6 +255,16 @@ func (s *Store) Blob(ctx context.Context, epoch uint64, hash audit.Hash) ([]byte
 		return nil, err
 	}
 	return inc.getBlob(ctx, epoch, hash)
+}
+
+// PermanentBlob is like Blob for the epoch [Permanent], but works while this replica is catching up. A blob is
+// checked against its hash, so no answer can be out of date.
+func (s *Store) PermanentBlob(ctx context.Context, hash audit.Hash) ([]byte, error) {
+	inc := s.current.Load()
+	if inc == nil {
+		return nil, ErrCatchingUp
+	}
+	return inc.getBlob(ctx, Permanent, hash)
 }
 
 // BlobSize returns the size of a blob without reading it, or 0 if this replica has no copy of its own.

@@ -101,17 +101,39 @@ func (s State) Forget() (txns []kv.Txn) {
 	return txns
 }
 
-// ClosedHeads returns the final head of each lane that the seal of epoch after+1, or a later seal, has closed. It
-// leaves out the seals that are forgotten.
-func (s State) ClosedHeads(after uint64) (heads []audit.Head) {
-	for epoch := max(after, s.LastForgotten()) + 1; epoch <= s.LastSealed(); epoch++ {
-		for _, e := range s.Seal(epoch).Cut {
+// ClosedHeads returns the final head of each lane that the published seal of epoch after+1, or a later one, has closed. It
+// leaves out the seals that are forgotten. It verifies each seal that it takes a head from, since closing a lane discards
+// any later records.
+func (s State) ClosedHeads(after uint64) (heads []audit.Head, _ error) {
+	closes := func(e audit.Entry) bool { return e.Closed }
+	for epoch, last := max(after, s.LastForgotten())+1, s.LastPublished(); epoch <= last; epoch++ {
+		if seal := s.Seal(epoch); seal != nil && !slices.ContainsFunc(seal.Cut, closes) {
+			continue
+		}
+		seal, err := s.VerifiedSeal(epoch)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range seal.Cut {
 			if e.Closed {
 				heads = append(heads, e.Head)
 			}
 		}
 	}
-	return heads
+	return heads, nil
+}
+
+// ReportMiscount makes a finding against the signer of an archived epoch's summary, if the epoch's verified bundle disproves it.
+func (s State) ReportMiscount(bundle *audit.Bundle) []kv.Txn {
+	summary := summaries.at(bundle.Published.Seal.Epoch).get(s)
+	if summary == nil {
+		return nil
+	}
+	f := &audit.Finding{Cause: audit.Miscounted, Subject: summary.Signer, Epoch: summary.Epoch, Summary: summary, Votes: bundle.Miscount(summary)}
+	if f.Votes == nil || summary.Epoch != bundle.Published.Seal.Epoch || summary.Verify(s.Accord) != nil {
+		return nil
+	}
+	return s.Report(f)
 }
 
 // ExpiredHeads returns how many of each lane's records may be pruned once the epochs from after+1 to through have

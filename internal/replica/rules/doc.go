@@ -16,7 +16,7 @@
 //
 //	open       taps append records to their lanes
 //	sealed     a seal has fixed the epoch's cut                              seal.go
-//	published  a majority of replicas has cosigned the seal                  seal.go
+//	published  a majority of replicas has cosigned the seal                  cosign.go
 //	drawn      the office has drawn the samples, and the deadline runs       draw.go
 //	settled    every challenge has an opening, or is marked as missed        deadline.go
 //	frozen     the verdicts are in, and no more votes are taken              verdict.go, archive.go

@@ -28,3 +28,25 @@ func (s State) ForceSeal(seal *audit.Seal) kv.Txn {
 func (s State) DeadlinePassed(epoch uint64) bool {
 	return s.Draw(epoch) != nil && s.progress(epoch).closed()
 }
+
+// ReplaceSeal returns a transaction that makes a signed seal the last one, in place of any that the ledger has for its
+// epoch and the next. It opens and closes lanes to match.
+func (s State) ReplaceSeal(seal *audit.Seal) kv.Txn {
+	t := put(factEntry(seal), sealTimes.at(seal.Epoch).entry(s.Now()))
+	for epoch := seal.Epoch; epoch <= s.LastSealed(); epoch++ {
+		t.DeletePrefix = append(t.DeletePrefix, seals.at(epoch).name, sealTimes.at(epoch).name)
+	}
+	for _, e := range seal.Cut {
+		id := e.Head.Lane
+		t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name, closedLanes.at(id).name)
+		if e.Closed {
+			t.Put = append(t.Put, closedLanes.at(id).entry(ClosedLane{Epoch: seal.Epoch, Size: e.Head.Size}))
+		} else {
+			t.Put = append(t.Put, openLanes.at(id).entry(0))
+		}
+	}
+	return t
+}
+
+// ForgetLane returns a transaction that makes the ledger forget that a lane is open.
+func ForgetLane(id audit.LaneID) kv.Txn { return kv.Txn{DeletePrefix: []string{openLanes.at(id).name}} }

@@ -105,7 +105,7 @@ func (s State) LanesToFence(heard LastHeard) (edges []Edge) {
 	for _, id := range slices.SortedFunc(maps.Keys(heard), audit.LaneID.Compare) {
 		superseded := id.Number < s.LatestLane(id.Tap)
 		timedOut := s.Now()-heard[id] >= limit
-		lied := complaints.at(id).exists(s) || s.HasFinding(id, audit.LaneForked, audit.ReceiptMissing)
+		lied := complaints.at(id).exists(s) || s.HasFinding(id, audit.LaneForked, audit.ReceiptMissing, audit.ReceiptUnproven)
 		if superseded || timedOut || lied {
 			edges = append(edges, Edge{Previous: HeadIn(previous, id), Fence: true})
 		}

@@ -2,6 +2,7 @@ package rules_test
 
 import (
 	"crypto/sha256"
+	"maps"
 	"reflect"
 	"runtime"
 	"strings"
@@ -112,7 +113,7 @@ func FuzzSignedOffers(f *testing.F) {
 			return
 		}
 		w, caller := *base, reflect.ValueOf(fact).Elem().FieldByName("Signer").String()
-		w.T, w.Lanes = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}
+		w.T, w.Lanes, w.Cosigned = t, map[audit.LaneID]*rulestest.Lane{lane: base.Lanes[lane]}, maps.Clone(base.Cosigned)
 		if n, ok := w.Accord.Node(caller); !ok || n.Role == audit.Replica || w.Offer(fact, caller, []byte("opening")) != nil {
 			return
 		}

@@ -16,10 +16,10 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	longtest.Only(t)
 	for _, p := range []struct{ name, file, right, wrong string }{
 		{"write a rival seal", "seal.go", "	return t, nil\n", "t.Put, t.Create = t.Create, nil\nreturn t, nil\n"},
-		{"close a lane that is not fenced", "seal.go", "		from, id := edge.Previous, edge.Previous.Lane\n", "from, id := edge.Previous, edge.Previous.Lane\nedge.Fence = id.Number < s.LatestLane(id.Tap) || edge.Fence\n"},
+		{"close a lane that is not fenced", "seal.go", "		from := edge.Previous\n", "from := edge.Previous\nedge.Fence = from.Lane.Number < s.LatestLane(from.Lane.Tap) || edge.Fence\n"},
 		{"never close a lane", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
 		{"leave a closed lane open", "seal.go", "t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)", ""},
-		{"cosign only the last seal", "seal.go", "epoch := done + 1; epoch <=", "epoch := max(done+1, s.LastSealed()); epoch <="},
+		{"cosign only the last seal", "cosign.go", "	seal := s.Seal(epoch)\n", "epoch = max(epoch, s.LastSealed())\nseal := s.Seal(epoch)\n"},
 		{"open a gap after the close", "gaps.go", "t.Present = []string{openLanes.at(head.Lane).name}", ""},
 		{"fence too soon", "gaps.go", "s.Now()-silences[i])", "s.Now()-2*silences[i])"},
 		{"fence no superseded lane", "gaps.go", "superseded := id.Number < s.LatestLane(id.Tap)", "superseded := false"},
@@ -28,6 +28,27 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 	} {
 		t.Run(p.name, func(t *testing.T) {
 			longtest.WantCaught(t, p.file, p.right, p.wrong, fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}
+
+// TestTheLiarExploitsPlantedFaults breaks one defence at a time, in a copy of the source, and requires that the lying replica gets through.
+func TestTheLiarExploitsPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	const reasons = "../../../audit/reasons.go"
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"cut below the highest report", reasons, "e.Head.Size != highest && !forked", "e.Head.Size > highest && !forked"},
+		{"close without fences", reasons, "e.Closed && !held.Fenced", "false"},
+		{"leave out a reported lane", reasons, "l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap)", "false"},
+		{"take reports from half", reasons, "n < a.Majority() || n != len(s.Reports)", "n < a.Majority()-1 || n != len(s.Reports)"},
+		{"take an old epoch's reports", reasons, "r.Epoch != s.Epoch || r.Previous != s.Previous", "false"},
+		{"seal a closed lane again", reasons, "id.Number != last[id.Tap]", "false"},
+		{"convict on a bare majority of three", reasons, "a.Majority() + 2", "a.Majority() + 1"},
+		{"forget what was cosigned", "cosign.go", "if !s.leadsTo(seal, last) {", "if false {"},
+		{"cosign a seal that is not due", "cosign.go", "seal.Verify(s.Accord), s.checkDue(seal)", "seal.Verify(s.Accord)"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiar$", fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
 }
@@ -60,12 +81,12 @@ func TestTheScenariosCatchPlantedFaults(t *testing.T) {
 		{"hold a draw beyond due", "deadline_draws", "draw.go", "+halfEpoch, due)", "+halfEpoch, 2*due)"},
 		{"forget at archiving what held a draw", "deadline_draws", "archive.go", "archive{s.revealsBlockedUntil(epoch), stored}", "archive{0, stored}"},
 		{"count an outage", "ledger_time", "clock.go", "max(1, min(elapsed, LongestTick)*LongestTick/max(latency, LongestTick))", "elapsed"},
-		{"seal a forgotten epoch again", "seal_rivals", "seal.go", "unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now())))", "create(sealTimes.at(epoch).entry(s.Now()))"},
+		{"seal a forgotten epoch again", "seal_rivals", "seal.go", "unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal)))", "create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal))"},
 		{"never close a lane", "seal_lanes", "seal.go", "Fence: s.HasGap(id)", "Fence: false"},
-		{"cosign a seal that does not follow", "seal_cosign", "seal.go", "return seal.Follows(s.Seal(seal.Epoch - 1))", "return nil"},
+		{"cosign a seal that does not follow", "seal_cosign", "cosign.go", "err := seal.Follows(s.Seal(epoch - 1))", "err := error(nil)"},
 		{"publish without a majority", "seal_cosign", "state.go", "< s.Accord.Majority()", "< 2"},
 		{"count time beyond the service limit", "seal_length", "seal.go", "min(age, ServiceLimit(s.policy(epoch)))", "age"},
-		{"ignore what was served after a cut", "seal_length", "seal.go", "seal.Length += s.servedAfterCut(previous, previousAge)", ""},
+		{"ignore what was served after a cut", "seal_length", "seal.go", "report.Length += s.servedAfterCut(previous, previousAge)", ""},
 		{"rename a key", "keys", "keys.go", `+ "pace"`, `+ "progress"`},
 	} {
 		t.Run(p.name, func(t *testing.T) {

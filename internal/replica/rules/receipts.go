@@ -59,8 +59,12 @@ func (s State) Locate(id audit.LaneID, index uint64, seal func(epoch uint64) *au
 // then make no more of that kind, because whoever holds the tap's key could invent any number of lanes, and fill the
 // ledger with findings.
 func (s State) HasUnopenedLaneFinding(tap string) bool {
-	f, ok := s.lastFinding(audit.ReceiptMissing, tap)
-	return ok && f.Lane > s.LatestLane(tap)
+	for _, cause := range []audit.Cause{audit.ReceiptMissing, audit.ReceiptUnproven} {
+		if f, ok := s.lastFinding(cause, tap); ok && f.Lane > s.LatestLane(tap) {
+			return true
+		}
+	}
+	return false
 }
 
 // Complain records a release that its lane lacks, unless the lane has a complaint already.

@@ -72,9 +72,11 @@ func TestAReplicaCosignsOnlyASealThatFollows(t *testing.T) {
 	w := rulestest.New(t, 1)
 	w.DrawnEpoch()
 	dropsALane := w.State().Seal(1).Next()
+	dropsALane.Length = time.Minute
+	w.Justify(dropsALane, w.State().Seal(1))
 	w.Commit(w.State().ForceSeal(dropsALane))
-	if txns, err := w.As("replica-2").Cosign("replica-2"); err == nil || len(txns) != 1 {
-		t.Fatalf("got %d cosignatures and %v, want epoch 1's and a refusal", len(txns), err)
+	if err := w.TryCosign("replica-2"); err == nil || w.Cosigned["replica-2"].Epoch != 1 {
+		t.Fatalf("cosigned up to epoch %d and got %v, want epoch 1 and a refusal", w.Cosigned["replica-2"].Epoch, err)
 	}
 }
 

@@ -301,9 +301,9 @@ func (s *scenario) seal() {
 	s.propose(s.ProposeSeal(s.duration("age", s.Accord.Policy.Epoch.Duration), s.duration("previous-age", 0)))
 }
 
-// forge-seal (drop-lane | skip-record | other-parent)
+// forge-seal (drop-lane | skip-record | other-parent | hide | close-unfenced | own-word)
 //
-// has a faulty replica write a seal that does not continue the last one.
+// has a faulty replica write a seal that does not continue the last one, or that its reports do not call for.
 func (s *scenario) forgeSeal() {
 	state := s.State()
 	last, id := state.Seal(state.LastSealed()), s.lane()
@@ -318,6 +318,15 @@ func (s *scenario) forgeSeal() {
 	if !s.has("drop-lane") {
 		seal.Cut = []audit.Entry{{Head: s.Head(id), FromSize: from.Size, From: from.Counters.Totals}}
 	}
+	s.Justify(seal, last)
+	switch {
+	case s.has("hide"):
+		seal.Cut[0].Head = from
+	case s.has("close-unfenced"):
+		seal.Cut[0].Closed = true
+	case s.has("own-word"):
+		seal.Reports = seal.Reports[:1]
+	}
 	s.Commit(state.ForceSeal(seal))
 }
 
@@ -327,8 +336,7 @@ func (s *scenario) forgeSeal() {
 func (s *scenario) cosign() {
 	replicas, _ := s.values("by")
 	for _, name := range replicas {
-		txns, err := s.As(name).Cosign(name)
-		s.Commit(txns...)
+		err := s.TryCosign(name)
 		s.printChanges()
 		if err != nil {
 			s.printf("%s: %v", name, err)

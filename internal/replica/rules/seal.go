@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,10 +17,11 @@ import (
 // steps:
 //
 //  1. [State.Edges] lists every open lane, with the head at which the last seal left it.
-//  2. The replica asks a majority for each lane's highest head. These heads are the cut.
+//  2. The replica asks a majority for signed reports of the lanes that they hold, which each begins with
+//     [State.BeginReport]. Each lane's highest reported head goes into the cut.
 //  3. [State.NextSeal] makes the seal. Creating it in the ledger is the commit point. A replica that
 //     crashes earlier leaves nothing, and of several rival seals exactly one is written.
-//  4. Each replica checks the seal and cosigns it, with [State.Cosign]. A majority makes it published.
+//  4. Each replica checks the seal and cosigns it, with [State.Cosign] (cosign.go). A majority makes it published.
 //
 // Each seal starts every lane exactly where the previous seal ended it. A lane is closed only at a head that was taken
 // after the lane was fenced, that is, after a majority began to refuse its records. So every committed record is in
@@ -44,6 +46,7 @@ func ServiceLimit(p audit.Policy) time.Duration { return p.Epoch.Duration + p.Ov
 type Edge struct {
 	Previous audit.Head // where the last seal left the lane; only Lane is set if no seal has it
 	Fence    bool       // stop the lane's writer first, so that the head is final
+	Forked   bool       // the ledger has proof that the tap signed rival histories of the lane
 }
 
 // A ClosedLane says where a lane ended.
@@ -85,7 +88,7 @@ func (s State) Edges() []Edge {
 	slices.SortFunc(ids, audit.LaneID.Compare)
 	edges := make([]Edge, len(ids))
 	for i, id := range ids {
-		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id)}
+		edges[i] = Edge{Previous: HeadIn(previous, id), Fence: s.HasGap(id), Forked: s.HasFinding(id, audit.LaneForked)}
 	}
 	return edges
 }
@@ -100,40 +103,78 @@ func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
 	return audit.Head{Lane: id}
 }
 
-// NextSeal returns the transaction that seals the open epoch, closes the fenced lanes, and makes the findings about
-// the epoch's length and budgets. heads[i] is the head that was found for edges[i]. A majority must already hold the
-// records up to each head.
+// BeginReport returns this replica's report for the open epoch, with no lanes or signature yet.
 //
 // age is how long the open epoch has lasted. previousAge is how long the previous epoch was open, up to the moment at
 // which its seal reached the ledger. The replica measures that by its own clock, and passes 0 if it did not see that
 // epoch both begin and end.
-func (s State) NextSeal(edges []Edge, heads []audit.Head, age, previousAge time.Duration) (kv.Txn, error) {
+func (s State) BeginReport(age, previousAge time.Duration) *audit.HeadReport {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
-	seal := &audit.Seal{
+	report := &audit.HeadReport{
 		Epoch: epoch, Previous: s.Accord.ID(), UnixTime: uint64(s.Wall.Unix()),
 		Length: min(age, ServiceLimit(s.policy(epoch))), // nothing was served beyond the limit
 	}
+	if previous != nil {
+		report.Previous = previous.Root()
+		report.Length += s.servedAfterCut(previous, previousAge)
+	}
+	return report
+}
+
+// ReportFilter returns a function that says whether a report can go into the next seal. It refuses one that is for another
+// epoch, or that has records of a lane which s has not seen opened.
+func (s State) ReportFilter() func(*audit.HeadReport) bool {
+	own := s.BeginReport(0, 0)
+	return func(r *audit.HeadReport) bool {
+		unopened := func(l audit.HeldLane) bool { return l.Size > 0 && l.Lane.Number > s.LatestLane(l.Lane.Tap) }
+		return r.Epoch == own.Epoch && r.Previous == own.Previous && !slices.ContainsFunc(r.Lanes, unopened)
+	}
+}
+
+// A Cut is what a replica has gathered for a seal. Heads[i] is the highest head that the reports give for Edges[i]. A
+// majority must already hold the records up to each head.
+type Cut struct {
+	Edges   []Edge
+	Heads   []audit.Head
+	Reports []audit.HeadReport
+}
+
+// NextSeal returns the transaction that seals the open epoch, closes the fenced lanes, and makes the findings about
+// the epoch's length and budgets. The ages are as for [State.BeginReport], and matter only to those findings.
+func (s State) NextSeal(cut Cut, age, previousAge time.Duration) (kv.Txn, error) {
+	previous := s.Seal(s.LastSealed())
+	seal := &audit.Seal{Epoch: 1, Previous: s.Accord.ID()}
 	var found []*audit.Finding
 	if previous != nil {
-		seal.Previous, seal.Earlier = previous.Root(), previous.Next().Earlier
-		seal.Length += s.servedAfterCut(previous, previousAge)
-		found = s.sealOverdue(previous.Epoch, previousAge)
+		seal, found = previous.Next(), s.sealOverdue(previous.Epoch, previousAge)
 	}
+	epoch := seal.Epoch
 	found = append(found, s.sealOverdue(epoch, age)...)
-
-	t := unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now())))
-	for i, edge := range edges {
-		from, id := edge.Previous, edge.Previous.Lane
-		seal.Cut = append(seal.Cut, audit.Entry{Head: heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
-		if edge.Fence {
-			openedAt, _ := s.openedAt(id)
-			t.Create = append(t.Create, closedLanes.at(id).entry(ClosedLane{openedAt, epoch, heads[i].Size}))
-			t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)
+	for i, edge := range cut.Edges {
+		from := edge.Previous
+		seal.Cut = append(seal.Cut, audit.Entry{Head: cut.Heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
+		if edge.Forked {
+			fork := keyOf(&audit.Finding{Cause: audit.LaneForked, Subject: from.Lane.Tap, Lane: from.Lane.Number}).get(s).Fork
+			if fork == nil || fork.Verify(s.Accord) != nil {
+				return kv.Txn{}, fmt.Errorf("the ledger has a false proof that lane %s is forked", from.Lane)
+			}
+			seal.Forks = append(seal.Forks, *fork)
 		}
 	}
-	t.Create = append(t.Create, s.signed(seal))
-	if err := s.checkSeal(seal); err != nil {
-		return t, err
+	seal.Reports = cut.Reports
+	seal.Derive(previous)
+	// A replica that signed a false seal would be named a liar, so the check comes first.
+	if err := errors.Join(seal.CheckReasons(s.Accord), s.checkDue(seal), seal.Follows(previous)); err != nil {
+		return kv.Txn{}, err
+	}
+
+	t := unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal)))
+	for _, e := range seal.Cut {
+		if id := e.Head.Lane; e.Closed {
+			openedAt, _ := s.openedAt(id)
+			t.Create = append(t.Create, closedLanes.at(id).entry(ClosedLane{openedAt, epoch, e.Head.Size}))
+			t.DeletePrefix = append(t.DeletePrefix, openLanes.at(id).name)
+		}
 	}
 	for _, f := range append(found, s.overBudget(seal, previous)...) {
 		f.Epoch, f.Time = cmp.Or(f.Epoch, epoch), s.Wall
@@ -165,29 +206,11 @@ func (s State) sealOverdue(epoch uint64, age time.Duration) []*audit.Finding {
 	return []*audit.Finding{f}
 }
 
-// checkSeal checks a seal's signatures, and that it continues every lane of the seal before it.
-func (s State) checkSeal(seal *audit.Seal) error {
-	if err := seal.Verify(s.Accord); err != nil {
-		return err
+// checkDue refuses a seal of an epoch that has lasted less than half of its intended length. Every epoch gets the full
+// number of samples, so a replica that sealed at will could swamp the vaults and the checkers.
+func (s State) checkDue(seal *audit.Seal) error {
+	if seal.Length < s.policy(seal.Epoch).Epoch.Duration/2 {
+		return fmt.Errorf("%w: by the replicas' reports, epoch %d has lasted only %v", ErrNotYet, seal.Epoch, seal.Length)
 	}
-	return seal.Follows(s.Seal(seal.Epoch - 1))
-}
-
-// Cosign checks and cosigns, in order, the seals that the named replica has not cosigned yet. name must be the replica
-// that s signs as. Cosign stops at the first bad seal, and returns the cosignatures of the seals before it together
-// with an error.
-func (s State) Cosign(name string) (txns []kv.Txn, _ error) {
-	done, frozen := s.LastSealed(), s.LastFrozen()
-	for done > frozen && !keyOf(&audit.Cosignature{Epoch: done, Signed: audit.Signed{Signer: name}}).exists(s) {
-		done--
-	}
-	for epoch := done + 1; epoch <= s.LastSealed(); epoch++ {
-		seal := s.Seal(epoch)
-		if err := s.checkSeal(seal); err != nil {
-			return txns, fmt.Errorf("refusing to cosign epoch %d: %w", epoch, err)
-		}
-		cosignature := s.signed(seal.Cosignature())
-		txns = append(txns, unlessFrozen(epoch, create(cosignature)))
-	}
-	return txns, nil
+	return nil
 }

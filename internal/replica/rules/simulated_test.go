@@ -1,6 +1,8 @@
 package rules_test
 
 import (
+	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +18,7 @@ type simReplica struct {
 	name      string
 	lanes     map[audit.LaneID]*simCopy
 	deafUntil time.Duration // it hears no tap before this
+	cosigned  rules.Cosigned
 
 	// A restart loses the fields below.
 	view        *kv.View
@@ -24,6 +27,7 @@ type simReplica struct {
 	ticked      time.Duration // when it first saw the last tick
 	sealSeen    time.Duration // when it first saw the last seal
 	previousAge time.Duration
+	sealsRead   uint64 // the last published epoch whose closings it has applied
 }
 
 // A simCopy is what one replica holds of one lane.
@@ -41,12 +45,23 @@ func (r *simReplica) copyOf(id audit.LaneID) *simCopy {
 }
 
 func (s *schedule) local(r *simReplica) rules.State {
+	return s.shownTo(r, r.view)
+}
+
+// shownTo returns a view of the ledger as a replica reads it.
+func (s *schedule) shownTo(r *simReplica, view *kv.View) rules.State {
 	state := s.As(r.name)
-	state.View = r.view
+	state.View = view
+	state.Sign = func(st audit.Statement) {
+		s.SignAs(st, r.name)
+		if s.liar != nil {
+			s.liar.overhear(st)
+		}
+	}
 	return state
 }
 
-// learn gives a replica a later view of the ledger, and has it close the lanes that new seals have closed.
+// learn gives a replica a later view of the ledger, and has it close the lanes that newly published seals have closed.
 func (s *schedule) learn(r *simReplica, view *kv.View) {
 	was := s.local(r)
 	if view.Revision() <= was.View.Revision() {
@@ -57,6 +72,13 @@ func (s *schedule) learn(r *simReplica, view *kv.View) {
 	if state.Now() != was.Now() {
 		r.ticked = s.now
 	}
+	if heads, err := state.ClosedHeads(r.sealsRead); err == nil {
+		r.sealsRead = state.LastPublished()
+		for _, head := range heads {
+			c := r.copyOf(head.Lane)
+			c.size, c.fenced, c.closed = head.Size, true, true
+		}
+	}
 	if state.LastSealed() == was.LastSealed() {
 		return
 	}
@@ -65,10 +87,6 @@ func (s *schedule) learn(r *simReplica, view *kv.View) {
 		r.previousAge = s.now - r.sealSeen
 	}
 	r.sealSeen = s.now
-	for _, head := range state.ClosedHeads(was.LastSealed()) {
-		c := r.copyOf(head.Lane)
-		c.size, c.fenced, c.closed = head.Size, true, true
-	}
 }
 
 func (s *schedule) age(r *simReplica, state rules.State) time.Duration {
@@ -109,9 +127,9 @@ func (s *schedule) start(r *simReplica) {
 	})
 	every(2*rules.TickEvery, s.watchLanes)
 	every(2*rules.TickEvery, s.sealLanes)
-	every(3*rules.TickEvery, func(r *simReplica, state rules.State) {
-		txns, err := state.Cosign(r.name)
-		if err != nil {
+	every(rules.TickEvery, func(r *simReplica, state rules.State) {
+		txns, err := s.cosign(r, state)
+		if err != nil && s.liar == nil {
 			s.fatalf("%s: %v", r.name, err)
 		}
 		if len(txns) > 0 {
@@ -120,13 +138,63 @@ func (s *schedule) start(r *simReplica) {
 	})
 }
 
+// cosign does one round of cosigning, and returns what the replica would commit.
+func (s *schedule) cosign(r *simReplica, state rules.State) ([]kv.Txn, error) {
+	seal, err := state.NextToCosign(r.name, r.cosigned)
+	if err != nil {
+		return state.ReportFalseSeal(seal), err
+	}
+	if seal == nil || slices.ContainsFunc(seal.Cut, func(e audit.Entry) bool { return !s.fetch(r, e.Head) }) {
+		return nil, nil
+	}
+	r.cosigned = r.cosigned.After(seal)
+	return []kv.Txn{state.Cosign(seal)}, nil
+}
+
+// fetch reports whether r holds a head's records, after copying them from any honest replica that is running.
+func (s *schedule) fetch(r *simReplica, head audit.Head) bool {
+	own := r.copyOf(head.Lane)
+	for _, other := range s.replicas {
+		if c := other.lanes[head.Lane]; c != nil && c.size >= head.Size && !other.dead && !own.closed && !s.lies(other) {
+			own.size = max(own.size, head.Size)
+		}
+	}
+	return own.size >= head.Size
+}
+
+// report models a replica's answer to a survey for a seal. It returns nil if that epoch is not the open one in state.
+func (s *schedule) report(r *simReplica, state rules.State, epoch uint64, edges []rules.Edge) *audit.HeadReport {
+	if state.LastSealed()+1 != epoch {
+		return nil
+	}
+	for _, e := range edges {
+		c := r.copyOf(e.Previous.Lane)
+		c.fenced = c.fenced || e.Fence
+	}
+	report := state.BeginReport(s.age(r, state), r.previousAge)
+	for _, id := range slices.SortedFunc(maps.Keys(r.lanes), audit.LaneID.Compare) {
+		if c := r.lanes[id]; !c.closed {
+			report.Lanes = append(report.Lanes, audit.HeldLane{Lane: id, Size: c.size, Fenced: c.fenced})
+		}
+	}
+	if s.lies(r) {
+		s.liar.falsify(report)
+	}
+	state.Sign(report)
+	return report
+}
+
 // ask puts a question to every replica, and goes on with the first majority of answers, if one comes.
+// A replica may answer with refused.
 func (s *schedule) ask(r *simReplica, answer func(*simReplica) any, then func([]any)) {
 	var answers []any
 	for _, other := range s.replicas {
 		p := r.process
 		s.send(s.on(other.process, func() {
 			a := answer(other)
+			if _, no := a.(refused); no {
+				return
+			}
 			s.send(s.on(p, func() {
 				answers = append(answers, a)
 				if len(answers) == s.Accord.Majority() {
@@ -136,6 +204,8 @@ func (s *schedule) ask(r *simReplica, answer func(*simReplica) any, then func([]
 		}))
 	}
 }
+
+type refused struct{}
 
 // cut models lanes.Store.Cut. It fences the lanes on a majority, takes each lane's highest
 // head among that majority, and goes on once a majority holds those heads.
@@ -158,21 +228,25 @@ func (s *schedule) cut(r *simReplica, edges []rules.Edge, then func([]audit.Head
 				}
 			}
 		}
-		s.ask(r, func(other *simReplica) any {
-			for i, e := range edges {
-				if c := other.copyOf(e.Previous.Lane); !c.closed {
-					c.size = max(c.size, sizes[i])
-				}
-			}
-			return nil
-		}, func([]any) {
-			heads := make([]audit.Head, len(edges))
-			for i, e := range edges {
-				heads[i] = s.HeadAt(e.Previous.Lane, sizes[i])
-			}
-			then(heads)
-		})
+		s.hold(r, edges, sizes, then)
 	})
+}
+
+// hold has the replicas copy each edge's lane up to a size, and goes on once a majority has.
+func (s *schedule) hold(r *simReplica, edges []rules.Edge, sizes []uint64, then func([]audit.Head)) {
+	heads := make([]audit.Head, len(edges))
+	for i, e := range edges {
+		if l := s.Lanes[e.Previous.Lane]; l == nil || sizes[i] > uint64(len(l.Records)) {
+			return // the tap signed no such head
+		}
+		heads[i] = s.HeadAt(e.Previous.Lane, sizes[i])
+	}
+	s.ask(r, func(other *simReplica) any {
+		if !s.lies(other) && slices.ContainsFunc(heads, func(h audit.Head) bool { return !s.fetch(other, h) }) {
+			return refused{}
+		}
+		return nil
+	}, func([]any) { then(heads) })
 }
 
 func (s *schedule) sealLanes(r *simReplica, state rules.State) {
@@ -180,12 +254,31 @@ func (s *schedule) sealLanes(r *simReplica, state rules.State) {
 	if age < simEpoch || state.Coordinator() != r.name && age < simEpoch+rules.SealTakeOver {
 		return
 	}
-	s.cut(r, edges, func(heads []audit.Head) {
-		t, err := state.NextSeal(edges, heads, age, r.previousAge)
-		if err != nil {
-			s.fatalf("%s cannot seal: %v", r.name, err)
+	usable := state.ReportFilter()
+	s.ask(r, func(other *simReplica) any {
+		report := s.report(other, s.local(other), state.LastSealed()+1, edges)
+		if report == nil || !usable(report) {
+			return refused{}
 		}
-		s.propose([]kv.Txn{t}, nil)
+		return report
+	}, func(answers []any) {
+		cut, sizes := rules.Cut{Edges: edges}, make([]uint64, len(edges))
+		for _, a := range answers {
+			report := a.(*audit.HeadReport)
+			cut.Reports = append(cut.Reports, *report)
+			for i, e := range edges {
+				sizes[i] = max(sizes[i], e.Previous.Size, report.Held(e.Previous.Lane).Size)
+			}
+		}
+		s.hold(r, edges, sizes, func(heads []audit.Head) {
+			cut.Heads = heads
+			t, err := state.NextSeal(cut, age, r.previousAge)
+			if err == nil {
+				s.propose([]kv.Txn{t}, nil)
+			} else if s.liar == nil && !errors.Is(err, rules.ErrNotYet) {
+				s.fatalf("%s cannot seal: %v", r.name, err)
+			}
+		})
 	})
 }
 
@@ -215,7 +308,7 @@ func (s *schedule) watchLanes(r *simReplica, state rules.State) {
 		edges := state.LanesToFence(h)
 		for _, e := range edges {
 			id := e.Previous.Lane
-			if silence := least[slices.Index(ids, id)]; id.Number == s.State().LatestLane(id.Tap) && silence < simSilence {
+			if silence := least[slices.Index(ids, id)]; s.liar == nil && id.Number == s.State().LatestLane(id.Tap) && silence < simSilence {
 				s.fatalf("%s fences %s, which one of a majority heard %v ago", r.name, id, silence)
 			}
 		}
@@ -290,6 +383,10 @@ func (s *schedule) beat(w *simWriter) {
 	size := uint64(len(s.Lanes[w.id].Records))
 	for i, r := range s.replicas {
 		s.send(s.on(r.process, func() {
+			if s.lies(r) { // it acknowledges everything, fenced or not
+				s.send(s.on(w.process, func() { s.acknowledged(w, i, size) }))
+				return
+			}
 			if s.now < r.deafUntil {
 				return
 			}
@@ -300,13 +397,16 @@ func (s *schedule) beat(w *simWriter) {
 				s.send(s.on(w.process, func() { s.replace(w, s.calm || s.chance(0.5)) }))
 			case state.IsOpen(w.id) && s.age(r, state) <= rules.ServiceLimit(state.OpenPolicy()):
 				c.size = max(c.size, size)
-				s.send(s.on(w.process, func() {
-					w.acked[i] = max(w.acked[i], size)
-					w.released = slices.Sorted(slices.Values(w.acked))[len(w.acked)/2]
-					s.checkClose(w)
-				}))
+				s.send(s.on(w.process, func() { s.acknowledged(w, i, size) }))
 			}
 		}))
 	}
 	s.in(heartbeat, s.on(w.process, func() { s.beat(w) }))
+}
+
+// acknowledged notes that replica i holds a lane up to a size, and releases what a majority holds.
+func (s *schedule) acknowledged(w *simWriter, i int, size uint64) {
+	w.acked[i] = max(w.acked[i], size)
+	w.released = slices.Sorted(slices.Values(w.acked))[(len(w.acked)-1)/2]
+	s.checkClose(w)
 }

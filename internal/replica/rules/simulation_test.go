@@ -41,16 +41,29 @@ const (
 // TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
 func TestSimulation(t *testing.T) {
 	keys := simulationKeys(t)
+	runSchedules(t, *schedules, func(t *testing.T, seed int, logf logger) { simulate(t, keys, seed, logf) })
+}
+
+// TestSimulationOfEvenClusters runs a quarter as many: even seeds with four replicas, odd ones with six.
+func TestSimulationOfEvenClusters(t *testing.T) {
+	keys := [2]*rulestest.World{worldOf(t, 4), worldOf(t, 6)}
+	runSchedules(t, *schedules/4, func(t *testing.T, seed int, logf logger) { simulate(t, keys, seed, logf) })
+}
+
+type logger = func(format string, args ...any)
+
+// runSchedules runs the seeds below n on all cores, or else the one seed that the flag names.
+func runSchedules(t *testing.T, n int, run func(*testing.T, int, logger)) {
 	if *oneSeed >= 0 {
-		simulate(t, keys, *oneSeed, t.Logf)
+		run(t, *oneSeed, t.Logf)
 		return
 	}
 	workers := runtime.GOMAXPROCS(0)
 	for worker := range workers {
 		t.Run(fmt.Sprint(worker), func(share *testing.T) {
 			share.Parallel()
-			for seed := worker; seed < *schedules && !t.Failed(); seed += workers {
-				simulate(share, keys, seed, nil)
+			for seed := worker; seed < n && !t.Failed(); seed += workers {
+				run(share, seed, nil)
 			}
 		})
 	}
@@ -65,14 +78,15 @@ func TestASeedGivesOneSchedule(t *testing.T) {
 	}
 }
 
-func simulationKeys(t *testing.T) (keys [2]*rulestest.World) {
-	for i := range keys {
-		keys[i] = rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: 3 + 2*i, audit.Tap: 2}, func(terms *audit.Terms) {
-			terms.Policy = accord.DefaultPolicy(simEpoch, 4, time.Minute)
-			terms.Policy.Silence.Duration, terms.Policy.Overdue.Duration = simSilence, 2*simEpoch
-		}))
-	}
-	return keys
+func simulationKeys(t *testing.T) [2]*rulestest.World {
+	return [2]*rulestest.World{worldOf(t, 3), worldOf(t, 5)}
+}
+
+func worldOf(t *testing.T, replicas int) *rulestest.World {
+	return rulestest.Of(t, nodetest.New(t, nodetest.Counts{audit.Replica: replicas, audit.Tap: 2}, func(terms *audit.Terms) {
+		terms.Policy = accord.DefaultPolicy(simEpoch, 4, time.Minute)
+		terms.Policy.Silence.Duration, terms.Policy.Overdue.Duration = simSilence, 2*simEpoch
+	}))
 }
 
 // A schedule is one run. Everything in it happens on one thread, in an order that its seed decides.
@@ -91,6 +105,7 @@ type schedule struct {
 	replicas []*simReplica
 	writers  []*simWriter // every one that there has been
 	roots    []audit.Hash // of each epoch, as first seen
+	liar     *liar        // nil if all replicas are honest
 }
 
 type event struct {
@@ -100,7 +115,14 @@ type event struct {
 
 // simulate runs one schedule, and returns a hash of its events.
 func simulate(t *testing.T, keys [2]*rulestest.World, seed int, logf func(string, ...any)) uint64 {
-	w := *keys[seed%2]
+	s := newSchedule(t, *keys[seed%2], seed, logf)
+	s.injectFaults(20 * time.Second)
+	s.recover()
+	return s.trace
+}
+
+// newSchedule starts the replicas and the taps.
+func newSchedule(t *testing.T, w rulestest.World, seed int, logf logger) *schedule {
 	w.Reset(t)
 	s := &schedule{World: &w, seed: seed, rand: rand.New(rand.NewPCG(uint64(seed), 0)), logf: logf}
 	for _, name := range s.Accord.Names(audit.Replica) {
@@ -111,9 +133,7 @@ func simulate(t *testing.T, keys [2]*rulestest.World, seed int, logf func(string
 	for _, tap := range s.Accord.Names(audit.Tap) {
 		s.startTap(tap)
 	}
-	s.injectFaults(20 * time.Second)
-	s.recover()
-	return s.trace
+	return s
 }
 
 func (s *schedule) fatalf(format string, args ...any) {
@@ -193,15 +213,22 @@ func (s *schedule) propose(txns []kv.Txn, then func([]kv.Result)) {
 	s.send(func() {
 		before := s.State()
 		results := s.Commit(txns...)
-		s.check(before, s.State())
-		for _, r := range s.replicas {
-			view := s.View
-			s.send(s.on(r.process, func() { s.learn(r, view) }))
+		if s.liar == nil { // a liar may write anything, so what matters then is what gets signed
+			s.check(before, s.State())
 		}
+		s.broadcast()
 		if then != nil {
 			then(results)
 		}
 	})
+}
+
+// broadcast sends the ledger to every replica.
+func (s *schedule) broadcast() {
+	for _, r := range s.replicas {
+		view := s.View
+		s.send(s.on(r.process, func() { s.learn(r, view) }))
+	}
 }
 
 // injectFaults runs the schedule for d, with faults. Each schedule picks its own
@@ -274,7 +301,7 @@ func (s *schedule) check(before, state rules.State) {
 }
 
 func (s *schedule) checkClose(w *simWriter) {
-	if cl, closed := s.State().Closed(w.id); closed && cl.Size < w.released {
+	if cl, closed := s.State().Closed(w.id); s.liar == nil && closed && cl.Size < w.released {
 		s.fatalf("%s released %d records, and is closed at %d", w.id, w.released, cl.Size)
 	}
 }

@@ -32,7 +32,10 @@ type Seal struct {
 	Previous, Root Hash
 	Earlier        []Hash // the compact range of the epoch log before this epoch
 	LogRoot        Hash
+	Latest         []Lane // each tap's highest lane so far
 	Entries        []Entry
+
+	time uint64
 }
 
 // A Record is what a challenge's proof shows of its lane.
@@ -123,7 +126,8 @@ func (a *Accord) published(r *reader) (s Seal) {
 	s.Epoch, s.Previous = r.u64(), r.hash()
 	r.each(func() { s.Earlier = append(s.Earlier, r.hash()) })
 	r.require(len(s.Earlier) == bits.OnesCount64(s.Epoch-1), "the compact range has the wrong length")
-	s.Length, _ = r.u64(), r.u64()
+	s.Length, s.time = r.u64(), r.u64()
+	r.each(func() { s.Latest = append(s.Latest, r.lane()) })
 	leaves := [][]byte{append(tag("epoch"), r.since(body)...)}
 	r.each(func() {
 		head := r.at
@@ -131,6 +135,7 @@ func (a *Accord) published(r *reader) (s Seal) {
 		e.FromSize, e.From, e.Closed = r.u64(), r.totals(), r.bool()
 		s.Entries, leaves = append(s.Entries, e), append(leaves, r.since(head))
 	})
+	a.reasons(r, s)
 	a.signed(r, body, s.Epoch, "seal", "replica")
 	s.Root = treeRoot(leaves)
 	s.LogRoot = fold(sum([]byte{0}, s.Root[:]), s.Earlier)
@@ -212,6 +217,9 @@ func (s Seal) Follows(previous Seal) error {
 		if !e.Closed {
 			return fmt.Errorf("lane %s vanished while open", e.Lane)
 		}
+	}
+	if !s.numbersLanesOn(previous) {
+		return fmt.Errorf("epoch %d skips a lane, or brings one back", s.Epoch)
 	}
 	return nil
 }

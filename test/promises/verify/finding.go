@@ -8,14 +8,14 @@ const (
 	historyLost            = 15
 )
 
-// Finding checks an exported finding and its evidence. It accepts none of concealment or a bypass,
-// whose evidence it cannot check: no run of the soak gives grounds for one.
+// Finding checks an exported finding and its evidence. It accepts none of concealment, a bypass or a
+// lying replica, whose evidence it cannot check: no run of the soak gives grounds for one.
 func (a *Accord) Finding(data []byte) error {
 	r := &reader{data: data}
 	r.require(r.name() == "finding", "not a finding")
 	body := r.at
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= historyLost, "the cause is unknown")
+	r.require(cause <= historyLost, "the cause is unknown, or is an unproven receipt or a lying replica")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
 	r.take(6 * 8) // the time, length, count and unanswered bytes, which are the replica's word
 
@@ -37,6 +37,8 @@ func (a *Accord) Finding(data []byte) error {
 	r.require(!lack && !fork, "it has evidence of concealment")
 	var votes []vote
 	r.each(func() { votes = append(votes, a.vote(r)) })
+	seals, summary := r.u32(), r.bool()
+	r.require(seals == 0 && !summary, "it has evidence against a replica")
 	a.signed(r, body, epoch, "finding", "replica")
 
 	switch cause {

@@ -110,7 +110,7 @@ func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons 
 	for i, reason := range reasons {
 		votes = append(votes, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason})...)
 	}
-	return append(name("finding"), a.sign("finding", "replica-0", []byte{cause}, name(subject), u64(1), u64(1), make([]byte, 6*8), head, next, u32(0), none, none, votes)...)
+	return append(name("finding"), a.sign("finding", "replica-0", []byte{cause}, name(subject), u64(1), u64(1), make([]byte, 6*8), head, next, u32(0), none, none, votes, u32(0), none)...)
 }
 
 func TestAFindingNeedsItsEvidence(t *testing.T) {

@@ -27,6 +27,7 @@ type World struct {
 	Lanes     map[audit.LaneID]*Lane
 	LastHeard rules.LastHeard
 	Proofs    map[uint64][]audit.Proof
+	Cosigned  map[string]rules.Cosigned // what each replica has on its own disk
 }
 
 // A Lane is the content of one lane.
@@ -100,6 +101,7 @@ func (w *World) Skip(d time.Duration) {
 func (w *World) Reset(t testing.TB) {
 	w.T, w.View, w.LastHeard = t, nil, nil
 	w.Lanes, w.Proofs = map[audit.LaneID]*Lane{}, map[uint64][]audit.Proof{}
+	w.Cosigned = map[string]rules.Cosigned{}
 	w.Commit(kv.Txn{Create: []kv.Entry{rules.Genesis()}})
 }
 
@@ -187,12 +189,16 @@ func (w *World) HeadAt(id audit.LaneID, size uint64) audit.Head {
 
 // ProposeSeal cuts the lanes, and returns the transaction that would seal the open epoch. See [rules.State.NextSeal].
 func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
-	edges := w.State().Edges()
-	heads := make([]audit.Head, len(edges))
-	for i, edge := range edges {
-		heads[i] = w.Head(edge.Previous.Lane)
+	cut, report := rules.Cut{Edges: w.State().Edges()}, w.State().BeginReport(age, before)
+	for _, edge := range cut.Edges {
+		head := w.Head(edge.Previous.Lane)
+		cut.Heads, report.Lanes = append(cut.Heads, head), append(report.Lanes, audit.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: edge.Fence})
 	}
-	t, err := w.State().NextSeal(edges, heads, age, before)
+	for _, name := range w.Accord.Names(audit.Replica)[:w.Accord.Majority()] {
+		w.SignAs(report, name)
+		cut.Reports = append(cut.Reports, *report)
+	}
+	t, err := w.State().NextSeal(cut, age, before)
 	must(w.T, err)
 	return t
 }
@@ -200,9 +206,23 @@ func (w *World) ProposeSeal(age, before time.Duration) kv.Txn {
 // Cosign has each named replica cosign every seal.
 func (w *World) Cosign(replicas ...string) {
 	for _, name := range replicas {
-		txns, err := w.As(name).Cosign(name)
-		must(w.T, err)
-		w.Commit(txns...)
+		must(w.T, w.TryCosign(name))
+	}
+}
+
+// TryCosign has a replica cosign seals until there are no more, or until it refuses one. It then makes any finding about that seal.
+func (w *World) TryCosign(name string) error {
+	for {
+		state := w.As(name)
+		seal, err := state.NextToCosign(name, w.Cosigned[name])
+		if err != nil {
+			w.Commit(state.ReportFalseSeal(seal)...)
+		}
+		if err != nil || seal == nil {
+			return err
+		}
+		w.Cosigned[name] = w.Cosigned[name].After(seal)
+		w.Commit(state.Cosign(seal))
 	}
 }
 

@@ -1,0 +1,345 @@
+package rules_test
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+// This file adds a lying replica to the simulation, beside the honest faults. The liar acknowledges records that it never
+// stores, signs false reports, has lanes fenced, forges seals from any reports that it has ever seen, and cosigns anything.
+// It also stands for a lying Raft leader: it overwrites the ledger, and shows each replica a ledger of its choice.
+//
+// So the ledger proves nothing here. The checks are on what could be shown to a reader: every seal that the liar's
+// cosignature would bring to a majority, and every finding that it could assemble from the statements that it has heard.
+
+// TestSimulationWithALiar runs random schedules with three to six replicas, of which replica-0 lies. With four or six, no
+// released record may be left out, and no epoch may get two roots. With any number, nobody honest may be accused.
+func TestSimulationWithALiar(t *testing.T) {
+	worlds := []*rulestest.World{worldOf(t, 4), worldOf(t, 6), worldOf(t, 4), worldOf(t, 3), worldOf(t, 4), worldOf(t, 5)}
+	var forged, published, named atomic.Int64
+	t.Cleanup(func() {
+		t.Logf("%d seals were forged, %d epochs could be published, and %d findings named the liar", forged.Load(), published.Load(), named.Load())
+		if *oneSeed < 0 && (published.Load() == 0 || named.Load() == 0) {
+			t.Error("the schedules never got far enough to show anything")
+		}
+	})
+	runSchedules(t, max(*schedules/8, 12), func(t *testing.T, seed int, logf logger) {
+		s := newSchedule(t, *worlds[seed%len(worlds)], seed, logf)
+		l := newLiar(s)
+		s.injectFaults(20 * time.Second)
+		l.check()
+		forged.Add(int64(l.forged))
+		published.Add(int64(len(l.published)))
+		named.Add(int64(l.named))
+	})
+}
+
+// A liar is the dishonest replica, together with the record of everything that any replica has signed.
+type liar struct {
+	*schedule
+	self   *simReplica
+	honest []*simReplica
+	lies   []func(seal *audit.Seal) // the ways in which it forges seals in this schedule
+
+	reports   []audit.HeadReport                   // by honest replicas
+	seals     map[audit.Hash]*audit.Published      // by the root of the epoch log, with every cosignature so far
+	published map[uint64]*audit.Published          // for each epoch, the first seal that a majority could have cosigned
+	covered   map[audit.Hash]map[*simWriter]uint64 // by a seal's root, what had been released when it was first signed
+
+	forged, named int
+}
+
+func (s *schedule) lies(r *simReplica) bool { return s.liar != nil && r == s.liar.self }
+
+func newLiar(s *schedule) *liar {
+	l := &liar{
+		schedule: s, self: s.replicas[0], honest: s.replicas[1:],
+		seals: map[audit.Hash]*audit.Published{}, published: map[uint64]*audit.Published{}, covered: map[audit.Hash]map[*simWriter]uint64{},
+	}
+	s.liar = l
+	l.lies = []func(*audit.Seal){l.lowerALane, l.dropALane, l.closeALane, l.reviveALane, l.shorten}
+	pause := pick(s, 200*time.Millisecond, time.Second)
+	var act func()
+	act = func() {
+		pick(s, l.forgeASeal, l.forgeASeal, l.forgeASeal, l.forgeASeal, l.scribble)()
+		l.check()
+		s.in(s.upTo(2*pause), act)
+	}
+	s.in(s.upTo(6*time.Second), act)
+	return l
+}
+
+// overhear records a statement that some replica has just signed.
+func (l *liar) overhear(st audit.Statement) {
+	switch st := st.(type) {
+	case *audit.HeadReport:
+		if st.Signer != l.self.name {
+			l.reports = append(l.reports, *st)
+		}
+	case *audit.Seal:
+		if st.Signer != l.self.name && audit.SealFault(l.Accord, nil, st) != nil {
+			l.fatalf("%s, which is honest, signed a false seal", st.Signer)
+		}
+		if l.seals[st.LogRoot()] == nil {
+			own := st.Cosignature()
+			l.SignAs(own, l.self.name)
+			l.seals[st.LogRoot()] = &audit.Published{Seal: *st, Cosignatures: []audit.Cosignature{*own}}
+			l.covered[st.Root()] = map[*simWriter]uint64{}
+			for _, w := range l.writers {
+				l.covered[st.Root()][w] = w.released
+			}
+		}
+		if p := l.seals[st.LogRoot()]; len(p.Cosignatures) == 1 {
+			p.Seal = *st // the same root may come with better reasons
+		}
+	case *audit.Cosignature:
+		p := l.seals[st.LogRoot]
+		if !slices.ContainsFunc(p.Cosignatures, func(co audit.Cosignature) bool { return co.Signer == st.Signer }) {
+			p.Cosignatures = append(p.Cosignatures, *st)
+			l.cosignedByOneMore(p)
+		}
+	case *audit.Finding:
+		if st.Kind() == "lying-replica" && st.Verify(l.Accord) == nil {
+			l.named++
+			if st.Subject != l.self.name {
+				l.fatalf("%s, which is honest, is named a liar", st.Subject)
+			}
+		}
+	}
+}
+
+func (l *liar) even() bool { return len(l.replicas)%2 == 0 }
+
+// cosignedByOneMore checks a seal at the moment when it could first be published.
+func (l *liar) cosignedByOneMore(p *audit.Published) {
+	seal := &p.Seal
+	if len(p.Cosignatures) != l.Accord.Majority() {
+		return
+	}
+	l.log("epoch %d of %s could be published", seal.Epoch, seal.Signer)
+	rival := l.published[seal.Epoch]
+	if rival == nil {
+		l.published[seal.Epoch] = p
+	}
+	if !l.even() {
+		return
+	}
+	if rival != nil {
+		l.fatalf("epoch %d has two roots", seal.Epoch)
+	}
+	if seal.Length < simEpoch/2 {
+		l.fatalf("epoch %d is sealed after %v", seal.Epoch, seal.Length)
+	}
+	// What was released before the previous seal existed must be in this one, or in a lane that has been closed.
+	for _, w := range l.writers {
+		if released := l.covered[seal.Previous][w]; rules.HeadIn(seal, w.id).Size < released && l.closing(w.id) == nil {
+			l.fatalf("epoch %d hides records of %s, which had released %d an epoch earlier", seal.Epoch, w.id, released)
+		}
+		if closing := l.closing(w.id); closing != nil && closing.Seal.Epoch < seal.Epoch && seal.Entry(w.id) != nil {
+			l.fatalf("the records of %s are sealed a second time in epoch %d", w.id, seal.Epoch)
+		}
+	}
+}
+
+// closing returns the first seal that closes a lane and could be published, or nil.
+func (l *liar) closing(id audit.LaneID) *audit.Published {
+	for _, epoch := range slices.Sorted(maps.Keys(l.published)) {
+		if e := l.published[epoch].Seal.Entry(id); e != nil && e.Closed {
+			return l.published[epoch]
+		}
+	}
+	return nil
+}
+
+// check tries to prove that each tap's last released record is missing from its lane.
+func (l *liar) check() {
+	for _, w := range l.writers {
+		if w.released == 0 {
+			continue
+		}
+		release := audit.Release{Lane: w.id, Index: w.released - 1}
+		own := audit.HeadReport{Epoch: 1, Lanes: []audit.HeldLane{{Lane: w.id, Fenced: true}}}
+		l.SignAs(&own, l.self.name)
+		fences := []audit.HeadReport{own}
+		for _, r := range l.reports {
+			known := slices.ContainsFunc(fences, func(f audit.HeadReport) bool { return f.Signer == r.Signer })
+			if held := r.Held(w.id); held.Size <= release.Index && held.Fenced && !known {
+				fences = append(fences, r)
+			}
+		}
+		l.accuse(&audit.NonInclusionProof{Release: release, Fences: fences})
+		if p := l.closing(w.id); p != nil && p.Seal.Entry(w.id).Head.Size < w.released {
+			if l.even() {
+				l.fatalf("%s released %d records, and is closed at %d", w.id, w.released, p.Seal.Entry(w.id).Head.Size)
+			}
+			l.accuse(&audit.NonInclusionProof{Release: release, Closing: p})
+		}
+	}
+}
+
+func (l *liar) accuse(proof *audit.NonInclusionProof) {
+	id := proof.Release.Lane
+	l.SignAs(&proof.Release, id.Tap)
+	f := &audit.Finding{Cause: audit.ReceiptMissing, Subject: id.Tap, Lane: id.Number, Epoch: 1, NonInclusion: proof}
+	l.SignAs(f, l.self.name)
+	if f.Verify(l.Accord) == nil {
+		l.fatalf("the operator is accused: %s", f.Detail())
+	}
+}
+
+// falsify changes the liar's own report, before it is signed.
+func (l *liar) falsify(r *audit.HeadReport) {
+	r.Length = pick(l.schedule, 0, r.Length, r.Length, 24*time.Hour)
+	r.Lanes = nil
+	for _, w := range slices.SortedFunc(slices.Values(l.writers), func(x, y *simWriter) int { return x.id.Compare(y.id) }) {
+		size := uint64(0)
+		if l.chance(0.05) {
+			size = uint64(len(l.Lanes[w.id].Records)) + pick[uint64](l.schedule, 0, 2) // which nobody else may have
+		}
+		r.Lanes = append(r.Lanes, audit.HeldLane{Lane: w.id, Size: size, Fenced: true})
+	}
+}
+
+// awake returns the honest replicas that are running, in a random order.
+func (l *liar) awake() []*simReplica {
+	awake := slices.DeleteFunc(slices.Clone(l.honest), func(r *simReplica) bool { return r.dead || l.now < r.resumes })
+	l.rand.Shuffle(len(awake), func(i, j int) { awake[i], awake[j] = awake[j], awake[i] })
+	return awake
+}
+
+// forgeASeal makes a seal for the open epoch, or a rival of the last one, and shows it to each honest replica in a ledger
+// of its own. If enough of them cosign, or now and then anyway, it writes that seal to the shared ledger.
+func (l *liar) forgeASeal() {
+	state := l.As(l.self.name)
+	epoch := max(1, state.LastSealed()+pick[uint64](l.schedule, 0, 1, 1))
+	previous := state.Seal(epoch - 1)
+	seal := &audit.Seal{Epoch: 1, Previous: l.Accord.ID()}
+	if previous != nil {
+		seal = previous.Next()
+	}
+	seal.Reports = l.chooseReports(seal)
+	for _, w := range l.writers {
+		if previous != nil && (previous.ClosedEarlier(w.id) || previous.Entry(w.id) != nil && previous.Entry(w.id).Closed) {
+			continue
+		}
+		from := rules.HeadIn(previous, w.id)
+		size, fenced := from.Size, l.chance(0.5)
+		for _, r := range seal.Reports {
+			size, fenced = max(size, r.Held(w.id).Size), fenced && r.Held(w.id).Fenced
+		}
+		head := l.HeadAt(w.id, min(size, uint64(len(l.Lanes[w.id].Records))))
+		seal.Cut = append(seal.Cut, audit.Entry{Head: head, FromSize: from.Size, From: from.Counters.Totals, Closed: fenced})
+	}
+	seal.Derive(previous)
+	if len(seal.Cut) > 0 && l.chance(0.6) {
+		pick(l.schedule, l.lies...)(seal)
+	}
+	slices.SortFunc(seal.Cut, func(x, y audit.Entry) int { return x.Head.Lane.Compare(y.Head.Lane) })
+	length := seal.Length
+	seal.Derive(previous)
+	seal.Length = length
+	l.shownTo(l.self, l.View).Sign(seal)
+	l.forged++
+
+	forgery, _ := l.View.After(state.ReplaceSeal(seal))
+	for _, r := range l.awake() {
+		// It may first have to catch up with earlier seals.
+		for view, more := forgery, true; more; {
+			txns, err := l.cosign(r, l.shownTo(r, view))
+			view, _ = view.After(txns...)
+			more = err == nil && len(txns) > 0
+		}
+	}
+	if p := l.seals[seal.LogRoot()]; len(p.Cosignatures) > 1 || l.chance(0.01) {
+		l.log("the liar writes its seal of epoch %d", epoch)
+		l.Commit(state.ReplaceSeal(seal))
+		for _, co := range p.Cosignatures {
+			l.Commit(rules.Create(rules.FactEntry(&co)))
+		}
+		l.broadcast()
+	}
+}
+
+// chooseReports asks the honest replicas for fresh reports, perhaps with a lane fenced. It returns the liar's own report,
+// with a choice of all that it has ever heard. The choice is usually a majority's for the seal's epoch.
+func (l *liar) chooseReports(seal *audit.Seal) []audit.HeadReport {
+	var edges []rules.Edge
+	if len(l.writers) > 0 && l.chance(0.3) {
+		edges = []rules.Edge{{Previous: audit.Head{Lane: l.writers[max(0, len(l.writers)-1-l.rand.IntN(2))].id}, Fence: true}}
+	}
+	for _, r := range l.awake() {
+		if l.chance(0.6) {
+			l.report(r, l.local(r), seal.Epoch, edges)
+		}
+	}
+	own := audit.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: simEpoch}
+	l.falsify(&own)
+	l.SignAs(&own, l.self.name)
+	chosen, want, anyEpoch := []audit.HeadReport{own}, l.Accord.Majority(), l.chance(0.15)
+	if l.chance(0.15) {
+		want--
+	}
+	for _, i := range l.rand.Perm(len(l.reports)) {
+		r := l.reports[i]
+		known := slices.ContainsFunc(chosen, func(c audit.HeadReport) bool { return c.Signer == r.Signer })
+		if len(chosen) < want && !known && (anyEpoch || r.Previous == seal.Previous) {
+			chosen = append(chosen, r)
+		}
+	}
+	for len(chosen) < l.Accord.Majority() && l.chance(0.5) {
+		chosen = append(chosen, own)
+	}
+	return chosen
+}
+
+func (l *liar) anEntry(seal *audit.Seal) *audit.Entry { return &seal.Cut[l.rand.IntN(len(seal.Cut))] }
+
+func (l *liar) lowerALane(seal *audit.Seal) {
+	e := l.anEntry(seal)
+	e.Head = l.HeadAt(e.Head.Lane, e.FromSize)
+}
+
+func (l *liar) dropALane(seal *audit.Seal) {
+	id := l.anEntry(seal).Head.Lane
+	seal.Cut = slices.DeleteFunc(seal.Cut, func(e audit.Entry) bool { return e.Head.Lane == id })
+}
+
+func (l *liar) closeALane(seal *audit.Seal) { l.anEntry(seal).Closed = true }
+
+// reviveALane puts a closed lane into the seal again, from its start. The vaults have pruned its exchanges, so they would miss the reveals.
+func (l *liar) reviveALane(seal *audit.Seal) {
+	for _, w := range l.writers {
+		if !slices.ContainsFunc(seal.Cut, func(e audit.Entry) bool { return e.Head.Lane == w.id }) {
+			size := uint64(0)
+			for _, r := range seal.Reports {
+				size = max(size, r.Held(w.id).Size)
+			}
+			seal.Cut = append(seal.Cut, audit.Entry{Head: l.HeadAt(w.id, min(size, uint64(len(l.Lanes[w.id].Records))))})
+			return
+		}
+	}
+}
+
+func (l *liar) shorten(seal *audit.Seal) { seal.Length /= 2 }
+
+// scribble writes one of the unsigned entries falsely, or erases cosignatures.
+func (l *liar) scribble() {
+	state := l.As(l.self.name)
+	switch open := state.OpenLanes(); {
+	case len(open) > 0 && l.chance(0.1):
+		l.Commit(rules.ForgetLane(pick(l.schedule, open...)))
+	case l.chance(0.2):
+		l.Commit(state.TickTo(l.self.name, state.Now()+l.span()))
+	default:
+		l.Commit(kv.Txn{DeletePrefix: []string{(&audit.Cosignature{Epoch: state.LastSealed()}).Key()}})
+	}
+	l.broadcast()
+}
