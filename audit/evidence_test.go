@@ -134,10 +134,11 @@ func TestATamperedBundleSaysWhatIsWrong(t *testing.T) {
 			p.Justify(&b.Published.Seal, nil)
 			p.Sign(&b.Published.Seal, "replica-0")
 		}, "cosigned another root"},
-		"one cosignature":    {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures = b.Published.Cosignatures[:1] }, "cosigned by 1 replicas"},
-		"one cosigner twice": {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }, "the root"},
-		"the office cosigns": {func(p *parties, b *audit.Bundle) { p.Sign(&b.Published.Cosignatures[1], "office-0") }, "cosignature lacks a valid signature"},
-		"no previous root":   {func(_ *parties, b *audit.Bundle) { b.Previous = nil }, "the link to the previous root"},
+		"one cosignature":        {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures = b.Published.Cosignatures[:1] }, "cosigned by 1 replicas"},
+		"one cosigner twice":     {func(_ *parties, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }, "the root"},
+		"the office cosigns":     {func(p *parties, b *audit.Bundle) { p.Sign(&b.Published.Cosignatures[1], "office-0") }, "cosignature lacks a valid signature"},
+		"no previous root":       {func(_ *parties, b *audit.Bundle) { b.Previous = nil }, "the link to the previous root"},
+		"a longer compact range": {func(_ *parties, b *audit.Bundle) { b.Published.Seal.Earlier = make(audit.CompactRange, 2) }, "has 2 hashes, and needs 1"},
 		"another previous root": {func(p *parties, b *audit.Bundle) {
 			p.records, p.previous = nil, nil
 			b.Previous = new(p.publish())
