@@ -46,12 +46,6 @@ type Node struct {
 	Gateways []string `toml:"gateways,omitempty"` // the gateways behind a tap, preferred first
 }
 
-// A Model is a declared model: the name that clients ask for, and the digest of its weights.
-type Model struct {
-	Name   string `toml:"name"`
-	Digest Hash   `toml:"digest"`
-}
-
 // A Duration is a time.Duration with a text form such as "1h".
 type Duration struct{ time.Duration }
 
@@ -115,7 +109,7 @@ func (t *Terms) code(c *canon.Coder) {
 	t.Policy.code(c)
 	canon.List(c, &t.Models, func(m *Model, c *canon.Coder) {
 		c.Name(&m.Name)
-		m.Digest.code(c)
+		m.Profile.code(c)
 	})
 	canon.List(c, &t.Nodes, func(n *Node, c *canon.Coder) {
 		c.Name(&n.Name)
@@ -171,7 +165,7 @@ func (t *Terms) check() error {
 	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
 	want(len(t.Models) > 0, "the accord declares no model")
 	for i, m := range t.Models {
-		want(validName.MatchString(m.Name), "model name %q must be lower-case letters, digits, dots and dashes", m.Name)
+		errs = append(errs, m.check())
 		want(!slices.ContainsFunc(t.Models[:i], func(o Model) bool { return o.Name == m.Name }), "model %s is declared twice", m.Name)
 	}
 	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}
@@ -222,6 +216,7 @@ type Accord struct {
 	id        Hash
 	byName    map[string]Node
 	byKey     map[Key]Node
+	digests   []Hash     // of each model's profile
 	amendment *Amendment // the amendment that introduced these terms; nil for the first terms
 	previous  *Accord    // the accord before that amendment
 	loss      *Loss      // set only on the first terms of an accord that succeeds a lost one; see Loss
@@ -236,6 +231,9 @@ func NewAccord(t Terms) (*Accord, error) {
 	a.id = sha256.Sum256(canon.Append([]byte(tagPrefix+"accord\n"), t.code))
 	for _, n := range t.Nodes {
 		a.byName[n.Name], a.byKey[n.Key] = n, n
+	}
+	for i := range t.Models {
+		a.digests = append(a.digests, t.Models[i].Digest())
 	}
 	return a, nil
 }
@@ -263,12 +261,19 @@ func (a *Accord) Names(role Role) []string {
 // Majority returns the number of replicas that form a quorum.
 func (a *Accord) Majority() int { return len(a.Names(Replica))/2 + 1 }
 
-// Model returns the digest declared under the given name.
-func (a *Accord) Model(name string) (Hash, bool) {
-	for _, m := range a.Models {
-		if m.Name == name {
-			return m.Digest, true
+// Model returns the model that is declared under the given name, or nil, and the digest of its profile.
+// The caller must not change the model.
+func (a *Accord) Model(name string) (*Model, Hash) {
+	for i := range a.Models {
+		if a.Models[i].Name == name {
+			return &a.Models[i], a.digests[i]
 		}
 	}
-	return Hash{}, false
+	return nil, Hash{}
+}
+
+// Declares reports whether a model's name stands for the profile with the given digest.
+func (a *Accord) Declares(name string, profile Hash) bool {
+	m, digest := a.Model(name)
+	return m != nil && digest == profile
 }

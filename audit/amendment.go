@@ -178,7 +178,13 @@ const CancelTime = 30 * time.Second
 // ended and been sealed first. Otherwise an honest answer could be judged against terms that no longer
 // declare its model.
 func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
-	if !slices.ContainsFunc(a.Models, func(m Model) bool { return !slices.Contains(t.Models, m) }) {
+	kept := 0
+	for i := range t.Models {
+		if a.Declares(t.Models[i].Name, t.Models[i].Digest()) {
+			kept++
+		}
+	}
+	if kept >= len(a.Models) {
 		return sealed + 2
 	}
 	// An exchange can run for MaxAge plus CancelTime, and its records can arrive up to Policy.Silence
@@ -192,14 +198,15 @@ func (a *Accord) Earliest(t *Terms, sealed uint64) uint64 {
 	return sealed + 3 + uint64((a.Policy.MaxAge.Duration+CancelTime+silence)/epoch)
 }
 
-// Serves reports whether a model name stands for the same declared weights in the given epoch and under
+// Serves reports whether a model name stands for the same profile in the given epoch and under
 // all later terms. A tap serves only such models, because it cannot know in which epoch an answer will
-// fall, and an answer from weights that are not declared in that epoch is a mismatch.
+// fall, and an answer from a profile that is not declared in that epoch is a mismatch.
 func (a *Accord) Serves(name string, epoch uint64) bool {
-	digest, ok := a.Model(name)
+	m, digest := a.Model(name)
+	ok := m != nil
 	for oldest := a.At(epoch); ok && a != oldest; {
 		a = a.previous
-		ok = slices.Contains(a.Models, Model{name, digest})
+		ok = a.Declares(name, digest)
 	}
 	return ok
 }

@@ -24,12 +24,13 @@ type Bundle struct {
 func (*Bundle) kind() string { return "bundle" }
 
 // bundleVersion is the first byte of a bundle's body. Bundles are kept for ever, so they need a version.
-const bundleVersion = 1
+const bundleVersion = 2
 
 func (b *Bundle) body(c *canon.Coder) {
 	version := uint8(bundleVersion)
 	c.U8(&version)
-	c.Require(version == bundleVersion, "a bundle of another version")
+	c.Require(version != 1, "a bundle of format version 1, which only a release of that version can verify")
+	c.Require(version == bundleVersion, "a bundle of an unknown version")
 	canon.List(c, &b.Amendments, codeSigned)
 	canon.Optional(c, &b.Previous, (*Published).code)
 	b.Published.code(c)

@@ -94,7 +94,7 @@ type Finding struct {
 	// The Cause says which of the remaining fields are set, and what they mean.
 	Length     time.Duration
 	Count      uint64
-	Unanswered [3]uint64 // input bytes, by Party
+	Unanswered [Parties]uint64 // input bytes, by Party
 
 	Head         *Head
 	Next         *LaneClaim

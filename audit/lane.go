@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math/bits"
 
 	"github.com/tapseal/tapseal/internal/canon"
 )
@@ -65,12 +66,15 @@ const (
 	Open FinishReason = iota // the exchange has not ended
 
 	// The operator's gateway may give these reasons.
-	Stop        // the model ended its answer
-	Length      // the answer reached max_tokens
-	Cancelled   // the gateway stopped the answer, and claims that the tap asked it to
-	Aborted     // the operator ended it early
-	Overloaded  // refused: the model has no room
-	Unavailable // refused: the request cannot be stored in the vaults, or the model is not loaded
+	Stop           // the model ended its answer
+	Length         // the answer reached max_tokens, or the end of the context
+	Cancelled      // the gateway stopped the answer, and claims that the tap asked it to
+	Aborted        // the operator ended it early, or its engine failed
+	Overloaded     // refused: the model has no room
+	Unavailable    // refused: the request cannot be stored in the vaults, or the engine is down
+	Unauthorized   // refused: the engine does not accept the client's credentials
+	ContextTooLong // refused: the prompt does not fit in the model's context
+	Rejected       // the engine cannot handle this input, which it may find out part way through the answer
 
 	// Only the tap records these.
 	Disconnected // the connection to the gateway ended
@@ -80,12 +84,39 @@ const (
 	OverAge      // the exchange ran for longer than Policy.MaxAge
 )
 
-var finishReasonNames = [...]string{"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "disconnected", "client-gone", "slow-reader", "uncommitted", "over-age"}
+// LastPieceReason is the highest finish reason that a gateway may give.
+const LastPieceReason = Rejected
+
+var finishReasonNames = [...]string{
+	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long", "rejected",
+	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age",
+}
 
 func (e FinishReason) String() string { return finishReasonNames[e] }
 
-// Refusal reports whether e is one of the operator's refusal codes.
-func (e FinishReason) Refusal() bool { return e == Overloaded || e == Unavailable }
+// Complete reports whether the model itself ended the answer. Only such an answer has a [Usage].
+func (e FinishReason) Complete() bool { return e == Stop || e == Length }
+
+// Refusal reports whether e is a reason that can only be given before any output.
+func (e FinishReason) Refusal() bool { return Overloaded <= e && e <= ContextTooLong }
+
+// Usage is an engine's count of the tokens in an exchange. Clients are shown it, so it is committed and
+// replayed like the answer's text.
+type Usage struct {
+	Prompt     uint32
+	Completion uint32 // including those of the reasoning
+	Reasoning  uint32 // 0 if the engine does not count them apart
+}
+
+// UsageSize is the length of an encoded [Usage].
+const UsageSize = 12
+
+// Code describes the encoding of the counts.
+func (u *Usage) Code(c *canon.Coder) {
+	c.U32(&u.Prompt)
+	c.U32(&u.Completion)
+	c.U32(&u.Reasoning)
+}
 
 // A Party says who ended an exchange.
 type Party uint8
@@ -94,9 +125,15 @@ const (
 	ByOperator Party = iota
 	ByClient
 	ByTap
+	// ByInput means that the operator's engine ended it, and blames what the client sent. Any client can
+	// cause that, and the operator can also claim it falsely, so it is counted apart from both.
+	ByInput
+
+	// Parties is the number of parties.
+	Parties = int(ByInput) + 1
 )
 
-func (p Party) String() string { return [...]string{"operator", "client", "tap"}[p] }
+func (p Party) String() string { return [...]string{"operator", "client", "tap", "input"}[p] }
 
 // By returns the party that is responsible for the finish reason.
 func (e FinishReason) By() Party {
@@ -105,8 +142,21 @@ func (e FinishReason) By() Party {
 		return ByClient
 	case Uncommitted, OverAge:
 		return ByTap
+	case Unauthorized, ContextTooLong, Rejected:
+		return ByInput
 	}
 	return ByOperator
+}
+
+// Padded rounds a size up to 32, 64, 128 or a multiple of 256. It leaves 0 as it is.
+//
+// Every size that a tap records is padded. On a quiet link, a frame holds one token of one answer, and the
+// lengths of an answer's tokens are enough to confirm a guess of its text.
+func Padded(size uint32) uint32 {
+	if size == 0 || size > 128 {
+		return (size + 255) &^ 255
+	}
+	return max(32, uint32(1)<<bits.Len32(size-1))
 }
 
 // A RecordKind says what a record commits to.
@@ -123,7 +173,7 @@ const (
 // single record shows which exchange or which bytes of the lane it holds.
 type Totals struct {
 	Exchanges uint64 // exchange records with output
-	Bytes     uint64 // bytes of output in frame records
+	Bytes     uint64 // the padded sizes of frame records
 }
 
 func (t *Totals) code(c *canon.Coder) {
@@ -148,7 +198,7 @@ func (t Totals) After(r *Record) Totals {
 //	        FrameRecord               ExchangeRecord
 //	Frame   the frame's number        the frame of the exchange's last piece
 //	Number  how many pieces it has    the exchange's number
-//	Size    bytes in all its pieces   bytes in the whole answer
+//	Size    bytes in all its pieces   bytes in the whole answer     (both [Padded])
 //	Digest  the root over its leaves  the [Digest] of the whole exchange
 //
 // Frames are numbered from 1 on each connection. Connections and exchanges are numbered from 1 in each
@@ -160,25 +210,27 @@ type Record struct {
 	First  uint64       // the frame of an exchange's first piece, or 0 if it had none
 	Frame  uint64       // a frame's number, or the frame of an exchange's last piece
 	Number uint64       // an exchange's number, or how many pieces a frame has
-	Size   uint32       // bytes of output
+	Size   uint32       // bytes of output, padded
+	Nonce  Nonce        // what the tap added to Digest
 	Digest Hash         // an exchange's last digest, or the root over a frame's leaves
 	Totals Totals       // of the lane, this record included
 }
 
 // RecordSize is the length of every encoded record.
-const RecordSize = 83
+const RecordSize = 99
 
 func (r *Record) code(c *canon.Coder) {
 	canon.Enum(c, &r.Kind, DisconnectRecord)
 	canon.Enum(c, &r.Finish, OverAge)
 	by := r.Finish.By()
-	canon.Enum(c, &by, ByTap)
+	canon.Enum(c, &by, ByInput)
 	c.Require(by == r.Finish.By(), "wrong party for the finish reason")
 	c.U32(&r.Conn)
 	c.U64(&r.First)
 	c.U64(&r.Frame)
 	c.U64(&r.Number)
 	c.U32(&r.Size)
+	c.Fixed(r.Nonce[:])
 	r.Digest.code(c)
 	r.Totals.code(c)
 }
@@ -194,20 +246,38 @@ func ParseRecord(data []byte) (r Record, err error) {
 
 // Counters are what a tap has counted on a lane so far. Each [Head] carries them.
 type Counters struct {
-	Totals                  // those of the last record
-	Oldest        uint64    // an exchange's number; every exchange below it has ended and has its record
-	Admitted      uint64    // requests passed to the operator
-	AdmittedBytes uint64    // the total size of those requests
-	Unanswered    [3]uint64 // the total size of the requests that got no output, by the Party that ended them
+	Totals               // those of the last record
+	Oldest        uint64 // an exchange's number; every exchange below it has ended and has its record
+	Admitted      uint64 // requests passed to the operator
+	AdmittedBytes uint64 // the sum of those requests' padded sizes
+
+	// Begun counts the exchanges that have had output. Those beyond Totals.Exchanges are still open, and
+	// cannot be drawn by request yet. If the lane closes, they never can.
+	Begun uint64
+	// Delivered is the bytes of output that a client was waiting for, without padding, and rounded down to
+	// a multiple of [DeliveredUnit].
+	Delivered uint64
+
+	// These count the exchanges that did not run to their end, by the Party that ended them.
+	Unanswered [Parties]uint64 // the sum of the padded sizes of the requests that got no output
+	Refused    [Parties]uint64 // the number of those requests
+	CutShort   [Parties]uint64 // the number of answers that had output
 }
+
+// DeliveredUnit is the precision of [Counters.Delivered]. An exact count would undo the padding.
+const DeliveredUnit = 1024
 
 func (t *Counters) code(c *canon.Coder) {
 	t.Totals.code(c)
 	c.U64(&t.Oldest)
 	c.U64(&t.Admitted)
 	c.U64(&t.AdmittedBytes)
-	for i := range t.Unanswered {
-		c.U64(&t.Unanswered[i])
+	c.U64(&t.Begun)
+	c.U64(&t.Delivered)
+	for _, counts := range [...]*[Parties]uint64{&t.Unanswered, &t.Refused, &t.CutShort} {
+		for i := range counts {
+			c.U64(&counts[i])
+		}
 	}
 }
 

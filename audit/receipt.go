@@ -4,7 +4,9 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tapseal/tapseal/internal/canon"
@@ -19,15 +21,29 @@ import (
 // from the hash.
 type Salt [32]byte
 
-// Digest combines the hashes of an exchange's text and metadata into the hash that a tap commits. The
-// text is the request and the answer. The metadata is what else a replay must use or reproduce, such as
-// the batch size at each token.
-func Digest(text, metadata Hash) Hash {
-	const tag = tagPrefix + "digest\n"
-	var b [len(tag) + 64]byte
+// A Nonce is random bytes that a tap draws for a frame, once that frame has arrived. Every hash that the
+// tap then publishes about the frame depends on it. Without it, the operator could try variations of a
+// frame until a receipt spelled out some bits of its choosing.
+type Nonce [16]byte
+
+// Blind mixes a tap's nonce into the hash of an exchange's metadata. The metadata is what a replay must
+// use or reproduce, besides the text.
+func Blind(nonce Nonce, metadata Hash) Hash {
+	const tag = "blind\n" // short, so that the input is a single block of SHA-256
+	var b [len(tag) + len(nonce) + len(metadata)]byte
 	copy(b[:], tag)
-	copy(b[len(tag):], text[:])
-	copy(b[len(tag)+32:], metadata[:])
+	copy(b[len(tag):], nonce[:])
+	copy(b[len(tag)+len(nonce):], metadata[:])
+	return sha256.Sum256(b[:])
+}
+
+// Digest returns the hash that a tap commits for an exchange, given the hash of its text and the result of
+// [Blind]. The text is the request and the answer. The digest is an RFC 6962 leaf hash, so that it goes
+// into a frame's tree as it is.
+func Digest(text, blinded Hash) Hash {
+	var b [1 + 2*len(text)]byte
+	copy(b[1:], text[:])
+	copy(b[1+len(text):], blinded[:])
 	return sha256.Sum256(b[:])
 }
 
@@ -37,24 +53,22 @@ const MaxPieces = 1 << 17
 // A Leaf represents one piece in the Merkle tree of its frame.
 type Leaf struct {
 	Digest Hash   // of the exchange up to and including the piece
-	Size   uint32 // the length of that piece's text
+	Size   uint32 // the piece's share of the frame's padded size
 }
 
-// Hash returns the leaf's hash in the frame's tree.
-func (l Leaf) Hash() Hash {
-	var b [36]byte
-	copy(b[:], l.Digest[:])
-	binary.BigEndian.PutUint32(b[32:], l.Size)
-	return LeafHash(b[:])
-}
-
-// FrameTree builds the tree over a frame's leaves, of which there must be at least one.
-func FrameTree(leaves []Leaf) Tree {
-	hashes := make([]Hash, len(leaves), 2*len(leaves)+16)
-	for i, l := range leaves {
-		hashes[i] = l.Hash()
+// FrameTree builds the tree over a frame's leaves. One more leaf comes after them, with the nonce and all
+// their sizes. The root therefore fixes which piece holds each byte of the frame, and yet a receipt shows
+// no size.
+//
+// The tree reuses the memory of spare, which may be nil.
+func FrameTree(nonce Nonce, leaves []Leaf, spare Tree) Tree {
+	const tag = "\x00" + tagPrefix + "sizes\n" // the zero makes it a leaf hash
+	hashes := slices.Grow(spare.nodes[:0], 2*len(leaves)+20)
+	sizes := append(append(make([]byte, 0, len(tag)+len(nonce)+4*len(leaves)), tag...), nonce[:]...)
+	for i := range leaves {
+		hashes, sizes = append(hashes, leaves[i].Digest), binary.BigEndian.AppendUint32(sizes, leaves[i].Size)
 	}
-	return NewTree(hashes)
+	return NewTree(append(hashes, sha256.Sum256(sizes)))
 }
 
 // A Release is a tap's signed statement that a majority of replicas has stored one frame's record. An
@@ -97,24 +111,31 @@ func (r *Release) Matches(rec *Record) bool {
 // its Release and call [Receipt.Covers].
 type Receipt struct {
 	Release  Release
-	Piece    uint32 // the index of the client's piece in the frame
-	Size     uint32 // the length of that piece's text
-	Path     []Hash // the piece's inclusion path to Release.Root
+	Leaf     uint32 // the position of the client's piece in the frame's tree
+	Path     []Hash // the inclusion path from there to Release.Root
 	Salt     Salt   // needed to compute the hash of the text
-	Metadata Hash   // the hash of the exchange's metadata, which the client does not see
+	Metadata Hash   // the blinded hash of the exchange's metadata, which the client does not see
+
+	// The hash of the text includes how the answer ended. A stream need not show all of that, so the receipt
+	// does. A client should check that it agrees with whatever the response did show.
+	Finish FinishReason // Open, unless the piece was the answer's last
+	Usage  Usage        // zero unless Finish is complete
 }
 
-const receiptPrefix = "ts1."
+const receiptPrefix = "ts2."
 
 var receiptEncoding = base64.RawURLEncoding.Strict()
 
 func (r *Receipt) code(c *canon.Coder) {
 	codeSigned(&r.Release, c)
-	c.U32(&r.Piece)
-	c.U32(&r.Size)
+	c.U32(&r.Leaf)
 	canon.List(c, &r.Path, (*Hash).code)
 	c.Fixed(r.Salt[:])
 	r.Metadata.code(c)
+	canon.Enum(c, &r.Finish, LastPieceReason)
+	if r.Finish.Complete() {
+		r.Usage.Code(c)
+	}
 }
 
 // Append appends the receipt as one line of printable ASCII.
@@ -128,6 +149,9 @@ func (r *Receipt) Append(dst []byte) []byte {
 
 // ParseReceipt decodes a receipt, which it does not verify.
 func ParseReceipt(text string) (*Receipt, error) {
+	if strings.HasPrefix(text, "ts1.") {
+		return nil, fmt.Errorf("%w: a receipt of format version 1, which only a release of that version can check", canon.ErrMalformed)
+	}
 	rest, ok := strings.CutPrefix(text, receiptPrefix)
 	data, err := receiptEncoding.DecodeString(rest)
 	if !ok || err != nil || receiptEncoding.EncodedLen(len(data)) != len(rest) {
@@ -140,8 +164,10 @@ func ParseReceipt(text string) (*Receipt, error) {
 // Covers checks that the released frame includes an exchange with the given text hash. A client
 // computes that hash from its request and the answer, with TextHash in package link.
 func (r *Receipt) Covers(text Hash) error {
-	leaf := Leaf{Digest(text, r.Metadata), r.Size}
-	if err := CheckPath(leaf.Hash(), uint64(r.Piece), uint64(r.Release.Pieces), r.Path, r.Release.Root); err != nil {
+	if r.Leaf >= r.Release.Pieces {
+		return errors.New("the receipt is for no piece of its frame")
+	}
+	if err := CheckPath(Digest(text, r.Metadata), uint64(r.Leaf), uint64(r.Release.Pieces)+1, r.Path, r.Release.Root); err != nil {
 		return fmt.Errorf("the receipt is not for this request and response: %w", err)
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 // list both to encode and to decode.
 
 // tagPrefix starts everything that Tapseal hashes or signs under a domain tag.
-const tagPrefix = "tapseal/v1/"
+const tagPrefix = "tapseal/v2/"
 
 // Domain returns the domain-separation prefix for one purpose under this accord. Because of it, a hash
 // or signature that was made for one purpose or accord is never valid for another.

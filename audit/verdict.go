@@ -42,11 +42,19 @@ func (r *Reveal) Verify(a *Accord) error {
 	return a.checkSigned(r, r.Epoch, Vault)
 }
 
+// MaxOutput returns the most bytes of text that an answer of the given number of tokens may have. A tap
+// has no tokenizer, so this is how it enforces max_tokens.
+func MaxOutput(tokens uint32) int { return 256 * int(tokens) }
+
+// MaxMetadata returns the most bytes of replay metadata that an answer of the given number of tokens may
+// have, under a profile that allows perToken for each. There is room for a final hash as well.
+func MaxMetadata(tokens uint32, perToken uint8) int { return int(perToken)*int(tokens) + len(Hash{}) }
+
 // MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
-// largest prompt; the longest answer, at 255 bytes of text and 3 of metadata for each token; a 36-byte
-// [Leaf] for each piece of the fullest frame; and the fixed fields.
+// largest prompt; the longest answer, with its metadata; a 36-byte [Leaf] for each piece of the fullest
+// frame; and the fixed fields.
 func (p *Policy) MaxOpening() int {
-	return int(p.MaxBody) + int(p.MaxTokens)*(255+3) + MaxPieces*36 + 1024
+	return int(p.MaxBody) + MaxOutput(p.MaxTokens) + MaxMetadata(p.MaxTokens, MaxMetadataPerToken) + MaxPieces*36 + 1024
 }
 
 // LargestOpening is an upper bound on [Policy.MaxOpening] for any valid policy.
@@ -73,9 +81,9 @@ type Reason uint8
 const (
 	Undecided          Reason = iota // there is no verdict yet; never the reason of a vote
 	Replayed                         // the replay gave the committed text and metadata
-	TextDiffers                      // the replay gave different text
-	MetadataDiffers                  // the text is the same, but the tokens' lengths, the finish reason or the model's final state differ
-	UndeclaredModel                  // the answer names weights that the accord does not declare for the requested model
+	TextDiffers                      // the replay gave different text, or another ending or token counts
+	MetadataDiffers                  // the text is the same, but the engine's state differs
+	UndeclaredModel                  // the answer names a profile that the accord does not declare for the requested model
 	ImpossibleMetadata               // no run of the model could have had the committed metadata
 	DeadlinePassed                   // the operator posted no opening in time
 	BadOpening                       // the operator posted something that does not match the committed hash

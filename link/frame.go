@@ -1,117 +1,81 @@
 package link
 
 import (
-	"encoding/binary"
-	"errors"
+	"crypto/sha256"
+	"math/rand/v2"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// An Engine runs models for a gateway. The small CPU model that stands in for a real one is an Engine,
-// and an adapter to a GPU server would be another.
+// An Engine runs models for a gateway. Whatever it emits, a [Replayer] must be able to emit again.
 type Engine interface {
-	// Start begins an exchange and returns without blocking.
+	// Start begins an exchange and returns without blocking. The engine must not change x.
 	//
 	// The engine calls emit with each piece of the answer. It makes one call at a time, from any
 	// goroutine, and perhaps before Start returns. The last piece has a finish reason, even if the
-	// exchange was cancelled or refused. emit must not block, and must not keep the piece or its
-	// slices.
+	// exchange was cancelled or refused. The pieces must satisfy a [Validator], or the tap hangs up. emit
+	// must not block, and must not keep the piece or its slices.
 	//
 	// cancel asks the engine to end the exchange early. It must not block or call emit itself. It may
 	// be called twice, or after the exchange has ended.
 	Start(x *Exchange, emit func(*Piece)) (cancel func())
 }
 
-// Steps is the metadata that a checker needs about each token, to replay an answer. The size of the
-// batch in which a token was computed changes the model's rounding, so a replay must use the same size.
-//
-// There is one step of three bytes for each token: two for the batch size, and one for the token's
-// length in bytes. Neither is ever 0.
-type Steps []byte
-
-// StepSize is the length of one step.
-const StepSize = 3
-
-// Append adds a step.
-func (s Steps) Append(batch, length int) Steps {
-	return append(s, byte(batch>>8), byte(batch), byte(length))
-}
-
-// Len returns the number of tokens.
-func (s Steps) Len() int { return len(s) / StepSize }
-
-// At returns the batch size and length in bytes of token i.
-func (s Steps) At(i int) (batch, length int) {
-	return int(binary.BigEndian.Uint16(s[i*StepSize:])), int(s[i*StepSize+2])
-}
-
-// A Piece is a run of whole tokens from one exchange's answer, with the metadata that a replay needs.
+// A Piece is the next part of one exchange's answer. Joining pieces is a matter of appending their text and
+// their metadata, so nothing that is hashed shows where one piece ended and the next began.
 type Piece struct {
 	Exchange uint64     // the exchange's number
-	Model    audit.Hash // the weights' digest, on the first piece only; zero on a refusal
-	Text     []byte
-	Steps    Steps
-	Finish   audit.FinishReason // Open on all but the last piece
-	State    audit.Hash         // a hash of the model's final state, on the last piece only; zero on a refusal
+	Profile  audit.Hash // the digest of the profile that made the answer; set on the first piece with output, and no other
+	Text     []byte     // events, as an [Encoder] writes them
+
+	// Metadata is for the engine's own replayer. The tap commits it, and shows it to nobody. It holds
+	// whatever else the answer depended on, if anything. It must also hold some bits of a running hash of the
+	// engine's state for each token, and the whole hash at the end of a complete answer. That exposes a
+	// change of weights that is too small to change the text, even if the answer is cut short.
+	Metadata []byte
+
+	Finish audit.FinishReason // Open on all but the last piece
+	Usage  audit.Usage        // zero unless Finish is complete
 }
 
-// PieceOverhead is the most that a piece's encoding takes beyond its text and steps.
-const PieceOverhead = 82
+// PieceOverhead is the most that a piece's encoding takes beyond its text and metadata.
+const PieceOverhead = 8 + 1 + 32 + 4 + 4 + 1 + audit.UsageSize
 
 // Code describes the piece's encoding on the link.
 func (p *Piece) Code(c *canon.Coder) {
 	c.U64(&p.Exchange)
-	first := p.Model != audit.Hash{}
+	first := p.Profile != audit.Hash{}
 	c.Bool(&first)
 	if first {
-		c.Fixed(p.Model[:])
-		c.Require(p.Model != audit.Hash{}, "empty model digest")
+		c.Fixed(p.Profile[:])
+		c.Require(p.Profile != audit.Hash{}, "empty profile digest")
 	}
 	c.Bytes(&p.Text)
-	c.Bytes((*[]byte)(&p.Steps))
-	canon.Enum(c, &p.Finish, audit.Unavailable)
-	if p.Finish != audit.Open {
-		c.Fixed(p.State[:])
+	c.Bytes(&p.Metadata)
+	canon.Enum(c, &p.Finish, audit.LastPieceReason)
+	if p.Finish.Complete() {
+		p.Usage.Code(c)
 	}
+}
+
+// Size returns how many bytes of output the piece adds to the draw. The token counts are output too, since
+// a client sees them. So even a complete answer without any text can be drawn.
+func (p *Piece) Size() uint32 {
+	if p.Finish.Complete() {
+		return uint32(len(p.Text)) + audit.UsageSize
+	}
+	return uint32(len(p.Text))
 }
 
 // Extend appends a copy of the exchange's next piece to p.
 func (p *Piece) Extend(next *Piece) {
-	if next.Model != (audit.Hash{}) {
-		p.Model = next.Model
+	if next.Profile != (audit.Hash{}) {
+		p.Profile = next.Profile
 	}
-	p.Text, p.Steps = append(p.Text, next.Text...), append(p.Steps, next.Steps...)
-	p.Finish, p.State = next.Finish, next.State
-}
-
-// Check returns an error if the piece is malformed. It does not compare the piece with the rest of its
-// exchange.
-func (p *Piece) Check() error {
-	if len(p.Steps)%StepSize != 0 {
-		return errors.New("a piece has part of a step")
-	}
-	total := 0
-	for i := range p.Steps.Len() {
-		batch, length := p.Steps.At(i)
-		if batch == 0 || length == 0 {
-			return errors.New("a piece has an empty batch or token")
-		}
-		total += length
-	}
-	switch {
-	case total != len(p.Text):
-		return errors.New("a piece's tokens do not add up to its text")
-	case total == 0 && p.Finish == audit.Open:
-		return errors.New("a piece has neither text nor a finish reason")
-	case total > 0 && p.Finish.Refusal():
-		return errors.New("a refusal has text")
-	case !utf8.Valid(p.Text):
-		return errors.New("a piece's text is not UTF-8")
-	}
-	return nil
+	p.Text, p.Metadata = append(p.Text, next.Text...), append(p.Metadata, next.Metadata...)
+	p.Finish, p.Usage = next.Finish, next.Usage
 }
 
 // HeartbeatInterval is how often an idle gateway sends an empty message, so that a tap can tell it from
@@ -130,4 +94,37 @@ func (f *Frame) Code(c *canon.Coder) {
 	c.U64(&f.Number)
 	canon.ListUpTo(c, audit.MaxPieces, &f.Pieces, (*Piece).Code)
 	c.Require(len(f.Pieces) > 0, "a frame has no pieces")
+}
+
+// A Slot says which piece one leaf of a frame's tree stands for.
+type Slot struct {
+	Piece uint32 // the piece's index in the frame
+	Size  uint32 // as in [audit.Leaf]
+}
+
+// Arrange turns a frame's pieces into the leaves of its tree, and returns the frame's padded size. It is
+// given a slot for each piece, in the frame's order and with [Piece.Size], and it changes them in place.
+//
+// It shuffles the slots by the tap's nonce, so that the operator cannot signal by where a client's leaf
+// falls. It then adds the padding to the last slot that has output, so that a sample which falls in the
+// padding opens that piece. A vault gets the nonce from the frame's record, and repeats both steps.
+func Arrange(nonce audit.Nonce, slots []Slot) (size uint32) {
+	// This is a Fisher-Yates shuffle. It is written out, because a tap and a vault must agree on it even if
+	// they were built with different releases of Go.
+	var random rand.ChaCha8
+	random.Seed(sha256.Sum256(nonce[:]))
+	for i := len(slots) - 1; i > 0; i-- {
+		j := random.Uint64() % uint64(i+1)
+		slots[i], slots[j] = slots[j], slots[i]
+	}
+	last := -1
+	for i, s := range slots {
+		if s.Size > 0 {
+			size, last = size+s.Size, i
+		}
+	}
+	if last >= 0 {
+		slots[last].Size += audit.Padded(size) - size
+	}
+	return audit.Padded(size)
 }

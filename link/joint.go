@@ -18,8 +18,8 @@ import (
 //
 // For a sample by byte, the committed digest covers the answer only up to the end of the piece that
 // holds the byte. So different samples need different amounts of the answer, and each has a [Prefix]
-// that says how much. For example, take an answer that came in three pieces of ten tokens. A sample in
-// its first piece needs a prefix of 10 tokens, and a sample by request needs all 30 and the finish reason.
+// that says how much. For example, take an answer that came in three pieces of ten bytes. A sample in
+// its first piece needs a prefix of 10 bytes, and a sample by request needs all 30 and the finish reason.
 type JointOpening struct {
 	Exchange Exchange
 	Answer   Piece    // up to the end of the longest prefix
@@ -36,23 +36,31 @@ type Prefix struct {
 
 // An Extent says how much of an answer is meant, counting from its start.
 type Extent struct {
-	Tokens   uint32
-	Finished bool // whether the finish reason is included, which may have come in a piece of its own
+	Text     uint32 // bytes of text
+	Metadata uint32 // bytes of metadata
+	Finished bool   // whether the finish reason is included, which may have come in a piece of its own
 }
 
 // Code describes the extent's encoding.
 func (e *Extent) Code(c *canon.Coder) {
-	c.U32(&e.Tokens)
+	c.U32(&e.Text)
+	c.U32(&e.Metadata)
 	c.Bool(&e.Finished)
 }
 
-// compare orders extents by their tokens. Of two with the same number, the finished one comes later.
+// Within reports whether other includes all that e does.
+func (e Extent) Within(other Extent) bool {
+	return e.Text <= other.Text && e.Metadata <= other.Metadata && (!e.Finished || e == other)
+}
+
+// compare orders the extents of one answer. Every piece but the last adds text, so the metadata need not
+// be compared.
 func (e Extent) compare(other Extent) int {
 	length := func(e Extent) uint64 {
 		if e.Finished {
-			return 2*uint64(e.Tokens) + 1
+			return 2*uint64(e.Text) + 1
 		}
-		return 2 * uint64(e.Tokens)
+		return 2 * uint64(e.Text)
 	}
 	return cmp.Compare(length(e), length(other))
 }
@@ -62,44 +70,35 @@ func comparePrefixes(a, b Prefix) int {
 }
 
 // Extent returns the extent of the whole piece.
-func (p *Piece) Extent() Extent { return Extent{uint32(p.Steps.Len()), p.Finish != audit.Open} }
-
-// Split divides a well-formed piece into the part within an extent and the rest. Both share the piece's
-// memory.
-func (p *Piece) Split(e Extent) (head, rest Piece) {
-	tokens, size := int(min(e.Tokens, uint32(p.Steps.Len()))), 0
-	for i := range tokens {
-		_, length := p.Steps.At(i)
-		size += length
-	}
-	head = Piece{Exchange: p.Exchange, Model: p.Model, Text: slices.Clip(p.Text[:size]), Steps: slices.Clip(p.Steps[:tokens*StepSize])}
-	rest = Piece{Exchange: p.Exchange, Text: p.Text[size:], Steps: p.Steps[tokens*StepSize:]}
-	if e.Finished {
-		head.Finish, head.State = p.Finish, p.State
-	} else {
-		rest.Finish, rest.State = p.Finish, p.State
-	}
-	return head, rest
+func (p *Piece) Extent() Extent {
+	return Extent{uint32(len(p.Text)), uint32(len(p.Metadata)), p.Finish != audit.Open}
 }
 
-// Hashes are the two hashes of a [Transcript].
-type Hashes struct{ Text, Metadata audit.Hash }
-
-// Digest returns the combined hash, which is what a tap commits.
-func (h Hashes) Digest() audit.Hash { return audit.Digest(h.Text, h.Metadata) }
+// Prefix returns as much of the piece as lies within an extent. The result shares the piece's memory.
+func (p *Piece) Prefix(e Extent) Piece {
+	head := Piece{
+		Exchange: p.Exchange, Profile: p.Profile,
+		Text:     slices.Clip(p.Text[:min(int(e.Text), len(p.Text))]),
+		Metadata: slices.Clip(p.Metadata[:min(int(e.Metadata), len(p.Metadata))]),
+	}
+	if e.Finished {
+		head.Finish, head.Usage = p.Finish, p.Usage
+	}
+	return head
+}
 
 // HashPrefixes returns the exchange's hashes at the end of each extent, in one pass over the request
-// and the answer. The answer must be well formed, and the extents in increasing order. An extent that
-// is longer than the answer covers all of its tokens.
+// and the answer. Each extent must be within the next. An extent that is longer than the answer covers all
+// of it.
 func HashPrefixes(a *audit.Accord, x *Exchange, answer *Piece, extents []Extent) []Hashes {
 	t, hashes := NewTranscript(a, x), make([]Hashes, len(extents))
-	rest, done := *answer, uint32(0)
 	for i, e := range extents {
-		var next Piece
-		next, rest = rest.Split(Extent{e.Tokens - done, e.Finished})
-		t.Add(&next)
-		done = e.Tokens
-		hashes[i].Text, hashes[i].Metadata = t.Hashes()
+		if done := t.Extent(); !done.Finished {
+			next := answer.Prefix(e)
+			next.Text, next.Metadata = next.Text[done.Text:], next.Metadata[done.Metadata:]
+			t.Add(&next)
+		}
+		hashes[i] = t.Hashes()
 	}
 	return hashes
 }
@@ -117,9 +116,9 @@ func Join(openings map[uint32]*Opening) *JointOpening {
 	return j
 }
 
-// maxPrefixes is the most digests that one exchange can have. The longest answer that an accord may allow
-// has 32,768 tokens, and each could be a piece. There may be one more piece with only the finish reason,
-// and then there is the exchange record.
+// maxPrefixes is the most digests that an honest exchange can have. The longest answer that an accord may
+// allow has 32,768 tokens, and each could be a piece. There may be one more piece with only the finish
+// reason, and then there is the exchange record.
 const maxPrefixes = 32768 + 2
 
 // Code describes the opening's canonical encoding.
@@ -138,7 +137,7 @@ func (j *JointOpening) Code(c *canon.Coder) {
 
 // PrefixSize returns how many bytes a joint opening needs for the prefix of a sample that falls in r.
 func PrefixSize(r *audit.Record) int {
-	const fixed, leaf = 4 + 4 + 1 + 4, 32 + 4
+	const fixed, leaf = 4 + 4 + 4 + 1 + 4, 32 + 4
 	if r.Kind == audit.FrameRecord {
 		return fixed + leaf*int(r.Number)
 	}
@@ -167,23 +166,21 @@ func (j *JointOpening) Extents() []Extent {
 // that would be room for bytes that nobody checks.
 func (j *JointOpening) Verify(a *audit.Accord, samples []audit.Sample, proofs []audit.Proof) ([]Hashes, bool) {
 	whole := j.Answer.Extent()
-	// The metadata's hash marks the end of an answer with an all-zero step (see [Transcript.Add]). A
-	// malformed answer could include such a step, and so hash the same as one that has finished.
-	if j.Answer.Check() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
+	if j.Answer.checkWhole() != nil || len(j.Prefixes) == 0 || j.Prefixes[len(j.Prefixes)-1].Extent != whole {
 		return nil, false
 	}
 	for i, p := range j.Prefixes {
 		unknownSample := uint64(p.Index) >= uint64(len(samples))
-		finishesEarly := p.Finished && p.Extent != whole
-		outOfOrder := i > 0 && comparePrefixes(j.Prefixes[i-1], p) >= 0
-		if unknownSample || finishesEarly || outOfOrder {
+		outOfOrder := i > 0 && (comparePrefixes(j.Prefixes[i-1], p) >= 0 || !j.Prefixes[i-1].Within(p.Extent))
+		if unknownSample || outOfOrder {
 			return nil, false
 		}
 	}
 	hashes := HashPrefixes(a, &j.Exchange, &j.Answer, j.Extents())
 	for i, p := range j.Prefixes {
-		digest, ok := Committed(samples[p.Index], &proofs[p.Index].Record, p.Leaves)
-		if !ok || digest != hashes[i].Digest() {
+		record := &proofs[p.Index].Record
+		digest, ok := Committed(samples[p.Index], record, p.Leaves)
+		if !ok || digest != hashes[i].Digest(record.Nonce) {
 			return nil, false
 		}
 	}
@@ -206,7 +203,7 @@ func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
 		return nil, err
 	}
 	// Growing the buffer as it filled would copy a large prompt several times.
-	room := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Steps)+1024)
+	room := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024)
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), canon.Append(room, j.Code))
 }
 

@@ -17,7 +17,7 @@ type Opening struct {
 }
 
 // Hashes returns the hashes of the text and the metadata that the opening claims.
-func (o *Opening) Hashes(a *audit.Accord) (text, meta audit.Hash) {
+func (o *Opening) Hashes(a *audit.Accord) Hashes {
 	t := NewTranscript(a, &o.Exchange)
 	t.Add(&o.Answer)
 	return t.Hashes()
@@ -25,13 +25,11 @@ func (o *Opening) Hashes(a *audit.Accord) (text, meta audit.Hash) {
 
 // Opens reports whether o is what the tap committed in r, the record that holds the sample.
 func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) bool {
-	// The metadata's hash marks the end of an answer with an all-zero step (see [Transcript.Add]). A
-	// malformed answer could include such a step, and so hash the same as one that has finished.
-	if o.Answer.Check() != nil {
+	if o.Answer.checkWhole() != nil {
 		return false
 	}
 	digest, ok := Committed(sample, r, o.Leaves)
-	return ok && digest == audit.Digest(o.Hashes(a))
+	return ok && digest == o.Hashes(a).Digest(r.Nonce)
 }
 
 // Committed returns the digest that the tap committed for a sample, given the record that holds it.
@@ -44,7 +42,7 @@ func Committed(sample audit.Sample, r *audit.Record, leaves []audit.Leaf) (diges
 		return r.Digest, len(leaves) == 0
 	}
 	i := sample.Piece(r, leaves)
-	if i < 0 || uint64(len(leaves)) != r.Number || audit.FrameTree(leaves).Root() != r.Digest {
+	if i < 0 || uint64(len(leaves)) != r.Number || audit.FrameTree(r.Nonce, leaves, audit.Tree{}).Root() != r.Digest {
 		return digest, false
 	}
 	return leaves[i].Digest, true

@@ -6,12 +6,16 @@
 //
 //  1. The tap sends the [Exchange] to a gateway in a [RequestBatch] (request.go).
 //  2. The gateway runs it on an [Engine], and sends the output back in frames. Each [Frame] has one
-//     [Piece] of every answer that has grown (frame.go).
+//     [Piece] of every answer that has grown (frame.go). An answer's text is a series of typed
+//     events (output.go).
 //  3. The tap feeds the request and the pieces to a [Transcript], and has the replicas store the
 //     transcript's digest (transcript.go).
 //  4. If the inspectors draw the exchange as a sample, the operator shows the checkers what was behind
 //     the digest, in an [Opening] (opening.go). All the openings of one exchange in an epoch are sent
 //     together, as an encrypted [JointOpening] (joint.go).
+//  5. Each checker has a [Replayer] compute the answer again, and compares the hashes (replay.go).
+//
+// To audit another kind of inference server, implement [Engine] and [Replayer] for it.
 //
 // Each type's Code method describes its canonical encoding, and serves for both encoding and decoding.
 //
@@ -21,56 +25,80 @@ package link
 import (
 	"encoding/binary"
 	"math"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Speaker is the role of a message in a chat.
-type Speaker uint8
-
-const (
-	System Speaker = iota
-	Developer
-	User
-	Assistant
-)
-
-// A Request is the canonical form of a chat completion request. The tap builds it from the client's
-// JSON, which neither the gateway nor the replayers ever see.
+// A Request is the canonical form of a request, with every default filled in. The tap translates each
+// dialect of the API into it. Neither the gateway nor the replayers ever see the client's own JSON.
 type Request struct {
-	Model       string
-	MaxTokens   uint32
-	Temperature float32
-	Seed        *uint64 // nil unless the client gave a seed
-	IgnoreEOS   bool    // generate up to MaxTokens even if the model ends its answer
-	Stream      bool
-	Prompt      []byte // the messages, each as AppendMessage writes it
+	Model     string
+	MaxTokens uint32
+
+	Temperature      float32 // from 0 to 2
+	TopP             float32 // from 0 to 1; 1 keeps every token
+	FrequencyPenalty float32 // from -2 to 2
+	PresencePenalty  float32 // from -2 to 2
+	Seed             *uint64 // nil unless the client gave a seed
+
+	IgnoreEOS bool // generate up to MaxTokens even if the model ends its answer
+	Stream    bool
+
+	// Prompt is the rest of the request, as a JSON object without white space. Its members are those of a
+	// chat completion request, in this order:
+	//
+	//	tools, tool_choice, parallel_tool_calls, response_format, stop, reasoning_effort, messages
+	//
+	// Only messages is always there. Inside a tool's definition or a JSON schema, the members keep the
+	// client's order, because an engine's chat template copies that into what the model reads.
+	// docs/formats.md has the exact form.
+	Prompt []byte
 }
 
-// AppendMessage appends one message to a prompt: the speaker, a four-byte length and the text.
-func AppendMessage(prompt []byte, speaker Speaker, text []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(append(prompt, byte(speaker)), uint32(len(text))), text...)
+// UserPrompt returns the prompt that has one message from the user, and nothing else. It replaces whatever
+// is not UTF-8 in the text.
+func UserPrompt(text string) []byte {
+	prompt, _ := jsontext.AppendQuote([]byte(`{"messages":[{"role":"user","content":`), text)
+	return append(prompt, "}]}"...)
 }
-
-// PromptTokens returns the prompt's length as an answer's "usage" field reports it: one token for every
-// four bytes.
-func (r *Request) PromptTokens() int { return (len(r.Prompt) + 3) / 4 }
 
 // codeSettings encodes or decodes every field but the prompt.
 func (r *Request) codeSettings(c *canon.Coder) {
 	c.Name(&r.Model)
 	c.U32(&r.MaxTokens)
-	bits := math.Float32bits(r.Temperature)
-	c.U32(&bits)
-	if c.Reading() {
-		r.Temperature = math.Float32frombits(bits)
-		c.Require(0 <= r.Temperature && r.Temperature <= 2, "temperature out of range")
-	}
+	codeFloat(c, &r.Temperature, 0, 2)
+	codeFloat(c, &r.TopP, 0, 1)
+	codeFloat(c, &r.FrequencyPenalty, -2, 2)
+	codeFloat(c, &r.PresencePenalty, -2, 2)
 	canon.Optional(c, &r.Seed, func(seed *uint64, c *canon.Coder) { c.U64(seed) })
 	c.Bool(&r.IgnoreEOS)
 	c.Bool(&r.Stream)
 }
+
+// codeFloat encodes or decodes the bits of a number, which must be in the given range.
+func codeFloat(c *canon.Coder, f *float32, low, high float32) {
+	bits := math.Float32bits(*f)
+	c.U32(&bits)
+	if c.Reading() {
+		*f = math.Float32frombits(bits)
+		c.Require(low <= *f && *f <= high, "a sampling parameter is out of range")
+	}
+}
+
+// A Date is a day in UTC, counted from 1 January 1970.
+type Date uint32
+
+const secondsPerDay = 24 * 60 * 60
+
+// DateOf returns the day of t.
+func DateOf(t time.Time) Date { return Date(max(t.Unix(), 0) / secondsPerDay) }
+
+// Time returns the midnight at which the day begins.
+func (d Date) Time() time.Time { return time.Unix(int64(d)*secondsPerDay, 0).UTC() }
 
 // An Exchange is a request that a tap has admitted, with the number and the random salts that the tap
 // gave it. The salts go into the exchange's hashes, so that a hash cannot confirm a guess of the text.
@@ -78,6 +106,9 @@ type Exchange struct {
 	Number   uint64     // unique in the tap's lane, and increasing on each connection
 	TextSalt audit.Salt // for the hash of the text; the client learns it from its receipt
 	MetaSalt audit.Salt // for the hash of the metadata; the client never learns it
+	// Date is the day on which the tap admitted the request. Some chat templates tell the model today's date,
+	// and an engine must give them this one, or its answer could not be replayed tomorrow.
+	Date Date
 	Request
 
 	// Authorization is the client's HTTP header of that name, which the operator needs. [Exchange.Code]
@@ -90,6 +121,7 @@ func (x *Exchange) Code(c *canon.Coder) {
 	c.U64(&x.Number)
 	c.Fixed(x.TextSalt[:])
 	c.Fixed(x.MetaSalt[:])
+	c.U32((*uint32)(&x.Date))
 	x.codeSettings(c)
 	c.Bytes(&x.Prompt)
 }

@@ -3,19 +3,22 @@ package link
 import (
 	"crypto/sha256"
 	"encoding"
+	"encoding/binary"
 	"hash"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// A Transcript is the two running hashes of one exchange. One is over the request and the answer's text.
-// The other is over the metadata that a replay needs: the model's digest, the [Steps] and how the answer
-// ended. They are separate so that a client, which never sees the metadata, can still check the text.
+// A Transcript is the two running hashes of one exchange. One is over what the client knows: the request,
+// the answer's text, and how it ended. The other is over what else a replay needs: the date, the profile's
+// digest and the engine's metadata. They are separate so that a client can check the first without ever
+// seeing the second.
 //
 // Neither hash depends on how the answer was split into pieces.
 type Transcript struct {
 	text, meta hash.Hash
+	extent     Extent   // how much of the answer has been added
 	started    bool     // whether Add has been called
 	scratch    [64]byte // spares an allocation for each piece
 }
@@ -23,7 +26,7 @@ type Transcript struct {
 // NewTranscript starts the transcript of an exchange, and hashes its request.
 func NewTranscript(a *audit.Accord, x *Exchange) *Transcript {
 	t := &Transcript{text: newTextHash(a, x.TextSalt, &x.Request), meta: sha256.New()}
-	t.meta.Write(append(a.Domain("metadata"), x.MetaSalt[:]...))
+	t.meta.Write(binary.BigEndian.AppendUint32(append(a.Domain("metadata"), x.MetaSalt[:]...), uint32(x.Date)))
 	return t
 }
 
@@ -39,42 +42,63 @@ func newTextHash(a *audit.Accord, salt audit.Salt, r *Request) hash.Hash {
 	return h
 }
 
-// TextHash returns the hash of a request and its answer's text, which is the half of a transcript that
-// a client can compute. Pass it to [audit.Receipt.Covers], and take the salt from the receipt.
-func TextHash(a *audit.Accord, salt audit.Salt, r *Request, text []byte) audit.Hash {
-	h := newTextHash(a, salt, r)
+// appendEnding appends what follows an answer's text in its hash, which is nothing while the answer is open.
+func appendEnding(b []byte, finish audit.FinishReason, u audit.Usage) []byte {
+	if finish == audit.Open {
+		return b
+	}
+	b = append(b, endMarker, byte(finish))
+	for _, count := range [...]uint32{u.Prompt, u.Completion, u.Reasoning} {
+		b = binary.BigEndian.AppendUint32(b, count)
+	}
+	return b
+}
+
+// TextHash returns the half of a transcript that a client can compute: the hash of its request, and of the
+// text that it received before the given receipt. Pass the result to [audit.Receipt.Covers].
+func TextHash(a *audit.Accord, receipt *audit.Receipt, r *Request, text []byte) audit.Hash {
+	h := newTextHash(a, receipt.Salt, r)
 	h.Write(text)
+	h.Write(appendEnding(nil, receipt.Finish, receipt.Usage))
 	return audit.Hash(h.Sum(nil))
 }
 
-// Add hashes the exchange's next piece. Over a whole answer, the metadata hash receives the model's
-// digest, then every step, and finally an all-zero step, the finish reason and the model's state. No
-// real step is zero, so the end cannot be confused with more steps.
+// Add hashes the exchange's next piece.
 func (t *Transcript) Add(p *Piece) {
 	t.text.Write(p.Text)
+	if p.Finish != audit.Open {
+		t.text.Write(appendEnding(t.scratch[:0], p.Finish, p.Usage))
+	}
 	if !t.started {
-		t.meta.Write(append(t.scratch[:0], p.Model[:]...))
+		t.meta.Write(append(t.scratch[:0], p.Profile[:]...))
 		t.started = true
 	}
-	t.meta.Write(p.Steps)
-	if p.Finish != audit.Open {
-		t.meta.Write(append(append(t.scratch[:0], 0, 0, 0, byte(p.Finish)), p.State[:]...))
-	}
+	t.meta.Write(p.Metadata)
+	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != audit.Open}
 }
 
-// Hashes returns the hashes of the text and of the metadata so far.
-func (t *Transcript) Hashes() (text, meta audit.Hash) {
+// Extent returns how much of the answer has been added.
+func (t *Transcript) Extent() Extent { return t.extent }
+
+// Hashes are the two hashes of a [Transcript].
+type Hashes struct{ Text, Metadata audit.Hash }
+
+// Hashes returns the hashes so far.
+func (t *Transcript) Hashes() Hashes {
 	sums := t.meta.Sum(t.text.Sum(t.scratch[:0]))
-	return audit.Hash(sums), audit.Hash(sums[32:])
+	return Hashes{audit.Hash(sums), audit.Hash(sums[32:])}
 }
 
-// Digest combines the two hashes into the one that a tap commits for the exchange so far.
-func (t *Transcript) Digest() audit.Hash { return audit.Digest(t.Hashes()) }
+// Digest returns the combined hash, which is what a tap commits in a record with the given nonce.
+func (h Hashes) Digest(nonce audit.Nonce) audit.Hash {
+	return audit.Digest(h.Text, audit.Blind(nonce, h.Metadata))
+}
 
 // Code saves or restores the transcript's state, so that hashing can resume in the middle of an answer.
 // The state includes up to one SHA-256 block of unhashed input, so protect it like the text itself.
 func (t *Transcript) Code(c *canon.Coder) {
 	c.Bool(&t.started)
+	t.extent.Code(c)
 	for _, h := range []*hash.Hash{&t.text, &t.meta} {
 		var state []byte
 		if !c.Reading() {

@@ -117,7 +117,7 @@ func LoadTerms(path string) (t audit.Terms, err error) {
 func Save(path string, t audit.Terms) error { return create(path, t, 0o644) }
 
 // versionLine starts every file that this package writes. One written by hand may leave it out.
-const versionLine = "version = 1"
+const versionLine = "version = 2"
 
 // versionPattern finds the version line anywhere in a file, since a tool that edits TOML may have moved
 // it.
@@ -130,8 +130,8 @@ func read(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "1" {
-		return fmt.Errorf("%s is of a version that this binary cannot read", path)
+	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "2" {
+		return fmt.Errorf("%s is of format version %s, and this release reads only version 2: use the release that wrote it, or make a new accord", path, stated[1])
 	}
 	data = versionPattern.ReplaceAll(data, nil)
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {

@@ -37,7 +37,7 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	terms := audit.Terms{
 		Name:   "test",
 		Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second),
-		Models: []audit.Model{{Name: "nano", Digest: audit.Hash{1}}},
+		Models: []audit.Model{Model("nano")},
 	}
 	host, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), 7000
 	for _, role := range audit.Roles {
@@ -90,4 +90,13 @@ func Eventually(t testing.TB, what string, done func() bool) {
 			t.Fatalf("gave up waiting: %s", what)
 		}
 	}
+}
+
+// Model returns a model that accepts every feature, for tests that need a valid declaration and no engine.
+// Each name gives a different profile.
+func Model(name string) audit.Model {
+	return audit.Model{Name: name, Profile: audit.Profile{
+		Engine: "none", Build: name, Context: 1 << 22, Accepts: audit.Features, MetadataPerToken: 1,
+		KnownAnswers: []audit.KnownAnswer{{MaxTokens: 1}},
+	}}
 }

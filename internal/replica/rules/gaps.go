@@ -210,7 +210,7 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		gaps        time.Duration
 		gapsCounted time.Duration // the part of gaps that an earlier seal has counted too
 		restarts    uint64
-		unanswered  [3]uint64 // bytes of requests, by who ended them
+		unanswered  [audit.Parties]uint64 // bytes of requests, by who ended them
 	}
 	used := map[string]usage{}
 	began := s.SealedAt(seal.Epoch - 1)
@@ -243,7 +243,8 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		if u.restarts > uint64(policy.RestartBudget) {
 			found = append(found, &audit.Finding{Cause: audit.RestartsOverBudget, Subject: tap, Count: u.restarts})
 		}
-		if u.unanswered[0]+u.unanswered[1]+u.unanswered[2] > policy.UnansweredBudget {
+		// Input that the engine rejected is left out, since any client can send as much of that as it likes.
+		if u.unanswered[audit.ByOperator]+u.unanswered[audit.ByClient]+u.unanswered[audit.ByTap] > policy.UnansweredBudget {
 			found = append(found, &audit.Finding{Cause: audit.InputOverBudget, Subject: tap, Unanswered: u.unanswered})
 		}
 	}

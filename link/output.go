@@ -1,0 +1,225 @@
+package link
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"slices"
+	"unicode/utf8"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// This file defines the text of an answer. A model says several kinds of things: reasoning, content for the
+// user, and calls of tools. They all go into one string of bytes, with a marker wherever the kind changes.
+// The markers are bytes that UTF-8 never uses, so nothing needs escaping, and an answer that has only content
+// is just that content. For example:
+//
+//	\xf9 I should look it up. \xf8 One moment. \xfa get_weather \xfb {"city":"Oslo"}
+//
+// (The spaces around the markers are only for reading.) An answer has exactly one encoding, so a client can
+// rebuild the bytes that were committed from the events that it was sent.
+
+// A Kind says what the text of an [Event] is.
+type Kind uint8
+
+const (
+	Content   Kind = iota // for the user; an answer starts in this kind
+	Reasoning             // the model's thinking
+	ToolCall              // the whole name of a tool, which begins a call
+	Arguments             // more of the arguments of the call that was just begun
+)
+
+const (
+	firstMarker = 0xf8 // the marker of a kind is this plus the kind
+	endMarker   = 0xff // comes before the finish reason in a transcript, and never in a text
+)
+
+func (k Kind) marker() byte { return firstMarker + byte(k) }
+
+const (
+	// MaxToolName is the most bytes in the name of a tool.
+	MaxToolName = 128
+	// MaxRuns is how often an answer may change its kind or begin a call. The tap writes up to a kilobyte of
+	// JSON each time, so there has to be a limit.
+	MaxRuns = 1024
+)
+
+// An Event is some text of one kind, in UTF-8.
+type Event struct {
+	Kind Kind
+	Text []byte
+}
+
+// ErrBadOutput means that an answer cannot be written as events.
+var ErrBadOutput = errors.New("malformed output")
+
+// An Encoder writes the events of one answer. The zero value is ready for the first.
+type Encoder struct {
+	kind Kind // of the text that is being written; never ToolCall
+	runs uint16
+}
+
+// Append appends an event to a piece's text. An event without text appends nothing, unless it is a ToolCall.
+//
+// It returns text unchanged, and [ErrBadOutput], if the event is not UTF-8, names no tool or too long a one,
+// continues no call, or begins more than [MaxRuns] runs.
+func (e *Encoder) Append(text []byte, event Event) ([]byte, error) {
+	switch {
+	case len(event.Text) == 0 && event.Kind != ToolCall:
+		return text, nil
+	case !utf8.Valid(event.Text):
+		return text, ErrBadOutput
+	case event.Kind == e.kind:
+		return append(text, event.Text...), nil
+	case !e.begin(event):
+		return text, ErrBadOutput
+	}
+	text = append(append(text, event.Kind.marker()), event.Text...)
+	if event.Kind == ToolCall {
+		text = append(text, Arguments.marker())
+	}
+	return text, nil
+}
+
+// begin starts a new run with the event, and reports whether that is allowed.
+func (e *Encoder) begin(event Event) bool {
+	longName := event.Kind == ToolCall && len(event.Text) > MaxToolName
+	if event.Kind > ToolCall || event.Kind == e.kind || len(event.Text) == 0 || longName || e.runs == MaxRuns {
+		return false
+	}
+	e.kind, e.runs = event.Kind, e.runs+1
+	if event.Kind == ToolCall {
+		e.kind = Arguments
+	}
+	return true
+}
+
+// check follows text that some other Encoder should have written, and reports whether one could have.
+func (e *Encoder) check(text []byte) bool {
+	if utf8.Valid(text) { // no markers, as in nearly every piece
+		return true
+	}
+	run, text := cutRun(text)
+	for utf8.Valid(run) {
+		if len(text) == 0 {
+			return true
+		}
+		kind := Kind(text[0] - firstMarker)
+		run, text = cutRun(text[1:])
+		if !e.begin(Event{kind, run}) {
+			return false
+		}
+		if kind == ToolCall {
+			if !utf8.Valid(run) || len(text) == 0 || text[0] != Arguments.marker() {
+				return false
+			}
+			run, text = cutRun(text[1:])
+		}
+	}
+	return false
+}
+
+// cutRun divides text before its first marker.
+func cutRun(text []byte) (run, rest []byte) {
+	i := slices.IndexFunc(text, func(b byte) bool { return b >= firstMarker })
+	if i < 0 {
+		return text, nil
+	}
+	return text[:i], text[i:]
+}
+
+// A Decoder reads the events of one answer. The zero value is ready for the first piece.
+type Decoder struct{ kind Kind }
+
+// Events returns the events in the text of the answer's next piece, which must be valid. They share its
+// memory, and none is empty. Range over the result once, to its end.
+func (d *Decoder) Events(text []byte) iter.Seq[Event] {
+	return func(yield func(Event) bool) {
+		for len(text) > 0 {
+			if text[0] >= firstMarker {
+				d.kind, text = Kind(text[0]-firstMarker), text[1:]
+			}
+			var run []byte
+			run, text = cutRun(text)
+			if len(run) > 0 && !yield(Event{d.kind, run}) {
+				return
+			}
+		}
+	}
+}
+
+// Collate returns a whole, valid answer in the order that an unstreamed one must have: all the reasoning,
+// then all the content, and then the calls. An unstreamed response has one field for each, so a client could
+// not rebuild any other order. The result may share the memory of text.
+func Collate(text []byte) []byte {
+	if utf8.Valid(text) {
+		return text
+	}
+	var (
+		collated []byte
+		e        Encoder
+	)
+	for _, kind := range []Kind{Reasoning, Content, ToolCall} {
+		for event := range new(Decoder).Events(text) {
+			if min(event.Kind, ToolCall) == kind {
+				collated, _ = e.Append(collated, event) // cannot fail, since the events were valid
+			}
+		}
+	}
+	return collated
+}
+
+// A Validator checks the pieces of one answer, in order. A tap accepts no others, and an engine's tests
+// should apply one too.
+type Validator struct {
+	output         Encoder
+	text, metadata int // how many more bytes the request's max_tokens allows
+	maxTokens      uint32
+	stream, begun  bool
+}
+
+// NewValidator returns a validator for the answer to a request, under a profile's limit on metadata.
+func NewValidator(r *Request, metadataPerToken uint8) Validator {
+	return Validator{
+		text: audit.MaxOutput(r.MaxTokens), metadata: audit.MaxMetadata(r.MaxTokens, metadataPerToken),
+		maxTokens: r.MaxTokens, stream: r.Stream,
+	}
+}
+
+// Check returns an error if p may not be the answer's next piece. The errors hold nothing from the piece.
+func (v *Validator) Check(p *Piece) error {
+	hasOutput, first := p.Size() > 0, !v.begun
+	v.begun = true
+	v.text, v.metadata = v.text-len(p.Text), v.metadata-len(p.Metadata)
+	switch {
+	case !hasOutput && (p.Finish == audit.Open || len(p.Metadata) > 0):
+		return errors.New("a piece without output has no finish reason, or has metadata")
+	case p.Finish.Refusal() && (hasOutput || !first):
+		return errors.New("a refusal comes with or after output")
+	case (p.Profile != audit.Hash{}) != (first && hasOutput):
+		return errors.New("the first piece with output must name a profile, and no other may")
+	case v.text < 0 || v.metadata < 0 || p.Usage.Completion > v.maxTokens:
+		return errors.New("an answer is longer than max_tokens")
+	case p.Usage.Reasoning > p.Usage.Completion || !p.Finish.Complete() && p.Usage != audit.Usage{}:
+		return errors.New("the token counts are impossible")
+	case !v.output.check(p.Text):
+		return ErrBadOutput
+	case !v.stream && hasOutput && !p.Finish.Complete():
+		return errors.New("an unstreamed answer must be one complete piece, or have no output")
+	case !v.stream && v.output.runs > 0 && !bytes.Equal(p.Text, Collate(p.Text)):
+		return errors.New("an unstreamed answer is not collated")
+	}
+	return nil
+}
+
+// checkWhole returns an error unless p could be an answer from its start, with its pieces joined.
+//
+// Whoever verifies an opening must call it. A transcript marks the end of the text with a byte that no valid
+// text has. Malformed text could include that byte, and so hash the same as an answer that has finished.
+func (p *Piece) checkWhole() error {
+	if p.Size() == 0 || !new(Encoder).check(p.Text) {
+		return ErrBadOutput
+	}
+	return nil
+}
