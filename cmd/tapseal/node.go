@@ -56,12 +56,12 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if err != nil {
 		return err
 	}
-	var names []string
+	var models []*audit.Model
 	for _, m := range self.Accord().Models {
-		names = append(names, m.Name)
+		models = append(models, &m)
 	}
 	engine := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
 	defer engine.Close()
 	self.SetReady(func() error { return nil })
-	return bare.Serve(ctx, listener, engine, names, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
+	return bare.Serve(ctx, listener, engine, models, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
 }

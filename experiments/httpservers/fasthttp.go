@@ -64,17 +64,16 @@ type response struct {
 	stream bool
 	ready  chan struct{}
 
-	mu     sync.Mutex
-	body   []byte
-	tokens int
-	last   bool
+	mu   sync.Mutex
+	body []byte
+	last bool
 }
 
 func (r *response) add(p *link.Piece) {
 	const head = `{"id":"chatcmpl-000000000000000000000000","created":1800000000,"model":"nano","object":"chat.completion`
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tokens, r.last = r.tokens+p.Steps.Len(), p.Finish != audit.Open
+	r.last = p.Finish != audit.Open
 	b := r.body
 	if r.stream {
 		b = append(b, "data: "+head+`.chunk","choices":[{"index":0,"delta":{"content":`...)
@@ -85,7 +84,7 @@ func (r *response) add(p *link.Piece) {
 	if !r.last {
 		b = append(b, `},"finish_reason":null}]}`+"\n\n"...)
 	} else {
-		b = strconv.AppendInt(append(b, `},"finish_reason":"length"}],"usage":{"completion_tokens":`...), int64(r.tokens), 10)
+		b = strconv.AppendInt(append(b, `},"finish_reason":"length"}],"usage":{"completion_tokens":`...), int64(p.Usage.Completion), 10)
 		b = append(b, "}}"...)
 		if r.stream {
 			b = append(b, "\n\ndata: [DONE]\n\n"...)

@@ -51,7 +51,7 @@ func serve(name string, paced bool) {
 		if name == "fasthttp" {
 			log.Fatal(serveFastHTTP(l, engine))
 		}
-		log.Fatal(bare.Serve(context.Background(), l, engine, []string{"nano"}, options))
+		log.Fatal(bare.Serve(context.Background(), l, engine, []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}, options))
 	}()
 
 	out := json.NewEncoder(os.Stdout)
@@ -111,7 +111,7 @@ func (f *frames) Start(x *link.Exchange, emit func(*link.Piece)) func() {
 }
 
 func (f *frames) run() {
-	text, steps := bytes.Repeat([]byte(" the"), openai.MaxTokens), make(link.Steps, link.StepSize*openai.MaxTokens)
+	text := bytes.Repeat([]byte(" the"), openai.MaxTokens)
 	cohorts := make([][]*answer, 1)
 	if f.paced {
 		cohorts = make([][]*answer, time.Second/pace/frameTime)
@@ -128,12 +128,12 @@ func (f *frames) run() {
 			if !f.paced && (a.made > 1 || !a.stream) {
 				a.made = a.all
 			}
-			piece = link.Piece{Text: text[:4*(a.made-a.sent)], Steps: steps[:link.StepSize*(a.made-a.sent)]}
+			piece = link.Piece{Text: text[:4*(a.made-a.sent)]}
 			switch {
 			case a.cancelled.Load():
 				piece.Finish = audit.Cancelled
 			case a.made == a.all:
-				piece.Finish = audit.Length
+				piece.Finish, piece.Usage = audit.Length, audit.Usage{Completion: uint32(a.all)}
 			case !a.stream:
 				return false
 			}

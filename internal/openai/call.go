@@ -17,8 +17,9 @@ const lastOverhead = 512
 
 // A Backend answers the server's calls. In production it is the tap.
 type Backend interface {
-	// Models returns the names of the declared models. The server refuses a call for any other model.
-	Models() []string
+	// Models returns the declared models. The server refuses a call for any other model, or for a feature
+	// that the model's profile does not accept. It calls Models for each request, and changes nothing in it.
+	Models() []*audit.Model
 
 	// Start begins a call, or refuses it by returning an error. The client sees an [*Error] as it is, and
 	// any other error as [ErrUnavailable]. Start must not block.
@@ -62,7 +63,8 @@ type output struct {
 	last    bool   // the response ends with this part
 }
 
-// Release sends text to the client. The text must be valid UTF-8, and holds the given number of tokens.
+// Release sends the next piece of the answer to the client. The pieces must satisfy a [link.Validator], except
+// that the last may have one of the tap's own finish reasons. Only their Text, Finish and Usage are used.
 //
 // Any finish reason except [audit.Open] ends the call. With Stop or Length the client gets a complete
 // answer. With any other reason it gets an error: after the text, if the answer is streamed, and instead of
@@ -70,7 +72,8 @@ type output struct {
 //
 // The receipt is the tap's proof that the text so far was recorded, as [audit.Receipt.Append] encodes it.
 // It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
-func (c *Call) Release(text []byte, tokens int, reason audit.FinishReason, receipt []byte) {
+func (c *Call) Release(p *link.Piece, receipt []byte) {
+	text, reason := p.Text, p.Finish
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
@@ -86,7 +89,7 @@ func (c *Call) Release(text []byte, tokens int, reason audit.FinishReason, recei
 		return
 	}
 	finish, cause := outcome(reason)
-	c.encoder.tokens += tokens
+	c.encoder.counts = p.Usage
 	if finish != "" {
 		out.body = slices.Grow(out.body, len(text)+len(text)/8+len(receipt)+lastOverhead)
 	}
@@ -127,6 +130,12 @@ func outcome(reason audit.FinishReason) (finish string, cause *Error) {
 		return "length", nil
 	case audit.Overloaded:
 		return "", ErrOverloaded
+	case audit.Unauthorized:
+		return "", errUnauthorized
+	case audit.ContextTooLong:
+		return "", errContext
+	case audit.Rejected:
+		return "", errRejected
 	case audit.OverAge:
 		return "", errOverAge
 	}

@@ -34,6 +34,11 @@ var (
 	errReceipts = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
 	errSlow     = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
 	errOverAge  = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
+
+	// These stand for an engine's refusals. The engine's own words never reach the client.
+	errUnauthorized = &Error{Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."}
+	errContext      = &Error{Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"}
+	errRejected     = &Error{Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas, images and the order of its messages."}
 )
 
 // clientError returns the error to show to a client. Anything but an [*Error] becomes [ErrUnavailable], so

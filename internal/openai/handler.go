@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -34,7 +33,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.reject(w, errMethod)
 	case !oneModel:
 		writeJSON(w, http.StatusOK, appendModels(nil, s.backend.Models()))
-	case slices.Contains(s.backend.Models(), name):
+	case s.model(name) != nil:
 		writeJSON(w, http.StatusOK, appendModel(nil, name))
 	default:
 		s.reject(w, ErrUnknownModel)

@@ -52,7 +52,7 @@ func (v *Verifier) Check(q *link.Request, text []byte, receipt string) (*audit.R
 	if err != nil {
 		return nil, err
 	}
-	if err := r.Covers(link.TextHash(v.accord, r.Salt, q, text)); err != nil {
+	if err := r.Covers(link.TextHash(v.accord, r, q, text)); err != nil {
 		return nil, err
 	}
 	if err := v.verification(&r.Release)(); err != nil {

@@ -43,9 +43,7 @@ var neutral = map[string][]string{
 	"annotations": {`[]`},
 }
 
-var speakers = map[string]link.Speaker{
-	"system": link.System, "developer": link.Developer, "user": link.User, "assistant": link.Assistant,
-}
+var roles = []string{"system", "developer", "user", "assistant"}
 
 // ParseRequest reads the body of a chat completion request, which it does not keep. A field whose value is
 // null counts as absent. Any error is an [*Error].
@@ -56,16 +54,22 @@ var speakers = map[string]link.Speaker{
 // includeUsage reports whether the client wants token counts at the end of a stream.
 func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
 	r := newReader(body)
-	q.Temperature = 1
+	q.Temperature, q.TopP = 1, 1
 	for name := range r.members() {
 		switch string(name) {
 		case "model":
 			q.Model = r.shortString()
 		case "messages":
-			q.Prompt = make([]byte, 0, len(body)) // a message is shorter than its JSON
-			for range r.elements() {
-				q.Prompt = readMessage(r, q.Prompt)
+			q.Prompt = append(make([]byte, 0, len(body)), `{"messages":[`...)
+			n := 0
+			for i := range r.elements() {
+				if i > 0 {
+					q.Prompt = append(q.Prompt, ',')
+				}
+				q.Prompt, n = readMessage(r, q.Prompt), n+1
 			}
+			r.require(n > 0, "messages")
+			q.Prompt = append(q.Prompt, "]}"...)
 		case "max_tokens", "max_completion_tokens":
 			n := uint32(r.int(1, MaxTokens))
 			if q.MaxTokens != 0 && q.MaxTokens != n {
@@ -124,13 +128,14 @@ func readOther(r *reader, name string) {
 
 // readMessage reads one element of "messages", and appends it to prompt.
 func readMessage(r *reader, prompt []byte) []byte {
-	var speaker link.Speaker
+	var role string
 	var hasRole, hasContent bool
 	r.text = r.text[:0]
 	for name := range r.members() {
 		switch string(name) {
 		case "role":
-			speaker, hasRole = speakers[r.shortString()]
+			role = r.shortString()
+			hasRole = slices.Contains(roles, role)
 			if !hasRole {
 				r.invalid("must be system, developer, user or assistant")
 			}
@@ -152,7 +157,8 @@ func readMessage(r *reader, prompt []byte) []byte {
 	}
 	r.require(hasRole, "role")
 	r.require(hasContent, "content")
-	return link.AppendMessage(prompt, speaker, r.text)
+	prompt = AppendString(append(prompt, `{"role":`...), role)
+	return append(AppendString(append(prompt, `,"content":`...), r.text), '}')
 }
 
 // readPart reads one part of a message whose content is an array, and appends its text to r.text.

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"time"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // This file encodes the JSON bodies of responses. A streamed answer is a series of server-sent events, with
@@ -31,11 +33,10 @@ type encoder struct {
 	head         []byte // the start of each of the response's JSON objects, up to its choices
 	includeUsage bool
 	begun        bool // a chunk of the stream has been encoded
-	promptTokens int
-	tokens       int // of the answer so far
+	counts       audit.Usage
 }
 
-func newEncoder(model string, stream, includeUsage bool, promptTokens int) encoder {
+func newEncoder(model string, stream, includeUsage bool) encoder {
 	var id [12]byte
 	binary.LittleEndian.PutUint64(id[:], rand.Uint64())
 	binary.LittleEndian.PutUint32(id[8:], rand.Uint32())
@@ -46,7 +47,7 @@ func newEncoder(model string, stream, includeUsage bool, promptTokens int) encod
 	}
 	b = strconv.AppendInt(append(b, `","created":`...), time.Now().Unix(), 10)
 	b = AppendString(append(b, `,"model":`...), model)
-	return encoder{head: append(b, `,"choices":[`...), includeUsage: includeUsage, promptTokens: promptTokens}
+	return encoder{head: append(b, `,"choices":[`...), includeUsage: includeUsage}
 }
 
 // completion appends a whole unstreamed answer.
@@ -77,9 +78,9 @@ func (e *encoder) chunk(b, text []byte, finish string) []byte {
 
 // usage appends the token counts, and closes the JSON object that head opened.
 func (e *encoder) usage(b []byte) []byte {
-	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(e.promptTokens), 10)
-	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(e.tokens), 10)
-	b = strconv.AppendInt(append(b, `,"total_tokens":`...), int64(e.promptTokens+e.tokens), 10)
+	b = strconv.AppendInt(append(b, `,"usage":{"prompt_tokens":`...), int64(e.counts.Prompt), 10)
+	b = strconv.AppendInt(append(b, `,"completion_tokens":`...), int64(e.counts.Completion), 10)
+	b = strconv.AppendInt(append(b, `,"total_tokens":`...), int64(e.counts.Prompt)+int64(e.counts.Completion), 10)
 	return append(b, "}}"...)
 }
 
@@ -90,13 +91,13 @@ func appendReceipt(b, receipt []byte) []byte {
 	return append(append(append(b, receiptComment...), receipt...), "\n\n"...)
 }
 
-func appendModels(b []byte, names []string) []byte {
+func appendModels(b []byte, models []*audit.Model) []byte {
 	b = append(b, `{"object":"list","data":[`...)
-	for i, name := range names {
+	for i, m := range models {
 		if i > 0 {
 			b = append(b, ',')
 		}
-		b = appendModel(b, name)
+		b = appendModel(b, m.Name)
 	}
 	return append(b, "]}"...)
 }

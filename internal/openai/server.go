@@ -30,7 +30,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -197,11 +196,14 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 	if err != nil {
 		return nil, clientError(err)
 	}
-	if !slices.Contains(s.backend.Models(), request.Model) {
+	if s.model(request.Model) == nil {
 		return nil, ErrUnknownModel
 	}
 	if int(request.MaxTokens) > s.MaxTokens {
 		return nil, errTooLong
+	}
+	if len(request.Prompt) > s.MaxBody {
+		return nil, errTooLarge
 	}
 	call := &Call{
 		Request:       request,
@@ -209,7 +211,7 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 		EveryRelease:  request.Stream && receipts != "",
 		stream:        request.Stream,
 		wake:          wake,
-		encoder:       newEncoder(request.Model, request.Stream, includeUsage, request.PromptTokens()),
+		encoder:       newEncoder(request.Model, request.Stream, includeUsage),
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {
@@ -220,6 +222,16 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 		cancel(why)
 	})
 	return call, nil
+}
+
+// model returns the declared model of the given name, or nil.
+func (s *server) model(name string) *audit.Model {
+	for _, m := range s.backend.Models() {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
 }
 
 // minUploadRate, in bytes a second, is the average rate that an upload must sustain after its first

@@ -9,29 +9,30 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
 )
 
-// Serve answers clients on l from the engine, which has the named models, until ctx ends.
-func Serve(ctx context.Context, l net.Listener, engine link.Engine, models []string, o openai.Options) error {
+// Serve answers clients on l from the engine, which has the given models, until ctx ends.
+func Serve(ctx context.Context, l net.Listener, engine link.Engine, models []*audit.Model, o openai.Options) error {
 	return openai.Serve(ctx, l, &backend{engine: engine, models: models}, o)
 }
 
 type backend struct {
 	engine    link.Engine
-	models    []string
+	models    []*audit.Model
 	exchanges atomic.Uint64
 }
 
-func (b *backend) Models() []string { return b.models }
+func (b *backend) Models() []*audit.Model { return b.models }
 
 func (b *backend) Start(call *openai.Call) (func(audit.FinishReason), error) {
-	x := &link.Exchange{Number: b.exchanges.Add(1), Request: call.Request, Authorization: call.Authorization}
+	x := &link.Exchange{Number: b.exchanges.Add(1), Date: link.DateOf(time.Now()), Request: call.Request, Authorization: call.Authorization}
 	call.Request.Prompt = nil                                // so that an open stream does not keep the prompt in memory
 	binary.BigEndian.PutUint64(x.TextSalt[:], rand.Uint64()) // nothing is hashed here, but the model's default seed comes from this salt
-	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p.Text, p.Steps.Len(), p.Finish, nil) })
+	cancel := b.engine.Start(x, func(p *link.Piece) { call.Release(p, nil) })
 	return func(audit.FinishReason) { cancel() }, nil
 }

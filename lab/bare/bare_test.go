@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/lab/bare"
@@ -19,7 +20,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go bare.Serve(t.Context(), l, engine, []string{"nano"}, openai.Options{})
+	go bare.Serve(t.Context(), l, engine, []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}, openai.Options{})
 	ask := func(members string) string {
 		response, err := http.Post("http://"+l.Addr().String()+"/v1/chat/completions", "application/json", strings.NewReader(
 			`{"model":"nano","messages":[{"role":"user","content":"hi"}],"max_tokens":50,"ignore_eos":true`+members+`}`))

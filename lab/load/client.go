@@ -138,22 +138,20 @@ func (c *client) send(a *arrival) error {
 func (c *client) compose(a *arrival, s *scratch) []byte {
 	var prefix int
 	s.text, prefix = a.appendPrompt(s.text[:0], c.Seed)
-	prompt := c.request.Prompt[:0]
-	b := openai.AppendString(append(s.body[:0], `{"model":`...), c.Model)
-	b = append(b, `,"messages":[`...)
+	b := append(c.request.Prompt[:0], `{"messages":[`...)
 	if prefix > 0 {
-		prompt = link.AppendMessage(prompt, link.System, s.text[:prefix])
 		b = append(openai.AppendString(append(b, `{"role":"system","content":`...), s.text[:prefix]), "},"...)
 	}
-	prompt = link.AppendMessage(prompt, link.User, s.text[prefix:])
-	b = openai.AppendString(append(b, `{"role":"user","content":`...), s.text[prefix:])
-	b = strconv.AppendInt(append(b, `}],"ignore_eos":true,"max_tokens":`...), int64(a.answer), 10)
+	prompt := append(openai.AppendString(append(b, `{"role":"user","content":`...), s.text[prefix:]), "}]}"...)
+	b = openai.AppendString(append(s.body[:0], `{"model":`...), c.Model)
+	b = append(append(b, ','), prompt[1:len(prompt)-1]...)
+	b = strconv.AppendInt(append(b, `,"ignore_eos":true,"max_tokens":`...), int64(a.answer), 10)
 	if a.stream {
 		b = append(b, `,"stream":true,"stream_options":{"include_usage":true}`...)
 	}
 	s.body = append(b, '}')
 	c.request = link.Request{
-		Model: c.Model, MaxTokens: uint32(a.answer), Temperature: 1, IgnoreEOS: true, Stream: a.stream, Prompt: prompt,
+		Model: c.Model, MaxTokens: uint32(a.answer), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: a.stream, Prompt: prompt,
 	}
 	if c.history != nil {
 		c.entry.Request = bytes.Clone(s.body)

@@ -15,7 +15,9 @@ import (
 // A Backend turns a Start function into an [openai.Backend] that serves the model nano.
 type Backend func(*openai.Call) (func(audit.FinishReason), error)
 
-func (Backend) Models() []string                                         { return []string{"nano"} }
+var models = []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}
+
+func (Backend) Models() []*audit.Model                                   { return models }
 func (b Backend) Start(c *openai.Call) (func(audit.FinishReason), error) { return b(c) }
 
 // Serve serves a backend until the test ends, and returns its address.
@@ -37,14 +39,14 @@ func Serve(t testing.TB, b Backend, o openai.Options) string {
 	return l.Addr().String()
 }
 
-// Receipt makes up a validly signed receipt from the named tap, for a request and the text so far. The
-// receipt puts that text in the second of a frame's three pieces.
-func Receipt(c *nodetest.Cluster, tap string, q *link.Request, text []byte) []byte {
-	r := audit.Receipt{Piece: 1, Size: 1, Salt: audit.Salt{1}, Metadata: audit.Hash{2}}
-	digest := audit.Digest(link.TextHash(c.Accord, r.Salt, q, text), r.Metadata)
-	frame := audit.FrameTree([]audit.Leaf{{Size: 7}, {Digest: digest, Size: r.Size}, {Size: 9}})
+// Receipt makes up a validly signed receipt from the named tap, for a request and the answer so far. The
+// receipt puts that answer in the second of a frame's three pieces.
+func Receipt(c *nodetest.Cluster, tap string, q *link.Request, answer *link.Piece) []byte {
+	r := audit.Receipt{Leaf: 1, Salt: audit.Salt{1}, Metadata: audit.Hash{2}, Finish: answer.Finish, Usage: answer.Usage}
+	digest := audit.Digest(link.TextHash(c.Accord, &r, q, answer.Text), r.Metadata)
+	frame := audit.FrameTree(audit.Nonce{3}, []audit.Leaf{{Size: 7}, {Digest: digest, Size: 1}, {Size: 9}}, audit.Tree{})
 	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 3, Root: frame.Root()}
-	r.Path = frame.AppendPath(nil, int(r.Piece))
+	r.Path = frame.AppendPath(nil, int(r.Leaf))
 	c.Sign(&r.Release, tap)
 	return r.Append(nil)
 }
