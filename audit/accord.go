@@ -277,3 +277,14 @@ func (a *Accord) Declares(name string, profile Hash) bool {
 	m, digest := a.Model(name)
 	return m != nil && digest == profile
 }
+
+// Profile returns a model whose profile has the given digest, under these terms or any earlier ones. It
+// returns nil if there has never been one.
+func (a *Accord) Profile(digest Hash) *Model {
+	for ; a != nil; a = a.previous {
+		if i := slices.Index(a.digests, digest); i >= 0 {
+			return &a.Models[i]
+		}
+	}
+	return nil
+}

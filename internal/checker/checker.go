@@ -43,6 +43,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/link"
 )
 
 // These limits bound a checker's memory. The checker does not know a blob's size until it asks a
@@ -243,7 +244,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	}
 	defer release()
 	a := c.self.Accord()
-	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *job) (result, error) {
+	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *link.Job) (result, error) {
 		c.replays.Inc()
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)

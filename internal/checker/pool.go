@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
 
-// This file is the checker's end of a replay. A job (vote.go) asks for one exchange to be run through the
+// This file is the checker's end of a replay. A [link.Job] asks for one exchange to be run through the
 // model again. The work is done by replayers, which are separate processes that connect to their checker.
 // replayer.go is their end.
 
@@ -63,9 +63,9 @@ func (p *pool) server() *rpc.Server {
 // replay runs j on the next free slot, and returns the result. It is the method that the checker calls,
 // whereas [pool.Replay] is the RPC that replayers call. A job may take any length of time, as long as the
 // slot sends heartbeats. If the slot is lost, replay returns errSlotLost, and does not try another slot.
-func (p *pool) replay(ctx context.Context, j *job) (result, error) {
-	buf := make([]byte, 0, len(j.exchange.Prompt)+len(j.steps)+1024)
-	o := offer{data: canon.Append(buf, j.code), answer: make(chan *checkerpb.Report, 1)}
+func (p *pool) replay(ctx context.Context, j *link.Job) (result, error) {
+	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
+	o := offer{data: canon.Append(buf, j.Code), answer: make(chan *checkerpb.Report, 1)}
 	select {
 	case p.offers <- o:
 	case <-ctx.Done():
@@ -73,7 +73,7 @@ func (p *pool) replay(ctx context.Context, j *job) (result, error) {
 	}
 	select {
 	case report := <-o.answer:
-		return parseReport(report, len(j.extents))
+		return parseReport(report, len(j.Extents))
 	case <-ctx.Done():
 		return result{}, ctx.Err()
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
@@ -22,7 +20,7 @@ import (
 )
 
 // This file is the replayer, a process that runs the model again for one checker. It opens several
-// streams to its checker, called slots, and each slot carries one job at a time. vote.go defines a job,
+// streams to its checker, called slots, and each slot carries one job at a time. A job is a [link.Job],
 // and pool.go is the checker's end of the slots.
 
 // slotsPerCore is above 1 so that a core stays busy while a job is in transit, and so that short replays
@@ -32,23 +30,29 @@ const slotsPerCore = 4
 // RunReplayer runs jobs for the checker whose key self holds, until ctx ends. A replayer keeps no state
 // and accepts no RPCs, so any number may be started or killed at any time. The checker's limit on the
 // openings in progress also bounds the size of the jobs that its replayers hold.
-func RunReplayer(ctx context.Context, self *node.Self) error {
-	r := &replayer{self: self, selfCheck: model.SelfCheck, replay: replay}
+//
+// engines returns the engine that replays a declared model, or nil if this replayer has none.
+func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) link.Replayer) error {
+	r := &replayer{self: self, engines: engines}
 	return r.run(ctx, slotsPerCore*runtime.GOMAXPROCS(0))
 }
 
-// A replayer offers slots to its checker. Its functions are fields so that tests can replace them.
+// A replayer offers slots to its checker.
 type replayer struct {
-	self      *node.Self
-	selfCheck func() error
-	replay    func(context.Context, *audit.Accord, *job) (result, error)
+	self    *node.Self
+	engines func(*audit.Model) link.Replayer
 
 	connected, busy atomic.Int64
 }
 
 func (r *replayer) run(ctx context.Context, slots int) error {
-	if err := r.selfCheck(); err != nil {
-		return fmt.Errorf("this machine does not compute the model exactly, and would accuse an honest operator: %w", err)
+	a := r.self.Accord()
+	for i := range a.Models {
+		if engine := r.engines(&a.Models[i]); engine != nil {
+			if err := link.CheckKnownAnswers(ctx, engine, &a.Models[i]); err != nil {
+				return fmt.Errorf("this machine does not compute the model exactly, and would accuse an honest operator: %w", err)
+			}
+		}
 	}
 	r.self.Gauge("replayer_slots", "Slots that are connected to the checker.", load(&r.connected))
 	r.self.Gauge("replayer_replaying", "Replays under way.", load(&r.busy))
@@ -112,11 +116,11 @@ func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClien
 func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 	r.busy.Add(1)
 	defer r.busy.Add(-1)
-	var j job
+	var j link.Job
 	var res result
-	err := canon.Decode(data, j.code)
+	err := canon.Decode(data, j.Code)
 	if err == nil {
-		res, err = r.replay(ctx, r.self.Accord(), &j)
+		res, err = r.replay(ctx, &j)
 	}
 	switch {
 	case err != nil:
@@ -136,17 +140,18 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 
 // replay runs the declared model on the job's request and metadata. It returns the hashes of each prefix
 // of the answer that the job's extents ask for.
-func replay(ctx context.Context, a *audit.Accord, j *job) (result, error) {
-	held := model.Declared()
-	i := slices.IndexFunc(held, func(m *model.Model) bool { return m.Digest() == j.model })
-	if i < 0 {
-		return result{}, fmt.Errorf("this replayer lacks the declared weights %s", j.model)
+func (r *replayer) replay(ctx context.Context, j *link.Job) (result, error) {
+	a := r.self.Accord()
+	var engine link.Replayer
+	if model := a.Profile(j.Profile); model != nil {
+		engine = r.engines(model)
 	}
-	answer, err := held[i].Replay(ctx, &j.exchange, j.steps, j.finish)
-	if errors.Is(err, model.ErrImpossible) {
+	if engine == nil {
+		return result{}, fmt.Errorf("this replayer has no engine for the profile %s", j.Profile)
+	}
+	hashes, _, err := j.Run(ctx, a, engine)
+	if errors.Is(err, link.ErrImpossible) {
 		return result{impossible: true}, nil
-	} else if err != nil {
-		return result{}, err
 	}
-	return result{hashes: link.HashPrefixes(a, &j.exchange, answer, j.extents)}, nil
+	return result{hashes: hashes}, err
 }

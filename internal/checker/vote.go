@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/link"
 )
@@ -13,34 +12,6 @@ import (
 // should be an opening: one sampled exchange, encrypted to the checkers. The function judge first
 // verifies that the opening is what the tap committed. It then has a replayer run the model again, and
 // compares the hashes.
-
-// A job is all that a replayer learns about an exchange. It leaves out the text, token lengths and
-// final state that the operator claimed, so a replayer can produce the committed hashes only by really
-// running the model.
-type job struct {
-	exchange link.Exchange
-	model    audit.Hash
-	steps    link.Steps // only the batch sizes; every length is 0
-	finish   audit.FinishReason
-	extents  []link.Extent // how far into the answer each of the wanted hashes reaches, in order
-}
-
-func newJob(o *link.JointOpening) *job {
-	j := &job{exchange: o.Exchange, model: o.Answer.Model, finish: o.Answer.Finish, extents: o.Extents()}
-	for i := range o.Answer.Steps.Len() {
-		batch, _ := o.Answer.Steps.At(i)
-		j.steps = j.steps.Append(batch, 0)
-	}
-	return j
-}
-
-func (j *job) code(c *canon.Coder) {
-	j.exchange.Code(c)
-	c.Fixed(j.model[:])
-	c.Bytes((*[]byte)(&j.steps))
-	canon.Enum(c, &j.finish, audit.Unavailable)
-	canon.List(c, &j.extents, (*link.Extent).Code)
-}
 
 // A result is the outcome of a replay.
 type result struct {
@@ -94,7 +65,7 @@ func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason
 // run, and in whatever order they see the reveals. Nothing that the operator puts in the blob causes an
 // error: an invalid blob gives no rulings, which means a vote of BadOpening. An error is always the
 // checker's own fault, and never becomes a vote.
-func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay func(*job) (result, error)) (rulings, error) {
+func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay func(*link.Job) (result, error)) (rulings, error) {
 	epoch := drawn.Draw.Epoch
 	opening, err := link.DecryptOpening(a, secret, epoch, blob)
 	if errors.Is(err, link.ErrBadBlob) {
@@ -108,11 +79,10 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	if !sound {
 		return nil, nil
 	}
-	digest, named := a.At(epoch).Model(opening.Exchange.Model)
-	declared := named && digest == opening.Answer.Model
+	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
-		replayed, err = replay(newJob(opening))
+		replayed, err = replay(opening.Job())
 		if err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package tap
 
 import (
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -19,7 +20,8 @@ import (
 //   - one exchange record for each answer that ends in the frame.
 //
 // A leaf and an exchange record both hold the exchange's digest: the hash of its request and of its
-// whole answer so far (see [link.Transcript]).
+// whole answer so far (see [link.Transcript]). The tap draws a nonce once the frame has arrived. It mixes
+// that into every digest and shuffles the leaves by it, so the operator can choose neither.
 
 // errGone replaces every error from a gateway's stream. The operator chooses the text of
 // such an error, and could use it to get plaintext into the tap's log.
@@ -28,13 +30,22 @@ var errGone = errors.New("the gateway is gone")
 // A commit is a frame, or a connection's end, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
-	index, end uint64       // its records are [index, end) in the lane; a frame record comes first
-	frame      link.Frame   // with no pieces, for a connection's end
-	exchanges  []*exchange  // one for each piece, or all that were open when the connection ended
-	digests    []audit.Hash // for each piece, its exchange's digest up to that piece
-	metadata   []audit.Hash // for each piece, the metadata's half of that digest, for the receipt
-	hashes     []audit.Hash // the leaf hashes, with room for the tree above them
-	tree       audit.Tree
+	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
+	frame      link.Frame  // with no pieces, for a connection's end
+	exchanges  []*exchange // one for each piece, or all that were open when the connection ended
+	pieces     []hashedPiece
+
+	slots  []link.Slot // these two are in the order of the tree's leaves
+	leaves []audit.Leaf
+	tree   audit.Tree
+}
+
+// A hashedPiece is what the tap has worked out about one of a frame's pieces.
+type hashedPiece struct {
+	digest  audit.Hash         // of its exchange, up to the piece
+	blinded audit.Hash         // the metadata's half of that digest, for the receipt
+	leaf    uint32             // the digest's position in the frame's tree
+	finish  audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
@@ -49,7 +60,7 @@ func (m *commit) recycle() {
 	clear(m.exchanges)
 	*m = commit{
 		frame: link.Frame{Pieces: m.frame.Pieces[:0]}, exchanges: m.exchanges[:0],
-		digests: m.digests[:0], metadata: m.metadata[:0], hashes: m.hashes[:0],
+		pieces: m.pieces[:0], slots: m.slots[:0], leaves: m.leaves[:0], tree: m.tree,
 	}
 	commits.Put(m)
 }
@@ -68,40 +79,55 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	}
 	c.frames = f.Number
 
-	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
-	// the next, because in a tight loop those misses overlap.
-	for i, x := range m.exchanges {
-		x.transcript.Add(&f.Pieces[i])
-	}
-	var size uint32
-	m.hashes = slices.Grow(m.hashes, 2*len(f.Pieces)+16) // and the nodes above them
+	frame := audit.Record{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
+	rand.Read(frame.Nonce[:])
+	frame.Size = m.hash(frame.Nonce)
+	frame.Digest = m.tree.Root()
+
+	s, records := c.session, []audit.Record{frame}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
-		text, metadata := x.transcript.Hashes()
-		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
-		m.digests, m.metadata, m.hashes = append(m.digests, leaf.Digest), append(m.metadata, metadata), append(m.hashes, leaf.Hash())
-		size += leaf.Size
-		x.size += leaf.Size
-		x.tokensLeft -= p.Steps.Len()
-		x.last = f.Number
 		if x.first == 0 {
 			x.first = f.Number
-			c.session.answered(x.admitted)
+			s.answered(x.admitted)
+			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
-	}
-	m.tree = audit.NewTree(m.hashes)
-
-	records := []audit.Record{{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces)), Size: size, Digest: m.tree.Root()}}
-	c.session.mu.Lock()
-	defer c.session.mu.Unlock()
-	for i, x := range m.exchanges {
-		if p := &f.Pieces[i]; p.Finish != audit.Open {
-			r := c.end(x, p.Finish, m.digests[i])
+		x.size, x.last = x.size+p.Size(), f.Number
+		if x.cancelled == audit.Open {
+			s.delivered += uint64(p.Size())
+		}
+		if p.Finish != audit.Open {
+			r := c.end(x, p.Finish, frame.Nonce, m.pieces[i].digest)
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 	}
-	m.index, m.end = c.session.append(records)
+	m.index, m.end = s.append(records)
 	return m, nil
+}
+
+// hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
+// padded size.
+func (m *commit) hash(nonce audit.Nonce) (size uint32) {
+	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
+	// the next, because in a tight loop those misses overlap.
+	for i, x := range m.exchanges {
+		x.transcript.Add(&m.frame.Pieces[i])
+	}
+	for i, x := range m.exchanges {
+		p, hashes := &m.frame.Pieces[i], x.transcript.Hashes()
+		blinded := audit.Blind(nonce, hashes.Metadata)
+		m.pieces = append(m.pieces, hashedPiece{digest: audit.Digest(hashes.Text, blinded), blinded: blinded, finish: p.Finish})
+		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: p.Size()})
+	}
+	size = link.Arrange(nonce, m.slots)
+	for leaf, slot := range m.slots {
+		m.pieces[slot.Piece].leaf = uint32(leaf)
+		m.leaves = append(m.leaves, audit.Leaf{Digest: m.pieces[slot.Piece].digest, Size: slot.Size})
+	}
+	m.tree = audit.FrameTree(nonce, m.leaves, m.tree)
+	return size
 }
 
 // check fills in m.exchanges, with the exchange of each piece. It returns an error if the frame breaks
@@ -118,21 +144,14 @@ func (c *conn) check(m *commit) error {
 	c.session.mu.Unlock()
 
 	for i, x := range m.exchanges {
-		p := &f.Pieces[i]
-		if err := p.Check(); err != nil {
-			return err
-		}
-		switch {
-		case x == nil:
+		if x == nil {
 			return errors.New("a piece is for no open exchange")
-		case x.checked == f.Number:
+		}
+		if x.checked == f.Number {
 			return errors.New("a frame has two pieces of one exchange")
-		case p.Steps.Len() > x.tokensLeft:
-			return errors.New("an answer is longer than max_tokens")
-		case !x.stream && p.Finish == audit.Open:
-			return errors.New("an unstreamed answer comes in pieces")
-		case x.first != 0 && (p.Model != audit.Hash{} || p.Finish.Refusal()):
-			return errors.New("a later piece names a model or refuses")
+		}
+		if err := x.validator.Check(&f.Pieces[i]); err != nil {
+			return err
 		}
 		x.checked = f.Number
 	}
@@ -148,10 +167,12 @@ func (c *conn) disconnect() *commit {
 	s.conns = slices.DeleteFunc(s.conns, func(other *conn) bool { return other == c })
 	m := new(commit)
 	var records []audit.Record
+	var nonce audit.Nonce
+	rand.Read(nonce[:])
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
 		x := c.open[number]
 		m.exchanges = append(m.exchanges, x)
-		records = append(records, c.end(x, audit.Disconnected, x.transcript.Digest()))
+		records = append(records, c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce)))
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))
@@ -166,19 +187,24 @@ func (c *conn) disconnect() *commit {
 // A gateway can say only that it cancelled an exchange. If the tap had asked for that, the record gives
 // the tap's reason instead, such as ClientGone. The same goes for an exchange that the tap had cancelled
 // when the connection ended.
-func (c *conn) end(x *exchange, reason audit.FinishReason, digest audit.Hash) audit.Record {
+func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, digest audit.Hash) audit.Record {
 	if x.cancelled != audit.Open && (reason == audit.Cancelled || reason == audit.Disconnected) {
 		reason = x.cancelled
 	}
-	// Count the input that the operator received without answering, under the party that ended the
-	// exchange. The accord has a budget for it.
-	if x.size == 0 {
-		c.session.counters.Unanswered[reason.By()] += uint64(x.input)
+	// Count what did not run to its end, under the party that ended it. The accord has budgets for that.
+	if counters := &c.session.counters; x.size == 0 {
+		counters.Unanswered[reason.By()] += uint64(x.input)
+		counters.Refused[reason.By()]++
+	} else if !reason.Complete() {
+		counters.CutShort[reason.By()]++
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil
 	delete(c.open, x.number)
-	return audit.Record{Kind: audit.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number, Size: x.size, Digest: digest}
+	return audit.Record{
+		Kind: audit.ExchangeRecord, Finish: reason, Conn: c.number, First: x.first, Frame: x.last, Number: x.number,
+		Size: audit.Padded(x.size), Nonce: nonce, Digest: digest,
+	}
 }
 
 // append stamps each record with the lane's running totals of exchanges and bytes, and adds the records
@@ -189,6 +215,7 @@ func (s *session) append(records []audit.Record) (first, end uint64) {
 		s.counters.Totals = s.counters.After(&records[i])
 		records[i].Totals = s.counters.Totals
 	}
+	s.counters.Delivered = s.delivered - s.delivered%audit.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {
 		s.counters.Oldest = e.Value.(*exchange).number

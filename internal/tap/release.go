@@ -28,18 +28,18 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	defer c.session.released(time.Now())
 	var r receipts
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
-	// exchange's first piece is the one that names a model.
+	// exchange's first piece is the one that names a profile.
 	for _, first := range []bool{true, false} {
 		for i := range m.frame.Pieces {
 			p, x := &m.frame.Pieces[i], m.exchanges[i]
-			if first != (p.Model != audit.Hash{}) || x.failed {
+			if first != (p.Profile != audit.Hash{}) || x.failed {
 				continue
 			}
 			var receipt []byte
 			if p.Finish != audit.Open || x.call.EveryRelease {
 				receipt = r.of(c.session, m, i)
 			}
-			x.call.Release(p.Text, p.Steps.Len(), p.Finish, receipt)
+			x.call.Release(p, receipt)
 		}
 	}
 }
@@ -58,8 +58,9 @@ func (r *receipts) of(s *session, m *commit, i int) []byte {
 		r.Release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.frame.Pieces)), Root: m.tree.Root()}
 		s.self.Sign(&r.Release)
 	}
-	r.Piece, r.Size, r.Path = uint32(i), uint32(len(m.frame.Pieces[i].Text)), m.tree.AppendPath(r.Path[:0], i)
-	r.Salt, r.Metadata = m.exchanges[i].salt, m.metadata[i]
+	p := &m.pieces[i]
+	r.Leaf, r.Path = p.leaf, m.tree.AppendPath(r.Path[:0], int(p.leaf))
+	r.Salt, r.Metadata, r.Finish, r.Usage = m.exchanges[i].salt, p.blinded, p.finish, m.frame.Pieces[i].Usage
 	r.line = r.Append(r.line[:0])
 	return r.line
 }

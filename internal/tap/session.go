@@ -43,13 +43,14 @@ type session struct {
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
-	mu       sync.Mutex
-	counters audit.Counters
-	open     list.List         // of *exchange, oldest first
-	conns    []*conn           // in the accord's order of preference
-	lastConn uint32            // the number of the newest connection
-	closed   []link.ClosedConn // recently closed connections; see announce
-	appended bool              // whether any record was appended since the last heartbeat
+	mu        sync.Mutex
+	counters  audit.Counters
+	delivered uint64            // the exact figure behind counters.Delivered, which never leaves the tap
+	open      list.List         // of *exchange, oldest first
+	conns     []*conn           // in the accord's order of preference
+	lastConn  uint32            // the number of the newest connection
+	closed    []link.ClosedConn // recently closed connections; see announce
+	appended  bool              // whether any record was appended since the last heartbeat
 }
 
 // An exchange is one request and its answer. It is open from its admission until its record is
@@ -59,8 +60,7 @@ type exchange struct {
 	number   uint64 // unique in the lane, counting from 1
 	conn     *conn
 	salt     audit.Salt // of the text's hash; the client gets it in its receipts
-	input    int        // bytes in the prompt
-	stream   bool       // the client asked for a streamed answer
+	input    uint32     // bytes in the prompt, padded
 	admitted time.Time
 
 	// Guarded by session.mu.
@@ -69,8 +69,8 @@ type exchange struct {
 
 	// Owned by the goroutine that runs conn.receive.
 	transcript  *link.Transcript
-	tokensLeft  int    // how many more tokens the request's max_tokens allows
-	size        uint32 // bytes of text so far
+	validator   link.Validator
+	size        uint32 // bytes of output so far
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 
@@ -108,7 +108,7 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 	request.Number = x.number
 	c.open[x.number] = x
 	c.batch.Start = append(c.batch.Start, request)
-	c.queued += x.input + len(request.Authorization)
+	c.queued += len(request.Prompt) + len(request.Authorization)
 	c.wake()
 	return nil
 }

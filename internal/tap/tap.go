@@ -6,7 +6,8 @@
 // A tap never resumes a lane, so it needs no disk for one. It opens a new lane each time it starts, and
 // also when it finds that the replicas have fenced its lane, that is, take no more records for it.
 //
-// The tap's wall clock fills in an answer's "created" field and Date header, and neither is hashed.
+// The tap's wall clock gives each request its date, which is committed for chat templates that read one. It
+// also fills in an answer's "created" field and Date header, which are not hashed.
 //
 // To follow a request, read these files in order:
 //
@@ -44,6 +45,7 @@ type tap struct {
 	self    *node.Self
 	limiter *rate.Limiter
 	session atomic.Pointer[session] // nil between lanes
+	served  atomic.Pointer[servedModels]
 
 	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
@@ -131,16 +133,28 @@ func (t *tap) ready() error {
 	return s.ready()
 }
 
+// servedModels caches the result of Models, which the HTTP server asks for with every request.
+type servedModels struct {
+	accord *audit.Accord
+	epoch  uint64
+	models []*audit.Model
+}
+
 // Models lists the models that the tap may serve. It cannot know in which epoch an answer will fall, so
 // it lists only those that are declared both in the open epoch and under every later amendment.
-func (t *tap) Models() (names []string) {
-	a := t.self.Accord()
-	for _, m := range a.Models {
-		if a.Serves(m.Name, t.self.Epoch()) {
-			names = append(names, m.Name)
+func (t *tap) Models() []*audit.Model {
+	a, epoch := t.self.Accord(), t.self.Epoch()
+	served := t.served.Load()
+	if served == nil || served.accord != a || served.epoch != epoch {
+		served = &servedModels{accord: a, epoch: epoch}
+		for i := range a.Models {
+			if a.Serves(a.Models[i].Name, epoch) {
+				served.models = append(served.models, &a.Models[i])
+			}
 		}
+		t.served.Store(served)
 	}
-	return names
+	return served.models
 }
 
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
@@ -154,13 +168,18 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 	if !t.limiter.Allow() {
 		return nil, openai.ErrOverloaded
 	}
-	request := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
+	a, now := t.self.Accord(), time.Now()
+	model, _ := a.Model(call.Request.Model)
+	if model == nil { // an amendment has withdrawn it since the server called Models
+		return nil, openai.ErrUnknownModel
+	}
+	request := &link.Exchange{Request: call.Request, Date: link.DateOf(now), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.TextSalt[:])
 	rand.Read(request.MetaSalt[:])
 	x := &exchange{
-		call: call, salt: request.TextSalt, transcript: link.NewTranscript(t.self.Accord(), request), admitted: time.Now(),
-		input: len(request.Prompt), tokensLeft: int(request.MaxTokens), stream: request.Stream,
+		call: call, salt: request.TextSalt, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if err := s.admit(x, request); err != nil {
 		return nil, err

@@ -183,10 +183,10 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		}
 		c.next = slices.Grow(c.next, 1)[:e.pieceIndex+1]
 		old := &c.next[e.pieceIndex]
-		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Steps: old.Steps[:0]}
+		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
-	beginsAnswer, endsAnswer := p.Model != (audit.Hash{}), p.Finish != audit.Open
+	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}
@@ -221,7 +221,7 @@ func (c *conn) flushFrames(ctx context.Context) {
 		for len(pieces) > 0 {
 			n, size := 0, 0
 			for ; n < len(pieces) && size < maxFrame; n++ {
-				size += len(pieces[n].Text) + len(pieces[n].Steps) + link.PieceOverhead
+				size += len(pieces[n].Text) + len(pieces[n].Metadata) + link.PieceOverhead
 			}
 			number++
 			f := link.Frame{Number: number, Pieces: pieces[:n]}

@@ -9,15 +9,14 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A frame is retained as five columns, each after its length. A column holds one kind of value for all of the frame's
-// pieces. At a real model's pace a piece is one token, and its metadata is larger than its text. The metadata
-// compresses to almost nothing only if similar values are adjacent.
+// A frame is retained as four columns, each after its length. A column holds one kind of value for all of the frame's
+// pieces. At a real model's pace a piece is one token, and its other fields are larger than its text. They compress
+// well only if similar values are adjacent.
 const (
-	headsColumn   = iota // for each piece: the difference in exchange number, flags, token count, and any origin
-	batchesColumn        // run-length encoding of the tokens' batch sizes: pairs of batch size and count
-	lengthsColumn        // each token's length
-	textColumn           // the text of all the pieces
-	hashesColumn         // model digests, final states and saved transcripts
+	headsColumn    = iota // for each piece: the difference in exchange number, flags, two lengths, and any usage or origin
+	textColumn            // the text of all the pieces
+	metadataColumn        // the metadata of all the pieces
+	hashesColumn          // profiles' digests and saved transcripts
 	columnCount
 )
 
@@ -27,7 +26,7 @@ type columns [columnCount][]byte
 // A piece's flags. The low four bits are its finish reason. The flags named "from" say where the earlier part of its
 // exchange is (see [origin]): in an ordinary request, a large request, or an earlier segment of frames.
 const (
-	hasModel = 1 << (4 + iota)
+	hasProfile = 1 << (4 + iota)
 	fromRequest
 	fromBulk
 	fromEarlier
@@ -55,28 +54,24 @@ type origin struct {
 
 var originFlags = [...]byte{shard.Frames: fromEarlier, shard.Requests: fromRequest, shard.Bulk: fromBulk}
 
-// A frameEncoder builds one frame's columns. Call reset, add for each piece, and then endRun.
+// A frameEncoder builds one frame's columns. Call reset, and then add for each piece.
 type frameEncoder struct {
 	columns
-	exchange   uint64 // of the previous piece
-	batch, run int    // the batch size and the length of the run that has not been written yet
+	exchange uint64 // of the previous piece
 }
 
 func (e *frameEncoder) reset() {
 	for i := range e.columns {
 		e.columns[i] = e.columns[i][:0]
 	}
-	e.exchange, e.run = 0, 0
+	e.exchange = 0
 }
 
-// add adds a piece, with its origin unless from is nil. The lengths of the piece's tokens must add up to its text.
+// add adds a piece, with its origin unless from is nil.
 func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	flags, hashes := byte(p.Finish), e.columns[hashesColumn]
-	if p.Model != (audit.Hash{}) {
-		flags, hashes = flags|hasModel, append(hashes, p.Model[:]...)
-	}
-	if p.Finish != audit.Open {
-		hashes = append(hashes, p.State[:]...)
+	if p.Profile != (audit.Hash{}) {
+		flags, hashes = flags|hasProfile, append(hashes, p.Profile[:]...)
 	}
 	if from != nil {
 		flags |= originFlags[from.Kind]
@@ -88,32 +83,23 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 		}
 	}
 	heads := binary.AppendUvarint(e.columns[headsColumn], zigzag(p.Exchange-e.exchange))
-	heads = binary.AppendUvarint(append(heads, flags), uint64(p.Steps.Len()))
+	heads = binary.AppendUvarint(append(heads, flags), uint64(len(p.Text)))
+	heads = binary.AppendUvarint(heads, uint64(len(p.Metadata)))
+	if p.Finish.Complete() {
+		for _, count := range [...]uint32{p.Usage.Prompt, p.Usage.Completion, p.Usage.Reasoning} {
+			heads = binary.AppendUvarint(heads, uint64(count))
+		}
+	}
 	if from != nil {
 		heads = binary.AppendUvarint(heads, from.Block)
 	}
 	if flags&fromMask == fromCopied {
 		heads = binary.AppendUvarint(binary.AppendUvarint(heads, from.Copy.Block), from.Copy.Through)
 	}
-	lengths := e.columns[lengthsColumn]
-	for i := range p.Steps.Len() {
-		batch, length := p.Steps.At(i)
-		if batch != e.batch {
-			e.endRun()
-		}
-		e.batch, e.run, lengths = batch, e.run+1, append(lengths, byte(length))
-	}
 	e.exchange = p.Exchange
-	e.columns[headsColumn], e.columns[lengthsColumn], e.columns[hashesColumn] = heads, lengths, hashes
+	e.columns[headsColumn], e.columns[hashesColumn] = heads, hashes
 	e.columns[textColumn] = append(e.columns[textColumn], p.Text...)
-}
-
-// endRun writes out the current run of tokens that have the same batch size.
-func (e *frameEncoder) endRun() {
-	if e.run > 0 {
-		e.columns[batchesColumn] = binary.AppendUvarint(binary.AppendUvarint(e.columns[batchesColumn], uint64(e.batch)), uint64(e.run))
-	}
-	e.run = 0
+	e.columns[metadataColumn] = append(e.columns[metadataColumn], p.Metadata...)
 }
 
 // zigzag maps a difference, which may have wrapped below zero, to a number that is small if the difference is
@@ -147,36 +133,26 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 	for i := range c {
 		c[i].Rest = f[i]
 	}
-	heads, batches, hashes := &c[headsColumn], &c[batchesColumn], &c[hashesColumn]
+	heads, hashes := &c[headsColumn], &c[hashesColumn]
 	var (
-		exchange, batch, run uint64
-		p                    link.Piece
-		from                 origin
+		exchange uint64
+		p        link.Piece
+		from     origin
 	)
 	for len(heads.Rest) > 0 {
 		exchange += unzigzag(heads.Number())
 		flags, want := heads.Byte(), wanted(exchange)
-		steps, size := p.Steps[:0], uint64(0)
-		for _, length := range c[lengthsColumn].Take(heads.Number()) {
-			if run == 0 {
-				batch, run = batches.Number(), batches.Number()
-			}
-			run, size = run-1, size+uint64(length)
-			if want {
-				steps = steps.Append(int(batch), int(length))
-			}
-		}
-		text := c[textColumn].Take(size)
+		text, metadata := c[textColumn].Take(heads.Number()), c[metadataColumn].Take(heads.Number())
 		if !want && flags == 0 {
 			continue // An unwanted piece with no flags has nothing more to skip. At a real model's pace, most are like that.
 		}
 
-		p = link.Piece{Exchange: exchange, Text: text, Steps: steps, Finish: audit.FinishReason(flags & 15)}
-		if flags&hasModel != 0 {
-			copy(p.Model[:], hashes.Take(32))
+		p = link.Piece{Exchange: exchange, Text: text, Metadata: metadata, Finish: audit.FinishReason(flags & 15)}
+		if flags&hasProfile != 0 {
+			copy(p.Profile[:], hashes.Take(32))
 		}
-		if p.Finish != audit.Open {
-			copy(p.State[:], hashes.Take(32))
+		if p.Finish.Complete() {
+			p.Usage = audit.Usage{Prompt: uint32(heads.Number()), Completion: uint32(heads.Number()), Reasoning: uint32(heads.Number())}
 		}
 		var at *origin
 		switch flags & fromMask {

@@ -28,14 +28,13 @@ func randomEntry(random *rand.Rand) (p link.Piece, from *origin) {
 		}
 		return b
 	}
-	p.Exchange, p.Model[0] = number(), byte(random.IntN(2))
+	p.Exchange, p.Profile[0] = number(), byte(random.IntN(2))
 	for range random.IntN(6) {
-		token, batch := text(255), []int{1, 2, 65535}[random.IntN(3)]
-		p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(batch, len(token))
+		p.Text, p.Metadata = append(p.Text, text(255)...), append(p.Metadata, text(4)...)
 	}
-	p.Finish = audit.FinishReason(random.IntN(int(audit.Unavailable) + 1))
-	if p.Finish != audit.Open {
-		p.State[31] = byte(number())
+	p.Finish = audit.FinishReason(random.IntN(int(audit.LastPieceReason) + 1))
+	if p.Finish.Complete() {
+		p.Usage = audit.Usage{Prompt: uint32(number()), Completion: uint32(number()), Reasoning: uint32(number())}
 	}
 	if kind := random.IntN(int(shard.Bulk)+2) - 1; kind >= 0 {
 		from = (&origin{Kind: shard.Kind(kind), Block: number()})
@@ -63,7 +62,6 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 				want = append(want, entry{canon.Encode(p.Code), from})
 			}
 		}
-		e.endRun()
 		err := e.columns.each(wanted, func(p *link.Piece, from *origin) {
 			if from != nil {
 				from = new(*from)
@@ -78,8 +76,7 @@ func TestColumnsGiveBackTheWantedPieces(t *testing.T) {
 
 func FuzzSegment(f *testing.F) {
 	var e frameEncoder
-	e.add(&link.Piece{Exchange: 9, Text: []byte("hi"), Steps: link.Steps{0, 4, 2}, Finish: audit.Stop}, &origin{Transcript: []byte("x")})
-	e.endRun()
+	e.add(&link.Piece{Exchange: 9, Text: []byte("hi"), Metadata: []byte{4}, Finish: audit.Stop}, &origin{Transcript: []byte("x")})
 	var frame []byte
 	for _, column := range e.columns {
 		frame = shard.AppendField(frame, column)

@@ -157,7 +157,6 @@ func (w *Writer) queueCopies(blocks []*copyBlock) {
 	for _, b := range blocks {
 		e.reset()
 		e.add(&b.piece, b.from)
-		e.endRun()
 		b.piece = link.Piece{} // Free the text now, since the exchange keeps b until its next segment of frames.
 		s := w.client.beginSegmentAt(b.segment.placement, b.segment.name, b.segment.limit)
 		s.header.Block = b.Block

@@ -22,25 +22,17 @@ func (op *Opener) Locate(ctx context.Context, self *node.Self, sample audit.Samp
 	if err != nil {
 		return 0, false, err
 	}
-	end := record.Totals.Bytes - uint64(record.Size)
-	err = frames[len(frames)-1].each(func(uint64) bool { return exchange == 0 }, func(p *link.Piece, _ *origin) {
-		end += uint64(len(p.Text))
-		if sample.Position < end {
-			exchange, first = p.Exchange, p.Model != audit.Hash{}
-		}
-	})
-	if err == nil && exchange == 0 {
-		err = errNotRecorded
+	pieces, _, sampled, err := frames[len(frames)-1].arrange(sample, record)
+	if err != nil {
+		return 0, false, err
 	}
-	return exchange, first, err
+	return pieces[sampled].exchange, pieces[sampled].first, nil
 }
 
 // A Source opens further samples of an exchange from one opening of it, without reading or hashing the request again.
 type Source struct {
 	opening *link.Opening
-	// extents maps the exchange's digest after each token, and at its end, to the length of the answer at that
-	// point. It is built when it is first needed.
-	extents map[audit.Hash]link.Extent
+	hashes  *link.Hashes // of the whole opening; computed when they are first needed
 }
 
 // NewSource returns a source for the samples of o's exchange that reach no further into the answer than o does.
@@ -52,40 +44,29 @@ func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (_ *link.Opening, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	defer func() { r.clearCachesAfter(err) }()
-	o := &link.Opening{Exchange: source.opening.Exchange}
-	if sample.By == audit.ByByte {
-		frames, err := r.frames(record.Frame)
-		if err != nil {
-			return nil, err
+	if sample.By == audit.ByRequest {
+		if source.hashes == nil {
+			source.hashes = new(source.opening.Hashes(self.Accord()))
 		}
-		o.Leaves, _, err = r.leaves(frames)
-		if err != nil {
-			return nil, err
+		if source.hashes.Digest(record.Nonce) != record.Digest {
+			return nil, errNotRecorded
 		}
+		return &link.Opening{Exchange: source.opening.Exchange, Answer: source.opening.Answer}, nil
 	}
-	digest, committed := link.Committed(sample, record, o.Leaves)
-	extent, found := source.extent(self.Accord(), digest)
-	if !committed || !found {
+
+	frames, err := r.frames(record.Frame)
+	if err != nil {
+		return nil, err
+	}
+	leaves, sampled, err := r.leaves(frames, sample, record)
+	if err != nil {
+		return nil, err
+	}
+	// The tap committed both the source and these leaves, and it only ever adds to a transcript. So the sampled
+	// leaf is the digest of a prefix of the source, and there is no need to hash that again.
+	_, committed := link.Committed(sample, record, leaves)
+	if !committed || sampled.exchange != source.opening.Exchange.Number || !sampled.extent.Within(source.opening.Answer.Extent()) {
 		return nil, errNotRecorded
 	}
-	o.Answer, _ = source.opening.Answer.Split(extent)
-	return o, nil
-}
-
-// extent returns how much of the answer the exchange had when its digest was the given one.
-func (s *Source) extent(a *audit.Accord, digest audit.Hash) (link.Extent, bool) {
-	if s.extents == nil {
-		whole := s.opening.Answer.Extent()
-		extents := make([]link.Extent, 0, whole.Tokens+1)
-		for tokens := range whole.Tokens {
-			extents = append(extents, link.Extent{Tokens: tokens + 1})
-		}
-		extents = append(extents, whole)
-		s.extents = make(map[audit.Hash]link.Extent, len(extents))
-		for i, hashes := range link.HashPrefixes(a, &s.opening.Exchange, &s.opening.Answer, extents) {
-			s.extents[hashes.Digest()] = extents[i]
-		}
-	}
-	extent, ok := s.extents[digest]
-	return extent, ok
+	return &link.Opening{Exchange: source.opening.Exchange, Answer: source.opening.Answer.Prefix(sampled.extent), Leaves: leaves}, nil
 }

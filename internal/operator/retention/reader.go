@@ -118,15 +118,12 @@ func (r *reader) open(sample audit.Sample, record *audit.Record) (*link.Opening,
 	}
 	o, number := new(link.Opening), record.Number
 	if sample.By == audit.ByByte {
-		var numbers []uint64
-		if o.Leaves, numbers, err = r.leaves(frames); err != nil {
+		var sampled position
+		o.Leaves, sampled, err = r.leaves(frames, sample, record)
+		if err != nil {
 			return nil, err
 		}
-		i := sample.Piece(record, o.Leaves)
-		if i < 0 {
-			return nil, errNotRecorded
-		}
-		number = numbers[i]
+		number = sampled.exchange
 	}
 	if err := r.readExchange(o, number, record.Frame); err != nil {
 		return nil, err
@@ -366,27 +363,61 @@ func (r *reader) readExchange(o *link.Opening, number, frame uint64) error {
 	return nil
 }
 
-// leaves returns the Merkle leaves of the last of a segment's frames, and the exchange that each leaf belongs to. A
-// leaf is the digest of its exchange so far, so this hashes the segment's earlier pieces of each of those exchanges.
-func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
-	var (
-		leaves    []audit.Leaf
-		numbers   []uint64
-		positions = map[uint64]int{}
-	)
-	err := frames[len(frames)-1].each(func(uint64) bool { return true }, func(p *link.Piece, _ *origin) {
-		positions[p.Exchange] = len(leaves)
-		leaves, numbers = append(leaves, audit.Leaf{Size: uint32(len(p.Text))}), append(numbers, p.Exchange)
+// A position is the end of one piece, in the answer of one exchange.
+type position struct {
+	exchange uint64
+	extent   link.Extent
+}
+
+// arrange returns the pieces of a frame, without their text, and the slots of its tree as the tap arranged them. It also
+// returns which of the pieces holds a sampled byte. The record is the frame's.
+func (f *columns) arrange(sample audit.Sample, record *audit.Record) (pieces []pieceHead, slots []link.Slot, sampled int, err error) {
+	err = f.each(func(uint64) bool { return true }, func(p *link.Piece, _ *origin) {
+		slots = append(slots, link.Slot{Piece: uint32(len(pieces)), Size: p.Size()})
+		pieces = append(pieces, pieceHead{p.Exchange, p.Profile != audit.Hash{}})
 	})
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	link.Arrange(record.Nonce, slots)
+	end := record.Totals.Bytes - uint64(record.Size)
+	for _, s := range slots {
+		end += uint64(s.Size)
+		if sample.Position < end {
+			return pieces, slots, int(s.Piece), nil
+		}
+	}
+	return nil, nil, 0, errNotRecorded
+}
+
+// A pieceHead says whose a piece is.
+type pieceHead struct {
+	exchange uint64
+	first    bool // it begins its answer
+}
+
+// leaves returns the Merkle leaves of the last of a segment's frames, whose record holds the sample, and the position of
+// the sampled piece. A leaf is the digest of its exchange so far, so this hashes the segment's earlier pieces of each of
+// those exchanges.
+func (r *reader) leaves(frames []columns, sample audit.Sample, record *audit.Record) ([]audit.Leaf, position, error) {
+	pieces, slots, drawn, err := frames[len(frames)-1].arrange(sample, record)
+	if err != nil {
+		return nil, position{}, err
+	}
+	sampled := position{exchange: pieces[drawn].exchange}
+	leaves, leafOf := make([]audit.Leaf, len(slots)), make(map[uint64]int, len(slots))
+	for i, s := range slots {
+		leaves[i].Size, leafOf[pieces[s.Piece].exchange] = s.Size, i
+	}
 	parts := make([]part, len(leaves))
-	var position int // of the piece that is being visited, among the last frame's pieces
+	var leaf int // of the piece that is being visited
 	for i := 0; i < len(frames) && err == nil; i++ {
 		err = frames[i].each(
-			func(n uint64) (ok bool) { position, ok = positions[n]; return ok },
-			func(p *link.Piece, from *origin) { parts[position].add(p, from) })
+			func(n uint64) (ok bool) { leaf, ok = leafOf[n]; return ok },
+			func(p *link.Piece, from *origin) { parts[leaf].add(p, from) })
 	}
 	if err != nil {
-		return nil, nil, err
+		return nil, position{}, err
 	}
 
 	// Read the requests in descending order of block, so that each segment of requests is fetched once.
@@ -397,12 +428,15 @@ func (r *reader) leaves(frames []columns) ([]audit.Leaf, []uint64, error) {
 		p := &parts[i]
 		t, err := r.transcript(p)
 		if err != nil {
-			return nil, nil, err
+			return nil, position{}, err
 		}
 		t.Add(&p.pieces)
-		leaves[positions[p.pieces.Exchange]].Digest = t.Digest()
+		leaves[leafOf[p.pieces.Exchange]].Digest = t.Hashes().Digest(record.Nonce)
+		if p.pieces.Exchange == sampled.exchange {
+			sampled.extent = t.Extent()
+		}
 	}
-	return leaves, numbers, nil
+	return leaves, sampled, nil
 }
 
 // transcript returns the state of an exchange's hashes before a part. The part's origin has that state, unless the

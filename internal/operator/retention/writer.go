@@ -259,7 +259,7 @@ func (w *Writer) admitArrived() {
 // hasOutput reports whether p's exchange has had output, or may still have some. Only such an exchange can be
 // drawn.
 func (w *Writer) hasOutput(p link.Piece) bool {
-	if len(p.Text) > 0 || p.Finish == audit.Open {
+	if p.Size() > 0 || p.Finish == audit.Open {
 		return true
 	}
 	x := w.open[p.Exchange]
@@ -276,9 +276,6 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 		x := w.open[p.Exchange]
 		if x == nil {
 			return 0, errors.New("a frame has a piece of an exchange that is not open")
-		}
-		if err := p.Check(); err != nil {
-			return 0, err
 		}
 		if !w.hasOutput(*p) {
 			// The exchange cannot be drawn, and its request may not have been retained. But a reader that opens
@@ -309,7 +306,6 @@ func (w *Writer) encode(f *link.Frame, start uint64) (requestBlocks uint64, err 
 			delete(w.open, p.Exchange)
 		}
 	}
-	w.encoder.endRun()
 	return requestBlocks, nil
 }
 

@@ -242,7 +242,7 @@ func blobSize(opened map[*task]*link.Opening) int {
 	for t, o := range opened {
 		if !counted[o] {
 			counted[o], prefixes = true, prefixes+link.PrefixSize(&t.Record)
-			exchange = max(exchange, len(o.Exchange.Prompt)+len(o.Answer.Text)+len(o.Answer.Steps))
+			exchange = max(exchange, len(o.Exchange.Prompt)+len(o.Answer.Text)+len(o.Answer.Metadata))
 		}
 	}
 	return exchange + prefixes

@@ -21,7 +21,7 @@ import (
 type Link struct {
 	*retention.Writer
 	Lane audit.LaneID
-	// Draws has a sample for each exchange record, and one for each piece with text.
+	// Draws has a sample for each exchange record, and one for each piece with output.
 	Draws []Draw
 
 	accord      *audit.Accord
@@ -51,7 +51,7 @@ func (r *Ring) Link(c *retention.Client, lane uint64) *Link {
 
 // Ask retains a request, and returns its exchange's number and what Request returned.
 func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
-	x := &link.Exchange{Number: l.next, Request: link.Request{Model: "nano", MaxTokens: 32768, Prompt: link.AppendMessage(nil, link.User, prompt)}}
+	x := &link.Exchange{Number: l.next, Request: link.Request{Model: "nano", MaxTokens: 32768, Prompt: prompt}}
 	rand.Read(x.TextSalt[:])
 	rand.Read(x.MetaSalt[:])
 	l.next++
@@ -59,17 +59,21 @@ func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
 	return x.Number, l.Request(x)
 }
 
-// Piece returns an exchange's next piece, with a token for every four bytes of text.
+// Piece returns an exchange's next piece, with a token for every four bytes of text. As with the stand-in model, each
+// token has a byte of metadata, of which six bits are random.
 func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link.Piece {
-	p := link.Piece{Exchange: number, Text: []byte(text), Finish: finish}
-	for rest := len(text); rest > 0; rest -= 4 {
-		p.Steps = p.Steps.Append(1+(rest/16+len(l.open))%300, min(rest, 4))
+	p := link.Piece{Exchange: number, Text: []byte(text), Metadata: make([]byte, (len(text)+3)/4), Finish: finish}
+	rand.Read(p.Metadata)
+	for i := range p.Metadata {
+		p.Metadata[i] >>= 2
 	}
-	if l.open[number].size == 0 && !finish.Refusal() {
-		p.Model = l.accord.Models[0].Digest
+	if finish.Complete() {
+		var state audit.Hash
+		rand.Read(state[:])
+		p.Metadata, p.Usage = append(p.Metadata, state[:]...), audit.Usage{Prompt: 9, Completion: uint32(l.open[number].size+len(text)) / 4}
 	}
-	if finish != audit.Open && !finish.Refusal() {
-		rand.Read(p.State[:])
+	if l.open[number].size == 0 && p.Size() > 0 {
+		_, p.Profile = l.accord.Model("nano")
 	}
 	return p
 }
@@ -78,26 +82,36 @@ func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link
 func (l *Link) Send(pieces ...link.Piece) *retention.Confirmation {
 	l.frame++
 	frame := audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: l.frame, Number: uint64(len(pieces))}
-	var leaves []audit.Leaf
+	rand.Read(frame.Nonce[:])
+	var slots []link.Slot
 	for i := range pieces {
 		p, x := &pieces[i], l.open[pieces[i].Exchange]
 		x.Add(p)
-		x.size += len(p.Text)
-		frame.Size += uint32(len(p.Text))
-		leaves = append(leaves, audit.Leaf{Digest: x.Digest(), Size: uint32(len(p.Text))})
+		x.size += int(p.Size())
+		slots = append(slots, link.Slot{Piece: uint32(i), Size: p.Size()})
 	}
+	frame.Size = link.Arrange(frame.Nonce, slots)
 	position := l.totals.Bytes
+	leaves, lastBytes := make([]audit.Leaf, len(slots)), make([]uint64, len(slots))
+	for i, s := range slots {
+		leaves[i] = audit.Leaf{Digest: l.open[pieces[s.Piece].Exchange].Hashes().Digest(frame.Nonce), Size: s.Size}
+		position += uint64(s.Size)
+		lastBytes[s.Piece] = position - 1 // for one piece, this is in the padding
+	}
 	l.totals = l.totals.After(&frame)
-	frame.Digest, frame.Totals = audit.FrameTree(leaves).Root(), l.totals
+	frame.Digest, frame.Totals = audit.FrameTree(frame.Nonce, leaves, audit.Tree{}).Root(), l.totals
 	for i, p := range pieces {
-		if len(p.Text) > 0 {
-			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByByte, Lane: l.Lane, Position: position}, frame})
-			position += uint64(len(p.Text))
+		if p.Size() > 0 {
+			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByByte, Lane: l.Lane, Position: lastBytes[i]}, frame})
 		}
 		if p.Finish == audit.Open {
 			continue
 		}
-		r := audit.Record{Kind: audit.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange, Size: uint32(l.open[p.Exchange].size), Digest: leaves[i].Digest}
+		x := l.open[p.Exchange]
+		r := audit.Record{
+			Kind: audit.ExchangeRecord, Conn: 1, Frame: l.frame, Number: p.Exchange,
+			Size: audit.Padded(uint32(x.size)), Nonce: frame.Nonce, Digest: x.Hashes().Digest(frame.Nonce),
+		}
 		delete(l.open, p.Exchange)
 		if r.Size > 0 {
 			l.Draws = append(l.Draws, Draw{audit.Sample{By: audit.ByRequest, Lane: l.Lane, Position: l.totals.Exchanges}, r})
