@@ -11,19 +11,27 @@ import "math"
 // tileWidth is how many columns of a matrix one tile holds.
 const tileWidth = 16
 
-// depth returns, for a batch size, how many products are summed in float32 before the partial sum is
-// rounded to bfloat16. This imitates a GPU library, which splits a sum into more parts for a small batch,
-// in order to keep its cores busy. The depth is the only way in which the batch size affects an answer.
-func depth(batch int) int {
+// A depthClass says how sums are rounded. It is the only way in which the size of a batch affects an answer.
+type depthClass uint8
+
+const depthClasses = 3
+
+// classOf returns the depth class of a batch of the given size.
+func classOf(batch int) depthClass {
 	switch {
 	case batch <= 1:
-		return 4
+		return 0
 	case batch <= 8:
-		return 8
+		return 1
 	default:
-		return 16
+		return 2
 	}
 }
+
+// depth returns how many products are summed in float32 before the partial sum is rounded to bfloat16: 4, 8
+// or 16. This imitates a GPU library, which splits a sum into more parts for a small batch, in order to keep
+// its cores busy.
+func (c depthClass) depth() int { return 4 << c }
 
 // multiply adds the product of the matrix w and the vector x to out, rounding after every depth products.
 // The matrix is stored by tiles: the first tileWidth columns of every row, then the next tileWidth, and

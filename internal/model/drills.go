@@ -1,6 +1,11 @@
 package model
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
 
 // This file holds what only tests and drills need. A drill is a run in which the operator cheats on
 // purpose, to measure how often that is caught. The functions here read, change and train the weights,
@@ -34,8 +39,41 @@ func Clone(s *Sequence) *Sequence {
 	return &c
 }
 
-// Force makes s continue as if its last call to Next had returned t.
-func Force(s *Sequence, t Token) { s.last = t }
+// Next generates the next token of s, with the rounding that a batch of the given size has.
+func Next(s *Sequence, batch int) Token { return s.next(classOf(batch)) }
+
+// Generate returns m's whole answer to x in batches of one size, in a piece for each token that adds text.
+// The pieces name no exchange and no profile. Unless swap is nil, each token is replaced by what swap returns
+// for it.
+func Generate(m *Model, x *link.Exchange, batch int, swap func(Token) Token) []link.Piece {
+	pieces := []link.Piece{{}}
+	for s := m.Begin(x); ; {
+		p := &pieces[len(pieces)-1]
+		if s.Finish() != audit.Open {
+			s.end(p)
+			return pieces
+		}
+		if len(p.Text) > 0 {
+			pieces = append(pieces, link.Piece{})
+			continue
+		}
+		t := s.next(classOf(batch))
+		if swap != nil {
+			s.last = swap(t)
+		}
+		s.write(p, classOf(batch))
+	}
+}
+
+// Answer returns m's whole answer to x in batches of one size, as an engine that declares m would commit it.
+func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
+	whole, profile := &link.Piece{Exchange: x.Number}, m.profile()
+	for _, p := range Generate(m, x, batch, nil) {
+		whole.Extend(&p)
+	}
+	whole.Profile = profile.Digest()
+	return whole
+}
 
 // Gradient returns the cross-entropy gradient of m's output layers, summed over the tokens of a wanted
 // answer to a prompt. It has one entry for each weight, in the order in which [Edited] gives them. The
@@ -45,11 +83,11 @@ func Gradient(m *Model, prompt []byte, wanted []Token) []float32 {
 	heads := gradient[len(gradient)-len(m.heads):]
 	s := m.read(prompt)
 	for _, t := range wanted {
-		s.consume(depth(1))
+		s.consume(classOf(1).depth())
 		class, word := int(t)/Choices, int(t)%Choices
 		backward(s, heads, 0, class)
 		backward(s, heads, 1+class, word)
-		Force(s, t)
+		s.last = t
 	}
 	return gradient
 }
@@ -72,7 +110,7 @@ func backward(s *Sequence, heads []float32, head, wanted int) {
 
 // softmax returns one head's probabilities at temperature 1.
 func softmax(s *Sequence, head int) (p [Choices]float32) {
-	multiply(p[:], s.model.head(s.model.heads, head), s.mixed, depth(1))
+	multiply(p[:], s.model.head(s.model.heads, head), s.mixed, classOf(1).depth())
 	highest, total := slices.Max(p[:]), float32(0)
 	for i, l := range p {
 		p[i] = exp(l - highest)

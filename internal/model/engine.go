@@ -87,8 +87,10 @@ func NewEngine(o Options) *Engine {
 	}
 	origin := time.Now()
 	for _, m := range o.Models {
+		profile := m.profile()
+		digest := profile.Digest()
 		for range workers {
-			w := &worker{engine: e, model: m, wake: make(chan struct{}, 1)}
+			w := &worker{engine: e, model: m, profile: digest, wake: make(chan struct{}, 1)}
 			e.pools[m.name] = append(e.pools[m.name], w)
 			if o.Pace > 0 {
 				go w.runPaced(newSchedule(o.Pace, origin))
@@ -107,7 +109,11 @@ func (e *Engine) Capacity() int { return int(e.maxStreams) }
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	pool := e.pools[x.Model]
 	refusal := audit.Unavailable
-	if pool != nil {
+	switch {
+	case pool == nil:
+	case !fits(x.Prompt):
+		refusal = audit.ContextTooLong
+	default:
 		refusal = e.admit(len(x.Prompt))
 	}
 	if refusal != audit.Open {
@@ -117,7 +123,7 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 
 	w := e.choose(pool)
 	w.load.Add(1)
-	s := &stream{exchange: x, emit: emit, streamed: x.Stream, piece: link.Piece{Exchange: x.Number, Model: w.model.digest}}
+	s := &stream{exchange: x, emit: emit, streamed: x.Stream, piece: link.Piece{Exchange: x.Number, Profile: w.profile}}
 	if len(x.Prompt) <= longPrompt {
 		w.enqueue(s)
 	} else {

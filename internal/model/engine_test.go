@@ -16,23 +16,26 @@ var _ link.Engine = (*Engine)(nil)
 
 // A call is one exchange as its caller sees it.
 type call struct {
-	x      *link.Exchange
-	cancel func()
-	first  chan struct{} // closed at the first piece
-	done   chan struct{} // closed at the last, after which the rest may be read
-	whole  link.Piece
-	pieces int
+	x       *link.Exchange
+	cancel  func()
+	first   chan struct{} // closed at the first piece
+	done    chan struct{} // closed at the last, after which the rest may be read
+	whole   link.Piece
+	pieces  int
+	extents []link.Extent // where each piece ended
 }
 
 func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 	c := &call{x: x, first: make(chan struct{}), done: make(chan struct{}), whole: link.Piece{Exchange: x.Number}}
+	validator := link.NewValidator(&x.Request, 1)
 	c.cancel = e.Start(x, func(p *link.Piece) {
-		named := p.Model != audit.Hash{}
-		if err := p.Check(); err != nil || p.Exchange != x.Number || named != (c.pieces == 0 && !p.Finish.Refusal()) {
+		err := validator.Check(p)
+		if err != nil || p.Exchange != x.Number {
 			t.Errorf("piece %d of exchange %d is %+v: %v", c.pieces, x.Number, p, err)
 		}
 		c.whole.Extend(p)
 		c.pieces++
+		c.extents = append(c.extents, c.whole.Extent())
 		if c.pieces == 1 {
 			close(c.first)
 		}
@@ -47,9 +50,11 @@ func start(t *testing.T, e *Engine, x *link.Exchange) *call {
 func (c *call) wantReplay(t *testing.T, reason audit.FinishReason) {
 	t.Helper()
 	<-c.done
-	p, err := Named(c.x.Model).Replay(t.Context(), c.x, c.whole.Steps, c.whole.Finish)
-	if err != nil || c.whole.Finish != reason || !reflect.DeepEqual(*p, c.whole) {
-		t.Fatalf("exchange %d ended in %s, want %s; it replays as %+v, %v", c.x.Number, c.whole.Finish, reason, p, err)
+	if c.whole.Finish != reason {
+		t.Fatalf("exchange %d ended in %s, want %s", c.x.Number, c.whole.Finish, reason)
+	}
+	if !matches(t, c.x, &c.whole, c.extents...) {
+		t.Fatalf("exchange %d replays differently: %+v", c.x.Number, c.whole)
 	}
 }
 
@@ -69,12 +74,11 @@ func TestReplayWithTheRecordedBatchSizesIsBitExact(t *testing.T) {
 			x.Stream, x.Temperature = n%3 > 0, float32(n%5)/2
 			calls = append(calls, start(t, e, x))
 		}
-		depths, changing := map[int]bool{}, 0
+		depths, changing := map[byte]bool{}, 0
 		for _, c := range calls {
 			c.wantReplay(t, audit.Length)
-			first, _ := c.whole.Steps.At(0)
-			last, _ := c.whole.Steps.At(c.whole.Steps.Len() - 1)
-			depths[depth(first)], depths[depth(last)] = true, true
+			first, last := c.whole.Metadata[0]>>hashBits, c.whole.Metadata[c.x.MaxTokens-1]>>hashBits
+			depths[first], depths[last] = true, true
 			if first != last {
 				changing++
 			}
@@ -107,8 +111,8 @@ func TestOtherRowsContentChangesNothing(t *testing.T) {
 		return got
 	}
 	a, b := amongst(100, 0), amongst(200, 17)
-	if batch, _ := a.Steps.At(199); batch != 32 || !reflect.DeepEqual(a, b) {
-		t.Errorf("in batches of %d, got\n%s\nand\n%s", batch, a.Text, b.Text)
+	if depthClass(a.Metadata[199]>>hashBits) != classOf(32) || !reflect.DeepEqual(a, b) {
+		t.Errorf("in batches of 32, got\n%s\nand\n%s", a.Text, b.Text)
 	}
 }
 

@@ -7,11 +7,11 @@
 //   - An answer is a function of the weights, the request, a random seed and the batch size at each step,
 //     and of nothing else. In particular, it does not depend on the other requests in its batch. The seed
 //     is the client's, or else comes from a salt that the tap chooses.
-//   - That function gives the same bits on every processor. [SelfCheck] tests this.
+//   - That function gives the same bits on every processor. The profile's known answers test this.
 //   - The batch size matters, as it does on a GPU. A replay with other batch sizes soon gives other tokens.
 //
 // Read sequence.go first, for how one answer is generated. Then engine.go and worker.go serve many answers
-// at once, and replay.go reproduces one.
+// at once, replay.go reproduces one, and profile.go declares the model.
 package model
 
 import (
@@ -36,8 +36,9 @@ const (
 type Model struct {
 	name    string
 	width   int
-	digest  audit.Hash
+	digest  audit.Hash // of the weights
 	weights []float32
+	profile func() audit.Profile // computed at first use; not to be changed
 
 	// These are slices of weights. The cell has a gate and a candidate for each unit, so its input is twice
 	// the model's width.
@@ -69,12 +70,10 @@ func Named(name string) *Model {
 // Name returns the name by which requests ask for the model.
 func (m *Model) Name() string { return m.name }
 
-// Digest identifies the model's architecture, vocabulary and weights.
-func (m *Model) Digest() audit.Hash { return m.digest }
-
 // blank returns a model whose weights are all zero, and whose digest is not set.
 func blank(name string, width int) *Model {
 	m := &Model{name: name, width: width}
+	m.profile = sync.OnceValue(m.computeProfile)
 	layers := []struct {
 		view *[]float32
 		size int
@@ -124,14 +123,7 @@ func seeded(name string, width int, seed uint64) *Model {
 	return m
 }
 
-func (m *Model) hash() audit.Hash {
-	b := []byte("tapseal/model/v1\x00")
-	b = binary.BigEndian.AppendUint32(b, uint32(m.width))
-	for _, word := range vocabulary {
-		b = append(append(b, byte(len(word))), word...)
-	}
-	return sha256.Sum256(appendFloats(b, m.weights))
-}
+func (m *Model) hash() audit.Hash { return sha256.Sum256(appendFloats(nil, m.weights)) }
 
 func appendFloats(b []byte, v []float32) []byte {
 	for _, x := range v {

@@ -2,68 +2,54 @@ package model
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/link"
 )
 
-// ErrImpossible means that no honest engine could have written the metadata. The fault is the operator's,
-// so a retry will not help.
-var ErrImpossible = errors.New("impossible metadata")
-
-// longestAnswer is the most tokens that any accord allows.
-const longestAnswer = 32768
-
-// Replay returns, as one piece, what an honest engine would have emitted for x if it had used the batch
-// sizes in steps and then stopped for the given reason. There is one step for each token. Pass the reason
-// audit.Open to replay the start of an answer that had not finished at that point.
+// This file defines the stand-in's replay metadata, and replays an answer from it.
 //
-// Replay takes the batch sizes on the operator's word. It also accepts a reason of Cancelled or Aborted,
-// since an operator may always abort an answer. It computes everything else, so a false claim shows as a
-// difference in the hashes. For example, if the operator claims Stop after five tokens where the model
-// would have continued, the result says Open.
-//
-// The work is bounded by the request's limit on tokens, whatever the steps say. The only errors are
-// [ErrImpossible] and the context's.
-func (m *Model) Replay(ctx context.Context, x *link.Exchange, steps link.Steps, reason audit.FinishReason) (*link.Piece, error) {
-	if err := possible(x, steps, reason); err != nil {
-		return nil, fmt.Errorf("%w: %s", ErrImpossible, err)
-	}
-	s := m.Begin(x)
-	p := &link.Piece{Exchange: x.Number, Model: m.digest, Steps: make(link.Steps, 0, len(steps))}
-	for i := 0; i < steps.Len() && s.Finish() == audit.Open; i++ {
-		if i%256 == 0 && ctx.Err() != nil {
-			return nil, ctx.Err()
-		}
-		batch, _ := steps.At(i)
-		s.Next(batch).AppendTo(p, batch)
-	}
-	p.Finish = reason
-	if reason == audit.Stop || reason == audit.Length {
-		p.Finish = s.Finish()
-	}
-	if p.Finish != audit.Open {
-		p.State = s.State()
-	}
-	return p, nil
+// The metadata has one byte for each token. Its high two bits are the depth class of the batch that made the
+// token, which is all of the batch's makeup that changes the arithmetic. Its low six bits are from a running
+// hash of the logits. A complete answer ends with the 32 bytes of the state's hash. So the operator chooses
+// nothing but the class, and each choice changes the arithmetic that it must then do.
+
+const hashBits = 6
+
+// metadata returns a token's byte of metadata, given the running hash of the logits.
+func (c depthClass) metadata(logits uint64) byte {
+	return byte(c)<<hashBits | byte(logits>>(64-hashBits))
 }
 
-// possible returns an error if no honest engine could have reported these steps and this reason for x.
-func possible(x *link.Exchange, steps link.Steps, reason audit.FinishReason) error {
-	switch {
-	case len(steps)%link.StepSize != 0:
-		return errors.New("part of a step")
-	case steps.Len() > int(min(x.MaxTokens, longestAnswer)):
-		return errors.New("more tokens than the request allows")
-	case reason > audit.Aborted:
-		return errors.New("a finish reason that no engine gives")
+// Replay implements [link.Replayer]. It takes each token's depth class from the metadata, and stops where
+// that runs out. It emits a piece for each token that adds text.
+//
+// The only errors are [link.ErrImpossible] and the context's.
+func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	if !fits(x.Prompt) {
+		return audit.Hash{}, fmt.Errorf("%w: an answer to a prompt that is longer than the context", link.ErrImpossible)
 	}
-	for i := range steps.Len() {
-		if batch, _ := steps.At(i); batch < 1 || batch > MaxBatch {
-			return errors.New("a batch size out of range")
+	var (
+		s = m.Begin(x)
+		p link.Piece
+	)
+	for i := 0; i < len(metadata) && p.Finish == audit.Open; i++ {
+		if i%256 == 0 && ctx.Err() != nil {
+			return audit.Hash{}, ctx.Err()
+		}
+		class := depthClass(metadata[i] >> hashBits)
+		if class >= depthClasses && s.Finish() == audit.Open {
+			return audit.Hash{}, fmt.Errorf("%w: token %d has no depth class", link.ErrImpossible, i)
+		}
+		s.step(&p, class)
+		// A token may add no text. Its metadata then waits for one that does, as it would in an engine.
+		if p.Size() > 0 || i == len(metadata)-1 {
+			if !emit(&p) {
+				break
+			}
+			p.Text, p.Metadata = p.Text[:0], p.Metadata[:0]
 		}
 	}
-	return nil
+	return s.hash("trace"), nil
 }

@@ -41,17 +41,25 @@ type Sequence struct {
 	inverseTemperature float32 // 0 for greedy decoding
 	last               Token
 	steps              uint32
-	trace              uint64 // a checksum of every logit so far
+	logits             uint64 // a running hash of every logit so far
 
-	maxTokens uint32
-	ignoreEOS bool
+	promptTokens uint32
+	maxTokens    uint32
+	ignoreEOS    bool
 }
 
-// Begin reads an exchange's prompt, and returns the sequence that answers it.
+// countTokens returns how many tokens a prompt counts as: one for every four bytes, as in an answer.
+func countTokens(prompt []byte) int { return (len(prompt) + 3) / 4 }
+
+// fits reports whether the context has room for a prompt and at least one more token.
+func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
+
+// Begin reads an exchange's prompt, which must fit in the context, and returns the sequence that answers it.
 func (m *Model) Begin(x *link.Exchange) *Sequence {
 	s := m.read(x.Prompt)
 	s.random.Seed(x.SamplingSeed(), 0)
-	s.maxTokens, s.ignoreEOS = x.MaxTokens, x.IgnoreEOS
+	s.promptTokens = uint32(countTokens(x.Prompt))
+	s.maxTokens, s.ignoreEOS = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS
 	if x.Temperature >= greedyBelow {
 		s.inverseTemperature = 1 / x.Temperature
 	}
@@ -75,7 +83,7 @@ func (m *Model) read(prompt []byte) *Sequence {
 		for i := range s.context {
 			s.context[i] = float32(float32(int8(chain[i%32])) / 128)
 		}
-		s.advance(input[:copy(input[:], s.context)], depth(MaxBatch))
+		s.advance(input[:copy(input[:], s.context)], classOf(MaxBatch).depth())
 	}
 	return s
 }
@@ -86,9 +94,34 @@ func (s *Sequence) allocate() {
 	s.hidden, s.mixed, s.context = state[:n], state[n:2*n], state[2*n:]
 }
 
-// Next generates the next token, with the rounding that a batch of the given size has.
-func (s *Sequence) Next(batch int) Token {
-	depth := depth(batch)
+// step generates the next token, and appends its text and metadata to p. If the answer is then complete, it
+// ends p.
+func (s *Sequence) step(p *link.Piece, class depthClass) {
+	if s.Finish() == audit.Open { // it is not, if the request asked for no tokens
+		s.next(class)
+		s.write(p, class)
+	}
+	if s.Finish() != audit.Open {
+		s.end(p)
+	}
+}
+
+// write appends the last token's text and metadata to p.
+func (s *Sequence) write(p *link.Piece, class depthClass) {
+	p.Metadata = append(p.Metadata, class.metadata(s.logits))
+	p.Text = append(p.Text, s.last.Text()...)
+}
+
+// end makes p the last piece of a complete answer.
+func (s *Sequence) end(p *link.Piece) {
+	state := s.hash("state")
+	p.Metadata = append(p.Metadata, state[:]...)
+	p.Finish, p.Usage = s.Finish(), audit.Usage{Prompt: s.promptTokens, Completion: s.steps}
+}
+
+// next generates the next token.
+func (s *Sequence) next(c depthClass) Token {
+	depth := c.depth()
 	s.consume(depth)
 	u := s.random.Uint64()
 	class := s.choose(0, depth, uint32(u))
@@ -108,12 +141,12 @@ func (s *Sequence) Finish() audit.FinishReason {
 	return audit.Open
 }
 
-// State returns a hash of the hidden state and of all the logits so far. It exposes a change of weights
-// that is too small to change any token.
-func (s *Sequence) State() audit.Hash {
-	b := make([]byte, 0, 32+4*maxWidth)
-	b = append(b, "tapseal/model-state/v1\x00"...)
-	b = binary.BigEndian.AppendUint64(b, s.trace)
+// hash returns a hash of the hidden state and of all the logits so far. It exposes a change of weights that
+// is too small to change any token. The hash for one purpose cannot be computed from that for another.
+func (s *Sequence) hash(purpose string) audit.Hash {
+	b := make([]byte, 0, 40+4*maxWidth)
+	b = append(append(append(b, "tapseal/stand-in/"...), purpose...), '\n')
+	b = binary.BigEndian.AppendUint64(b, s.logits)
 	return sha256.Sum256(appendFloats(b, s.hidden))
 }
 
@@ -159,12 +192,12 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 
 	// The maximum and the searches compare integers, which compiles without branches.
 	// Comparing floats would branch, and the processor could not predict which way.
-	top, sum := int32(math.MinInt32), float32(0)
+	top, hash := int32(math.MinInt32), s.logits
 	for _, l := range &logits {
 		top = max(top, ordered(l))
-		sum += l
+		hash = (hash ^ uint64(math.Float32bits(l))) * 0x9e3779b97f4a7c15
 	}
-	s.trace = (s.trace ^ uint64(math.Float32bits(sum))) * 0x9e3779b97f4a7c15
+	s.logits = hash
 	best := 0
 	for i, l := range &logits {
 		if ordered(l) == top {

@@ -1,10 +1,6 @@
 package model
 
-import (
-	"strings"
-
-	"github.com/tapseal/tapseal/link"
-)
+import "strings"
 
 // A Token is one word of the vocabulary. Its high four bits are the word's
 // class, and its low four the word's index in that class.
@@ -20,13 +16,6 @@ const (
 
 // Text returns the token as it appears in an answer: four bytes on average.
 func (t Token) Text() string { return vocabulary[t] }
-
-// AppendTo appends the token's text to a piece, with a step that records the size of the batch that made
-// it.
-func (t Token) AppendTo(p *link.Piece, batch int) {
-	word := vocabulary[t]
-	p.Text, p.Steps = append(p.Text, word...), p.Steps.Append(batch, len(word))
-}
 
 var vocabulary = func() (v [Choices * Choices]string) {
 	for i, word := range strings.Fields(words) {

@@ -42,16 +42,26 @@ func (s *stream) begin(m *Model) {
 	s.sequence, s.exchange = m.Begin(s.exchange), nil
 }
 
+// cut ends the answer early. An unstreamed answer then has no output, and a piece without output may have
+// nothing but its finish reason.
+func (s *stream) cut(reason audit.FinishReason) {
+	if !s.streamed || len(s.piece.Text) == 0 {
+		s.piece = link.Piece{Exchange: s.piece.Exchange}
+	}
+	s.piece.Finish = reason
+}
+
 func (s *stream) flush() {
 	s.emit(&s.piece)
-	s.piece = link.Piece{Exchange: s.piece.Exchange, Text: s.piece.Text[:0], Steps: s.piece.Steps[:0]}
+	s.piece = link.Piece{Exchange: s.piece.Exchange, Text: s.piece.Text[:0], Metadata: s.piece.Metadata[:0]}
 }
 
 // A worker imitates one accelerator. It is a goroutine that steps the batches of one model.
 type worker struct {
-	engine *Engine
-	model  *Model
-	load   atomic.Int64 // streams assigned to it and not yet ended
+	engine  *Engine
+	model   *Model
+	profile audit.Hash   // the digest of the model's profile
+	load    atomic.Int64 // streams assigned to it and not yet ended
 
 	mu    sync.Mutex
 	inbox []*stream
@@ -91,8 +101,9 @@ func (w *worker) join(rows []*stream, run int) []*stream {
 			s.begin(w.model)
 		}
 		run := min(run, int(s.sequence.maxTokens))
-		buffer := make([]byte, 8*run)
-		s.piece.Steps, s.piece.Text = buffer[:0:link.StepSize*run], buffer[link.StepSize*run:][:0]
+		metadata := audit.MaxMetadata(uint32(run), 1)
+		buffer := make([]byte, metadata+5*run)
+		s.piece.Metadata, s.piece.Text = buffer[:0:metadata], buffer[metadata:][:0]
 	}
 	return rows
 }
@@ -101,23 +112,21 @@ func (w *worker) join(rows []*stream, run int) []*stream {
 func (w *worker) step(rows []*stream) []*stream {
 	closed, kept := w.engine.closed.Load(), rows[:0]
 	for batch := range slices.Chunk(rows, MaxBatch) {
+		class := classOf(len(batch))
 		for _, s := range batch {
-			switch reason := s.sequence.Finish(); {
-			case reason != audit.Open: // the request asked for no tokens
-				s.piece.Finish = reason
+			switch {
 			case s.cancelled.Load():
-				s.piece.Finish = audit.Cancelled
+				s.cut(audit.Cancelled)
 			case closed:
-				s.piece.Finish = audit.Aborted
+				s.cut(audit.Aborted)
 			default:
-				s.sequence.Next(len(batch)).AppendTo(&s.piece, len(batch))
-				s.piece.Finish = s.sequence.Finish()
+				s.sequence.step(&s.piece, class)
 			}
 			if s.piece.Finish != audit.Open {
 				w.end(s)
 				continue
 			}
-			if s.streamed && s.sequence.steps == 1 {
+			if s.streamed && s.sequence.steps == 1 && len(s.piece.Text) > 0 {
 				s.flush()
 			}
 			kept = append(kept, s)
@@ -132,7 +141,6 @@ func (w *worker) step(rows []*stream) []*stream {
 func (w *worker) end(s *stream) {
 	w.load.Add(-1)
 	w.engine.streams.Add(-1)
-	s.piece.State = s.sequence.State()
 	s.flush()
 	w.engine.open.Done()
 }
