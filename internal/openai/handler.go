@@ -21,6 +21,10 @@ const maxDrain = 8 * MaxBody
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
+	wasPreflight := allowOrigin(w, r)
+	if wasPreflight {
+		return
+	}
 	name, oneModel := strings.CutPrefix(r.URL.Path, "/v1/models/")
 	switch chat := r.URL.Path == completionsPath; {
 	case chat && r.Method == http.MethodPost:

@@ -21,7 +21,8 @@ type head struct {
 // parseSimpleHead parses the request line and headers at the start of data, and returns what follows them.
 // It reports whether they are complete and simple. A simple request is a chat completion on a kept-alive
 // HTTP/1.1 connection, with one Content-Length, and with nothing that two HTTP parsers could read
-// differently, such as a folded line, a repeated length or Transfer-Encoding.
+// differently, such as a folded line, a repeated length or Transfer-Encoding. A browser's request, which
+// has an Origin, is not simple either, because its response needs more headers.
 //
 // It never rejects a request. Anything that is not simple is left for net/http to judge.
 func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
@@ -54,7 +55,7 @@ func parseSimpleHead(data []byte) (h head, rest []byte, simple bool) {
 			receipts++
 		case is("Connection"):
 			ok = ok && bytes.EqualFold(value, []byte("keep-alive"))
-		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"):
+		case is("Transfer-Encoding"), is("Expect"), is("Upgrade"), is("Origin"):
 			ok = false
 		}
 	}

@@ -25,6 +25,7 @@ var heads = map[string]bool{
 	plainHeaders + "A: b\nTransfer-Encoding: c\r\n":  false,
 	plainHeaders + " folded: a\r\n":                  false,
 	plainHeaders + "Connection: close\r\n":           false,
+	plainHeaders + "Origin: http://a\r\n":            false,
 	plainHeaders + "Expect: 100-continue\r\n":        false,
 }
 

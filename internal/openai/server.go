@@ -52,7 +52,7 @@ const (
 
 // Options are a server's settings. Any of them may be left zero.
 type Options struct {
-	TLS     *tls.Config // if set, the server speaks TLS, and offers HTTP/2
+	TLS     *tls.Config // if set, the server speaks TLS
 	Metrics prometheus.Registerer
 
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
@@ -104,7 +104,14 @@ func newServer(backend Backend, o Options) *server {
 // finish for up to o.Drain, closes l and every connection, and returns nil.
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true) // for clients with prior knowledge; "Upgrade: h2c" is ignored
 	web := &http.Server{
+		Protocols: &protocols,
+		// A stream's own write deadline cannot end it while the whole connection is blocked.
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: s.ClientTimeout},
 		Handler:           s,
 		TLSConfig:         o.TLS.Clone(),
 		ReadHeaderTimeout: s.ClientTimeout,
