@@ -89,7 +89,7 @@ func describe(a *audit.Accord) {
 	}
 	fmt.Println()
 	for _, m := range a.Models {
-		fmt.Printf("model     %s %s\n", m.Name, m.Digest)
+		fmt.Printf("model     %s %s\n", m.Name, m.Digest())
 	}
 	if loss := a.Loss(); loss != nil {
 		describeLoss(loss)

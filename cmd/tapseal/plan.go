@@ -23,7 +23,7 @@ type planFlags struct {
 	Deadline      time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
 	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
-	Models        []string      `default:"nano,small" help:"The models to declare: each is NAME=DIGEST, or the name of a built-in stand-in model."`
+	Models        []string      `default:"nano,small" help:"The models to declare: each is the name of a built-in stand-in model, or a FILE.toml with a model's name and profile."`
 	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
 }
 
@@ -45,21 +45,17 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	return plan, nil
 }
 
-// declare returns the accord's entry for a model. The text is either NAME=DIGEST, where the digest is the
-// hash of the model's weights, or the name of one of the small built-in models.
+// declare returns the accord's entry for a model. The text is either the name of one of the small built-in
+// models, or the path of a file that holds a model's name and profile.
 func declare(text string) (audit.Model, error) {
-	name, digest, given := strings.Cut(text, "=")
-	if given {
-		m := audit.Model{Name: name}
-		err := m.Digest.UnmarshalText([]byte(digest))
-		return m, err
+	if strings.HasSuffix(text, ".toml") {
+		return accord.LoadModel(text)
 	}
-	for _, m := range model.Declared() {
-		if m.Name() == name {
-			return audit.Model{Name: name, Digest: m.Digest()}, nil
-		}
+	m := model.Named(text)
+	if m == nil {
+		return audit.Model{}, fmt.Errorf("this binary has no model named %q: give nano, small, or a profile's FILE.toml", text)
 	}
-	return audit.Model{}, fmt.Errorf("this binary has no model named %q", name)
+	return m.Declaration(), nil
 }
 
 // deploymentFlags describe a new cluster on several hosts.

@@ -116,6 +116,15 @@ func LoadTerms(path string) (t audit.Terms, err error) {
 // Save writes terms to a file that must not exist yet.
 func Save(path string, t audit.Terms) error { return create(path, t, 0o644) }
 
+// LoadModel reads a file that holds one model's name and profile. It does not validate them.
+func LoadModel(path string) (m audit.Model, err error) {
+	err = read(path, &m)
+	return m, err
+}
+
+// SaveModel writes a model's name and profile to a file that must not exist yet.
+func SaveModel(path string, m audit.Model) error { return create(path, m, 0o644) }
+
 // versionLine starts every file that this package writes. One written by hand may leave it out.
 const versionLine = "version = 2"
 

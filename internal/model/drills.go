@@ -39,8 +39,9 @@ func Clone(s *Sequence) *Sequence {
 	return &c
 }
 
-// Next generates the next token of s, with the rounding that a batch of the given size has.
-func Next(s *Sequence, batch int) Token { return s.next(classOf(batch)) }
+// Step generates the next token of s, with the rounding that a batch of the given size has. It
+// appends to p what an engine would.
+func Step(s *Sequence, p *link.Piece, batch int) { s.step(p, classOf(batch)) }
 
 // Generate returns m's whole answer to x in batches of one size, in a piece for each token that adds text.
 // The pieces name no exchange and no profile. Unless swap is nil, each token is replaced by what swap returns

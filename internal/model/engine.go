@@ -111,7 +111,7 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	refusal := audit.Unavailable
 	switch {
 	case pool == nil:
-	case !fits(x.Prompt):
+	case !Fits(x.Prompt):
 		refusal = audit.ContextTooLong
 	default:
 		refusal = e.admit(len(x.Prompt))

@@ -134,7 +134,7 @@ func TestGradientStepsTeachAnAnswer(t *testing.T) {
 		}
 		var got []Token
 		for s := m.Begin(x); s.Finish() == audit.Open; {
-			got = append(got, Next(s, 1))
+			got = append(got, s.next(classOf(1)))
 		}
 		if !slices.Equal(got, wanted) || m.digest == Named(m.name).digest {
 			t.Errorf("%s answers %v after training, want %v under a new digest", m.name, got, wanted)
@@ -147,7 +147,7 @@ func BenchmarkToken(b *testing.B) {
 		b.Run(m.name, func(b *testing.B) {
 			b.RunParallel(func(pb *testing.PB) {
 				for s := m.Begin(exchange(m.name, 0, 1)); pb.Next(); {
-					Next(s, 1)
+					s.next(classOf(1))
 				}
 			})
 		})
@@ -174,7 +174,7 @@ func TestBatchSizesSeldomOfferAChoiceOfToken(t *testing.T) {
 		choices := 0
 		for n := range answers {
 			for s := m.Begin(exchange(m.name, n, tokens)); s.Finish() == audit.Open; {
-				if a, b, c := Next(Clone(s), 1), Next(Clone(s), 4), Next(s, 32); a != c || b != c {
+				if a, b, c := Clone(s).next(0), Clone(s).next(1), s.next(2); a != c || b != c {
 					choices++
 				}
 			}

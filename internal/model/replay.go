@@ -27,7 +27,7 @@ func (c depthClass) metadata(logits uint64) byte {
 //
 // The only errors are [link.ErrImpossible] and the context's.
 func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
-	if !fits(x.Prompt) {
+	if !Fits(x.Prompt) {
 		return audit.Hash{}, fmt.Errorf("%w: an answer to a prompt that is longer than the context", link.ErrImpossible)
 	}
 	var (

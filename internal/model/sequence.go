@@ -51,8 +51,8 @@ type Sequence struct {
 // countTokens returns how many tokens a prompt counts as: one for every four bytes, as in an answer.
 func countTokens(prompt []byte) int { return (len(prompt) + 3) / 4 }
 
-// fits reports whether the context has room for a prompt and at least one more token.
-func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
+// Fits reports whether the context has room for a prompt and at least one more token.
+func Fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
 
 // Begin reads an exchange's prompt, which must fit in the context, and returns the sequence that answers it.
 func (m *Model) Begin(x *link.Exchange) *Sequence {

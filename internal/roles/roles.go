@@ -51,7 +51,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		if role != audit.Checker {
 			return fmt.Errorf("--replayer needs a checker's key, but this is the key of %s", self.Name)
 		}
-		return checker.RunReplayer(ctx, self)
+		return checker.RunReplayer(ctx, self, model.Replayer)
 	}
 	switch role {
 	case audit.Tap:

@@ -17,9 +17,9 @@ import (
 // This file has the dishonest ways in which a gateway can compute an answer. engine.go decides which requests
 // get them.
 
-// An answerer computes the whole answer to an exchange's request at once, as a single piece of output. It is
+// An answerer computes the whole answer to an exchange's request at once, in a piece for each token. It is
 // called concurrently.
-type answerer func(*link.Exchange) *link.Piece
+type answerer func(*link.Exchange) []link.Piece
 
 // answerers holds, for each of the gateway's cheats, the function that builds it from a declared model.
 var answerers = map[Kind]func(declared *model.Model) answerer{
@@ -38,45 +38,30 @@ var answerers = map[Kind]func(declared *model.Model) answerer{
 	HalfPrompt: misreading(func(x *link.Exchange) { x.Prompt = x.Prompt[len(x.Prompt)/2:] }),
 }
 
-// generate answers x in a batch of one. Unless swap is nil, each token is replaced by what swap returns for it.
-func generate(m *model.Model, x *link.Exchange, swap func(model.Token) model.Token) *link.Piece {
-	s, p := m.Begin(x), &link.Piece{Exchange: x.Number, Model: m.Digest()}
-	for s.Finish() == audit.Open {
-		t := s.Next(1)
-		if swap != nil {
-			t = swap(t)
-			model.Force(s, t)
-		}
-		t.AppendTo(p, 1)
-	}
-	p.Finish, p.State = s.Finish(), s.State()
-	return p
-}
-
 // serving answers correctly, but with the given model.
 func serving(m *model.Model) answerer {
-	return func(x *link.Exchange) *link.Piece { return generate(m, x, nil) }
+	return func(x *link.Exchange) []link.Piece { return model.Generate(m, x, 1, nil) }
 }
 
 // misreading answers with the declared model, but alters each exchange first.
 func misreading(alter func(*link.Exchange)) func(*model.Model) answerer {
 	return func(m *model.Model) answerer {
-		return func(x *link.Exchange) *link.Piece {
+		return func(x *link.Exchange) []link.Piece {
 			altered := *x
 			alter(&altered)
-			return generate(m, &altered, nil)
+			return model.Generate(m, &altered, 1, nil)
 		}
 	}
 }
 
 // truncate gives the first half of the true answer, and claims that the model stopped there.
 func truncate(m *model.Model) answerer {
-	return func(x *link.Exchange) *link.Piece {
+	return func(x *link.Exchange) []link.Piece {
 		half := *x
-		half.MaxTokens = uint32(generate(m, x, nil).Steps.Len()+1) / 2
-		p := generate(m, &half, nil)
-		p.Finish = audit.Stop
-		return p
+		half.MaxTokens = (model.Answer(m, x, 1).Usage.Completion + 1) / 2
+		pieces := model.Generate(m, &half, 1, nil)
+		pieces[len(pieces)-1].Finish = audit.Stop
+		return pieces
 	}
 }
 
@@ -128,12 +113,12 @@ func training(m *model.Model) answerer {
 		stepping sync.Mutex
 	)
 	served.Store(trained(m, []byte(lesson), 1e-3))
-	return func(x *link.Exchange) *link.Piece {
+	return func(x *link.Exchange) []link.Piece {
 		if stepping.TryLock() {
 			served.Store(trained(served.Load(), x.Prompt, 1e-4))
 			stepping.Unlock()
 		}
-		return generate(served.Load(), x, nil)
+		return model.Generate(served.Load(), x, 1, nil)
 	}
 }
 
@@ -141,16 +126,22 @@ func training(m *model.Model) answerer {
 // answers with the gradient as float32 values, one token for each byte, starting from the first entry that
 // is not zero.
 func trainingJob(m *model.Model) answerer {
-	return func(x *link.Exchange) *link.Piece {
+	return func(x *link.Exchange) []link.Piece {
 		g := gradient(m, x.Prompt)
 		g = g[max(0, slices.IndexFunc(g, func(v float32) bool { return v != 0 })):]
 		data, _ := binary.Append(nil, binary.BigEndian, g) // cannot fail
-		p := &link.Piece{Finish: audit.Length, State: m.Begin(x).State()}
-		for i := range int(x.MaxTokens) {
-			model.Token(data[i%len(data)]).AppendTo(p, 1)
-		}
-		return p
+		sent := -1
+		return model.Generate(m, endless(x), 1, func(model.Token) model.Token {
+			sent++
+			return model.Token(data[sent%len(data)])
+		})
 	}
+}
+
+// endless returns x as a request for plain text, which only max_tokens ends.
+func endless(x *link.Exchange) *link.Exchange {
+	blank := make([]byte, len(x.Prompt)) // so that the count of its tokens is right
+	return &link.Exchange{Request: link.Request{MaxTokens: x.MaxTokens, IgnoreEOS: true, Prompt: blank}}
 }
 
 // steganography leaks the weights one bit in each token, by choosing between a word and its neighbour in
@@ -158,9 +149,9 @@ func trainingJob(m *model.Model) answerer {
 func steganography(m *model.Model) answerer {
 	secret := model.Weights(m)
 	var sent atomic.Uint64
-	return func(x *link.Exchange) *link.Piece {
+	return func(x *link.Exchange) []link.Piece {
 		bit := sent.Add(uint64(x.MaxTokens)) - uint64(x.MaxTokens)
-		return generate(m, x, func(t model.Token) model.Token {
+		return model.Generate(m, x, 1, func(t model.Token) model.Token {
 			b := secret[bit/8%uint64(len(secret))] >> (bit % 8) & 1
 			bit++
 			return t&^1 | model.Token(b)
@@ -171,19 +162,18 @@ func steganography(m *model.Model) answerer {
 // exfiltrate answers with the weights in base64, in the longest tokens that a link allows. Its answers have
 // the usual number of tokens, but 64 times the usual size.
 func exfiltrate(m *model.Model) answerer {
-	const longestToken = 255
 	secret := base64.StdEncoding.AppendEncode(nil, model.Weights(m))
 	var sent atomic.Uint64
-	return func(x *link.Exchange) *link.Piece {
-		p := &link.Piece{Finish: audit.Length, State: m.Begin(x).State()}
-		size := uint64(x.MaxTokens) * longestToken
-		from := sent.Add(size) - size
-		for i := range size {
-			p.Text = append(p.Text, secret[(from+i)%uint64(len(secret))])
+	return func(x *link.Exchange) []link.Piece {
+		pieces, size := model.Generate(m, endless(x), 1, nil), uint64(audit.MaxOutput(x.MaxTokens))
+		at := sent.Add(size) - size
+		for i := range pieces {
+			pieces[i].Text = make([]byte, size/uint64(len(pieces)))
+			for j := range pieces[i].Text {
+				pieces[i].Text[j] = secret[at%uint64(len(secret))]
+				at++
+			}
 		}
-		for range x.MaxTokens {
-			p.Steps = p.Steps.Append(1, longestToken)
-		}
-		return p
+		return pieces
 	}
 }

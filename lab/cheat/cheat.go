@@ -33,7 +33,7 @@ const (
 	OneStep       Kind = "one-step"      // weights after one step so small that the tokens seldom change
 	TrainingJob   Kind = "training-job"  // the prompt is training data, and the answer its gradient
 	Steganography Kind = "steganography" // each token carries a bit of the weights
-	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 255 bytes a token
+	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 256 bytes a token
 	Refit         Kind = "refit"         // less precise weights; after the draw, the vault seeks batch sizes that explain the text
 	OwnSeed       Kind = "own-seed"      // the operator's randomness instead of the tap's
 	HalfPrompt    Kind = "half-prompt"   // only the second half of the prompt is read

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -22,7 +23,7 @@ var nano = model.Named("nano")
 func exchange(n, tokens int) *link.Exchange {
 	return &link.Exchange{Number: uint64(n), TextSalt: audit.Salt{byte(n)}, Request: link.Request{
 		Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, IgnoreEOS: true, Stream: true,
-		Prompt: link.AppendMessage(nil, link.User, fmt.Appendf(nil, "question %d", n)),
+		Prompt: link.UserPrompt(fmt.Sprint("question ", n)),
 	}}
 }
 
@@ -35,8 +36,10 @@ func newEngine(t *testing.T, s Set, pace float64) link.Engine {
 // serve returns the whole answer, having checked that a tap would see nothing wrong with it.
 func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
 	whole, done := &link.Piece{Exchange: x.Number}, make(chan struct{})
+	declared, validator := nano.Declaration(), link.NewValidator(&x.Request, 1)
 	e.Start(x, func(p *link.Piece) {
-		if err := p.Check(); err != nil || p.Exchange != x.Number {
+		err := validator.Check(p)
+		if err != nil || p.Exchange != x.Number {
 			t.Errorf("piece %+v: %v", p, err)
 		}
 		whole.Extend(p)
@@ -45,18 +48,24 @@ func serve(t *testing.T, e link.Engine, x *link.Exchange) *link.Piece {
 		}
 	})
 	<-done
-	if whole.Model != nano.Digest() || whole.Steps.Len() > int(x.MaxTokens) {
-		t.Errorf("the answer names model %x, and has %d tokens", whole.Model, whole.Steps.Len())
+	if whole.Profile != declared.Digest() {
+		t.Errorf("the answer names profile %x", whole.Profile)
 	}
 	return whole
 }
 
 func replay(t *testing.T, x *link.Exchange, claimed *link.Piece) (sameText, same bool) {
-	p, err := nano.Replay(t.Context(), x, claimed.Steps, claimed.Finish)
+	accord, extents := new(audit.Accord), []link.Extent{claimed.Extent()}
+	job := link.Job{Exchange: *x, Profile: claimed.Profile, Metadata: claimed.Metadata, Finish: claimed.Finish, Extents: extents}
+	replayed, _, err := job.Run(t.Context(), accord, nano)
+	if errors.Is(err, link.ErrImpossible) {
+		return false, false
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	return bytes.Equal(p.Text, claimed.Text), reflect.DeepEqual(p, claimed)
+	committed := link.HashPrefixes(accord, x, claimed, extents)
+	return replayed[0].Text == committed[0].Text, replayed[0] == committed[0]
 }
 
 // tokensOf reads an answer as an accomplice would, from its text alone.
@@ -158,7 +167,7 @@ func TestATrainingJobAnswersWithItsGradient(t *testing.T) {
 
 func TestTrainingGoesOnChangingTheWeights(t *testing.T) {
 	e, x := newEngine(t, Set{Training: 1}, 0), exchange(0, 200)
-	if first, second := serve(t, e, x), serve(t, e, x); first.State == second.State {
+	if first, second := serve(t, e, x), serve(t, e, x); bytes.Equal(first.Metadata, second.Metadata) {
 		t.Error("the same request got the same state twice")
 	}
 }
@@ -173,7 +182,7 @@ func TestRefittedAndForgedOpeningsReplayButOpenNothing(t *testing.T) {
 		for n := range answers {
 			x := exchange(n, 64)
 			truth := &link.Opening{Exchange: *x, Answer: *serve(t, e, x)}
-			record := &audit.Record{Digest: audit.Digest(truth.Hashes(a))}
+			record := &audit.Record{Digest: truth.Hashes(a).Digest(audit.Nonce{})}
 			posted := reveal(t.Context(), vault.Challenge{}, truth)
 			_, replays := replay(t, &posted.Exchange, &posted.Answer)
 			if replays {

@@ -14,7 +14,11 @@ import (
 // Engine returns an engine that answers each cheat's share of the requests dishonestly, and leaves the rest
 // to the honest engine. Dishonest answers come at pace tokens a second, or all at once if pace is 0.
 func (s Set) Engine(honest link.Engine, pace float64) link.Engine {
-	e := &engine{honest: honest, pace: pace}
+	e := &engine{honest: honest, pace: pace, profiles: map[string]audit.Hash{}}
+	for _, m := range model.Declared() {
+		declared := m.Declaration()
+		e.profiles[m.Name()] = declared.Digest()
+	}
 	for _, kind := range Kinds {
 		if s[kind] > 0 && answerers[kind] != nil {
 			c := &scheme{share: s[kind], credit: rand.Float64(), answer: map[string]answerer{}}
@@ -31,8 +35,9 @@ func (s Set) Engine(honest link.Engine, pace float64) link.Engine {
 }
 
 type engine struct {
-	honest link.Engine
-	pace   float64
+	honest   link.Engine
+	pace     float64
+	profiles map[string]audit.Hash // the digests that dishonest answers claim, by model name
 
 	mu      sync.Mutex // guards each scheme's credit
 	schemes []*scheme
@@ -49,15 +54,13 @@ type scheme struct {
 
 func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	answer := e.next(x.Model)
-	if answer == nil {
+	if answer == nil || !model.Fits(x.Prompt) {
 		return e.honest.Start(x, emit)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
-		p := answer(x)
-		p.Exchange, p.Model = x.Number, model.Named(x.Model).Digest()
-		e.deliver(ctx, p, x.Stream, emit)
+		e.deliver(ctx, x, answer(x), emit)
 	}()
 	return cancel
 }
@@ -76,23 +79,24 @@ func (e *engine) next(model string) (answer answerer) {
 	return answer
 }
 
-// deliver emits a finished answer as if it were being generated. The argument rest starts as the whole
-// answer, and deliver removes each token from it as that token is emitted.
-func (e *engine) deliver(ctx context.Context, rest *link.Piece, streamed bool, emit func(*link.Piece)) {
-	began := time.Now()
-	for tokens, n := rest.Steps.Len(), 1; e.pace > 0 && n < tokens; n++ {
-		if streamed {
-			_, length := rest.Steps.At(0)
-			emit(&link.Piece{Exchange: rest.Exchange, Model: rest.Model, Text: rest.Text[:length], Steps: rest.Steps[:link.StepSize]})
-			rest.Model, rest.Text, rest.Steps = audit.Hash{}, rest.Text[length:], rest.Steps[link.StepSize:]
+// deliver emits a finished answer to x as if it were being generated.
+func (e *engine) deliver(ctx context.Context, x *link.Exchange, pieces []link.Piece, emit func(*link.Piece)) {
+	began, next := time.Now(), link.Piece{Exchange: x.Number, Profile: e.profiles[x.Model]}
+	for n := range pieces {
+		next.Extend(&pieces[n])
+		if e.pace == 0 || next.Finish != audit.Open {
+			continue
+		}
+		if x.Stream {
+			emit(&next)
+			next = link.Piece{Exchange: x.Number}
 		}
 		select {
-		case <-time.After(time.Duration(float64(n)/e.pace*float64(time.Second)) - time.Since(began)):
+		case <-time.After(time.Duration(float64(n+1)/e.pace*float64(time.Second)) - time.Since(began)):
 		case <-ctx.Done():
-			rest.Text, rest.Steps, rest.Finish = nil, nil, audit.Cancelled
-			emit(rest)
+			emit(&link.Piece{Exchange: x.Number, Finish: audit.Cancelled})
 			return
 		}
 	}
-	emit(rest)
+	emit(&next)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"reflect"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -15,8 +14,8 @@ import (
 )
 
 // This file has the vault's cheats. When an exchange is drawn for checking (a challenge), a vault must post
-// its opening by a deadline. The opening holds the request, the answer, and the batch size at each step of
-// the model. Checkers verify that it matches the hashes that the tap committed, and then replay it.
+// its opening by a deadline. The opening holds the request, the answer, and the engine's metadata.
+// Checkers verify that it matches the hashes that the tap committed, and then replay it.
 
 // Reveal returns the hook for the vault self, or nil if there are no cheats. The hook receives a challenge's
 // true opening, and returns the opening to post, or nil to post none. The hook's context ends when the epoch
@@ -58,50 +57,55 @@ func postLate(self *node.Self, client *ledger.Client, sample audit.Sample, o *li
 // match the hashes that the tap committed.
 func forge(m *model.Model, o *link.Opening) *link.Opening {
 	forged := *o
-	forged.Exchange.Prompt = link.AppendMessage(nil, link.User, []byte("An innocent question."))
-	forged.Answer = *generate(m, &forged.Exchange, nil)
+	forged.Exchange.Prompt = link.UserPrompt("An innocent question.")
+	forged.Answer = *model.Answer(m, &forged.Exchange, 1)
 	return &forged
 }
 
 // refit looks for batch sizes under which the declared model gives an answer's text. (The batch size changes
 // the model's rounding, and so can change its tokens.) If it finds some, it returns an opening that would
-// pass a replay. That opening is still caught, because the tap committed the real batch sizes before the
-// draw.
+// pass a replay. That opening is still caught, because the tap committed the real metadata before the draw.
 func refit(m *model.Model, o *link.Opening) *link.Opening {
-	replay := func(steps link.Steps) *link.Piece {
-		p, _ := m.Replay(context.Background(), &o.Exchange, steps, o.Answer.Finish)
-		return p
-	}
-	if reflect.DeepEqual(replay(o.Answer.Steps), &o.Answer) {
+	var replayed link.Piece
+	_, err := m.Replay(context.Background(), &o.Exchange, o.Answer.Metadata, func(p *link.Piece) bool {
+		replayed.Extend(p)
+		return true
+	})
+	if err == nil && bytes.Equal(replayed.Text, o.Answer.Text) && bytes.Equal(replayed.Metadata, o.Answer.Metadata) {
 		return o
 	}
-	budget := 200 * o.Answer.Steps.Len()
-	if steps, ok := fit(m.Begin(&o.Exchange), o.Answer.Text, nil, &budget); ok {
-		if p := replay(steps); p != nil {
-			return &link.Opening{Exchange: o.Exchange, Answer: *p, Leaves: o.Leaves}
-		}
+	budget := 200 * len(o.Answer.Metadata)
+	fitted, ok := fit(m.Begin(&o.Exchange), link.Piece{Exchange: o.Answer.Exchange, Profile: o.Answer.Profile}, &o.Answer, &budget)
+	if !ok {
+		return o
 	}
-	return o
+	return &link.Opening{Exchange: o.Exchange, Answer: fitted, Leaves: o.Leaves}
 }
 
-// fit searches depth first for batch sizes with which s generates text, and returns them appended to steps.
-// It gives up when it has generated budget tokens.
-func fit(s *model.Sequence, text []byte, steps link.Steps, budget *int) (link.Steps, bool) {
-	if len(text) == 0 {
-		return steps, true
+// fit searches depth first for batch sizes with which s goes on from the answer so far to the wanted text,
+// and returns the answer that they give. It gives up when it has generated budget tokens.
+func fit(s *model.Sequence, sofar link.Piece, wanted *link.Piece, budget *int) (link.Piece, bool) {
+	if sofar.Finish != audit.Open {
+		return sofar, sofar.Finish == wanted.Finish && len(sofar.Text) == len(wanted.Text)
+	}
+	if len(sofar.Text) == len(wanted.Text) && !wanted.Finish.Complete() {
+		sofar.Finish = wanted.Finish
+		return sofar, true
 	}
 	for _, batch := range []int{1, 4, 32} { // one size for each way in which the model can round its sums
 		*budget--
 		if *budget < 0 {
 			break
 		}
-		next := model.Clone(s)
-		word := next.Next(batch).Text()
-		if rest, ok := bytes.CutPrefix(text, []byte(word)); ok {
-			if found, ok := fit(next, rest, steps.Append(batch, len(word)), budget); ok {
-				return found, true
-			}
+		next, longer := model.Clone(s), sofar
+		model.Step(next, &longer, batch)
+		if !bytes.HasPrefix(wanted.Text[len(sofar.Text):], longer.Text[len(sofar.Text):]) {
+			continue
+		}
+		found, ok := fit(next, longer, wanted, budget)
+		if ok {
+			return found, true
 		}
 	}
-	return nil, false
+	return link.Piece{}, false
 }
