@@ -23,7 +23,7 @@ type design func(records []audit.Record, pieces []piece, leaves []audit.Leaf) []
 
 // perFrame is what a tap does.
 func perFrame(records []audit.Record, pieces []piece, leaves []audit.Leaf) []audit.Record {
-	records = append(records, audit.Record{Kind: audit.FrameRecord, Number: uint64(len(leaves)), Digest: audit.FrameTree(leaves).Root()})
+	records = append(records, audit.Record{Kind: audit.FrameRecord, Number: uint64(len(leaves)), Digest: audit.FrameTree(audit.Nonce{}, leaves, audit.Tree{}).Root()})
 	for i, p := range pieces {
 		records[0].Size += leaves[i].Size
 		if p.Finish != audit.Open {
@@ -119,7 +119,7 @@ func measureDesign(ctx context.Context, s Settings, d design, requests []request
 				for j := range pieces {
 					p := &pieces[j]
 					p.transcript.Add(&p.Piece)
-					leaves = append(leaves, audit.Leaf{Digest: p.transcript.Digest(), Size: uint32(len(p.Text))})
+					leaves = append(leaves, audit.Leaf{Digest: p.transcript.Hashes().Digest(audit.Nonce{}), Size: uint32(len(p.Text))})
 					if p.Finish != audit.Open {
 						last++
 					}
@@ -176,7 +176,7 @@ type traffic struct {
 	pieces   []piece
 }
 
-var text, steps = make([]byte, 4<<15), make(link.Steps, link.StepSize<<15)
+var text, metadata = make([]byte, 4<<15), make([]byte, 1<<15)
 
 // newTraffic returns a link that has been running for as long as its longest answers take.
 func newTraffic(a *audit.Accord, requests []request, first int, rate, pace float64) *traffic {
@@ -218,7 +218,7 @@ func (t *traffic) frame() []piece {
 				continue
 			}
 		}
-		p.Text, p.Steps = text[:4*n], steps[:link.StepSize*n]
+		p.Text, p.Metadata = text[:4*n], metadata[:n]
 		t.pieces = append(t.pieces, piece{p, s.transcript, uint32(4 * s.sent)})
 	}
 	t.cohorts[t.turn] = kept

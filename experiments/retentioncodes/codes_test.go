@@ -47,7 +47,7 @@ var reference = sync.OnceValue(func() []exchange {
 		x := &all[i]
 		x.request.Request = link.Request{
 			Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, IgnoreEOS: true,
-			Prompt: link.AppendMessage(nil, link.User, prompt),
+			Prompt: link.UserPrompt(string(prompt)),
 		}
 		rand.Read(x.request.TextSalt[:])
 		rand.Read(x.request.MetaSalt[:])

@@ -119,7 +119,7 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	if answer := harness.Post(c.Links[0], askFor("small")); answer.Status != 404 {
 		t.Fatalf("an undeclared model got status %d", answer.Status)
 	}
-	swap := func(t *audit.Terms) { t.Models = []audit.Model{{Name: "small", Digest: model.Named("small").Digest()}} }
+	swap := func(t *audit.Terms) { t.Models = []audit.Model{model.Named("small").Declaration()} }
 	file, _ := c.editTerms(swap)
 	hasty := c.accord("propose", file, fmt.Sprint("--from=", len(c.Epochs())+3), "--out", file+".proposal")
 	if hasty.Exit != 2 || !strings.Contains(hasty.Stderr, "at the earliest") {
@@ -136,16 +136,22 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	c.wantBundlesVerify(last)
 }
 
-// An amendment cannot excuse earlier cheating. The first accord declares other weights than the operator serves,
-// and the checkers come to those answers only after an amendment has declared the real weights.
+// An amendment cannot excuse earlier cheating. The first accord declares another profile than the operator serves,
+// and the checkers come to those answers only after an amendment has declared the real one.
 func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 	longtest.Variant(t) // the replica's rules are tested for this too
 	t.Parallel()
-	c := startAmendable(t, "--models=nano="+audit.Hash{1}.String(), "--policy=max_age=2s")
+	other, file := model.Named("nano").Declaration(), filepath.Join(t.TempDir(), "nano.toml")
+	other.Flags = "--other"
+	err := accord.SaveModel(file, other)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := startAmendable(t, "--models="+file, "--policy=max_age=2s")
 	checkers := []string{"checker-0", "checker-1", "checker-2"}
 	c.Kill(checkers...)
 	c.Chat(20)
-	from := c.amend(func(t *audit.Terms) { t.Models[0].Digest = model.Named("nano").Digest() })
+	from := c.amend(func(t *audit.Terms) { t.Models[0] = model.Named("nano").Declaration() })
 	c.Restart(checkers...)
 	for _, e := range c.WaitClosed(from - 1) {
 		if e.Mismatch != e.Challenges {

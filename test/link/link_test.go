@@ -6,6 +6,7 @@ package link
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,6 +33,9 @@ import (
 
 const timeout = time.Minute
 
+// requestSize is what the tap counts for each request that [rig.ask] sends.
+var requestSize = uint64(audit.Padded(uint32(len(link.UserPrompt("hi")))))
+
 // A rig is a tap with its replicas, all in this process. The rig also serves as the tap's gateway, and passes the
 // exchanges that the tap starts or cancels to the test.
 type rig struct {
@@ -49,7 +53,8 @@ type rig struct {
 // An exchange is a request as the gateway got it, with the connection on which to answer it.
 type exchange struct {
 	*link.Exchange
-	conn *conn
+	conn    *conn
+	profile *audit.Hash // for its next piece with output: zero after the first
 }
 
 // A conn is the gateway's end of one connection from the tap.
@@ -72,9 +77,9 @@ func (c *conn) frame(pieces ...link.Piece) []byte {
 
 // piece makes a piece of the exchange's answer, with one token for each character.
 func (x exchange) piece(text string, finish audit.FinishReason) link.Piece {
-	p := link.Piece{Exchange: x.Number, Text: []byte(text), Finish: finish}
-	for range text {
-		p.Steps = p.Steps.Append(1, 1)
+	p := link.Piece{Exchange: x.Number, Text: []byte(text), Metadata: make([]byte, len(text)), Finish: finish}
+	if p.Size() > 0 {
+		p.Profile, *x.profile = *x.profile, audit.Hash{}
 	}
 	return p
 }
@@ -101,7 +106,8 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 			return err
 		}
 		for _, x := range batch.Start {
-			r.started <- exchange{x, c}
+			_, profile := r.Accord.Model(x.Model)
+			r.started <- exchange{x, c, &profile}
 		}
 		for _, number := range batch.Cancel {
 			r.cancelled <- number
@@ -225,13 +231,23 @@ func (r *rig) sealedCounters(finished uint64) audit.Counters {
 // sends each kind of invalid frame. Clients must get an error and none of the frame's text.
 func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 	r := newRig(t)
+	// with returns a breach that is a whole unstreamed answer, valid until it is edited.
+	with := func(edit func(*link.Piece)) func(_, x exchange) link.Piece {
+		return func(_, x exchange) link.Piece {
+			p := x.piece("x", audit.Stop)
+			edit(&p)
+			return p
+		}
+	}
 	// Each frame starts with a valid piece of the stream. The tap must reject that too, with the rest of the frame.
 	for name, breach := range map[string]func(stream, whole exchange) link.Piece{
 		"unknown exchange":   func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Exchange += 100; return p },
 		"two pieces of one":  func(x, _ exchange) link.Piece { return x.piece("x", audit.Stop) },
 		"unstreamed in part": func(_, x exchange) link.Piece { return x.piece("x", audit.Open) },
-		"beyond max_tokens":  func(_, x exchange) link.Piece { return x.piece(strings.Repeat("x", 21), audit.Length) },
-		"text beyond steps":  func(_, x exchange) link.Piece { p := x.piece("x", audit.Stop); p.Text = []byte("xy"); return p },
+		"too much text":      with(func(p *link.Piece) { p.Text = bytes.Repeat(p.Text, audit.MaxOutput(20)+1) }),
+		"too much metadata":  with(func(p *link.Piece) { p.Metadata = make([]byte, audit.MaxMetadata(20, 1)+1) }),
+		"too many tokens":    with(func(p *link.Piece) { p.Usage.Completion = 21 }),
+		"no profile":         with(func(p *link.Piece) { p.Profile = audit.Hash{} }),
 		"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", audit.Stop) },
 		"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", audit.Overloaded) },
 		"blames the client":  func(_, x exchange) link.Piece { return x.piece("", audit.ClientGone) },
@@ -249,7 +265,7 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 			t.Errorf("%s: got %s, %q", name, resp.Status, body)
 		}
 	}
-	if got := r.sealedCounters(18); got.Totals != (audit.Totals{Exchanges: 9, Bytes: 9 * 6}) || got.Unanswered != [3]uint64{audit.ByOperator: 9 * 7} {
+	if got := r.sealedCounters(2 * 11); got.Totals != (audit.Totals{Exchanges: 11, Bytes: 11 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByOperator: 11 * requestSize} {
 		t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
 	}
 }
@@ -271,7 +287,7 @@ func TestACancelledExchangeIsRecordedUpToItsLastPiece(t *testing.T) {
 	c.hangUp()
 	<-r.cancelled
 	x.answer("", audit.Cancelled)
-	if got := r.sealedCounters(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 8}) || got.Unanswered != [3]uint64{audit.ByClient: 7} {
+	if got := r.sealedCounters(2); got.Totals != (audit.Totals{Exchanges: 1, Bytes: 2 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByClient: requestSize} {
 		t.Errorf("counters %+v", got)
 	}
 }
@@ -284,7 +300,7 @@ func TestAnOverAgeExchangeIsCancelled(t *testing.T) {
 	<-r.cancelled
 	x.answer("", audit.Cancelled)
 	resp, body := c.rest()
-	if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [3]uint64{audit.ByTap: 7} {
+	if resp.StatusCode == http.StatusOK || !strings.Contains(body, `"over_age"`) || r.sealedCounters(1).Unanswered != [audit.Parties]uint64{audit.ByTap: requestSize} {
 		t.Errorf("got %s, %s and the counters %+v", resp.Status, body, r.sealedCounters(1))
 	}
 }
@@ -303,7 +319,7 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 
 	c, x = r.ask(true)
 	x.answer("", audit.Overloaded)
-	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByOperator] != 7 {
+	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByOperator] != requestSize {
 		t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
 	}
 }
@@ -338,7 +354,7 @@ func TestARestartedTapHearsOfAmendmentsBeforeItServes(t *testing.T) {
 	r.stopTap()
 
 	m := &audit.Amendment{Number: 1, From: 1 << 20, Terms: r.Accord.Terms}
-	m.Terms.Models = []audit.Model{{Name: "other", Digest: audit.Hash{2}}}
+	m.Terms.Models = []audit.Model{nodetest.Model("other")}
 	m.Agree(r.Accord, r.Secrets[accord.OperatorName].SigningKey())
 	r.Sign(m, "office-0")
 	office := ledger.New(r.Self("office-0"))

@@ -233,9 +233,9 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 		case 0:
 			o.Exchange.Temperature = 9 // it does not decode
 		case 1:
-			o.Answer.Steps = link.Steps{0} // it decodes, but is malformed
+			o.Answer.Text = append(o.Answer.Text, 0xff) // it decodes, but is malformed
 		case 2:
-			o.Answer.Steps = link.Steps{}.Append(1, len(marker)) // it is well formed, and opens nothing
+			o.Answer.Metadata = []byte(marker) // it is well formed, and opens nothing
 		}
 		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(vault.Accord(), epoch))})); refused[0] != nil {
 			t.Fatal(refused[0])

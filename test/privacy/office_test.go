@@ -150,7 +150,9 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 			}
 		}
 		confirms := func(salt audit.Salt) bool {
-			return audit.Digest(link.TextHash(a, salt, &request, text), receipt.Metadata) == committed
+			guess := *receipt
+			guess.Salt = salt
+			return audit.Digest(link.TextHash(a, &guess, &request, text), receipt.Metadata) == committed
 		}
 		if !confirms(receipt.Salt) {
 			t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
