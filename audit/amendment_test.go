@@ -9,6 +9,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
 // amendment returns the next amendment, signed by both parties.
@@ -87,10 +88,10 @@ func TestAnAmendmentCannotLoseWhatTheVaultsHold(t *testing.T) {
 func TestAModelIsServedOnlyWhileNoEpochAheadLacksIt(t *testing.T) {
 	p := newParties(t)
 	p.amend(5, func(t *audit.Terms) {
-		t.Models = append(t.Models, audit.Model{Name: "new"}, audit.Model{Name: "swapped"})
+		t.Models = append(t.Models, nodetest.Model("new"), nodetest.Model("swapped"))
 	})
 	p.amend(9, func(t *audit.Terms) {
-		t.Models = []audit.Model{{Name: "new"}, {Name: "swapped", Digest: audit.Hash{2}}}
+		t.Models = []audit.Model{nodetest.Model("new"), {Name: "swapped", Profile: nodetest.Model("other").Profile}}
 	})
 	for name, from := range map[string]uint64{"new": 5, "swapped": 9, "nano": 99, "unheard-of": 99} {
 		for epoch := uint64(1); epoch < 12; epoch++ {

@@ -12,10 +12,10 @@ import (
 )
 
 func example() (Exchange, []Piece) {
-	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: AppendMessage(nil, User, []byte("hi"))}}
+	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi")}}
 	return x, []Piece{
-		{Model: audit.Hash{3}, Text: []byte("one"), Steps: Steps(nil).Append(4, 3)},
-		{Text: []byte(" two."), Steps: Steps(nil).Append(300, 4).Append(1, 1), Finish: audit.Stop, State: audit.Hash{5}},
+		{Profile: audit.Hash{3}, Text: []byte("one"), Metadata: []byte{4}},
+		{Text: []byte(" two."), Metadata: []byte{5, 6}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 7, Completion: 3}},
 	}
 }
 
@@ -38,8 +38,10 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	}
 	resumed.Add(&pieces[1])
 
-	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: resumed.Digest(), Size: 5}}
-	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 7, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 107}}
+	nonce := audit.Nonce{8}
+	digest := resumed.Hashes().Digest(nonce)
+	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: digest, Size: 5}}
+	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 7, Nonce: nonce, Digest: audit.FrameTree(nonce, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 107}}
 	byByte := audit.Sample{By: audit.ByByte, Position: 102}
 	for name, forge := range map[string]func(*Opening){
 		"":              func(*Opening) {},
@@ -47,18 +49,19 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 		"seed":          func(o *Opening) { o.Exchange.Seed = new(uint64) },
 		"salt":          func(o *Opening) { o.Exchange.MetaSalt[0]++ },
 		"text":          func(o *Opening) { o.Answer.Text[0]++ },
-		"batch":         func(o *Opening) { o.Answer.Steps[1]++ },
-		"model":         func(o *Opening) { o.Answer.Model[0]++ },
-		"state":         func(o *Opening) { o.Answer.State[0]++ },
+		"date":          func(o *Opening) { o.Exchange.Date++ },
+		"metadata":      func(o *Opening) { o.Answer.Metadata[1]++ },
+		"profile":       func(o *Opening) { o.Answer.Profile[0]++ },
+		"usage":         func(o *Opening) { o.Answer.Usage.Prompt++ },
 		"finish reason": func(o *Opening) { o.Answer.Finish = audit.Length },
-		"finish reason as steps": func(o *Opening) { // the same bytes are hashed, but the finish reason poses as steps
-			o.Answer.Steps = append(append(o.Answer.Steps, 0, 0, 0, byte(audit.Stop)), o.Answer.State[:]...)
-			o.Answer.Finish = audit.Open
+		"finish reason as text": func(o *Opening) { // the same bytes are hashed, but the ending poses as text
+			o.Answer.Text = appendEnding(o.Answer.Text, o.Answer.Finish, o.Answer.Usage)
+			o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{}
 		},
 	} {
 		o := exampleOpening()
 		forge(o)
-		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Digest: resumed.Digest()})
+		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Nonce: nonce, Digest: digest})
 		o.Leaves = leaves
 		if want := name == ""; byRequest != want || o.Opens(a, byByte, frame) != want {
 			t.Errorf("%q: opens by request %t, by byte %t", name, byRequest, o.Opens(a, byByte, frame))
@@ -107,10 +110,10 @@ func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
 
 func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	a := nodetest.New(t, nil).Accord
-	tokens := int(a.Policy.MaxTokens)
+	text, metadata := audit.MaxOutput(a.Policy.MaxTokens), audit.MaxMetadata(a.Policy.MaxTokens, audit.MaxMetadataPerToken)
 	o := Opening{
 		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
-		Answer:   Piece{Model: audit.Hash{1}, Text: make([]byte, 255*tokens), Steps: make(Steps, StepSize*tokens), Finish: audit.Length},
+		Answer:   Piece{Profile: audit.Hash{1}, Text: make([]byte, text), Metadata: make([]byte, metadata), Finish: audit.Length},
 		Leaves:   make([]audit.Leaf, audit.MaxPieces),
 	}
 	joint := Join(map[uint32]*Opening{0: &o})

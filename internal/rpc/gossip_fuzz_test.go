@@ -12,7 +12,7 @@ import (
 // Anybody who can reach a node's port can send these bytes.
 func FuzzReadAmendments(f *testing.F) {
 	terms := audit.Terms{
-		Name: "test", Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second), Models: []audit.Model{{Name: "nano", Digest: audit.Hash{1}}},
+		Name: "test", Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second), Models: []audit.Model{{Name: "nano", Profile: audit.Profile{Engine: "none", Context: 1, KnownAnswers: []audit.KnownAnswer{{MaxTokens: 1}}}}},
 		Nodes: []audit.Node{
 			{Name: "tap-0", Role: audit.Tap, Public: "http://h:1", Gateways: []string{"gateway-0"}},
 			{Name: "office-0", Role: audit.Office, Public: "http://h:2"},

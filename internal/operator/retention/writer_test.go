@@ -35,7 +35,7 @@ func TestAFrameDoesNotWaitForRequestsThatComeWhileItIsCompressed(t *testing.T) {
 		late = unconfirmed()[len(unconfirmed())-1]
 		return usual.Get()
 	}}
-	piece := link.Piece{Exchange: 1, Text: []byte("hi"), Steps: link.Steps{}.Append(1, 2), Finish: audit.Length}
+	piece := link.Piece{Exchange: 1, Text: []byte("hi"), Finish: audit.Length}
 	frame := w.Frame(&link.Frame{Number: 1, Pieces: []link.Piece{piece}})
 	if late == nil || late == frame {
 		t.Fatal("no block of requests was flushed")

@@ -160,7 +160,7 @@ func TestAHundredHonestCrashesGiveNoConcealmentEvenWithALyingChecker(t *testing.
 
 func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
 	w, id := crashed(t)
-	w.Lanes[id].Counters.Unanswered = [3]uint64{audit.ByOperator: 40 << 20, audit.ByClient: 30 << 20}
+	w.Lanes[id].Counters.Unanswered = [audit.Parties]uint64{audit.ByOperator: 40 << 20, audit.ByClient: 30 << 20}
 	w.Pass(20 * time.Second)
 	w.Publish()
 	w.WantFindings(audit.TapSilent, audit.InputOverBudget)

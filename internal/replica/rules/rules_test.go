@@ -11,6 +11,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
@@ -286,7 +287,7 @@ func TestAnAmendmentCannotReachBackIntoAnEpochThatHasBegun(t *testing.T) {
 	w.Publish()
 	amendment := func(from uint64) *audit.Amendment {
 		m := &audit.Amendment{Number: 1, From: from, Terms: w.Accord.Terms}
-		m.Terms.Models = append(slices.Clone(m.Terms.Models), audit.Model{Name: "used-already", Digest: audit.Hash{2}})
+		m.Terms.Models = append(slices.Clone(m.Terms.Models), nodetest.Model("used-already"))
 		m.Agree(w.Accord, w.Keys[accord.OperatorName])
 		w.SignAs(m, "office-0")
 		return m
