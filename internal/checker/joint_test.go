@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -20,6 +21,22 @@ type streamDraw struct {
 // neighbour is the sample that falls in the piece of another exchange, just after the stream's first.
 const neighbour = 2
 
+// extentOf returns the extent of the first tokens of an answer by the stand-in. Each token has a byte of metadata, and
+// begins with a space, a comma or a full stop.
+func extentOf(text []byte, tokens uint32) link.Extent {
+	begun := uint32(0)
+	end := bytes.IndexFunc(text, func(c rune) bool {
+		if c == ' ' || c == ',' || c == '.' {
+			begun++
+		}
+		return begun > tokens
+	})
+	if end < 0 {
+		end = len(text)
+	}
+	return link.Extent{Text: uint32(end), Metadata: tokens}
+}
+
 // drawStream commits an answer in four pieces, and draws the first and last byte of each, a neighbour's byte and the exchange.
 func (b bench) drawStream(whole *link.Opening) *streamDraw {
 	d := &streamDraw{Challenges: ledger.Challenges{Draw: &audit.Draw{Epoch: 1}}, distinct: map[uint32]*link.Opening{}}
@@ -32,11 +49,10 @@ func (b bench) drawStream(whole *link.Opening) *streamDraw {
 	var position uint64
 	var sent int
 	for _, tokens := range []uint32{1, 50, 150, 200} { // The finish reason comes in a piece of its own.
-		o := &link.Opening{Exchange: whole.Exchange}
-		o.Answer, _ = whole.Answer.Split(link.Extent{Tokens: tokens})
+		o := &link.Opening{Exchange: whole.Exchange, Answer: whole.Answer.Prefix(extentOf(whole.Answer.Text, tokens))}
 		size := uint32(len(o.Answer.Text) - sent)
 		o.Leaves = []audit.Leaf{{Digest: b.committed(o).Digest, Size: size}, {Digest: audit.Hash{9}, Size: 1}}
-		frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: size + 1, Digest: audit.FrameTree(o.Leaves).Root(), Totals: audit.Totals{Bytes: position + uint64(size) + 1}}
+		frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: size + 1, Digest: audit.FrameTree(audit.Nonce{}, o.Leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: position + uint64(size) + 1}}
 		d.distinct[add(audit.ByByte, position, frame, o)] = o
 		add(audit.ByByte, position+uint64(size)-1, frame, o)
 		if tokens == 1 {
@@ -54,9 +70,9 @@ func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []audit.Reaso
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, &d.Challenges, blob, func(j *job) (result, error) {
+	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, &d.Challenges, blob, func(j *link.Job) (result, error) {
 		replays++
-		return replay(b.t.Context(), b.Accord, j)
+		return b.replay(j)
 	})
 	if err != nil {
 		b.t.Fatal(err)
@@ -94,7 +110,7 @@ func TestOneReplayGivesEachSampleTheVoteThatItWouldGetAlone(t *testing.T) {
 
 func TestImpossibleMetadataIsAMismatchForEverySampleOfItsBlob(t *testing.T) {
 	b, o := newBench(t), served(model.Named("nano"))
-	o.Exchange.MaxTokens--
+	lies["no such batch"].edit(o)
 	d := b.drawStream(o)
 	reasons, _ := b.votes(d, link.Join(d.distinct))
 	for i, reason := range reasons {
@@ -113,7 +129,7 @@ func TestAJointOpeningWithAnythingUncheckedOpensNothing(t *testing.T) {
 		"a finish reason that was not drawn": func(o *link.JointOpening) { o.Prefixes = o.Prefixes[:4] },
 		"a prefix twice":                     func(o *link.JointOpening) { o.Prefixes = slices.Insert(o.Prefixes, 0, o.Prefixes[0]) },
 		"prefixes out of order":              func(o *link.JointOpening) { o.Prefixes[0], o.Prefixes[1] = o.Prefixes[1], o.Prefixes[0] },
-		"a shorter prefix":                   func(o *link.JointOpening) { o.Prefixes[1].Tokens-- },
+		"a shorter prefix":                   func(o *link.JointOpening) { o.Prefixes[1].Text-- },
 		"an early finish reason":             func(o *link.JointOpening) { o.Prefixes[1].Finished = true },
 		"a sample that was not drawn":        func(o *link.JointOpening) { o.Prefixes[1].Index = uint32(len(d.Samples)) },
 		"the neighbour's sample":             func(o *link.JointOpening) { o.Prefixes[0].Index = neighbour },

@@ -37,10 +37,10 @@ func (b bench) pool() *pool {
 }
 
 // replayer starts one that calls work, and then reports the job's number as its hash.
-func (b bench) replayer(slots int, work func(context.Context, *job)) (stop func()) {
-	r := &replayer{self: b.Self("checker-0"), selfCheck: model.SelfCheck, replay: func(ctx context.Context, _ *audit.Accord, j *job) (result, error) {
+func (b bench) replayer(slots int, work func(context.Context, *link.Job)) (stop func()) {
+	r := &replayer{self: b.Self("checker-0"), engines: model.Replayer, replay: func(ctx context.Context, j *link.Job) (result, error) {
 		work(ctx, j)
-		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.exchange.Number)}}}}, ctx.Err()
+		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
 	}}
 	return b.background(func(ctx context.Context) error { return r.run(ctx, slots) })
 }
@@ -49,7 +49,7 @@ func (b bench) replayer(slots int, work func(context.Context, *job)) (stop func(
 func (b bench) start(p *pool, number byte) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		r, err := p.replay(b.t.Context(), &job{exchange: link.Exchange{Number: uint64(number)}, extents: make([]link.Extent, 1)})
+		r, err := p.replay(b.t.Context(), &link.Job{Exchange: link.Exchange{Number: uint64(number)}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)})
 		if err == nil && r.hashes[0].Text[0] != number {
 			err = errors.New("the result of another job")
 		}
@@ -78,11 +78,10 @@ func hold(ctx context.Context, until <-chan struct{}) {
 }
 
 func TestAReplayerThatFailsTheGoldenVectorsDoesNotStart(t *testing.T) {
-	wrong := errors.New("other bits")
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
-	r := &replayer{self: newBench(t).Self("checker-0"), selfCheck: func() error { return wrong }}
-	if err := r.run(ctx, 1); !errors.Is(err, wrong) || r.self.Ready() == nil {
+	r := &replayer{self: newBench(t).Self("checker-0"), engines: func(*audit.Model) link.Replayer { return model.Reseeded(model.Named("nano"), 1) }}
+	if err := r.run(ctx, 1); !errors.Is(err, link.ErrWrongAnswer) || r.self.Ready() == nil {
 		t.Errorf("it ran, and ended with %v", err)
 	}
 }
@@ -91,8 +90,8 @@ func TestAVeryLongReplayHoldsUpNothingAndIsNotCutOff(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	p, began, finish := b.pool(), make(chan error, 1), make(chan struct{})
-	b.replayer(2, func(ctx context.Context, j *job) {
-		if j.exchange.Number == 0 {
+	b.replayer(2, func(ctx context.Context, j *link.Job) {
+		if j.Exchange.Number == 0 {
 			began <- nil
 			hold(ctx, finish)
 		}
@@ -116,7 +115,7 @@ func TestEveryReplayerThatJoinsTakesWork(t *testing.T) {
 		jobs = append(jobs, b.start(p, number))
 	}
 	for range 4 {
-		b.replayer(3, func(ctx context.Context, _ *job) { began <- nil; hold(ctx, finish) })
+		b.replayer(3, func(ctx context.Context, _ *link.Job) { began <- nil; hold(ctx, finish) })
 		for range 3 {
 			b.await("the wait for a new slot to take a job", began, nil)
 		}
@@ -130,7 +129,7 @@ func TestEveryReplayerThatJoinsTakesWork(t *testing.T) {
 func TestALostReplayerGivesItsJobBack(t *testing.T) {
 	b := newBench(t)
 	p, began := b.pool(), make(chan error, 1)
-	stop := b.replayer(1, func(ctx context.Context, _ *job) { began <- nil; <-ctx.Done() })
+	stop := b.replayer(1, func(ctx context.Context, _ *link.Job) { began <- nil; <-ctx.Done() })
 	done := b.start(p, 1)
 	b.await("the wait for the replay to begin", began, nil)
 	stop()

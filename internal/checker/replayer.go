@@ -34,6 +34,7 @@ const slotsPerCore = 4
 // engines returns the engine that replays a declared model, or nil if this replayer has none.
 func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) link.Replayer) error {
 	r := &replayer{self: self, engines: engines}
+	r.replay = func(ctx context.Context, j *link.Job) (result, error) { return replay(ctx, self.Accord(), engines, j) }
 	return r.run(ctx, slotsPerCore*runtime.GOMAXPROCS(0))
 }
 
@@ -41,6 +42,7 @@ func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model
 type replayer struct {
 	self    *node.Self
 	engines func(*audit.Model) link.Replayer
+	replay  func(context.Context, *link.Job) (result, error)
 
 	connected, busy atomic.Int64
 }
@@ -140,11 +142,10 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 
 // replay runs the declared model on the job's request and metadata. It returns the hashes of each prefix
 // of the answer that the job's extents ask for.
-func (r *replayer) replay(ctx context.Context, j *link.Job) (result, error) {
-	a := r.self.Accord()
+func replay(ctx context.Context, a *audit.Accord, engines func(*audit.Model) link.Replayer, j *link.Job) (result, error) {
 	var engine link.Replayer
 	if model := a.Profile(j.Profile); model != nil {
-		engine = r.engines(model)
+		engine = engines(model)
 	}
 	if engine == nil {
 		return result{}, fmt.Errorf("this replayer has no engine for the profile %s", j.Profile)

@@ -25,22 +25,22 @@ type bench struct {
 	t testing.TB
 }
 
+// The bench's accord declares these. No replayer has the second.
+var nano, huge = model.Named("nano").Declaration(), nodetest.Model("huge")
+
 func newBench(t testing.TB) bench {
 	return bench{nodetest.New(t, nodetest.Counts{audit.Tap: 2}, func(terms *audit.Terms) {
-		terms.Models = []audit.Model{{Name: "nano", Digest: model.Named("nano").Digest()}, {Name: "huge", Digest: audit.Hash{7}}}
+		terms.Models = []audit.Model{nano, huge}
 	}), t}
 }
 
 // served returns an exchange that m answered to its end.
 func served(m *model.Model) *link.Opening {
 	o := &link.Opening{Exchange: link.Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: link.Request{
-		Model: "nano", MaxTokens: 200, Temperature: 1, IgnoreEOS: true, Prompt: link.AppendMessage(nil, link.User, []byte(marker)),
+		Model: "nano", MaxTokens: 200, Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: true, Prompt: link.UserPrompt(marker),
 	}}}
-	s := m.Begin(&o.Exchange)
-	for batch := 1; s.Finish() == audit.Open; batch++ {
-		s.Next(batch).AppendTo(&o.Answer, batch)
-	}
-	o.Answer.Model, o.Answer.Finish, o.Answer.State = model.Named("nano").Digest(), s.Finish(), s.State()
+	o.Answer = *model.Answer(m, &o.Exchange, 4)
+	o.Answer.Profile = nano.Digest()
 	return o
 }
 
@@ -48,7 +48,7 @@ var byRequest = audit.Sample{Epoch: 1, By: audit.ByRequest}
 
 // committed returns the record that a tap would have made of o.
 func (b bench) committed(o *link.Opening) *audit.Record {
-	return &audit.Record{Kind: audit.ExchangeRecord, Digest: audit.Digest(o.Hashes(b.Accord))}
+	return &audit.Record{Kind: audit.ExchangeRecord, Digest: o.Hashes(b.Accord).Digest(audit.Nonce{})}
 }
 
 // alone returns the opening of one sample as a vault would post it.
@@ -68,7 +68,7 @@ func drawOf(sample audit.Sample, record *audit.Record) *ledger.Challenges {
 }
 
 // judgeOne returns a checker's vote on a draw's only interesting sample.
-func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay func(*job) (result, error)) (audit.Reason, error) {
+func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay func(*link.Job) (result, error)) (audit.Reason, error) {
 	rs, err := judge(a, secret, drawOf(sample, record), blob, replay)
 	if err != nil {
 		return audit.Undecided, err
@@ -85,9 +85,12 @@ func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
 }
 
 func (b bench) judge(sample audit.Sample, record *audit.Record, blob []byte) (audit.Reason, error) {
-	return judgeOne(b.Accord, b.Secrets["checker-0"].Opening, sample, record, blob, func(j *job) (result, error) {
-		return replay(b.t.Context(), b.Accord, j)
-	})
+	return judgeOne(b.Accord, b.Secrets["checker-0"].Opening, sample, record, blob, b.replay)
+}
+
+// replay does what a replayer does with a job.
+func (b bench) replay(j *link.Job) (result, error) {
+	return replay(b.t.Context(), b.Accord, model.Replayer, j)
 }
 
 func (b bench) want(want audit.Reason, sample audit.Sample, record *audit.Record, blob []byte) {
@@ -103,15 +106,17 @@ var lies = map[string]struct {
 	edit func(*link.Opening)
 }{
 	"none":                       {audit.Replayed, func(*link.Opening) {}},
-	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Finish, o.Answer.State = audit.Open, audit.Hash{} }},
+	"cut by a lost connection":   {audit.Replayed, func(o *link.Opening) { o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{} }},
 	"other weights":              {audit.TextDiffers, func(o *link.Opening) { *o = *served(model.Reseeded(model.Named("nano"), 1)) }},
 	"one letter":                 {audit.TextDiffers, func(o *link.Opening) { o.Answer.Text[len(o.Answer.Text)-1] ^= 1 }},
-	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.State[0]++ }},
-	"another finish reason":      {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
-	"an undeclared digest":       {audit.UndeclaredModel, func(o *link.Opening) { o.Answer.Model[0]++ }},
+	"another state":              {audit.MetadataDiffers, func(o *link.Opening) { o.Answer.Metadata[len(o.Answer.Metadata)-1]++ }},
+	"other token counts":         {audit.TextDiffers, func(o *link.Opening) { o.Answer.Usage.Prompt++ }},
+	"another finish reason":      {audit.TextDiffers, func(o *link.Opening) { o.Answer.Finish = audit.Stop }},
+	"an undeclared digest":       {audit.UndeclaredModel, func(o *link.Opening) { o.Answer.Profile[0]++ }},
 	"an undeclared name":         {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "secret" }},
 	"another model's digest":     {audit.UndeclaredModel, func(o *link.Opening) { o.Exchange.Model = "huge" }},
-	"more tokens than asked for": {audit.ImpossibleMetadata, func(o *link.Opening) { o.Exchange.MaxTokens-- }},
+	"more tokens than asked for": {audit.TextDiffers, func(o *link.Opening) { o.Exchange.MaxTokens-- }},
+	"no such batch":              {audit.ImpossibleMetadata, func(o *link.Opening) { o.Answer.Metadata[100] = 0xff }},
 }
 
 func TestEachLieGetsItsReason(t *testing.T) {
@@ -128,7 +133,7 @@ func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
 	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
 	leaves := []audit.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}
 	honest.Leaves, forged.Leaves = leaves, leaves
-	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 20, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 20}}
+	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 20, Digest: audit.FrameTree(audit.Nonce{}, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 20}}
 	first, second := audit.Sample{Epoch: 1, By: audit.ByByte, Position: 9}, audit.Sample{Epoch: 1, By: audit.ByByte, Position: 10}
 	b.want(audit.Replayed, first, frame, b.blob(first, honest))
 	b.want(audit.TextDiffers, second, frame, b.blob(second, forged))
@@ -172,11 +177,11 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 
 // If the checker took this for its own fault, it would retry for ever and never vote.
 func TestMetadataMeantToExhaustAReplayerIsAMismatch(t *testing.T) {
-	for name, size := range map[string]struct{ tokens, batch int }{"a million tokens": {1 << 20, 1}, "the largest batch": {200, 1<<16 - 1}} {
+	for name, size := range map[string]struct{ tokens, fill int }{"a million tokens": {1 << 20, 0}, "no such batch": {200, 0xff}} {
 		t.Run(name, func(t *testing.T) {
 			b, o := newBench(t), served(model.Named("nano"))
 			o.Exchange.MaxTokens = 1<<32 - 1
-			o.Answer.Text, o.Answer.Steps = bytes.Repeat([]byte("a"), size.tokens), bytes.Repeat(link.Steps{}.Append(size.batch, 1), size.tokens)
+			o.Answer.Text, o.Answer.Metadata = bytes.Repeat([]byte("a"), size.tokens), bytes.Repeat([]byte{byte(size.fill)}, size.tokens)
 			b.want(audit.ImpossibleMetadata, byRequest, b.committed(o), b.blob(byRequest, o))
 		})
 	}
@@ -192,18 +197,19 @@ func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 	reason, err := judgeOne(b.Accord, accord.NewSecret(), byRequest, b.committed(o), b.blob(byRequest, o), nil)
 	wantFault("the wrong opening key", reason, err)
 
-	lost := func(*job) (result, error) { return result{}, errors.New("lost") }
+	lost := func(*link.Job) (result, error) { return result{}, errors.New("lost") }
 	reason, err = judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), lost)
 	wantFault("a lost replayer", reason, err)
 
-	o.Exchange.Model, o.Answer.Model = "huge", audit.Hash{7}
+	o.Exchange.Model, o.Answer.Profile = "huge", huge.Digest()
 	reason, err = b.judge(byRequest, b.committed(o), b.blob(byRequest, o))
 	wantFault("declared weights that the replayer lacks", reason, err)
 }
 
-func TestAJobIsTheSameWhateverTextWasClaimed(t *testing.T) {
-	one, other := served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
-	if bytes.Equal(one.Answer.Text, other.Answer.Text) || !bytes.Equal(canon.Encode(newJob(alone(byRequest, one)).code), canon.Encode(newJob(alone(byRequest, other)).code)) {
+func TestAJobHoldsNoneOfTheTextThatWasClaimed(t *testing.T) {
+	one, other := served(model.Named("nano")), served(model.Named("nano"))
+	other.Answer.Text, other.Answer.Usage = bytes.Repeat([]byte("a"), len(one.Answer.Text)), audit.Usage{}
+	if !bytes.Equal(canon.Encode(alone(byRequest, one).Job().Code), canon.Encode(alone(byRequest, other).Job().Code)) {
 		t.Error("a replayer can tell what the operator claimed")
 	}
 }
@@ -218,7 +224,7 @@ func FuzzJudge(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		b, o := bench{cluster, t}, new(link.JointOpening)
-		if canon.Decode(data, o.Code) != nil || o.Answer.Model == (audit.Hash{7}) {
+		if canon.Decode(data, o.Code) != nil || o.Answer.Profile == huge.Digest() {
 			return
 		}
 		blob, err := o.Encrypt(b.Accord, byRequest.Epoch)
@@ -233,15 +239,15 @@ func FuzzJudge(f *testing.F) {
 
 func FuzzJob(f *testing.F) {
 	a := newBench(f).Accord
-	f.Add(canon.Encode(newJob(alone(byRequest, served(model.Named("nano")))).code))
+	f.Add(canon.Encode(alone(byRequest, served(model.Named("nano"))).Job().Code))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var j job
-		if canon.Decode(data, j.code) != nil {
+		var j link.Job
+		if canon.Decode(data, j.Code) != nil {
 			return
 		}
-		if !bytes.Equal(canon.Encode(j.code), data) {
+		if !bytes.Equal(canon.Encode(j.Code), data) {
 			t.Fatal("a job has two encodings")
 		}
-		replay(t.Context(), a, &j)
+		replay(t.Context(), a, model.Replayer, &j)
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -189,12 +190,12 @@ func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *a
 	if err != nil {
 		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)
 	}
-	replayed, err := model.Named(o.Exchange.Model).Replay(ctx, &o.Exchange, o.Answer.Steps, o.Answer.Finish)
+	job := link.Join(map[uint32]*link.Opening{0: o}).Job()
+	replayed, _, err := job.Run(ctx, reader.Accord(), model.Named(o.Exchange.Model))
 	if err != nil {
 		return err
 	}
-	o.Answer = *replayed
-	if !o.Opens(reader.Accord(), sample, r) {
+	if committed, ok := link.Committed(sample, r, o.Leaves); !ok || replayed[0].Digest(r.Nonce) != committed {
 		return errors.New("a replay differs from what was committed")
 	}
 	return nil
