@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
@@ -32,11 +33,7 @@ func (b bench) receipt(tap string, request []byte, text string) string {
 	if err != nil {
 		b.t.Errorf("a tap would refuse the probe: %v", err)
 	}
-	r := audit.Receipt{Size: uint32(len(text))}
-	leaf := audit.Leaf{Digest: audit.Digest(link.TextHash(b.Accord, r.Salt, &q, []byte(text)), r.Metadata), Size: r.Size}
-	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 1, Root: leaf.Hash()}
-	b.Sign(&r.Release, tap)
-	return string(r.Append(nil))
+	return string(openaitest.Receipt(b.Cluster, tap, &q, &link.Piece{Text: []byte(text), Finish: audit.Stop}))
 }
 
 func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {

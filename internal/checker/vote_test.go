@@ -177,12 +177,15 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 
 // If the checker took this for its own fault, it would retry for ever and never vote.
 func TestMetadataMeantToExhaustAReplayerIsAMismatch(t *testing.T) {
-	for name, size := range map[string]struct{ tokens, fill int }{"a million tokens": {1 << 20, 0}, "no such batch": {200, 0xff}} {
+	for name, size := range map[string]struct {
+		tokens, fill int
+		want         audit.Reason
+	}{"a million tokens": {1 << 20, 0, audit.TextDiffers}, "no such batch": {200, 0xff, audit.ImpossibleMetadata}} {
 		t.Run(name, func(t *testing.T) {
 			b, o := newBench(t), served(model.Named("nano"))
 			o.Exchange.MaxTokens = 1<<32 - 1
 			o.Answer.Text, o.Answer.Metadata = bytes.Repeat([]byte("a"), size.tokens), bytes.Repeat([]byte{byte(size.fill)}, size.tokens)
-			b.want(audit.ImpossibleMetadata, byRequest, b.committed(o), b.blob(byRequest, o))
+			b.want(size.want, byRequest, b.committed(o), b.blob(byRequest, o))
 		})
 	}
 }

@@ -124,8 +124,9 @@ func TestAnOpeningReadsItsOwnAnswerAndABoundedNumberOfSegments(t *testing.T) {
 				var worst retention.Cost
 				for _, d := range l.answer(size, frames, others) {
 					cost := l.ring.Cost(d)
+					allowed := (size + retention.MaxFrameSegments*others) * 5 / 4 // every four bytes of text have one of metadata
 					if cost.Segments[shard.Frames] > retention.MaxFrameSegments || cost.Segments[shard.Copies] > 3 ||
-						cost.TotalBytes() > size+retention.MaxFrameSegments*others {
+						cost.TotalBytes() > allowed {
 						t.Fatalf("a sample in frame %d costs %+v", d.Record.Frame, cost)
 					}
 					if cost.TotalBytes() > worst.TotalBytes() {
