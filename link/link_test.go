@@ -12,10 +12,10 @@ import (
 )
 
 func example() (Exchange, []Piece) {
-	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi")}}
+	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi"), Stream: true}}
 	return x, []Piece{
 		{Profile: audit.Hash{3}, Text: []byte("one"), Metadata: []byte{4}},
-		{Text: []byte(" two."), Metadata: []byte{5, 6}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 7, Completion: 3}},
+		{Text: []byte(" two."), Metadata: []byte{5, 6, 7}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 3}},
 	}
 }
 
@@ -40,8 +40,10 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 
 	nonce := audit.Nonce{8}
 	digest := resumed.Hashes().Digest(nonce)
-	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: digest, Size: 5}}
-	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 7, Nonce: nonce, Digest: audit.FrameTree(nonce, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 107}}
+	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
+	frame := &audit.Record{
+		Kind: audit.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: audit.FrameTree(nonce, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 132},
+	}
 	byByte := audit.Sample{By: audit.ByByte, Position: 102}
 	for name, forge := range map[string]func(*Opening){
 		"":              func(*Opening) {},
@@ -50,11 +52,14 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 		"salt":          func(o *Opening) { o.Exchange.MetaSalt[0]++ },
 		"text":          func(o *Opening) { o.Answer.Text[0]++ },
 		"date":          func(o *Opening) { o.Exchange.Date++ },
+		"top_p":         func(o *Opening) { o.Exchange.TopP = 0.5 },
+		"penalty":       func(o *Opening) { o.Exchange.PresencePenalty = 1 },
 		"metadata":      func(o *Opening) { o.Answer.Metadata[1]++ },
 		"profile":       func(o *Opening) { o.Answer.Profile[0]++ },
-		"usage":         func(o *Opening) { o.Answer.Usage.Prompt++ },
+		"usage":         func(o *Opening) { o.Answer.Usage.Reasoning++ },
+		"kind":          func(o *Opening) { o.Answer.Text = append([]byte{Reasoning.marker()}, o.Answer.Text...) },
 		"finish reason": func(o *Opening) { o.Answer.Finish = audit.Length },
-		"finish reason as text": func(o *Opening) { // the same bytes are hashed, but the ending poses as text
+		"ending as text": func(o *Opening) { // the same bytes are hashed, but the answer seems not to have ended
 			o.Answer.Text = appendEnding(o.Answer.Text, o.Answer.Finish, o.Answer.Usage)
 			o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{}
 		},
@@ -110,11 +115,14 @@ func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
 
 func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	a := nodetest.New(t, nil).Accord
-	text, metadata := audit.MaxOutput(a.Policy.MaxTokens), audit.MaxMetadata(a.Policy.MaxTokens, audit.MaxMetadataPerToken)
+	tokens := a.Policy.MaxTokens
 	o := Opening{
 		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
-		Answer:   Piece{Profile: audit.Hash{1}, Text: make([]byte, text), Metadata: make([]byte, metadata), Finish: audit.Length},
-		Leaves:   make([]audit.Leaf, audit.MaxPieces),
+		Answer: Piece{
+			Profile: audit.Hash{1}, Finish: audit.Length,
+			Text: make([]byte, audit.MaxOutput(tokens)), Metadata: make([]byte, audit.MaxMetadata(tokens, audit.MaxMetadataPerToken)),
+		},
+		Leaves: make([]audit.Leaf, audit.MaxPieces),
 	}
 	joint := Join(map[uint32]*Opening{0: &o})
 	frame, exchange := &audit.Record{Kind: audit.FrameRecord, Number: audit.MaxPieces}, &audit.Record{Kind: audit.ExchangeRecord}

@@ -3,7 +3,10 @@ package formats
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"testing"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -68,7 +71,9 @@ func FuzzProofsAndRecords(f *testing.F) {
 
 func FuzzReceipts(f *testing.F) {
 	e := workedExample()
-	f.Add(string(e.receipts[0].Append(nil)))
+	for i := range e.receipts {
+		f.Add(string(e.receipts[i].Append(nil)))
+	}
 	f.Fuzz(func(t *testing.T, line string) {
 		if r, err := audit.ParseReceipt(line); err == nil {
 			sameBytes(t, []byte(line), r.Append(nil))
@@ -86,24 +91,60 @@ func FuzzLink(f *testing.F) {
 	}
 	for _, o := range e.openings {
 		f.Add(canon.Encode(o.Code))
+		f.Add(canon.Encode(o.Job().Code))
 	}
 	for _, o := range e.served {
+		f.Add(canon.Encode(o.Answer.Code))
 		f.Add(canon.Encode((&link.Frame{Number: 1, Pieces: []link.Piece{o.Answer}}).Code))
 		f.Add(canon.Encode((&link.RequestBatch{Start: []*link.Exchange{&o.Exchange}, Cancel: []uint64{1}}).Code))
 		f.Add(canon.Encode(link.NewTranscript(e.accord, &o.Exchange).Code))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, code := range []func(*canon.Coder){new(link.ConnID).Code, new(link.RequestBatch).Code, new(link.Frame).Code} {
+		for _, code := range []func(*canon.Coder){new(link.ConnID).Code, new(link.RequestBatch).Code, new(link.Frame).Code, new(link.Piece).Code} {
 			if canon.Decode(data, code) == nil {
 				sameBytes(t, data, canon.Encode(code))
 			}
 		}
 		if transcript := new(link.Transcript); canon.Decode(data, transcript.Code) == nil {
-			transcript.Digest()
+			transcript.Hashes()
 		}
 		if o := new(link.JointOpening); canon.Decode(data, o.Code) == nil {
 			sameBytes(t, data, canon.Encode(o.Code))
 			o.Verify(e.accord, samples, proofs)
+		}
+		if job := new(link.Job); canon.Decode(data, job.Code) == nil {
+			sameBytes(t, data, canon.Encode(job.Code))
+			if hashes, _, err := job.Run(t.Context(), e.accord, scripted{}); err != nil || len(hashes) != len(job.Extents) {
+				t.Fatalf("%d hashes for %d extents: %v", len(hashes), len(job.Extents), err)
+			}
+		}
+	})
+}
+
+// FuzzProfiles reads terms as TOML. Those that make an accord must come back the same from both of their
+// forms: the file, and the encoding inside an amendment.
+func FuzzProfiles(f *testing.F) {
+	f.Add(must(toml.Marshal(fixedAccord().Terms)))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var terms, fromFile audit.Terms
+		if toml.Unmarshal(text, &terms) != nil {
+			return
+		}
+		a, err := audit.NewAccord(terms)
+		if err != nil {
+			return
+		}
+		var amendment audit.Amendment
+		if err := errors.Join(
+			toml.Unmarshal(must(toml.Marshal(terms)), &fromFile),
+			audit.Unmarshal(audit.Marshal(&audit.Amendment{Terms: terms}), &amendment),
+		); err != nil {
+			t.Fatal(err)
+		}
+		for _, again := range []audit.Terms{fromFile, amendment.Terms} {
+			if b, err := audit.NewAccord(again); err != nil || b.ID() != a.ID() {
+				t.Fatalf("the terms changed on the way: %v", err)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 // Package formats tests the signed formats of docs/formats.md. vectors_test.go builds one small epoch
-// from fixed keys, and checks that docs/vectors.json holds exactly its encodings. fuzz_test.go fuzzes
-// the decoders, starting from that epoch.
+// from fixed keys, and checks that docs/vectors.json holds exactly its encodings. exchanges_test.go has that
+// epoch's requests and answers, and invalid_test.go the inputs to be rejected. fuzz_test.go fuzzes the
+// decoders, starting from that epoch.
 package formats
 
 import (
@@ -22,7 +23,6 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/canon"
-	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -56,8 +56,8 @@ func fixedAccord() *audit.Accord {
 		Name: "Vectors", Nonce: fixed("nonce"), Operator: secrets("operator").Public(),
 		OpeningKey: audit.Key(must(ecdh.X25519().NewPrivateKey(opening[:])).PublicKey().Bytes()),
 		DrawKey:    audit.Key(must(vrf.NewPrivateKey(draw[:])).PublicKey().Bytes()),
-		Policy:     accord.DefaultPolicy(time.Hour, 4, 10*time.Minute),
-		Models:     []audit.Model{{Name: "nano", Digest: fixed("weights")}},
+		Policy:     accord.DefaultPolicy(time.Hour, exampleSamples, 10*time.Minute),
+		Models:     []audit.Model{{Name: "nano", Profile: fixedProfile()}},
 	}
 	for _, name := range strings.Fields("tap-0 gateway-0 vault-0 replica-0 replica-1 replica-2 office-0 checker-0 checker-1 checker-2") {
 		n := audit.Node{Name: name, Role: audit.Role(name[:len(name)-2]), Key: secrets(name).Public(), Addr: name + ".example:7000"}
@@ -69,14 +69,14 @@ func fixedAccord() *audit.Accord {
 	return must(audit.NewAccord(t))
 }
 
-// An epoch is the worked example: one frame with pieces of three exchanges, two of which finish in it.
+// An epoch is the worked example: one lane, with the two frames of exchanges_test.go.
 type epoch struct {
 	accord   *audit.Accord
 	bundle   audit.Bundle
 	receipts []audit.Receipt
 	texts    []audit.Hash
-	served   []link.Opening // each exchange, with no leaves
-	leaves   []audit.Leaf
+	served   []link.Opening // each exchange, as far as it went, with no leaves
+	opened   []recordOpening
 	openings []*link.JointOpening // of the exchanges that were drawn
 	vectors  object
 }
@@ -88,7 +88,8 @@ func (e *epoch) sign(s audit.Statement, name string) {
 // workedExample builds the worked example, and its vectors, step by step.
 func workedExample() *epoch {
 	a := fixedAccord()
-	e := &epoch{accord: a, vectors: object{"accord_toml": string(must(toml.Marshal(a.Terms))), "accord_id": a.ID()}}
+	e := &epoch{accord: a, vectors: object{"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID()}}
+	e.vectors["profile"] = a.Models[0].Digest()
 	records := e.serve()
 	e.seal(records)
 	e.judge(records)
@@ -109,57 +110,6 @@ func (e *epoch) lose() {
 	e.vectors["successor"] = object{"nonce": terms.Nonce, "id": successor.ID(), "loss_toml": string(must(toml.Marshal(l)))}
 }
 
-// serve plays the tap. It makes the frame, its receipts and the lane's records, and returns the records.
-func (e *epoch) serve() []audit.Record {
-	var leaves []audit.Leaf
-	var exchanges []object
-	records := []audit.Record{{Kind: audit.HeartbeatRecord}, {Kind: audit.FrameRecord, Conn: 1, Frame: 1, Number: 3}}
-	for i, x := range []struct {
-		body   string
-		tokens []string
-		finish audit.FinishReason
-	}{
-		{`{"model":"nano","messages":[{"role":"user","content":"Hello"}]}`, []string{"Good", " day", "."}, audit.Stop},
-		{`{"model":"nano","stream":true,"seed":-1,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`, []string{"Thé"}, audit.Open},
-		{`{"model":"nano","max_tokens":2,"ignore_eos":true,"temperature":0,"messages":[{"role":"user","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}]}`, []string{" c", " d"}, audit.Length},
-	} {
-		request, _, err := openai.ParseRequest([]byte(x.body), openai.MaxTokens)
-		exchange := &link.Exchange{Number: uint64(i + 1), Request: must(request, err), TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i))}
-		p := link.Piece{Exchange: exchange.Number, Model: fixed("weights"), Finish: x.finish, State: fixed("state")}
-		for _, token := range x.tokens {
-			p.Text, p.Steps = append(p.Text, token...), p.Steps.Append(3, len(token))
-		}
-		opening := link.Opening{Exchange: *exchange, Answer: p}
-		text, metadata := opening.Hashes(e.accord)
-		leaf := audit.Leaf{Digest: audit.Digest(text, metadata), Size: uint32(len(p.Text))}
-		leaves, e.texts, e.served = append(leaves, leaf), append(e.texts, text), append(e.served, opening)
-		e.receipts = append(e.receipts, audit.Receipt{Piece: uint32(i), Size: leaf.Size, Salt: exchange.TextSalt, Metadata: metadata})
-		exchanges = append(exchanges, object{"request": x.body, "answer": string(p.Text), "text": text, "metadata": metadata, "digest": leaf.Digest})
-		records[1].Size += leaf.Size
-		if x.finish != audit.Open {
-			records = append(records, audit.Record{Kind: audit.ExchangeRecord, Finish: x.finish, Conn: 1, First: 1, Frame: 1, Number: exchange.Number, Size: leaf.Size, Digest: leaf.Digest})
-		}
-	}
-	e.leaves = leaves
-	tree := audit.FrameTree(leaves)
-	records[1].Digest = tree.Root()
-	release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Index: 1, Pieces: 3, Root: tree.Root()}
-	e.sign(&release, "tap-0")
-	for i := range e.receipts {
-		e.receipts[i].Release, e.receipts[i].Path = release, tree.AppendPath(nil, i)
-		exchanges[i]["receipt"] = string(e.receipts[i].Append(nil))
-	}
-	var encoded []string
-	var totals audit.Totals
-	for i := range records {
-		totals = totals.After(&records[i])
-		records[i].Totals = totals
-		encoded = append(encoded, hex.EncodeToString(records[i].Append(nil)))
-	}
-	e.vectors["exchanges"], e.vectors["frame_root"], e.vectors["records"] = exchanges, tree.Root(), encoded
-	return records
-}
-
 func laneTree(records []audit.Record) audit.Tree {
 	var leaves []audit.Hash
 	for _, r := range records {
@@ -170,7 +120,7 @@ func laneTree(records []audit.Record) audit.Tree {
 
 // seal signs the lane's head, seals it as epoch 1, and has two replicas cosign the root.
 func (e *epoch) seal(records []audit.Record) {
-	counters := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: 3, AdmittedBytes: 43}
+	counters := e.counters(records)
 	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: counters}
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
@@ -222,16 +172,14 @@ func (e *epoch) open() {
 		var samples []uint32
 		openings, opened := map[uint32]*link.Opening{}, map[audit.Record]bool{}
 		for _, s := range must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal)) {
-			o, record := served, e.bundle.Challenges[s.Index].Proof.Record
-			if s.By == audit.ByByte {
-				o.Leaves = e.leaves
-			}
-			if !o.Opens(e.accord, s, &record) {
+			proof := e.bundle.Challenges[s.Index].Proof
+			o := e.opening(served.Exchange.Number, proof.Index)
+			if o == nil || !o.Opens(e.accord, s, &proof.Record) {
 				continue
 			}
 			samples = append(samples, s.Index)
-			if !opened[record] {
-				openings[s.Index], opened[record] = &o, true
+			if !opened[proof.Record] {
+				openings[s.Index], opened[proof.Record] = o, true
 			}
 		}
 		if len(samples) > 0 {
@@ -263,7 +211,7 @@ var forgeries = []struct {
 }{
 	{"one cosignature twice", "cosigned by 1", func(_ *epoch, b *audit.Bundle) { b.Published.Cosignatures[1] = b.Published.Cosignatures[0] }},
 	{"a changed VRF proof", "no valid proof", func(e *epoch, b *audit.Bundle) { b.Draw.Proof[40] ^= 1; e.sign(&b.Draw, "replica-0") }},
-	{"a dropped challenge", "has 3 challenges", func(_ *epoch, b *audit.Bundle) { b.Challenges = b.Challenges[:3] }},
+	{"a dropped challenge", "has 5 challenges", func(_ *epoch, b *audit.Bundle) { b.Challenges = b.Challenges[:exampleSamples-1] }},
 	{"another record", "not the one that was drawn", func(_ *epoch, b *audit.Bundle) { b.Challenges[0].Proof = b.Challenges[1].Proof }},
 	{"one vote", "no two votes agree", func(_ *epoch, b *audit.Bundle) { b.Challenges[2].Votes = b.Challenges[2].Votes[:1] }},
 	{"a vote by the office", "as [checker]", func(e *epoch, b *audit.Bundle) { e.sign(&b.Challenges[0].Votes[1], "office-0") }},
@@ -292,9 +240,11 @@ func TestVectorsAreCurrent(t *testing.T) {
 		if err := verify(e.accord, audit.Marshal(b)); err == nil || !strings.Contains(err.Error(), f.fails) {
 			t.Errorf("%s: got %v, want an error with %q", f.name, err, f.fails)
 		}
-		invalid = append(invalid, object{"why": f.name, "bundle": hex.EncodeToString(audit.Marshal(b))})
+		invalid = append(invalid, object{"why": f.name, "fails": f.fails, "bundle": hex.EncodeToString(audit.Marshal(b))})
 	}
-	e.vectors["invalid"] = invalid
+	e.vectors["invalid"] = append(invalid, e.oldBundle(t))
+	e.vectors["invalid_receipts"], e.vectors["invalid_openings"] = e.invalidReceipts(t), e.invalidOpenings(t)
+	e.vectors["invalid_texts"], e.vectors["padding"] = invalidTexts(t), padding()
 
 	got := append(must(json.MarshalIndent(e.vectors, "", "  ")), '\n')
 	if *update {
@@ -319,17 +269,17 @@ func TestNoByteOfABundleCanChange(t *testing.T) {
 
 func TestNoCharacterOfAReceiptCanChange(t *testing.T) {
 	e := workedExample()
-	valid := func(line []byte, text audit.Hash) bool {
+	valid := func(line []byte, served *link.Opening) bool {
 		r, err := audit.ParseReceipt(string(line))
-		return err == nil && r.Release.Verify(e.accord) == nil && r.Covers(text) == nil && r.Salt == e.receipts[1].Salt
+		return err == nil && r.Release.Verify(e.accord) == nil && r.Covers(link.TextHash(e.accord, r, &served.Exchange.Request, served.Answer.Text)) == nil
 	}
-	line := e.receipts[1].Append(nil)
-	if !valid(line, e.texts[1]) || valid(line, e.texts[0]) {
+	line := e.receipts[2].Append(nil)
+	if !valid(line, &e.served[2]) || valid(line, &e.served[3]) {
 		t.Fatal("a receipt must cover its own exchange, and no other in the frame")
 	}
 	for i := range line {
 		line[i] ^= 1
-		if valid(line, e.texts[1]) {
+		if valid(line, &e.served[2]) {
 			t.Errorf("character %d changed and the receipt still verifies", i)
 		}
 		line[i] ^= 1

@@ -1,0 +1,253 @@
+package formats
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
+)
+
+const (
+	exampleSamples = 6
+	exampleDate    = 20833 // 15 January 2027
+)
+
+// scripted is the engine of the example's profile. It gives the same short answer to every request.
+type scripted struct{}
+
+func (scripted) Replay(_ context.Context, _ *link.Exchange, _ []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	_ = emit(&link.Piece{Text: []byte("Fo"), Metadata: []byte{1}}) &&
+		emit(&link.Piece{Text: []byte("ur"), Metadata: []byte{2}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 7, Completion: 2}})
+	return fixed("trace"), nil
+}
+
+func fixedProfile() audit.Profile {
+	known := audit.KnownAnswer{Prompt: string(link.UserPrompt("2 + 2?")), MaxTokens: 8, Temperature: 0.7, Seed: 5, Metadata: []byte{1, 2}}
+	known.Answer = must(link.HashKnownAnswer(context.Background(), scripted{}, "nano", &known))
+	return audit.Profile{
+		Engine: "example", Weights: fixed("weights"), Tokenizer: fixed("tokenizer"), Template: fixed("template"),
+		Build: "1.0", Flags: "--exact", Hardware: "any", Context: 8192, Accepts: audit.Features,
+		MetadataPerToken: 2, SteeringBits: 1, KnownAnswers: []audit.KnownAnswer{known},
+	}
+}
+
+// A step is the piece that an exchange has in one frame.
+type step struct {
+	events []link.Event
+	finish audit.FinishReason
+	usage  audit.Usage
+}
+
+func event(kind link.Kind, text string) link.Event { return link.Event{Kind: kind, Text: []byte(text)} }
+
+var kindNames = [...]string{"content", "reasoning", "tool-call", "arguments"}
+
+// exampleExchanges are the requests of the worked example, with their pieces in each of its two frames.
+var exampleExchanges = []struct {
+	body  string
+	steps [2]*step
+}{
+	{ // the least that a client can send
+		`{"model":"nano","messages":[{"role":"user","content":"Hello"}]}`,
+		[2]*step{{[]link.Event{event(link.Content, "Good day.")}, audit.Stop, audit.Usage{Prompt: 9, Completion: 3}}},
+	},
+	{ // a stream that is still open at the seal
+		`{"model":"nano","stream":true,"seed":-1,"temperature":0.7,"messages":[{"role":"system","content":"Be brief."},{"role":"user","content":"Caf\u00e9?"}]}`,
+		[2]*step{{events: []link.Event{event(link.Content, "Thé")}}},
+	},
+	{ // a stream with reasoning and two calls, divided in the middle of the first one's arguments
+		`{"model":"nano","stream":true,"messages":[{"role":"user","content":"Weather and time in Oslo?"}]}`,
+		[2]*step{
+			{events: []link.Event{
+				event(link.Reasoning, "I should look it up."), event(link.Content, "One moment."),
+				event(link.ToolCall, "get_weather"), event(link.Arguments, `{"city":`),
+			}},
+			{[]link.Event{event(link.Arguments, `"Oslo"}`), event(link.ToolCall, "get_time")}, audit.Stop, audit.Usage{Prompt: 61, Completion: 24, Reasoning: 6}},
+		},
+	},
+	{ // a stream that the operator cuts short
+		`{"model":"nano","stream":true,"max_tokens":50,"messages":[{"role":"user","content":"Count."}]}`,
+		[2]*step{{events: []link.Event{event(link.Content, "One, two,")}}, {finish: audit.Aborted}},
+	},
+	{ // an answer that reaches its limit
+		`{"model":"nano","max_tokens":2,"ignore_eos":true,"temperature":0,"messages":[{"role":"user","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}]}`,
+		[2]*step{1: {[]link.Event{event(link.Reasoning, "Hm"), event(link.Content, " c")}, audit.Length, audit.Usage{Prompt: 9, Completion: 2, Reasoning: 1}}},
+	},
+	{ // a refusal
+		`{"model":"nano","messages":[{"role":"user","content":"Anybody there?"}]}`,
+		[2]*step{1: {finish: audit.Overloaded}},
+	},
+}
+
+// A recordOpening is what opens one exchange's digest in the lane's record at an index.
+type recordOpening struct {
+	index uint64
+	link.Opening
+}
+
+// opening returns the opening of an exchange at one of the lane's records, or nil.
+func (e *epoch) opening(exchange, index uint64) *link.Opening {
+	for i, o := range e.opened {
+		if o.index == index && o.Exchange.Number == exchange {
+			return &e.opened[i].Opening
+		}
+	}
+	return nil
+}
+
+func fixedNonce(name string) audit.Nonce {
+	h := fixed(name)
+	return audit.Nonce(h[:])
+}
+
+// serve plays the gateway and the tap. It makes the frames, each exchange's last receipt and the lane's records,
+// and returns the records.
+func (e *epoch) serve() []audit.Record {
+	pieces := e.answer()
+	records := []audit.Record{{Kind: audit.HeartbeatRecord}}
+	var frames []object
+	for i := range pieces {
+		var frame object
+		records, frame = e.commit(records, &link.Frame{Number: uint64(i + 1), Pieces: pieces[i]})
+		frames = append(frames, frame)
+	}
+	var encoded []string
+	var totals audit.Totals
+	for i := range records {
+		totals = totals.After(&records[i])
+		records[i].Totals = totals
+		encoded = append(encoded, hex.EncodeToString(records[i].Append(nil)))
+	}
+	var exchanges []object
+	for i := range e.served {
+		exchanges = append(exchanges, e.describe(i))
+	}
+	e.vectors["exchanges"], e.vectors["frames"], e.vectors["records"] = exchanges, frames, encoded
+	return records
+}
+
+// answer parses the example's requests, and returns the pieces of each frame.
+func (e *epoch) answer() (frames [2][]link.Piece) {
+	for i, example := range exampleExchanges {
+		request, _, err := openai.ParseRequest([]byte(example.body), openai.MaxTokens)
+		x := link.Exchange{
+			Number: uint64(i + 1), Request: must(request, err), Date: exampleDate,
+			TextSalt: fixed(fmt.Sprint("salt1 ", i)), MetaSalt: fixed(fmt.Sprint("salt2 ", i)),
+		}
+		e.served = append(e.served, link.Opening{Exchange: x, Answer: link.Piece{Exchange: x.Number}})
+		var encoder link.Encoder
+		validator, profile := link.NewValidator(&x.Request, 2), e.accord.Models[0].Digest()
+		for frame, s := range example.steps {
+			if s == nil {
+				continue
+			}
+			p := link.Piece{Exchange: x.Number, Finish: s.finish, Usage: s.usage}
+			for k, event := range s.events {
+				p.Text, p.Metadata = must(encoder.Append(p.Text, event)), append(p.Metadata, byte(i), byte(k))
+			}
+			if state := fixed("state"); p.Finish.Complete() {
+				p.Metadata = append(p.Metadata, state[:]...)
+			}
+			if p.Size() > 0 {
+				p.Profile, profile = profile, audit.Hash{}
+			}
+			must(0, validator.Check(&p))
+			frames[frame] = append(frames[frame], p)
+		}
+	}
+	e.receipts, e.texts = make([]audit.Receipt, len(e.served)), make([]audit.Hash, len(e.served))
+	return frames
+}
+
+// commit appends a frame's record, and those of the exchanges that end in it. It also describes the frame.
+func (e *epoch) commit(records []audit.Record, f *link.Frame) ([]audit.Record, object) {
+	nonce, index := fixedNonce(fmt.Sprint("frame ", f.Number)), uint64(len(records))
+	var slots []link.Slot
+	for i := range f.Pieces {
+		e.served[f.Pieces[i].Exchange-1].Answer.Extend(&f.Pieces[i])
+		slots = append(slots, link.Slot{Piece: uint32(i), Size: f.Pieces[i].Size()})
+	}
+	size := link.Arrange(nonce, slots)
+	var leaves []audit.Leaf
+	var described []object
+	for _, s := range slots {
+		digest := e.served[f.Pieces[s.Piece].Exchange-1].Hashes(e.accord).Digest(nonce)
+		leaves = append(leaves, audit.Leaf{Digest: digest, Size: s.Size})
+		described = append(described, object{"piece": s.Piece, "digest": digest, "size": s.Size})
+	}
+	tree := audit.FrameTree(nonce, leaves, audit.Tree{})
+	records = append(records, audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: f.Number, Number: uint64(len(leaves)), Size: size, Nonce: nonce, Digest: tree.Root()})
+	release := audit.Release{Lane: audit.LaneID{Tap: "tap-0", Number: 1}, Index: index, Pieces: uint32(len(leaves)), Root: tree.Root()}
+	e.sign(&release, "tap-0")
+
+	for i, p := range f.Pieces {
+		n, leaf := p.Exchange-1, slices.IndexFunc(slots, func(s link.Slot) bool { return s.Piece == uint32(i) })
+		o := e.served[n]
+		hashes := o.Hashes(e.accord)
+		e.texts[n], e.receipts[n] = hashes.Text, audit.Receipt{
+			Release: release, Leaf: uint32(leaf), Path: tree.AppendPath(nil, leaf),
+			Salt: o.Exchange.TextSalt, Metadata: audit.Blind(nonce, hashes.Metadata), Finish: p.Finish, Usage: p.Usage,
+		}
+		if p.Finish != audit.Open {
+			r := audit.Record{Kind: audit.ExchangeRecord, Finish: p.Finish, Conn: 1, First: 1, Frame: f.Number, Number: p.Exchange, Size: audit.Padded(o.Answer.Size())}
+			if exampleExchanges[n].steps[0] == nil {
+				r.First = 2
+			}
+			r.Nonce = fixedNonce(fmt.Sprint("endings ", f.Number))
+			r.Digest = hashes.Digest(r.Nonce)
+			e.opened = append(e.opened, recordOpening{uint64(len(records)), o})
+			records = append(records, r)
+		}
+		o.Leaves = leaves
+		e.opened = append(e.opened, recordOpening{index, o})
+	}
+	return records, object{"frame": hex.EncodeToString(canon.Encode(f.Code)), "nonce": audit.Hex(nonce[:]), "leaves": described, "size": size, "root": tree.Root()}
+}
+
+// describe returns the vector of an exchange, as it was after its last piece.
+func (e *epoch) describe(i int) object {
+	o := &e.served[i]
+	events := []object{}
+	for event := range new(link.Decoder).Events(o.Answer.Text) {
+		events = append(events, object{"kind": kindNames[event.Kind], "text": string(event.Text)})
+	}
+	u, hashes := o.Answer.Usage, o.Hashes(e.accord)
+	return object{
+		"request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": audit.Hex(canon.Encode(o.Exchange.Code)),
+		"events": events, "text": audit.Hex(o.Answer.Text), "metadata": audit.Hex(o.Answer.Metadata),
+		"finish": o.Answer.Finish.String(), "usage": []uint32{u.Prompt, u.Completion, u.Reasoning},
+		"text_hash": hashes.Text, "metadata_hash": hashes.Metadata, "receipt": string(e.receipts[i].Append(nil)),
+	}
+}
+
+// counters returns what the tap would have counted after the lane's records.
+func (e *epoch) counters(records []audit.Record) audit.Counters {
+	c := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: uint64(len(e.served))}
+	for _, o := range e.served {
+		input, finish := uint64(audit.Padded(uint32(len(o.Exchange.Prompt)))), o.Answer.Finish
+		c.AdmittedBytes += input
+		if o.Answer.Size() == 0 {
+			c.Unanswered[finish.By()] += input
+			c.Refused[finish.By()]++
+			continue
+		}
+		c.Begun++
+		if finish != audit.Open && !finish.Complete() {
+			c.CutShort[finish.By()]++
+		}
+	}
+	return c
+}
+
+// padding returns the padded size of the sizes on each side of every step.
+func padding() (vectors []object) {
+	for _, size := range []uint32{0, 1, 32, 33, 64, 65, 128, 129, 256, 257, 512, 513} {
+		vectors = append(vectors, object{"size": size, "padded": audit.Padded(size)})
+	}
+	return vectors
+}

@@ -1,0 +1,150 @@
+package formats
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/link"
+)
+
+// This file makes the vectors that a verifier must reject, and checks that ours does. Each says why it is
+// invalid, and under "fails" which check it fails.
+
+func wantFailure(t *testing.T, why string, err error, fails string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), fails) {
+		t.Errorf("%s: got %v, want an error with %q", why, err, fails)
+	}
+}
+
+// oldBundle returns the example's bundle, with the first byte that a bundle of version 1 has.
+func (e *epoch) oldBundle(t *testing.T) object {
+	const why, fails = "version 1", "format version 1"
+	data := audit.Marshal(&e.bundle)
+	data[1+len("bundle")] = 1
+	wantFailure(t, why, verify(e.accord, data), fails)
+	return object{"why": why, "fails": fails, "bundle": audit.Hex(data)}
+}
+
+// invalidReceipts returns receipts that do not cover the exchange with the tool calls.
+func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
+	const exchange, notCovered = 2, "not for this request and response"
+	changed := func(change func(*audit.Receipt)) string {
+		r := e.receipts[exchange]
+		change(&r)
+		return string(r.Append(nil))
+	}
+	genuine := changed(func(*audit.Receipt) {})
+	for _, v := range []struct{ why, fails, receipt string }{
+		{"version 1", "format version 1", "ts1." + genuine[len("ts2."):]},
+		{"a trailing byte", "malformed", genuine + "AAAA"},
+		{"an ending that only a tap records", "unknown code", changed(func(r *audit.Receipt) { r.Finish = audit.ClientGone })},
+		{"another ending", notCovered, changed(func(r *audit.Receipt) { r.Finish = audit.Length })},
+		{"no ending", notCovered, changed(func(r *audit.Receipt) { r.Finish, r.Usage = audit.Open, audit.Usage{} })},
+		{"another token count", notCovered, changed(func(r *audit.Receipt) { r.Usage.Reasoning++ })},
+		{"the leaf of the sizes", "no piece of its frame", changed(func(r *audit.Receipt) { r.Leaf = r.Release.Pieces })},
+		{"a release by a gateway", "is signed by", changed(func(r *audit.Receipt) { e.sign(&r.Release, "gateway-0") })},
+	} {
+		r, err := audit.ParseReceipt(v.receipt)
+		if err == nil {
+			err = r.Release.Verify(e.accord)
+		}
+		if o := &e.served[exchange]; err == nil {
+			err = r.Covers(link.TextHash(e.accord, r, &o.Exchange.Request, o.Answer.Text))
+		}
+		wantFailure(t, v.why, err, v.fails)
+		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "exchange": exchange, "receipt": v.receipt})
+	}
+	return vectors
+}
+
+// invalidOpenings returns unsound variants of the example's openings.
+func (e *epoch) invalidOpenings(t *testing.T) (vectors []object) {
+	samples := must(e.bundle.Draw.Samples(e.accord, &e.bundle.Published.Seal))
+	var proofs []audit.Proof
+	for _, ch := range e.bundle.Challenges {
+		proofs = append(proofs, ch.Proof)
+	}
+	complete := func(j *link.JointOpening, _ link.Prefix) bool { return j.Answer.Finish.Complete() }
+	byByte := func(_ *link.JointOpening, p link.Prefix) bool { return len(p.Leaves) > 0 }
+	for _, v := range []struct {
+		why, fails string
+		suits      func(*link.JointOpening, link.Prefix) bool
+		forge      func(*link.JointOpening, *link.Prefix)
+	}{
+		{"another date", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Exchange.Date++ }},
+		{"another profile", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Answer.Profile[0]++ }},
+		{"another token count", "digest", complete, func(j *link.JointOpening, _ *link.Prefix) { j.Answer.Usage.Prompt++ }},
+		{"metadata beyond the last prefix", "prefixes", complete, func(j *link.JointOpening, _ *link.Prefix) {
+			j.Answer.Metadata = append(j.Answer.Metadata, 0)
+		}},
+		{"a byte moved from one leaf to another", "leaves", byByte, func(_ *link.JointOpening, p *link.Prefix) {
+			p.Leaves[0].Size, p.Leaves[1].Size = p.Leaves[0].Size+1, p.Leaves[1].Size-1
+		}},
+		{"the ending passed off as text, which hashes the same", "text", complete, endingAsText},
+	} {
+		j, p := e.copyOpening(t, v.suits)
+		if _, ok := j.Verify(e.accord, samples, proofs); !ok {
+			t.Fatal("the genuine opening is unsound")
+		}
+		v.forge(j, p)
+		if _, ok := j.Verify(e.accord, samples, proofs); ok {
+			t.Errorf("an opening with %s is sound", v.why)
+		}
+		vectors = append(vectors, object{"why": v.why, "fails": v.fails, "sample": p.Index, "opening": audit.Hex(canon.Encode(j.Code))})
+	}
+	return vectors
+}
+
+// copyOpening returns a copy of the first of the example's openings that has a suitable prefix, and that prefix.
+func (e *epoch) copyOpening(t *testing.T, suits func(*link.JointOpening, link.Prefix) bool) (*link.JointOpening, *link.Prefix) {
+	for _, genuine := range e.openings {
+		j := new(link.JointOpening)
+		must(0, canon.Decode(canon.Encode(genuine.Code), j.Code))
+		if i := slices.IndexFunc(j.Prefixes, func(p link.Prefix) bool { return suits(j, p) }); i >= 0 {
+			return j, &j.Prefixes[i]
+		}
+	}
+	t.Fatal("the example's draw opens no complete answer: give its seal another UnixTime")
+	return nil, nil
+}
+
+// endingAsText makes a complete answer look open, so that a replay would not check its ending.
+func endingAsText(j *link.JointOpening, _ *link.Prefix) {
+	a := &j.Answer
+	a.Text = append(a.Text, 0xff, byte(a.Finish))
+	for _, count := range []uint32{a.Usage.Prompt, a.Usage.Completion, a.Usage.Reasoning} {
+		a.Text = binary.BigEndian.AppendUint32(a.Text, count)
+	}
+	a.Finish, a.Usage = audit.Open, audit.Usage{}
+	for i := range j.Prefixes {
+		if j.Prefixes[i].Finished {
+			j.Prefixes[i].Extent = a.Extent()
+		}
+	}
+}
+
+// invalidTexts returns strings of bytes that are not the text of any answer.
+func invalidTexts(t *testing.T) (vectors []object) {
+	for _, v := range []struct{ why, text string }{
+		{"half a character", "Th\xc3"},
+		{"a marker for content at the start", "\xf8Hi"},
+		{"a marker that repeats the kind", "\xf9a\xf9b"},
+		{"a marker with no text", "a\xf9"},
+		{"a call with no name", "\xfa\xfb{}"},
+		{"a name with no end", "\xfaget_time"},
+		{"a name of 129 bytes", "\xfa" + strings.Repeat("n", link.MaxToolName+1) + "\xfb"},
+		{"arguments of no call", "a\xfb{}"},
+		{"an unknown marker", "a\xfcb"},
+		{"the marker of the ending", "a\xff\x04"},
+	} {
+		validator := link.NewValidator(&link.Request{MaxTokens: 10, Stream: true}, 0)
+		wantFailure(t, v.why, validator.Check(&link.Piece{Profile: audit.Hash{1}, Text: []byte(v.text)}), link.ErrBadOutput.Error())
+		vectors = append(vectors, object{"why": v.why, "fails": "text", "text": audit.Hex(v.text)})
+	}
+	return vectors
+}
