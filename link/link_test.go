@@ -11,6 +11,8 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
+func exampleAccord(t testing.TB) *audit.Accord { return nodetest.New(t, nil).Accord }
+
 func example() (Exchange, []Piece) {
 	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi"), Stream: true}}
 	return x, []Piece{
@@ -29,7 +31,7 @@ func exampleOpening() *Opening {
 }
 
 func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
-	a := nodetest.New(t, nil).Accord
+	a := exampleAccord(t)
 	x, pieces := example()
 	transcript, resumed := NewTranscript(a, &x), new(Transcript)
 	transcript.Add(&pieces[0])
@@ -114,7 +116,7 @@ func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
 }
 
 func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
-	a := nodetest.New(t, nil).Accord
+	a := exampleAccord(t)
 	tokens := a.Policy.MaxTokens
 	o := Opening{
 		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
@@ -135,5 +137,53 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	}
 	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Policy.MaxOpening() {
 		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
+	}
+}
+
+// A token can be several pieces, so an answer can have more pieces than max_tokens.
+func TestAsManyPrefixesAsFitCanBeDecoded(t *testing.T) {
+	j := Join(map[uint32]*Opening{0: exampleOpening()})
+	j.Prefixes = make([]Prefix, MaxPrefixBytes/PrefixSize(&audit.Record{Kind: audit.FrameRecord, Number: 1})+1)
+	if err := canon.Decode(canon.Encode(j.Code), new(JointOpening).Code); err != nil {
+		t.Error(err)
+	}
+}
+
+func FuzzEveryByteOfAFrameIsInOnePiece(f *testing.F) {
+	f.Add([]byte("nonce"), []byte{3, 0, 200, 1, 0})
+	f.Add([]byte{}, []byte{0})
+	f.Fuzz(func(t *testing.T, seed, sizes []byte) {
+		var nonce audit.Nonce
+		copy(nonce[:], seed)
+		var slots []Slot
+		var output, total uint32
+		for i, size := range sizes {
+			slots, output = append(slots, Slot{uint32(i), uint32(size)}), output+uint32(size)
+		}
+		size, seen, padded := Arrange(nonce, slots), map[uint32]bool{}, 0
+		for _, s := range slots {
+			own := uint32(sizes[s.Piece])
+			if seen[s.Piece] || s.Size < own || own == 0 && s.Size > 0 {
+				t.Fatalf("%v became %v", sizes, slots)
+			}
+			seen[s.Piece], total, padded = true, total+s.Size, padded+int(min(s.Size-own, 1))
+		}
+		if size != audit.Padded(output) || total != size || padded > 1 {
+			t.Fatalf("%v became %v, of size %d", sizes, slots, size)
+		}
+	})
+}
+
+func TestTheNonceDecidesTheOrderEvenly(t *testing.T) {
+	counts := map[[3]Slot]int{}
+	for i := range 6000 {
+		slots := [3]Slot{{0, 1}, {1, 1}, {2, 1}}
+		Arrange(audit.Nonce{byte(i), byte(i >> 8)}, slots[:])
+		counts[slots]++
+	}
+	for order, n := range counts {
+		if len(counts) != 6 || n < 880 || n > 1120 { // four standard deviations
+			t.Errorf("the order %v came %d times in 6000, among %d orders", order, n, len(counts))
+		}
 	}
 }
