@@ -8,6 +8,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/internal/canon"
 )
@@ -144,6 +145,7 @@ func (m *Model) check() error {
 	want(len(m.KnownAnswers) > 0, "the profile needs known answers, by which a checker can tell that it has the right engine")
 	for _, k := range m.KnownAnswers {
 		want(k.MaxTokens > 0 && 0 <= k.Temperature && k.Temperature <= 2, "a known answer needs max_tokens, and a temperature from 0 to 2")
+		want(utf8.ValidString(k.Prompt), "a known answer's prompt must be UTF-8")
 	}
 	return errors.Join(errs...)
 }

@@ -33,7 +33,8 @@ type Piece struct {
 	// Metadata is for the engine's own replayer. The tap commits it, and shows it to nobody. It holds
 	// whatever else the answer depended on, if anything. It must also hold some bits of a running hash of the
 	// engine's state for each token, and the whole hash at the end of a complete answer. That exposes a
-	// change of weights that is too small to change the text, even if the answer is cut short.
+	// change of weights that is too small to change the text, even if the answer is cut short. A token's
+	// metadata must not come in a later piece than its text.
 	Metadata []byte
 
 	Finish audit.FinishReason // Open on all but the last piece

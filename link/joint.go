@@ -116,10 +116,8 @@ func Join(openings map[uint32]*Opening) *JointOpening {
 	return j
 }
 
-// maxPrefixes is the most digests that an honest exchange can have. The longest answer that an accord may
-// allow has 32,768 tokens, and each could be a piece. There may be one more piece with only the finish
-// reason, and then there is the exchange record.
-const maxPrefixes = 32768 + 2
+// maxPrefixes is more than fit in [MaxPrefixBytes], since all but one of an exchange's prefixes have a leaf.
+const maxPrefixes = 1 << 17
 
 // Code describes the opening's canonical encoding.
 func (j *JointOpening) Code(c *canon.Coder) {

@@ -40,8 +40,9 @@ func (k Kind) marker() byte { return firstMarker + byte(k) }
 const (
 	// MaxToolName is the most bytes in the name of a tool.
 	MaxToolName = 128
-	// MaxRuns is how often an answer may change its kind or begin a call. The tap writes up to a kilobyte of
-	// JSON each time, so there has to be a limit.
+	// MaxRuns is how often an answer may begin a call or a stretch of reasoning. The tap writes up to a
+	// kilobyte of JSON each time, and again if content follows, so there has to be a limit. Stretches of
+	// content are not counted, because [Collate] can turn the first into one that needs a marker.
 	MaxRuns = 1024
 )
 
@@ -85,10 +86,14 @@ func (e *Encoder) Append(text []byte, event Event) ([]byte, error) {
 // begin starts a new run with the event, and reports whether that is allowed.
 func (e *Encoder) begin(event Event) bool {
 	longName := event.Kind == ToolCall && len(event.Text) > MaxToolName
-	if event.Kind > ToolCall || event.Kind == e.kind || len(event.Text) == 0 || longName || e.runs == MaxRuns {
+	tooMany := event.Kind != Content && e.runs == MaxRuns
+	if event.Kind > ToolCall || event.Kind == e.kind || len(event.Text) == 0 || longName || tooMany {
 		return false
 	}
-	e.kind, e.runs = event.Kind, e.runs+1
+	e.kind = event.Kind
+	if event.Kind != Content {
+		e.runs++
+	}
 	if event.Kind == ToolCall {
 		e.kind = Arguments
 	}
@@ -176,7 +181,8 @@ type Validator struct {
 	output         Encoder
 	text, metadata int // how many more bytes the request's max_tokens allows
 	maxTokens      uint32
-	stream, begun  bool
+	stream         bool
+	begun, ended   bool
 }
 
 // NewValidator returns a validator for the answer to a request, under a profile's limit on metadata.
@@ -189,10 +195,12 @@ func NewValidator(r *Request, metadataPerToken uint8) Validator {
 
 // Check returns an error if p may not be the answer's next piece. The errors hold nothing from the piece.
 func (v *Validator) Check(p *Piece) error {
-	hasOutput, first := p.Size() > 0, !v.begun
-	v.begun = true
+	hasOutput, first, late := p.Size() > 0, !v.begun, v.ended
+	v.begun, v.ended = true, late || p.Finish != audit.Open
 	v.text, v.metadata = v.text-len(p.Text), v.metadata-len(p.Metadata)
 	switch {
+	case late || p.Finish > audit.LastPieceReason:
+		return errors.New("a piece comes after the last, or has a finish reason that only a tap may give")
 	case !hasOutput && (p.Finish == audit.Open || len(p.Metadata) > 0):
 		return errors.New("a piece without output has no finish reason, or has metadata")
 	case p.Finish.Refusal() && (hasOutput || !first):

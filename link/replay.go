@@ -89,6 +89,9 @@ func (j *Job) Run(ctx context.Context, a *audit.Accord, r Replayer) (hashes []Ha
 	if err != nil {
 		return nil, trace, err
 	}
+	if honest.Finish != audit.Open && !honest.Finish.Complete() {
+		return nil, trace, fmt.Errorf("the replay itself ended as %v: check the replaying engine", honest.Finish)
+	}
 	honest.Profile = j.Profile
 	if !j.Finish.Complete() {
 		honest.Finish, honest.Usage = j.Finish, audit.Usage{}

@@ -22,6 +22,9 @@ import (
 // A leaf and an exchange record both hold the exchange's digest: the hash of its request and of its
 // whole answer so far (see [link.Transcript]). The tap draws a nonce once the frame has arrived. It mixes
 // that into every digest and shuffles the leaves by it, so the operator can choose neither.
+//
+// The exchange records get a second nonce. With the same one, they would publish the frame's leaves. If every
+// piece in a small frame ended its answer, a reader could then try unpadded sizes until they gave the root.
 
 // errGone replaces every error from a gateway's stream. The operator chooses the text of
 // such an error, and could use it to get plaintext into the tap's log.
@@ -43,13 +46,14 @@ type commit struct {
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
 	digest  audit.Hash         // of its exchange, up to the piece
-	blinded audit.Hash         // the metadata's half of that digest, for the receipt
+	ending  audit.Hash         // the same under the nonce of the exchange records, if the piece is its last
+	blinded audit.Hash         // the metadata's half of digest, for the receipt
 	leaf    uint32             // the digest's position in the frame's tree
 	finish  audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled
 }
 
 // commits is a pool, to which a commit returns after its release. At a real model's pace each piece is
-// a single token, and takes 250 bytes of a commit. Allocating those anew would start a garbage
+// a single token, and takes about 300 bytes of a commit. Allocating those anew would start a garbage
 // collection every second, and each collection scans the stack of every client's goroutine.
 var commits = sync.Pool{New: func() any { return new(commit) }}
 
@@ -80,8 +84,10 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	c.frames = f.Number
 
 	frame := audit.Record{Kind: audit.FrameRecord, Conn: c.number, Frame: f.Number, Number: uint64(len(f.Pieces))}
+	var endNonce audit.Nonce
 	rand.Read(frame.Nonce[:])
-	frame.Size = m.hash(frame.Nonce)
+	rand.Read(endNonce[:])
+	frame.Size = m.hash(frame.Nonce, endNonce)
 	frame.Digest = m.tree.Root()
 
 	s, records := c.session, []audit.Record{frame}
@@ -99,7 +105,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			s.delivered += uint64(p.Size())
 		}
 		if p.Finish != audit.Open {
-			r := c.end(x, p.Finish, frame.Nonce, m.pieces[i].digest)
+			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 	}
@@ -109,7 +115,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 
 // hash adds each piece to its exchange's transcript, and builds the frame's tree. It returns the frame's
 // padded size.
-func (m *commit) hash(nonce audit.Nonce) (size uint32) {
+func (m *commit) hash(nonce, endNonce audit.Nonce) (size uint32) {
 	// Reading an exchange's transcript is likely to miss the processor's cache. This loop is separate from
 	// the next, because in a tight loop those misses overlap.
 	for i, x := range m.exchanges {
@@ -119,6 +125,9 @@ func (m *commit) hash(nonce audit.Nonce) (size uint32) {
 		p, hashes := &m.frame.Pieces[i], x.transcript.Hashes()
 		blinded := audit.Blind(nonce, hashes.Metadata)
 		m.pieces = append(m.pieces, hashedPiece{digest: audit.Digest(hashes.Text, blinded), blinded: blinded, finish: p.Finish})
+		if p.Finish != audit.Open {
+			m.pieces[i].ending = hashes.Digest(endNonce)
+		}
 		m.slots = append(m.slots, link.Slot{Piece: uint32(i), Size: p.Size()})
 	}
 	size = link.Arrange(nonce, m.slots)

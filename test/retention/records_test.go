@@ -89,18 +89,22 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 		challenges.SetLimit(4)
 		for _, entry := range published.Seal.Cut {
 			firstFrame := map[uint32]uint64{}
+			var frameNonce audit.Nonce
 			for index := entry.FromSize; index < entry.Head.Size; index++ {
 				r := record(t, replica, &entry.Head, index)
 				for _, sample := range samplesOf(entry.Head.Lane, &r) {
 					challenges.Go(func() error { return challenge(t.Context(), reader, sample, &r) })
 				}
 				if r.Kind == audit.FrameRecord {
-					frames++
+					frames, frameNonce = frames+1, r.Nonce
 					if firstFrame[r.Conn] == 0 {
 						firstFrame[r.Conn] = r.Frame
 					}
 				} else if r.Kind == audit.ExchangeRecord && r.Size > 0 {
 					endings[r.Finish]++
+					if r.Nonce == frameNonce {
+						t.Errorf("record %d has its frame's nonce, and so publishes one of the frame's leaves", index)
+					}
 					if r.First < firstFrame[r.Conn] {
 						spanning++
 					}
