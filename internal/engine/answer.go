@@ -1,0 +1,235 @@
+package engine
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"math"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
+
+// A chunk is one event of an engine's stream. It has only the members that a replay gives again. Whatever the
+// engine is free to choose, such as ids, times and counts of cached tokens, is not even decoded.
+type chunk struct {
+	Choices []struct {
+		Delta struct {
+			Content          string     `json:"content"`
+			ReasoningContent string     `json:"reasoning_content"`
+			Reasoning        string     `json:"reasoning"` // vLLM's newer name for the same
+			ToolCalls        []toolCall `json:"tool_calls"`
+		} `json:"delta"`
+		Logprobs struct {
+			Content []token `json:"content"`
+		} `json:"logprobs"`
+		FinishReason string `json:"finish_reason"`
+	} `json:"choices"`
+	Usage *struct {
+		Prompt     uint32 `json:"prompt_tokens"`
+		Completion uint32 `json:"completion_tokens"`
+		Details    struct {
+			Reasoning uint32 `json:"reasoning_tokens"`
+		} `json:"completion_tokens_details"`
+	} `json:"usage"`
+	Error *apiError `json:"error"`
+}
+
+type toolCall struct {
+	Index    int `json:"index"`
+	Function struct {
+		Name      string `json:"name"`
+		Arguments string `json:"arguments"`
+	} `json:"function"`
+}
+
+// A token is one sampled token. llama.cpp gives its number in ID, vLLM writes the number into Text, and SGLang
+// gives only the text.
+type token struct {
+	ID        uint32  `json:"id"`
+	Text      string  `json:"token"`
+	Logprob   float64 `json:"logprob"`
+	Likeliest []struct {
+		Logprob float64 `json:"logprob"`
+	} `json:"top_logprobs"`
+}
+
+// An answer turns the chunks of one stream into pieces. It checks each piece as a tap would, so that nothing an
+// engine sends can make a tap hang up on the gateway.
+type answer struct {
+	x         *link.Exchange
+	digest    audit.Hash // of the profile
+	emit      func(*link.Piece) (more bool)
+	validator link.Validator
+	encoder   link.Encoder
+	state     state
+
+	next      link.Piece // what has not been emitted yet
+	hasOutput bool       // some piece has been emitted
+	stopped   bool       // emit wants no more
+
+	// A call's name is held back until something follows it, because llama.cpp may send a longer one.
+	callIndex int
+	callName  string
+	callBegun bool
+
+	finish audit.FinishReason
+	usage  *audit.Usage
+}
+
+func newAnswer(x *link.Exchange, m *audit.Model, digest audit.Hash, emit func(*link.Piece) bool) *answer {
+	return &answer{
+		x: x, digest: digest, emit: emit,
+		validator: link.NewValidator(&x.Request, m.MetadataPerToken), state: state{perToken: int(m.MetadataPerToken)},
+	}
+}
+
+// errUnfit ends an answer that the link cannot carry. A model can be led to give one, so it is not a failure.
+var errUnfit = &refusal{reason: audit.Rejected, what: "the engine's answer cannot be written as events within max_tokens"}
+
+// add takes in a chunk, and emits a piece if the answer is streamed and has new text.
+func (a *answer) add(c *chunk) error {
+	if u := c.Usage; u != nil {
+		a.usage = &audit.Usage{Prompt: u.Prompt, Completion: u.Completion, Reasoning: u.Details.Reasoning}
+	}
+	if len(c.Choices) == 0 {
+		return nil
+	}
+	choice, delta := &c.Choices[0], &c.Choices[0].Delta
+	switch choice.FinishReason {
+	case "":
+	case "stop", "tool_calls":
+		a.finish = audit.Stop
+	case "length":
+		a.finish = audit.Length
+	default:
+		return errors.New("the engine gave up on the answer")
+	}
+	for i := range choice.Logprobs.Content {
+		a.next.Metadata = a.state.add(a.next.Metadata, &choice.Logprobs.Content[i])
+	}
+	ok := a.write(link.Reasoning, cmp.Or(delta.ReasoningContent, delta.Reasoning)) && a.write(link.Content, delta.Content)
+	for _, call := range delta.ToolCalls {
+		ok = ok && a.writeCall(call)
+	}
+	if !ok || len(a.next.Text) > audit.MaxOutput(a.x.MaxTokens) || a.state.tokens > int(a.x.MaxTokens) {
+		return errUnfit
+	}
+	if a.x.Stream && len(a.next.Text) > 0 {
+		return a.flush()
+	}
+	return nil
+}
+
+// write adds an event, and reports whether it may come at this point.
+func (a *answer) write(kind link.Kind, text string) bool {
+	return text == "" || a.beginCall() && a.encode(kind, text)
+}
+
+func (a *answer) encode(kind link.Kind, text string) bool {
+	var err error
+	a.next.Text, err = a.encoder.Append(a.next.Text, link.Event{Kind: kind, Text: []byte(text)})
+	return err == nil
+}
+
+// beginCall writes the name that has been held back, if there is one.
+func (a *answer) beginCall() bool {
+	if a.callName == "" || a.callBegun {
+		return true
+	}
+	a.callBegun = true
+	return a.encode(link.ToolCall, a.callName)
+}
+
+// writeCall adds a part of a call. Calls must come one after another, each with its name before its arguments.
+func (a *answer) writeCall(call toolCall) bool {
+	if call.Index != a.callIndex {
+		if call.Index < a.callIndex || !a.beginCall() {
+			return false
+		}
+		a.callIndex, a.callName, a.callBegun = call.Index, "", false
+	}
+	name, arguments := cmp.Or(call.Function.Name, a.callName), call.Function.Arguments
+	if a.callBegun && name != a.callName || name == "" && arguments != "" {
+		return false
+	}
+	a.callName = name
+	return a.write(link.Arguments, arguments)
+}
+
+// complete emits the last piece, once the stream has ended properly.
+func (a *answer) complete() error {
+	if a.finish == audit.Open || a.usage == nil {
+		return errors.New("the engine's stream has no finish reason or no usage")
+	}
+	if !a.beginCall() {
+		return errUnfit
+	}
+	if !a.x.Stream {
+		a.next.Text = link.Collate(a.next.Text)
+	}
+	a.next.Metadata = append(a.next.Metadata, a.state.sum[:]...)
+	a.next.Finish, a.next.Usage = a.finish, *a.usage
+	return a.flush()
+}
+
+func (a *answer) flush() error {
+	a.next.Exchange = a.x.Number
+	if !a.hasOutput {
+		a.next.Profile = a.digest
+	}
+	if a.validator.Check(&a.next) != nil {
+		return errUnfit
+	}
+	a.hasOutput = true
+	a.stopped = !a.emit(&a.next)
+	a.next = link.Piece{Text: a.next.Text[:0], Metadata: a.next.Metadata[:0]}
+	return nil
+}
+
+// A state is the running hashes of what the engine computed. They advance by tokens, so they do not depend on
+// how the engine groups its tokens into chunks.
+//
+// The lowest bits of a log-probability depend on nearly every weight, and on all the tokens before it. So the
+// hashes also cover the tokens that an engine does not report, as llama.cpp does not those without text.
+type state struct {
+	perToken int // bytes of metadata
+	tokens   int
+	sum      audit.Hash // the hash of the previous sum and the latest token
+	scratch  []byte
+
+	// The trace takes in whole log-probabilities, of which the metadata shows only a few hashed bits. Only
+	// replayers compute it.
+	trace       hash.Hash
+	traceTokens int // how many tokens it covers at most
+}
+
+// add takes in a token, and appends its metadata.
+func (s *state) add(metadata []byte, t *token) []byte {
+	b := append(append(s.scratch[:0], "tapseal/v2/engine-state\n"...), s.sum[:]...)
+	b = binary.BigEndian.AppendUint32(b, t.ID)
+	b = binary.BigEndian.AppendUint64(b, math.Float64bits(t.Logprob))
+	b = append(b, t.Text...)
+	s.sum, s.scratch = sha256.Sum256(b), b
+	s.tokens++
+	if s.tokens <= s.traceTokens {
+		b = binary.BigEndian.AppendUint64(append(b[:0], s.sum[:]...), math.Float64bits(t.Logprob))
+		if len(t.Likeliest) > 0 {
+			b = binary.BigEndian.AppendUint64(b, math.Float64bits(t.Likeliest[0].Logprob))
+		}
+		s.trace.Write(b)
+	}
+	return append(metadata, s.sum[:s.perToken]...)
+}
+
+// traceFor starts the trace of an answer that was committed with the given metadata. The trace ends where that
+// metadata does. A replay can run a few tokens past a cut, and how many may differ from one checker to the next.
+func (s *state) traceFor(metadata []byte) {
+	s.trace = sha256.New()
+	s.trace.Write([]byte("tapseal/v2/engine-trace\n"))
+	s.traceTokens = cmp.Or(len(metadata)/max(s.perToken, 1), math.MaxInt)
+}
+
+func (s *state) traceSum() audit.Hash { return audit.Hash(s.trace.Sum(nil)) }

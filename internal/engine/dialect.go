@@ -1,0 +1,211 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
+
+// The values of [audit.Profile.Engine] that this package serves.
+const (
+	LlamaCpp = "llama.cpp"
+	VLLM     = "vllm"
+	SGLang   = "sglang"
+)
+
+// Serves reports whether a profile's engine is one that this package speaks to.
+func Serves(p *audit.Profile) bool { return dialects[p.Engine] != nil }
+
+// A dialect is what differs between the engines.
+//
+// Changing what a dialect sends changes the answers of models that are already declared. Treat it like a format.
+type dialect struct {
+	owner     string // what it calls itself in /v1/models
+	aboutPath string // where it gives its version
+	// pinned is members of every request. They ask for log-probabilities, and they switch off each sampler that
+	// the server's flags or the model's files could otherwise switch on.
+	pinned string
+	// rejectsWith500 says that the engine uses that status for what an input can cause, such as an exception in
+	// the chat template, or an answer that is not UTF-8.
+	rejectsWith500 bool
+	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
+	ignoresNamedTool bool
+}
+
+var dialects = map[string]*dialect{
+	LlamaCpp: {
+		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true,
+		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
+		pinned: `"n_probs":1,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
+			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
+			`"n_cache_reuse":0,"n_indent":0,"t_max_predict_ms":0,"reasoning_format":"deepseek"`,
+	},
+	VLLM: {
+		owner: "vllm", aboutPath: "/version",
+		pinned: `"logprobs":true,"top_logprobs":1,"return_tokens_as_token_ids":true,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
+	},
+	SGLang: {
+		owner: "sglang", aboutPath: "/get_server_info",
+		pinned: `"logprobs":true,"top_logprobs":1,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
+	},
+}
+
+// engineOwnedBy returns the name of the engine that calls itself owner, or "".
+func engineOwnedBy(owner string) string {
+	for name, d := range dialects {
+		if d.owner == owner {
+			return name
+		}
+	}
+	return ""
+}
+
+// minTemperature is the lowest temperature at which we sample. Dividing logits by a tiny one overflows.
+const minTemperature = 0.01
+
+// foldSeed returns 31 bits that depend on all of a seed. Larger seeds are not safe: llama.cpp reads 2^32-1 as
+// "pick one at random", so any client could get an answer that does not replay.
+func foldSeed(seed uint64) uint32 { return uint32(seed^seed>>31^seed>>62) & (1<<31 - 1) }
+
+// request returns the body of the chat completion that answers an exchange.
+func (d *dialect) request(x *link.Exchange, modelID string) ([]byte, error) {
+	prompt, err := d.prompt(x)
+	if err != nil {
+		return nil, err
+	}
+	temperature, topP := x.Temperature, x.TopP
+	if temperature < minTemperature || topP == 0 { // both mean the likeliest token, and vLLM refuses a top_p of 0
+		temperature, topP = 0, 1
+	}
+	body := append(make([]byte, 0, 1024+len(prompt)), `{"model":`...)
+	body, _ = jsontext.AppendQuote(body, modelID) // it came from JSON, so it is UTF-8
+	body = fmt.Appendf(body, `,"stream":true,"stream_options":{"include_usage":true},"n":1,"max_tokens":%d,"seed":%d,`+
+		`"temperature":%g,"top_p":%g,"frequency_penalty":%g,"presence_penalty":%g,"ignore_eos":%t,%s,`,
+		x.MaxTokens, foldSeed(x.SamplingSeed()), temperature, topP, x.FrequencyPenalty, x.PresencePenalty, x.IgnoreEOS, d.pinned)
+
+	// Chat templates know today's date by these names. Some call strftime_now instead, which reads the server's
+	// clock. Hiding that function makes such a template fail at once, where it would have failed to replay tomorrow.
+	day := x.Date.Time()
+	body = fmt.Appendf(body, `"chat_template_kwargs":{"date_string":%q,"datetime":%q,"current_date":%q,"strftime_now":"hidden"},`,
+		day.Format("02 Jan 2006"), day.Format("Jan 02 2006"), day.Format("2006-01-02"))
+	return append(body, prompt[1:]...), nil
+}
+
+// prompt returns the exchange's prompt as the engine needs it. It is a JSON object with at least one member.
+// Its bytes are kept as far as possible, since the order of a schema's members reaches the model.
+func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
+	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
+		return nil, errBadPrompt
+	}
+	if d.ignoresNamedTool && bytes.Contains(x.Prompt, []byte(`"tool_choice":{`)) {
+		return requireNamedTool(x.Prompt)
+	}
+	return x.Prompt, nil
+}
+
+var errBadPrompt = &refusal{reason: audit.Rejected, what: "the prompt is malformed"}
+
+// requireNamedTool rewrites a prompt whose tool_choice names a tool. The result offers only that tool, and
+// requires a call.
+func requireNamedTool(prompt []byte) ([]byte, error) {
+	nameOf := func(tool jsontext.Value) string {
+		var t struct {
+			Function struct {
+				Name string `json:"name"`
+			} `json:"function"`
+		}
+		json.Unmarshal(tool, &t, lenient) // whatever is not a tool has no name
+		return t.Function.Name
+	}
+	var members map[string]jsontext.Value
+	if json.Unmarshal(prompt, &members, lenient) != nil {
+		return nil, errBadPrompt
+	}
+	name := nameOf(members["tool_choice"])
+	if name == "" {
+		return prompt, nil
+	}
+	var tools []jsontext.Value
+	if json.Unmarshal(members["tools"], &tools, lenient) != nil {
+		return nil, errBadPrompt
+	}
+	i := slices.IndexFunc(tools, func(tool jsontext.Value) bool { return nameOf(tool) == name })
+	if i < 0 {
+		return nil, errBadPrompt
+	}
+	delete(members, "tools")
+	delete(members, "tool_choice")
+	rewritten := fmt.Appendf(nil, `{"tools":[%s],"tool_choice":"required"`, []byte(tools[i]))
+	for _, key := range slices.Sorted(maps.Keys(members)) {
+		rewritten, _ = jsontext.AppendQuote(append(rewritten, ','), key)
+		rewritten = append(append(rewritten, ':'), members[key]...)
+	}
+	return append(rewritten, '}'), nil
+}
+
+// lenient is how we decode JSON here. An engine can send text that is not UTF-8, which then becomes U+FFFD.
+var lenient = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+
+// An apiError is the "error" member of a response, or of an event in a stream.
+type apiError struct {
+	Code    any    `json:"code"` // an HTTP status in all three engines, but a string in OpenAI's own API
+	Type    string `json:"type"`
+	Message string `json:"message"`
+}
+
+func (e *apiError) status() int {
+	code, _ := e.Code.(float64)
+	return cmp.Or(int(code), http.StatusInternalServerError)
+}
+
+var (
+	errUnauthorized = &refusal{reason: audit.Unauthorized, what: "the engine wants another API key; see --engine-key-file and --replay-engine-key-file"}
+
+	// Only llama.cpp has a type for this error. The others must be known by their wording.
+	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length`)
+)
+
+// classify turns an engine's error response into a refusal, or into a plain error if the engine has failed.
+func (d *dialect) classify(status int, body []byte) error {
+	var response struct {
+		Error   apiError `json:"error"`
+		Message string   `json:"message"` // SGLang, and older releases of vLLM
+	}
+	json.Unmarshal(body, &response, lenient) // without a message, the status decides
+	detail := cmp.Or(response.Error.Message, response.Message)
+	switch {
+	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+		return errUnauthorized
+	case status == http.StatusTooManyRequests:
+		return &refusal{audit.Overloaded, "the engine is overloaded", detail}
+	case status == http.StatusBadRequest && contextTooLong.MatchString(response.Error.Type+" "+detail):
+		return &refusal{audit.ContextTooLong, "the prompt does not fit in the engine's context", detail}
+	case status == http.StatusBadRequest, status == http.StatusRequestEntityTooLarge, status == http.StatusUnprocessableEntity,
+		status == http.StatusInternalServerError && d.rejectsWith500:
+		return &refusal{audit.Rejected, fmt.Sprintf("the engine rejects the request with status %d", status), detail}
+	}
+	return fmt.Errorf("the engine fails with status %d", status)
+}
+
+// finishReason returns how an exchange ends after an error.
+func finishReason(err error, hasOutput bool) audit.FinishReason {
+	reason := audit.Unavailable
+	if r, ok := errors.AsType[*refusal](err); ok {
+		reason = r.reason
+	}
+	if hasOutput && reason.Refusal() {
+		return audit.Aborted
+	}
+	return reason
+}

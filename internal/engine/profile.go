@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
+
+// metadataPerToken is the bytes of running hash that each token commits. With two, an answer from other weights
+// that is cut after a single token still passes only once in 65,536 times.
+const metadataPerToken = 2
+
+// knownAnswerTokens is the length of a known answer. They are checked often, so they are short.
+const knownAnswerTokens = 24
+
+// plainPrompts are known answers that every profile has. The last is long enough to fill several of an attention
+// kernel's blocks, and still fits a context of 1,024 tokens.
+var plainPrompts = []string{
+	`{"messages":[{"role":"user","content":"Tell me about river."}]}`,
+	`{"messages":[{"role":"user","content":"Grüße, 世界 🌍"},{"role":"assistant","content":"Hello."},{"role":"user","content":"What is a harbour?"}]}`,
+	`{"messages":[{"role":"system","content":"` + strings.Repeat("Answer in one sentence, and use plain words. ", 24) + `"},{"role":"user","content":"What is a bridge?"}]}`,
+}
+
+// featurePrompts has a prompt for each feature that a server may lack. The feature is accepted if the server
+// answers the prompt, which then becomes a known answer.
+var featurePrompts = map[audit.Feature]string{
+	audit.Tools: `{"tools":[{"type":"function","function":{"name":"get_weather","parameters":{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}}}],` +
+		`"messages":[{"role":"user","content":"What is the weather in Oslo?"}]}`,
+	audit.ResponseFormat: `{"response_format":{"type":"json_schema","json_schema":{"name":"entry","schema":{"type":"object","properties":{"word":{"type":"string"}},"required":["word"]}}},` +
+		`"messages":[{"role":"user","content":"Tell me about stone."}]}`,
+	audit.ReasoningEffort: `{"reasoning_effort":"low","messages":[{"role":"user","content":"What is a number?"}]}`,
+	audit.Images: `{"messages":[{"role":"user","content":[{"type":"text","text":"What is this?"},{"type":"image_url","image_url":{"url":` +
+		`"data:image/png;base64,` + greyPNG + `"}}]}]}`,
+}
+
+// greyPNG is a grey square of 32 by 32 pixels.
+const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAAYRhWMKhhVMFIVAABCAAAfN5c2AAAAAABJRU5ErkJggg=="
+
+// Describe makes the profile of the model that a server runs, as far as the server can tell it. The rest is for
+// people to fill in: the hashes of the weights and the tokenizer, the flags and the hardware. weightsPath is
+// where the server says that its weights are, if it does.
+func (s *Server) Describe(ctx context.Context, name string) (m *audit.Model, weightsPath string, err error) {
+	st, err := s.status(ctx, name)
+	if err != nil {
+		return nil, "", fmt.Errorf("is an engine running at %s? %w", s, err)
+	}
+	if st.engine == "" || st.context == 0 {
+		return nil, "", fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, LlamaCpp, VLLM, SGLang)
+	}
+	m = &audit.Model{Name: name, Profile: audit.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
+	weightsPath, err = s.describeBuild(ctx, m)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, prompt := range plainPrompts {
+		if err := s.addKnownAnswer(ctx, m, prompt); err != nil {
+			return nil, "", fmt.Errorf("the engine at %s cannot answer a plain request (if its chat template calls strftime_now, see docs/engines.md): %w", s, Explain(err))
+		}
+	}
+	m.Accepts = slices.Clone(audit.Features)
+	for _, f := range audit.Features {
+		if featurePrompts[f] == "" {
+			continue
+		}
+		err := s.addKnownAnswer(ctx, m, featurePrompts[f])
+		if r, ok := errors.AsType[*refusal](err); ok && r.reason == audit.Rejected {
+			m.Accepts = slices.DeleteFunc(m.Accepts, func(other audit.Feature) bool { return other == f })
+		} else if err != nil {
+			return nil, "", fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
+		}
+	}
+	return m, weightsPath, nil
+}
+
+// describeBuild fills in what the server says about its build and its chat template.
+func (s *Server) describeBuild(ctx context.Context, m *audit.Model) (weightsPath string, err error) {
+	var about struct {
+		Version   string `json:"version"`
+		BuildInfo string `json:"build_info"`
+		Template  string `json:"chat_template"`
+		ModelPath string `json:"model_path"`
+	}
+	if err := s.get(ctx, dialects[m.Engine].aboutPath, &about); err != nil {
+		return "", err
+	}
+	m.Build = about.Version + about.BuildInfo // each engine has one of them
+	if m.Engine == LlamaCpp {                 // SGLang gives only the template's name
+		m.Template = sha256.Sum256([]byte(about.Template))
+	}
+	return about.ModelPath, nil
+}
+
+// addKnownAnswer has the server answer a prompt, and adds that to the model's known answers.
+func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, prompt string) (err error) {
+	k := audit.KnownAnswer{Prompt: prompt, MaxTokens: knownAnswerTokens, Temperature: 0.8, Seed: uint32(len(m.KnownAnswers) + 1)}
+	counter := &metadataCounter{Replayer: s.Replayer(m)}
+	k.Answer, err = link.HashKnownAnswer(ctx, counter, m.Name, &k)
+	if err != nil {
+		return err
+	}
+	if counter.bytes <= len(audit.Hash{}) {
+		return &refusal{reason: audit.Rejected, what: "the engine reports no log-probabilities, so a small change of its weights would not show"}
+	}
+	m.KnownAnswers = append(m.KnownAnswers, k)
+	return nil
+}
+
+// A metadataCounter counts the bytes of metadata that a replayer emits.
+type metadataCounter struct {
+	link.Replayer
+	bytes int
+}
+
+func (c *metadataCounter) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	return c.Replayer.Replay(ctx, x, metadata, func(p *link.Piece) bool {
+		c.bytes += len(p.Metadata)
+		return emit(p)
+	})
+}

@@ -1,0 +1,279 @@
+// Package engine is the adapter to an outside inference server, such as llama.cpp, vLLM or SGLang. The server
+// must speak OpenAI's chat completions, and be batch-invariant: the bits of an answer may not depend on what
+// else it is working on.
+//
+// Gateways and replayers get an answer through the same code, so that they cannot disagree about anything but
+// the engine's arithmetic. Read server.go first. dialect.go writes the request, and answer.go turns the
+// server's stream into pieces. pool.go spreads a gateway's exchanges over several servers, and profile.go
+// describes a running server for the accord. docs/engines.md is the guide for operators.
+package engine
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
+
+const (
+	// DefaultTimeout is the default of [Options.Timeout].
+	DefaultTimeout = time.Minute
+	// statusTimeout is the most that a server may take over a question that needs no inference.
+	statusTimeout = 5 * time.Second
+	// maxMessage is the most bytes in one event of a stream, or in any other response.
+	maxMessage = 16 << 20
+)
+
+// Options say how to reach a server.
+type Options struct {
+	// Key is the server's API key, if it has one. It is used for replays and for our own checks. A client's
+	// request carries the client's own credentials, and never this key.
+	Key string
+	// Timeout is how long the server may take over the first token of an answer, or over any later one.
+	Timeout time.Duration
+}
+
+// A Server is a client of one inference server. It is safe for concurrent use.
+type Server struct {
+	url           string // without the /v1
+	authorization string // for our own requests
+	timeout       time.Duration
+	client        *http.Client
+}
+
+// NewServer returns a client of the server at a URL such as http://127.0.0.1:8080. It does not connect yet.
+func NewServer(address string, o Options) (*Server, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil {
+		return nil, fmt.Errorf("%q is not an engine's URL; write it like http://127.0.0.1:8080", address)
+	}
+	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout}
+	if s.timeout <= 0 {
+		s.timeout = DefaultTimeout
+	}
+	if o.Key != "" {
+		s.authorization = "Bearer " + o.Key
+	}
+	// Prompts go to this server and nowhere else, so there is no proxy, and redirects are not followed.
+	s.client = &http.Client{
+		Transport: &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: statusTimeout}).DialContext,
+			MaxIdleConnsPerHost: maxRunning,
+			IdleConnTimeout:     2 * time.Second, // llama.cpp and vLLM hang up after 5 s
+			DisableCompression:  true,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	return s, nil
+}
+
+func (s *Server) String() string { return s.url }
+
+// A refusal is an error with which a server, or the adapter, declines an exchange. Any other error means that
+// the server has failed.
+type refusal struct {
+	reason audit.FinishReason
+	what   string // in our own words
+	detail string // in the server's words, which can quote the prompt, so Error leaves them out
+}
+
+func (r *refusal) Error() string { return r.what }
+
+// Explain adds the server's own words to an error of this package. They can quote the request, so use it only
+// for requests that hold nobody's text.
+func Explain(err error) error {
+	if r, ok := errors.AsType[*refusal](err); ok && r.detail != "" {
+		return fmt.Errorf("%w; it says: %.300s", err, r.detail)
+	}
+	return err
+}
+
+// A status is what a server says about itself.
+type status struct {
+	engine  string // the name of its dialect
+	modelID string // its own name for the model
+	context uint32 // for one request
+}
+
+// status asks the server about the model of the given name, or about its first model if it has no such name.
+func (s *Server) status(ctx context.Context, name string) (status, error) {
+	var list struct {
+		Data []struct {
+			ID          string `json:"id"`
+			OwnedBy     string `json:"owned_by"`
+			MaxModelLen uint32 `json:"max_model_len"` // vLLM and SGLang
+			Meta        struct {
+				Context uint32 `json:"n_ctx"` // llama.cpp
+			} `json:"meta"`
+		} `json:"data"`
+	}
+	if err := s.get(ctx, "/v1/models", &list); err != nil {
+		return status{}, err
+	}
+	if len(list.Data) == 0 {
+		return status{}, fmt.Errorf("the engine at %s has no model", s)
+	}
+	m := list.Data[0]
+	for _, other := range list.Data {
+		if other.ID == name {
+			m = other
+		}
+	}
+	return status{engine: engineOwnedBy(m.OwnedBy), modelID: m.ID, context: max(m.MaxModelLen, m.Meta.Context)}, nil
+}
+
+// check returns an error if the server differs from a profile in a way that known answers cannot show.
+func (st status) check(m *audit.Model) error {
+	if st.context != m.Context {
+		return fmt.Errorf("%w: its context is %d tokens, and that of %s is %d; long answers would end elsewhere", link.ErrWrongAnswer, st.context, m.Name, m.Context)
+	}
+	return nil
+}
+
+// get decodes the JSON at one of the server's paths.
+func (s *Server) get(ctx context.Context, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, min(s.timeout, statusTimeout))
+	defer cancel()
+	response, err := s.send(ctx, http.MethodGet, path, s.authorization, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusUnauthorized {
+		return errUnauthorized
+	} else if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s%s answers with status %d", s, path, response.StatusCode)
+	}
+	if err := json.UnmarshalRead(io.LimitReader(response.Body, maxMessage), into, lenient); err != nil {
+		return fmt.Errorf("%s%s: %w", s, path, err)
+	}
+	return nil
+}
+
+func (s *Server) send(ctx context.Context, method, path, authorization string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, s.url+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header["Idempotency-Key"] = nil // not sent; it lets Go retry if the server had closed an idle connection
+	if authorization != "" {
+		request.Header.Set("Authorization", authorization)
+	}
+	return s.client.Do(request)
+}
+
+// A target is a declared model on one server.
+type target struct {
+	*Server
+	model   *audit.Model
+	digest  audit.Hash // of the model's profile
+	modelID string     // the server's name for it
+}
+
+var errTimeout = errors.New("the engine has sent no token for too long; if it is only slow, raise --engine-timeout")
+
+// generate has the server answer an exchange, and passes each piece to the answer's emit function. It returns
+// nil once the answer is complete, or emit has had enough. After an error, no piece had a finish reason.
+//
+// It always asks for a stream, because llama.cpp reports other tokens in an unstreamed answer, and because only
+// a stream can be timed out or replayed in part.
+func (t *target) generate(ctx context.Context, x *link.Exchange, authorization string, a *answer) error {
+	d := dialects[t.model.Engine]
+	if d == nil || t.model.MetadataPerToken == 0 {
+		return fmt.Errorf(`the profile of %s is not one that "tapseal engine profile" made`, t.model.Name)
+	}
+	body, err := d.request(x, t.modelID)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil) // closing the connection is what stops the server
+	watchdog := time.AfterFunc(t.timeout, func() { cancel(errTimeout) })
+	defer watchdog.Stop()
+
+	response, err := t.send(ctx, http.MethodPost, "/v1/chat/completions", authorization, body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(response.Body, maxMessage)) // the status alone says enough
+		return d.classify(response.StatusCode, message)
+	}
+	return readStream(response.Body, d, a, func() { watchdog.Reset(t.timeout) })
+}
+
+// readStream feeds a stream of server-sent events to an answer. It calls progress for each event with data,
+// and not for the comments that a server goes on sending even when its model has hung.
+func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error {
+	lines := bufio.NewScanner(stream)
+	lines.Buffer(nil, maxMessage)
+	for !a.stopped && lines.Scan() {
+		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
+		if !ok {
+			continue
+		}
+		progress()
+		if string(bytes.TrimSpace(data)) == "[DONE]" {
+			err := a.complete()
+			io.CopyN(io.Discard, stream, 64) // reach the end, so that the connection can be used again
+			return err
+		}
+		var c chunk
+		if json.Unmarshal(data, &c, lenient) != nil {
+			return errors.New("the engine's stream is cut off or malformed") // the decoder's error could quote the text
+		}
+		if c.Error != nil {
+			return d.classify(c.Error.status(), data)
+		}
+		if err := a.add(&c); err != nil {
+			return err
+		}
+	}
+	if a.stopped {
+		return nil
+	} else if lines.Err() != nil {
+		return lines.Err()
+	}
+	return errors.New("the engine's stream ended before its answer did")
+}
+
+// Replayer returns the replayer of a declared model on this server. Its user must check the known answers.
+func (s *Server) Replayer(m *audit.Model) link.Replayer {
+	return replayer{Server: s, model: m, digest: m.Digest()}
+}
+
+type replayer target
+
+// Replay implements [link.Replayer]. It asks for the size of the server's context every time, because the
+// server may have been restarted with another.
+func (r replayer) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	st, err := r.status(ctx, r.model.Name)
+	if err != nil {
+		return audit.Hash{}, err
+	}
+	if err := st.check(r.model); err != nil {
+		return audit.Hash{}, err
+	}
+	t := target(r)
+	t.modelID = st.modelID
+	a := newAnswer(x, t.model, t.digest, emit)
+	a.state.traceFor(metadata)
+	if err := t.generate(ctx, x, t.authorization, a); err != nil {
+		return audit.Hash{}, err
+	}
+	return a.state.traceSum(), nil
+}
