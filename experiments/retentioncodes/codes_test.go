@@ -46,7 +46,7 @@ var reference = sync.OnceValue(func() []exchange {
 	for prompt, tokens := range load.Prompts(1) {
 		x := &all[i]
 		x.request.Request = link.Request{
-			Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, IgnoreEOS: true,
+			Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, TopP: 1, IgnoreEOS: true,
 			Prompt: link.UserPrompt(string(prompt)),
 		}
 		rand.Read(x.request.TextSalt[:])

@@ -36,6 +36,13 @@ func Clone(s *Sequence) *Sequence {
 	c.allocate()
 	copy(c.hidden, s.hidden)
 	copy(c.context, s.context)
+	if s.penalties != nil {
+		c.penalties = new(*s.penalties)
+	}
+	if s.script != nil {
+		c.script = new(*s.script)
+		c.script.held = slices.Clone(s.script.held)
+	}
 	return &c
 }
 

@@ -19,7 +19,7 @@ const (
 	MaxBatch = 256
 
 	// A prompt of more than longPrompt bytes is read in a goroutine of its own, so that it does not delay a
-	// worker's batch.
+	// worker's batch. So is one that is not plain, since even a short schema can take milliseconds.
 	longPrompt = 32 << 10
 
 	// maxUnread bounds the bytes of long prompts that wait to be read.
@@ -108,13 +108,16 @@ func (e *Engine) Capacity() int { return int(e.maxStreams) }
 // Start implements link.Engine. The exchange must not change afterwards.
 func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	pool := e.pools[x.Model]
-	refusal := audit.Unavailable
+	refusal, unread := audit.Unavailable, 0
+	if len(x.Prompt) > longPrompt || !isPlain(x.Prompt) {
+		unread = len(x.Prompt)
+	}
 	switch {
 	case pool == nil:
-	case !Fits(x.Prompt):
+	case !fits(x.Prompt):
 		refusal = audit.ContextTooLong
 	default:
-		refusal = e.admit(len(x.Prompt))
+		refusal = e.admit(unread)
 	}
 	if refusal != audit.Open {
 		emit(&link.Piece{Exchange: x.Number, Finish: refusal})
@@ -124,31 +127,31 @@ func (e *Engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 	w := e.choose(pool)
 	w.load.Add(1)
 	s := &stream{exchange: x, emit: emit, streamed: x.Stream, piece: link.Piece{Exchange: x.Number, Profile: w.profile}}
-	if len(x.Prompt) <= longPrompt {
+	if unread == 0 {
 		w.enqueue(s)
 	} else {
 		go func() {
 			e.readers <- struct{}{}
 			s.begin(w.model)
 			<-e.readers
-			e.unread.Add(-int64(len(x.Prompt)))
+			e.unread.Add(-int64(unread))
 			w.enqueue(s)
 		}()
 	}
 	return func() { s.cancelled.Store(true) }
 }
 
-// admit reserves room for an exchange whose prompt has the given length. If there is room it returns
-// audit.Open, which means "not finished". Otherwise it returns the finish reason with which to refuse the
-// exchange.
-func (e *Engine) admit(prompt int) audit.FinishReason {
+// admit reserves room for an exchange that adds so many bytes to the prompts that wait for a reader. If there
+// is room it returns audit.Open, which means "not finished". Otherwise it returns the finish reason with
+// which to refuse the exchange.
+func (e *Engine) admit(unread int) audit.FinishReason {
 	e.closing.RLock()
 	defer e.closing.RUnlock()
 	if e.closed.Load() {
 		return audit.Unavailable
 	}
 	if reserve(&e.streams, 1, e.maxStreams) {
-		if prompt <= longPrompt || reserve(&e.unread, int64(prompt), maxUnread) {
+		if unread == 0 || reserve(&e.unread, int64(unread), maxUnread) {
 			e.open.Add(1)
 			return audit.Open
 		}

@@ -3,6 +3,7 @@ package model
 import (
 	"fmt"
 	"reflect"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,7 +204,7 @@ func BenchmarkEngine(b *testing.B) {
 	}{{0, 1}, {0, 256}, {20, 100_000}} {
 		b.Run(fmt.Sprintf("pace=%v/open=%d", c.pace, c.open), func(b *testing.B) {
 			e, x := newEngine(b, Options{Pace: c.pace}), exchange("nano", 0, 211)
-			x.Prompt = make([]byte, 4620)
+			x.Prompt = link.UserPrompt(strings.Repeat("x", 4620-len(link.UserPrompt(""))))
 			var (
 				pieces atomic.Int64
 				all    sync.WaitGroup

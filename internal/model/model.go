@@ -10,8 +10,9 @@
 //   - That function gives the same bits on every processor. The profile's known answers test this.
 //   - The batch size matters, as it does on a GPU. A replay with other batch sizes soon gives other tokens.
 //
-// Read sequence.go first, for how one answer is generated. Then engine.go and worker.go serve many answers
-// at once, replay.go reproduces one, and profile.go declares the model.
+// Read sequence.go first, for how one answer is generated. request.go, script.go and schema.go give
+// it the form that the client asked for. engine.go and worker.go serve many answers at once,
+// replay.go reproduces one, and profile.go declares the model.
 package model
 
 import (

@@ -16,7 +16,7 @@ import (
 // exchange returns the n-th of a series of streamed requests for exactly the given tokens.
 func exchange(model string, n, tokens int) *link.Exchange {
 	return &link.Exchange{Number: uint64(n), TextSalt: audit.Salt{byte(n), byte(n >> 8)}, Request: link.Request{
-		Model: model, MaxTokens: uint32(tokens), Temperature: 1, IgnoreEOS: true, Stream: true,
+		Model: model, MaxTokens: uint32(tokens), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: true,
 		Prompt: link.UserPrompt(fmt.Sprint("question ", n)),
 	}}
 }

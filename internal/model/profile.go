@@ -73,7 +73,10 @@ func (m *Model) computeProfile() audit.Profile {
 
 // knownRequests returns the requests of the known answers. Each is answered in all three depth classes.
 func knownRequests() []audit.KnownAnswer {
-	const tokens = 48
+	const (
+		tokens = 48
+		tool   = `{"type":"function","function":{"name":"f","parameters":{"properties":{"n":{"type":"number"},"s":{"type":"string"}}}}}`
+	)
 	metadata := make([]byte, tokens)
 	for i := range metadata {
 		metadata[i] = depthClass(i % depthClasses).metadata(0)
@@ -82,5 +85,7 @@ func knownRequests() []audit.KnownAnswer {
 	return []audit.KnownAnswer{
 		{Prompt: prompt, MaxTokens: tokens, Metadata: metadata},
 		{Prompt: prompt, MaxTokens: tokens, Metadata: metadata, Temperature: 1, Seed: 1},
+		{Prompt: `{"stop":[" a"],` + prompt[1:], MaxTokens: tokens, Metadata: metadata, Temperature: 2, Seed: 2},
+		{Prompt: `{"tools":[` + tool + `],"reasoning_effort":"low",` + prompt[1:], MaxTokens: tokens, Metadata: metadata, Temperature: 0.7, Seed: 3},
 	}
 }

@@ -27,13 +27,11 @@ func (c depthClass) metadata(logits uint64) byte {
 //
 // The only errors are [link.ErrImpossible] and the context's.
 func (m *Model) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
-	if !Fits(x.Prompt) {
-		return audit.Hash{}, fmt.Errorf("%w: an answer to a prompt that is longer than the context", link.ErrImpossible)
+	s := m.Begin(x)
+	if s.Finish().By() == audit.ByInput {
+		return audit.Hash{}, fmt.Errorf("%w: an answer to a request that the model ends as %s", link.ErrImpossible, s.Finish())
 	}
-	var (
-		s = m.Begin(x)
-		p link.Piece
-	)
+	var p link.Piece
 	for i := 0; i < len(metadata) && p.Finish == audit.Open; i++ {
 		if i%256 == 0 && ctx.Err() != nil {
 			return audit.Hash{}, ctx.Err()

@@ -46,22 +46,44 @@ type Sequence struct {
 	promptTokens uint32
 	maxTokens    uint32
 	ignoreEOS    bool
+	finish       audit.FinishReason // Stop, or why the request cannot be answered; otherwise Open
+
+	topP      float32
+	penalties *penalties // nil if the request has none
+	script    *script    // nil for plain text without stop strings
 }
 
 // countTokens returns how many tokens a prompt counts as: one for every four bytes, as in an answer.
 func countTokens(prompt []byte) int { return (len(prompt) + 3) / 4 }
 
-// Fits reports whether the context has room for a prompt and at least one more token.
-func Fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
+// fits reports whether the context has room for a prompt and at least one more token.
+func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
 
-// Begin reads an exchange's prompt, which must fit in the context, and returns the sequence that answers it.
+// Begin reads an exchange's prompt, and returns the sequence that answers it. If the model cannot answer the
+// request, that sequence has already finished as ContextTooLong or Rejected.
 func (m *Model) Begin(x *link.Exchange) *Sequence {
-	s := m.read(x.Prompt)
-	s.random.Seed(x.SamplingSeed(), 0)
-	s.promptTokens = uint32(countTokens(x.Prompt))
-	s.maxTokens, s.ignoreEOS = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS
+	if !fits(x.Prompt) {
+		return &Sequence{finish: audit.ContextTooLong}
+	}
+	request, prompt := parseRequest(x.Prompt)
+	s := m.read(prompt)
+	s.promptTokens = uint32(countTokens(prompt))
+	s.maxTokens, s.ignoreEOS, s.topP = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS, x.TopP
 	if x.Temperature >= greedyBelow {
 		s.inverseTemperature = 1 / x.Temperature
+		s.random.Seed(x.SamplingSeed(), 0)
+	}
+	if x.FrequencyPenalty != 0 || x.PresencePenalty != 0 {
+		s.penalties = &penalties{frequency: x.FrequencyPenalty, presence: x.PresencePenalty}
+	}
+	if request != nil {
+		// The answer's form depends on the prompt and, unless decoding is greedy, on the seed.
+		state, seeded := s.hash("form"), s.random
+		var err error
+		s.script, err = request.script(rand.NewPCG(binary.BigEndian.Uint64(state[:]), seeded.Uint64()))
+		if err != nil {
+			return &Sequence{finish: audit.Rejected}
+		}
 	}
 	return s
 }
@@ -97,7 +119,7 @@ func (s *Sequence) allocate() {
 // step generates the next token, and appends its text and metadata to p. If the answer is then complete, it
 // ends p.
 func (s *Sequence) step(p *link.Piece, class depthClass) {
-	if s.Finish() == audit.Open { // it is not, if the request asked for no tokens
+	if s.Finish() == audit.Open { // it is not, if the request cannot be answered or asks for no tokens
 		s.next(class)
 		s.write(p, class)
 	}
@@ -109,14 +131,31 @@ func (s *Sequence) step(p *link.Piece, class depthClass) {
 // write appends the last token's text and metadata to p.
 func (s *Sequence) write(p *link.Piece, class depthClass) {
 	p.Metadata = append(p.Metadata, class.metadata(s.logits))
-	p.Text = append(p.Text, s.last.Text()...)
+	endsText := s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer
+	stopped := false
+	if s.script == nil {
+		p.Text = append(p.Text, s.last.Text()...)
+	} else {
+		endsText = endsText && s.script.inText()
+		p.Text, stopped = s.script.write(p.Text, s.last)
+	}
+	if endsText || stopped {
+		s.finish = audit.Stop
+	}
 }
 
-// end makes p the last piece of a complete answer.
+// end makes p the last piece of an answer that has finished.
 func (s *Sequence) end(p *link.Piece) {
+	if !s.Finish().Complete() {
+		*p = link.Piece{Exchange: p.Exchange, Finish: s.Finish()}
+		return
+	}
 	state := s.hash("state")
 	p.Metadata = append(p.Metadata, state[:]...)
 	p.Finish, p.Usage = s.Finish(), audit.Usage{Prompt: s.promptTokens, Completion: s.steps}
+	if s.script != nil {
+		p.Text, p.Usage.Reasoning = s.script.flush(p.Text), s.script.reasoning
+	}
 }
 
 // next generates the next token.
@@ -127,18 +166,18 @@ func (s *Sequence) next(c depthClass) Token {
 	class := s.choose(0, depth, uint32(u))
 	word := s.choose(1+class, depth, uint32(u>>32))
 	s.last = Token(class*Choices + word)
+	if s.penalties != nil {
+		s.penalties.used[s.last]++
+	}
 	return s.last
 }
 
-// Finish returns the reason why the answer is complete, or audit.Open if it is not complete.
+// Finish returns the reason why the answer has ended, or audit.Open if it has not.
 func (s *Sequence) Finish() audit.FinishReason {
-	switch {
-	case s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer:
-		return audit.Stop
-	case s.steps >= s.maxTokens:
+	if s.finish == audit.Open && s.steps >= s.maxTokens {
 		return audit.Length
 	}
-	return audit.Open
+	return s.finish
 }
 
 // hash returns a hash of the hidden state and of all the logits so far. It exposes a change of weights that
@@ -189,6 +228,9 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 	if !s.ignoreEOS && (head == 0 || head == Choices) {
 		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
 	}
+	if s.penalties != nil && head > 0 {
+		s.penalties.apply(&logits, head-1)
+	}
 
 	// The maximum and the searches compare integers, which compiles without branches.
 	// Comparing floats would branch, and the processor could not predict which way.
@@ -210,9 +252,21 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 
 	var cumulative [Choices]float32
 	total, highest := float32(0), logits[best]
-	for i, l := range &logits {
-		total += exp(float32((l - highest) * s.inverseTemperature))
-		cumulative[i] = total
+	if s.topP < 1 {
+		var weights [Choices]float32
+		for i, l := range &logits {
+			weights[i] = exp(float32((l - highest) * s.inverseTemperature))
+		}
+		keepNucleus(&weights, s.topP)
+		for i, w := range &weights {
+			total += w
+			cumulative[i] = total
+		}
+	} else {
+		for i, l := range &logits {
+			total += exp(float32((l - highest) * s.inverseTemperature))
+			cumulative[i] = total
+		}
 	}
 	target := math.Float32bits(float32(total * float32(float32(u>>8)/(1<<24))))
 	choice := 0

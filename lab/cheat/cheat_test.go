@@ -22,7 +22,7 @@ var nano = model.Named("nano")
 
 func exchange(n, tokens int) *link.Exchange {
 	return &link.Exchange{Number: uint64(n), TextSalt: audit.Salt{byte(n)}, Request: link.Request{
-		Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, IgnoreEOS: true, Stream: true,
+		Model: "nano", MaxTokens: uint32(tokens), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: true,
 		Prompt: link.UserPrompt(fmt.Sprint("question ", n)),
 	}}
 }

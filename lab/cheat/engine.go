@@ -54,7 +54,7 @@ type scheme struct {
 
 func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	answer := e.next(x.Model)
-	if answer == nil || !model.Fits(x.Prompt) {
+	if answer == nil || model.Named(x.Model).Begin(x).Finish() != audit.Open { // or there is nothing to answer
 		return e.honest.Start(x, emit)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
