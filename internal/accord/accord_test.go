@@ -13,7 +13,7 @@ import (
 
 func TestTheVersionNeedNotBeTheFirstLine(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "terms.toml")
-	for version, readable := range map[string]bool{"version = 1": true, "version=1 # the first": true, "version = 10": false} {
+	for version, readable := range map[string]bool{"version = 2": true, "version=2 # the second": true, "version = 1": false, "version = 20": false} {
 		if err := os.WriteFile(path, []byte("# Agreed.\nname = 'sorted'\n"+version+"\n"), 0o644); err != nil {
 			t.Fatal(err)
 		}

@@ -335,7 +335,7 @@ func numbers(s schema, integer bool) (options []string) {
 	low, high := max(s.number("minimum", -math.MaxFloat64), above), min(s.number("maximum", math.MaxFloat64), below)
 	offer := func(n float64) {
 		if low <= n && n <= high && above < n && n < below && (!integer || n == math.Trunc(n)) {
-			options = append(options, strconv.FormatFloat(n+0, 'f', -1, 64)) // adding 0 turns -0 into 0
+			options = append(options, strconv.FormatFloat(n, 'f', -1, 64))
 		}
 	}
 	step := s.number("multipleOf", 0)

@@ -54,12 +54,17 @@ type scheme struct {
 
 func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
 	answer := e.next(x.Model)
-	if answer == nil || model.Named(x.Model).Begin(x).Finish() != audit.Open { // or there is nothing to answer
+	if answer == nil {
 		return e.honest.Start(x, emit)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		defer cancel()
+		refusal := model.Named(x.Model).Begin(x).Finish()
+		if refusal.By() == audit.ByInput { // there is no answer to fake
+			emit(&link.Piece{Exchange: x.Number, Finish: refusal})
+			return
+		}
 		e.deliver(ctx, x, answer(x), emit)
 	}()
 	return cancel
