@@ -53,7 +53,7 @@ type Request struct {
 	//
 	//	tools, tool_choice, parallel_tool_calls, response_format, stop, reasoning_effort, messages
 	//
-	// Only messages is always there. Inside a tool's definition or a JSON schema, the members keep the
+	// Only messages is always there. Inside a tool's parameters or a JSON schema, the members keep the
 	// client's order, because an engine's chat template copies that into what the model reads.
 	// docs/formats.md has the exact form.
 	Prompt []byte

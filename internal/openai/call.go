@@ -48,7 +48,7 @@ type Call struct {
 
 	mu      sync.Mutex // guards the fields below
 	encoder encoder
-	text    []byte // the text so far, of an unstreamed answer that comes in several releases
+	begun   bool   // some of a stream has been encoded, so it is too late for an error status
 	output  output // what the connection has not yet taken
 	ended   bool
 	slow    bool                     // the call ended because the client read too slowly
@@ -73,7 +73,6 @@ type output struct {
 // The receipt is the tap's proof that the text so far was recorded, as [audit.Receipt.Append] encodes it.
 // It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
 func (c *Call) Release(p *link.Piece, receipt []byte) {
-	text, reason := p.Text, p.Finish
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
@@ -88,58 +87,29 @@ func (c *Call) Release(p *link.Piece, receipt []byte) {
 		}
 		return
 	}
-	finish, cause := outcome(reason)
-	c.encoder.counts = p.Usage
-	if finish != "" {
-		out.body = slices.Grow(out.body, len(text)+len(text)/8+len(receipt)+lastOverhead)
+	complete, last := p.Finish.Complete(), p.Finish != audit.Open
+	if complete {
+		out.body = slices.Grow(out.body, len(p.Text)+len(p.Text)/8+len(receipt)+lastOverhead)
 	}
 	switch {
-	case !c.stream && finish != "":
-		if len(c.text) > 0 {
-			text = append(c.text, text...)
-		}
-		out.body, out.receipt = c.encoder.completion(out.body, text, finish), string(receipt)
-	case !c.stream:
-		c.text = append(c.text, text...)
-	case len(text) > 0 || finish != "" || c.encoder.begun && cause != nil:
+	case !c.stream && complete:
+		out.body, out.receipt = c.encoder.whole(out.body, *p), string(receipt)
+	case c.stream && (len(p.Text) > 0 || complete || c.begun && last):
 		// A stream that has begun gets an event even for an empty last release, to carry the receipt.
-		out.body = c.encoder.chunk(out.body, text, finish)
-		if c.EveryRelease || reason != audit.Open {
+		out.body, c.begun = c.encoder.part(out.body, *p), true
+		if c.EveryRelease || last {
 			out.body = appendReceipt(out.body, receipt)
 		}
-		if finish != "" {
-			out.body = append(out.body, doneEvent...)
+		if complete {
+			out.body = c.encoder.done(out.body)
 		}
 	}
-	if cause != nil {
-		c.fail(cause)
+	if last && !complete {
+		c.fail(errorFor(p.Finish))
 	} else if len(out.body) > 0 {
-		c.ended, out.last = finish != "", finish != ""
+		c.ended, out.last = complete, complete
 		c.wake()
 	}
-}
-
-// outcome translates a finish reason into the API's finish_reason, or into an error. Open gives neither.
-func outcome(reason audit.FinishReason) (finish string, cause *Error) {
-	switch reason {
-	case audit.Open:
-		return "", nil
-	case audit.Stop:
-		return "stop", nil
-	case audit.Length:
-		return "length", nil
-	case audit.Overloaded:
-		return "", ErrOverloaded
-	case audit.Unauthorized:
-		return "", errUnauthorized
-	case audit.ContextTooLong:
-		return "", errContext
-	case audit.Rejected:
-		return "", errRejected
-	case audit.OverAge:
-		return "", errOverAge
-	}
-	return "", ErrUnavailable
 }
 
 // Fail ends the call with an error. The client gets an error status if no text has been sent yet, and
@@ -155,8 +125,8 @@ func (c *Call) Fail(err error) {
 // fail is Fail for a caller that holds c.mu.
 func (c *Call) fail(e *Error) {
 	out := &c.output
-	if c.encoder.begun {
-		out.body = append(e.appendJSON(append(out.body, "data: "...)), "\n\n"...)
+	if c.begun {
+		out.body = c.encoder.failure(out.body, e)
 	} else {
 		out.refusal = e
 	}

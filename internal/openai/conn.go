@@ -136,7 +136,7 @@ func (c *conn) serve(h head, body []byte) bool {
 	}
 	r := newReply(c, reserved)
 	if e == nil {
-		r.call, e = s.start(body, h.authorization, h.receipts, r.wake)
+		r.call, e = s.start(chat{}, body, h.authorization, h.receipts, r.wake)
 	}
 	if e != nil {
 		reserved.release()

@@ -3,6 +3,8 @@ package openai
 import (
 	"errors"
 	"net/http"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // An Error is a refusal or a failure, as the client is told of it. Its text comes from this package, apart
@@ -35,11 +37,30 @@ var (
 	errSlow     = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
 	errOverAge  = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
 
-	// These stand for an engine's refusals. The engine's own words never reach the client.
-	errUnauthorized = &Error{Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."}
-	errContext      = &Error{Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"}
-	errRejected     = &Error{Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas, images and the order of its messages."}
+	errToolChoice = &Error{Status: 400, Code: "invalid_value", Message: "The field tool_choice demands a tool that the field tools does not define.", Param: "tool_choice"}
+	errPromptSize = &Error{Status: 413, Code: "request_too_large", Message: "With its defaults filled in, the request is larger than the accord allows. Send fewer tools or messages."}
 )
+
+// engineErrors has the errors for the finish reasons with which an engine blames the request. The engine's own
+// words never reach the client, since no replay could check them.
+var engineErrors = map[audit.FinishReason]*Error{
+	audit.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
+	audit.ContextTooLong: {Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"},
+	audit.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas and images, and the order of its messages."},
+}
+
+// errorFor returns the error for an answer that ended without being complete.
+func errorFor(reason audit.FinishReason) *Error {
+	switch {
+	case engineErrors[reason] != nil:
+		return engineErrors[reason]
+	case reason == audit.Overloaded:
+		return ErrOverloaded
+	case reason == audit.OverAge:
+		return errOverAge
+	}
+	return ErrUnavailable
+}
 
 // clientError returns the error to show to a client. Anything but an [*Error] becomes [ErrUnavailable], so
 // that its text does not leak.

@@ -63,7 +63,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	_ = control.SetReadDeadline(time.Time{})
 
 	woken := make(chan struct{}, 1)
-	call, e := s.start(body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
+	call, e := s.start(chat{}, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
 		select {
 		case woken <- struct{}{}:
 		default:

@@ -16,18 +16,19 @@ import (
 // The reader keeps its first error, after which every method does nothing. Callers can therefore read
 // without checking each step, and get the error from close.
 type reader struct {
-	decoder jsontext.Decoder
-	input   bytes.Buffer // the document, which the decoder reads without copying
-	field   []byte       // the last name that was read, for error messages
-	text    []byte       // the text of the chat message that is being read
-	err     *Error
+	decoder  jsontext.Decoder
+	document []byte
+	input    bytes.Buffer // holds document, which the decoder then reads without copying
+	name     []byte       // of the last member that was read
+	scratch  []byte       // for unescape
+	err      *Error
 }
 
 var readers = sync.Pool{New: func() any { return new(reader) }}
 
 func newReader(document []byte) *reader {
 	r := readers.Get().(*reader)
-	r.input, r.field, r.err = *bytes.NewBuffer(document), r.field[:0], nil
+	r.document, r.input, r.err = document, *bytes.NewBuffer(document), nil
 	r.decoder.Reset(&r.input)
 	return r
 }
@@ -38,9 +39,9 @@ func (r *reader) close() error {
 		r.malformed()
 	}
 	err := r.err
-	r.input = bytes.Buffer{}
+	r.document, r.input, r.name = nil, bytes.Buffer{}, nil
 	r.decoder.Reset(&r.input)
-	if cap(r.field)+cap(r.text) <= 1<<20 {
+	if cap(r.scratch) <= 1<<20 {
 		readers.Put(r)
 	}
 	if err == nil {
@@ -57,31 +58,10 @@ func (r *reader) malformed() {
 	}
 }
 
-// reject records an error about the last field that was read. The message names the field only if the name
-// is short and looks like an identifier, so that an error can never echo a user's text.
-func (r *reader) reject(code, complaint string) {
-	if r.err != nil {
-		return
-	}
-	r.err = &Error{Status: 400, Code: code, Message: "A value " + complaint + "."}
-	isIdentifier := len(r.field) > 0 && len(bytes.Trim(r.field, "abcdefghijklmnopqrstuvwxyz_")) == 0
-	if isIdentifier && len(r.field) <= 32 {
-		r.err.Param = string(r.field)
-		r.err.Message = "The field " + r.err.Param + " " + complaint + "."
-	}
-}
-
-func (r *reader) invalid(complaint string) { r.reject("invalid_value", complaint) }
-
-func (r *reader) unsupported() {
-	r.reject("unsupported_parameter", "is unknown, or would change the answer in a way that is not supported")
-}
-
-// require records that a required field is missing, unless present is true.
-func (r *reader) require(present bool, field string) {
-	if !present && r.err == nil {
-		r.field = append(r.field[:0], field...)
-		r.reject("missing_required_parameter", "is required, and may not be empty")
+// expect rejects a response, unless ok is true. Nobody sees the message.
+func (r *reader) expect(ok bool) {
+	if !ok {
+		r.invalid("is unexpected")
 	}
 }
 
@@ -97,7 +77,7 @@ func (r *reader) peek() jsontext.Kind {
 	return kind
 }
 
-// value reads a value of any kind. The result is valid only until the next read.
+// value reads a value of any kind. The result shares the document's memory.
 func (r *reader) value() jsontext.Value {
 	if r.err != nil {
 		return nil
@@ -105,8 +85,10 @@ func (r *reader) value() jsontext.Value {
 	v, err := r.decoder.ReadValue()
 	if err != nil {
 		r.malformed()
+		return nil
 	}
-	return v
+	end := int(r.decoder.InputOffset())
+	return r.document[end-len(v) : end : end] // v itself is valid only until the next read
 }
 
 // take consumes the next token if it is of the given kind.
@@ -121,15 +103,16 @@ func (r *reader) take(kind jsontext.Kind) bool {
 }
 
 // members yields the names in an object, and skips any whose value is null. The loop's body must read the
-// value. The yielded name shares the reader's buffer, so reading a nested object overwrites it.
+// value, or reject it. The names are in the form of [quoted].
 func (r *reader) members() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		if !r.take('{') {
+			r.value()
 			r.invalid("must be an object")
 		}
 		for !r.take('}') && r.err == nil {
-			r.field = r.unquote(r.field[:0], r.value())
-			if !r.take('n') && (r.err != nil || !yield(r.field)) {
+			r.name = r.text()
+			if !r.take('n') && (r.err != nil || !yield(r.name)) {
 				return
 			}
 		}
@@ -140,6 +123,7 @@ func (r *reader) members() iter.Seq[[]byte] {
 func (r *reader) elements() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		if !r.take('[') {
+			r.value()
 			r.invalid("must be an array")
 		}
 		for i := 0; !r.take(']') && r.err == nil && yield(i); i++ {
@@ -147,40 +131,88 @@ func (r *reader) elements() iter.Seq[int] {
 	}
 }
 
-// unquote appends the text of the JSON string v to dst.
-func (r *reader) unquote(dst []byte, v jsontext.Value) []byte {
-	if v.Kind() != '"' {
+// text reads a string. The result is nil only after an error, and may share the document's memory.
+func (r *reader) text() quoted {
+	v := r.value()
+	if len(v) == 0 || v[0] != '"' {
 		r.invalid("must be a string")
+		return nil
 	}
-	if r.err != nil {
-		return dst
+	if text := quoted(v[1 : len(v)-1]); text.isCanonical() {
+		return text
 	}
-	// The decoder has already validated the string. So copy the text in runs, and decode only the three
-	// commonest escapes here. At any other escape, start again with the library's slower function.
-	start := len(dst)
-	for rest := v[1 : len(v)-1]; ; {
-		i := bytes.IndexByte(rest, '\\')
-		if i < 0 {
-			return append(dst, rest...)
-		}
-		switch c := rest[i+1]; c {
-		case '"', '\\':
-			dst = append(append(dst, rest[:i]...), c)
-		case 'n':
-			dst = append(append(dst, rest[:i]...), '\n')
-		default:
-			dst, _ = jsontext.AppendUnquote(dst[:start], v)
-			return dst
-		}
-		rest = rest[i+2:]
-	}
+	r.scratch, _ = jsontext.AppendUnquote(r.scratch[:0], v) // cannot fail, since the decoder has validated v
+	return appendEscaped(make([]byte, 0, len(v)), r.scratch)
 }
 
-// appendText reads a string, and appends its text to dst.
-func (r *reader) appendText(dst []byte) []byte { return r.unquote(dst, r.value()) }
+// boundedText reads a string of at least one byte, and at most the given number.
+func (r *reader) boundedText(most int) quoted {
+	text := r.text()
+	if n := len(r.unescape(text)); n == 0 || n > most {
+		r.invalid(fmt.Sprintf("must have from 1 to %d bytes", most))
+	}
+	return text
+}
+
+// unescape returns the characters that text stands for. The result is valid only until r is next used.
+func (r *reader) unescape(text quoted) []byte {
+	if bytes.IndexByte(text, '\\') < 0 {
+		return text
+	}
+	r.scratch = text.appendUnescaped(r.scratch[:0])
+	return r.scratch
+}
 
 // shortString reads a string that is expected to be short. It does not limit the length.
-func (r *reader) shortString() string { return string(r.appendText(make([]byte, 0, 32))) }
+func (r *reader) shortString() string { return string(r.unescape(r.text())) }
+
+// maxSchemaDepth is how deeply a JSON schema may nest. Engines compile schemas by recursion, so a much deeper
+// one could crash them.
+const maxSchemaDepth = 64
+
+// schema reads an object of the client's own design, such as a JSON schema. It returns it without white
+// space, and with canonical strings. The order of members and the spelling of numbers stay as they are, because
+// a chat template copies both into what the model reads.
+func (r *reader) schema() []byte {
+	if r.peek() != '{' {
+		r.value()
+		r.invalid("must be an object")
+	}
+	schema, depth := r.appendValue(nil, maxSchemaDepth)
+	if depth > maxSchemaDepth {
+		r.invalid(fmt.Sprintf("may nest at most %d objects and arrays. Move the inner parts to $defs", maxSchemaDepth))
+	}
+	return schema
+}
+
+// appendValue reads any value and appends it, as for schema. It returns how deeply the value nests. If that is
+// more than room, it has skipped the deepest parts.
+func (r *reader) appendValue(b []byte, room int) (_ []byte, depth int) {
+	open, end := r.peek(), jsontext.Kind('}')
+	switch {
+	case open == '"':
+		return r.text().append(b), 0
+	case open != '{' && open != '[':
+		return append(b, r.value()...), 0
+	case room == 0:
+		r.value()
+		return b, 1
+	case open == '[':
+		end = ']'
+	}
+	r.take(open)
+	b = append(b, byte(open))
+	for !r.take(end) && r.err == nil {
+		b = separate(b)
+		if open == '{' {
+			b = append(r.text().append(b), ':')
+		}
+		var inner int
+		b, inner = r.appendValue(b, room-1)
+		depth = max(depth, inner)
+	}
+	return append(b, byte(end)), depth + 1
+}
 
 func (r *reader) bool() bool {
 	kind := r.value().Kind()
@@ -198,10 +230,14 @@ func (r *reader) int(least, most int64) int64 {
 	return n
 }
 
-func (r *reader) float(least, most float64) float64 {
+// float reads a number, and rounds it to 32 bits.
+func (r *reader) float(least, most float64) float32 {
 	f, err := strconv.ParseFloat(string(r.value()), 64)
 	if err != nil || f < least || f > most {
 		r.invalid(fmt.Sprintf("must be a number from %g to %g", least, most))
 	}
-	return f
+	if float32(f) == 0 {
+		return 0 // and never -0, so that zero has one encoding
+	}
+	return float32(f)
 }

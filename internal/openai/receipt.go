@@ -40,11 +40,12 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit
 	if err != nil {
 		return nil, err
 	}
-	return v.Check(&q, answer.Text, receipt)
+	return v.Check(&q, answer, receipt)
 }
 
-// Check checks a receipt against a request, and all the text that was received up to that receipt.
-func (v *Verifier) Check(q *link.Request, text []byte, receipt string) (*audit.Receipt, error) {
+// Check checks a receipt against a request, and all that was received up to that receipt: the text, and
+// the finish reason and the token counts if the response has shown them.
+func (v *Verifier) Check(q *link.Request, a *Answer, receipt string) (*audit.Receipt, error) {
 	if len(q.Model) > canon.MaxName { // it could not even be hashed
 		return nil, ErrUnknownModel
 	}
@@ -52,7 +53,10 @@ func (v *Verifier) Check(q *link.Request, text []byte, receipt string) (*audit.R
 	if err != nil {
 		return nil, err
 	}
-	if err := r.Covers(link.TextHash(v.accord, r, q, text)); err != nil {
+	if err := r.Covers(link.TextHash(v.accord, r, q, a.Text)); err != nil {
+		return nil, err
+	}
+	if err := a.checkEnding(r); err != nil {
 		return nil, err
 	}
 	if err := v.verification(&r.Release)(); err != nil {

@@ -1,9 +1,10 @@
 package openai
 
 import (
-	"math"
+	"fmt"
 	"slices"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -16,34 +17,12 @@ const (
 // defaultTokens is the limit on an answer whose request sets none.
 const defaultTokens = 4096
 
-// harmless lists the fields that cannot change the answer, whatever their value. They are ignored.
-var harmless = []string{
-	"user", "metadata", "store", "service_tier", "safety_identifier",
-	"prompt_cache_key", "prompt_cache_retention", "parallel_tool_calls",
+// A request is what a dialect has read from a client.
+type request struct {
+	link.Request               // Prompt is set last, from prompt
+	prompt       promptBuilder // may share the memory of the request's body
+	includeUsage bool          // the client wants token counts at the end of a stream
 }
-
-// neutral lists unsupported fields that could change the answer, each with the values that do not. Those
-// values are accepted, because many client libraries send them by default.
-var neutral = map[string][]string{
-	"n":                 {`1`},
-	"top_p":             {`1`},
-	"frequency_penalty": {`0`},
-	"presence_penalty":  {`0`},
-	"logprobs":          {`false`},
-	"top_logprobs":      {`0`},
-	"logit_bias":        {`{}`},
-	"stop":              {`[]`},
-	"tools":             {`[]`},
-	"tool_choice":       {`"none"`, `"auto"`},
-	"response_format":   {`{"type":"text"}`},
-	"modalities":        {`["text"]`},
-
-	// Clients send these when they repeat an earlier answer as a message.
-	"tool_calls":  {`[]`},
-	"annotations": {`[]`},
-}
-
-var roles = []string{"system", "developer", "user", "assistant"}
 
 // ParseRequest reads the body of a chat completion request, which it does not keep. A field whose value is
 // null counts as absent. Any error is an [*Error].
@@ -53,130 +32,55 @@ var roles = []string{"system", "developer", "user", "assistant"}
 //
 // includeUsage reports whether the client wants token counts at the end of a stream.
 func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
-	r := newReader(body)
-	q.Temperature, q.TopP = 1, 1
-	for name := range r.members() {
-		switch string(name) {
-		case "model":
-			q.Model = r.shortString()
-		case "messages":
-			q.Prompt = append(make([]byte, 0, len(body)), `{"messages":[`...)
-			n := 0
-			for i := range r.elements() {
-				if i > 0 {
-					q.Prompt = append(q.Prompt, ',')
-				}
-				q.Prompt, n = readMessage(r, q.Prompt), n+1
-			}
-			r.require(n > 0, "messages")
-			q.Prompt = append(q.Prompt, "]}"...)
-		case "max_tokens", "max_completion_tokens":
-			n := uint32(r.int(1, MaxTokens))
-			if q.MaxTokens != 0 && q.MaxTokens != n {
-				r.invalid("disagrees with the other limit on tokens")
-			}
-			q.MaxTokens = n
-		case "temperature":
-			q.Temperature = float32(math.Abs(r.float(0, 2))) // Abs turns -0 into 0, so that zero has one encoding
-		case "seed":
-			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
-		case "stream":
-			q.Stream = r.bool()
-		case "ignore_eos":
-			q.IgnoreEOS = r.bool()
-		case "stream_options":
-			for name := range r.members() {
-				switch string(name) {
-				case "include_usage":
-					includeUsage = r.bool()
-				case "include_obfuscation", "continuous_usage_stats":
-					r.bool()
-				default:
-					r.unsupported()
-				}
-			}
-		default:
-			readOther(r, string(name))
-		}
+	parsed, err := parseRequest(chat{}, body, policyTokens)
+	if err != nil {
+		return link.Request{}, false, err
 	}
+	return parsed.Request, parsed.includeUsage, nil
+}
+
+// parseRequest is ParseRequest for any dialect.
+func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
+	q := &request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
+	r := newReader(body)
+	d.readRequest(r, q)
 	r.require(q.Model != "", "model")
-	r.require(len(q.Prompt) > 0, "messages")
+	if err := r.close(); err != nil {
+		return nil, err
+	}
 	if q.MaxTokens == 0 {
 		q.MaxTokens = uint32(min(defaultTokens, policyTokens))
 	}
-	if err := r.close(); err != nil {
-		return link.Request{}, false, err
-	}
-	return q, includeUsage, nil
+	var err error
+	q.Prompt, err = q.prompt.build()
+	return q, err
 }
 
-// readOther reads a field that a link.Request cannot hold. It accepts the field only if ignoring it cannot
-// change the answer.
-func readOther(r *reader, name string) {
-	v := r.value()
-	if r.err != nil || slices.Contains(harmless, name) {
-		return
-	}
-	if len(v) <= 64 {
-		v = v.Clone()
-		if v.Canonicalize() == nil && slices.Contains(neutral[name], string(v)) {
-			return
+// checkFeatures returns an error if the request uses a part of the API that the model's profile does not accept.
+func (q *request) checkFeatures(m *audit.Model) *Error {
+	p := &q.prompt
+	for _, use := range [...]struct {
+		used    bool
+		feature audit.Feature
+		param   string // the field that the error blames, if one alone is at fault
+		what    string
+	}{
+		{len(p.tools) > 0, audit.Tools, "tools", "tools"},
+		{p.hasToolMessages, audit.Tools, "", "tool calls or their results"},
+		{p.jsonObject || p.jsonSchema != nil, audit.ResponseFormat, "response_format", "a JSON response format"},
+		{p.hasImages, audit.Images, "", "images"},
+		{p.effort != "", audit.ReasoningEffort, "reasoning_effort", "a reasoning effort"},
+		{len(p.stop) > 0, audit.StopStrings, "stop", "stop strings"},
+		{q.TopP != 1, audit.TopP, "top_p", "top_p"},
+		{q.FrequencyPenalty != 0, audit.Penalties, "frequency_penalty", "frequency_penalty"},
+		{q.PresencePenalty != 0, audit.Penalties, "presence_penalty", "presence_penalty"},
+		{q.IgnoreEOS, audit.IgnoreEOS, "ignore_eos", "ignore_eos"},
+	} {
+		if use.used && !slices.Contains(m.Accepts, use.feature) {
+			return &Error{Status: 400, Code: "unsupported_by_model", Param: use.param, Message: fmt.Sprintf(
+				"The model %s does not accept %s: its profile in the accord lacks the feature %s. Leave that out, or choose another model.",
+				m.Name, use.what, use.feature)}
 		}
 	}
-	r.unsupported()
-}
-
-// readMessage reads one element of "messages", and appends it to prompt.
-func readMessage(r *reader, prompt []byte) []byte {
-	var role string
-	var hasRole, hasContent bool
-	r.text = r.text[:0]
-	for name := range r.members() {
-		switch string(name) {
-		case "role":
-			role = r.shortString()
-			hasRole = slices.Contains(roles, role)
-			if !hasRole {
-				r.invalid("must be system, developer, user or assistant")
-			}
-		case "content":
-			hasContent = true
-			if r.peek() != '[' {
-				r.text = r.appendText(r.text)
-				continue
-			}
-			for i := range r.elements() {
-				if i > 0 {
-					r.text = append(r.text, '\n') // as vLLM joins parts
-				}
-				readPart(r)
-			}
-		default:
-			readOther(r, string(name))
-		}
-	}
-	r.require(hasRole, "role")
-	r.require(hasContent, "content")
-	prompt = AppendString(append(prompt, `{"role":`...), role)
-	return append(AppendString(append(prompt, `,"content":`...), r.text), '}')
-}
-
-// readPart reads one part of a message whose content is an array, and appends its text to r.text.
-func readPart(r *reader) {
-	var hasType, hasText bool
-	for name := range r.members() {
-		switch string(name) {
-		case "type":
-			hasType = r.shortString() == "text"
-			if !hasType {
-				r.invalid("must be text: these models take nothing else")
-			}
-		case "text":
-			r.text, hasText = r.appendText(r.text), true
-		default:
-			r.unsupported()
-		}
-	}
-	r.require(hasType, "type")
-	r.require(hasText, "text")
+	return nil
 }

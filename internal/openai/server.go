@@ -12,7 +12,8 @@
 //   - No client can make the backend wait, or make the server's memory grow without bound.
 //
 // Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has admission and
-// shutdown, request.go parses requests, and response.go encodes responses.
+// shutdown. A dialect (dialect.go) translates requests and responses, and prompt.go writes the canonical
+// prompt for all of them.
 //
 // Requests reach the backend by one of two paths. The short path (demux.go, conn.go, head.go, reply.go and
 // writers.go) is a minimal HTTP/1.1 server for the usual cleartext request, which it serves more cheaply
@@ -192,33 +193,37 @@ func (t *reservation) release() {
 // start parses a request's body, which it does not keep, and hands the call to the backend. authorization
 // and receipts are the values of the Authorization header and of [ReceiptsHeader]. The call invokes wake
 // whenever it has output, possibly before start returns.
-func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
+func (s *server) start(d dialect, body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
 	if s.stopping.Load() {
 		return nil, ErrUnavailable
 	}
 	if receipts != "" && receipts != EveryRelease {
 		return nil, errReceipts
 	}
-	request, includeUsage, err := ParseRequest(body, s.MaxTokens)
+	request, err := parseRequest(d, body, s.MaxTokens)
 	if err != nil {
 		return nil, clientError(err)
 	}
-	if s.model(request.Model) == nil {
+	model := s.model(request.Model)
+	if model == nil {
 		return nil, ErrUnknownModel
+	}
+	if e := request.checkFeatures(model); e != nil {
+		return nil, e
 	}
 	if int(request.MaxTokens) > s.MaxTokens {
 		return nil, errTooLong
 	}
 	if len(request.Prompt) > s.MaxBody {
-		return nil, errTooLarge
+		return nil, errPromptSize
 	}
 	call := &Call{
-		Request:       request,
+		Request:       request.Request,
 		Authorization: authorization,
 		EveryRelease:  request.Stream && receipts != "",
 		stream:        request.Stream,
 		wake:          wake,
-		encoder:       newEncoder(request.Model, request.Stream, includeUsage),
+		encoder:       d.newEncoder(request),
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {

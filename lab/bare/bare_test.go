@@ -29,7 +29,7 @@ func TestABareServerGivesTheModelsAnswerAndNoReceipt(t *testing.T) {
 		}
 		body, _ := io.ReadAll(response.Body)
 		a, err := openai.ReadAnswer(body)
-		if err != nil || a.Finish != "length" || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
+		if err != nil || a.Finish != audit.Length || a.Receipt+response.Header.Get(openai.ReceiptHeader) != "" {
 			t.Fatalf("%v in %s", err, body)
 		}
 		return string(a.Text)

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
 )
@@ -215,7 +216,7 @@ func (c *client) receive() error {
 		return nil
 	}
 	switch {
-	case c.answer.Finish != "length" || c.answer.Tokens != s.tokens || len(c.answer.Text) < s.tokens:
+	case c.answer.Finish != audit.Length || int(c.answer.Usage.Completion) != s.tokens || len(c.answer.Text) < s.tokens:
 		return fault("an answer of the wrong length")
 	case c.verifier != nil && c.covered != len(c.answer.Text):
 		return fault("text without a receipt")
@@ -275,7 +276,7 @@ func (c *client) checkReceipt(receipt string, body []byte) error {
 	if c.verifier == nil || receipt == "" {
 		return nil
 	}
-	r, err := c.verifier.Check(&c.request, c.answer.Text, receipt)
+	r, err := c.verifier.Check(&c.request, &c.answer, receipt)
 	if err != nil {
 		return fault("an invalid receipt")
 	}

@@ -1,0 +1,356 @@
+package openai
+
+import "math"
+
+// This file reads the request of a chat completion.
+
+// chatFields describes the top level of a request.
+var chatFields = fields{
+	known: []string{
+		"model", "messages", "max_tokens", "max_completion_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty",
+		"seed", "stream", "stream_options", "ignore_eos", "tools", "tool_choice", "parallel_tool_calls", "response_format", "stop",
+		"reasoning_effort",
+	},
+	ignored: []string{"user", "metadata", "store", "service_tier", "safety_identifier", "prompt_cache_key", "prompt_cache_retention"},
+	limits: map[string]limit{
+		"n":                    {`1`, "Send one request for each answer"},
+		"logprobs":             {`false`, noLogProbabilities},
+		"top_logprobs":         {`0`, noLogProbabilities},
+		"logit_bias":           {`{}`, "To constrain the answer, use response_format"},
+		"modalities":           {`["text"]`, onlyText},
+		"audio":                {"", onlyText},
+		"verbosity":            {`"medium"`, "Ask for a longer or shorter answer in a message"},
+		"prediction":           {"", "It only affects speed, so leave it out"},
+		"web_search_options":   {"", "Define a function in tools, and do the search yourself"},
+		"functions":            {`[]`, "Use tools"},
+		"function_call":        {"", "Use tool_choice"},
+		"reasoning":            {"", "Use reasoning_effort"},
+		"chat_template_kwargs": {`{}`, "The accord fixes the chat template. To control reasoning, use reasoning_effort"},
+		"top_k":                {"", onlyStandardSampling},
+		"min_p":                {`0`, onlyStandardSampling},
+		"repetition_penalty":   {`1`, onlyStandardSampling},
+		"repeat_penalty":       {`1`, onlyStandardSampling},
+		"guided_json":          {"", "Use response_format"},
+		"grammar":              {"", "Use response_format"},
+	},
+}
+
+// Advice that several limits share.
+const (
+	noLogProbabilities   = "The audit does not cover log-probabilities, so leave it out"
+	onlyText             = "Answers are text only, so leave it out"
+	onlyStandardSampling = "Use temperature, top_p, frequency_penalty or presence_penalty"
+)
+
+func (chat) readRequest(r *reader, q *request) {
+	p := &q.prompt
+	for name := range r.members() {
+		switch string(name) {
+		case "model":
+			q.Model = r.shortString()
+		case "messages":
+			for range r.elements() {
+				m := readMessage(r)
+				p.add(&m)
+			}
+		case "max_tokens", "max_completion_tokens":
+			n := uint32(r.int(1, MaxTokens))
+			if q.MaxTokens != 0 && q.MaxTokens != n {
+				r.invalid("disagrees with the other limit on tokens")
+			}
+			q.MaxTokens = n
+		case "temperature":
+			q.Temperature = r.float(0, 2)
+		case "top_p":
+			q.TopP = r.float(0, 1)
+		case "frequency_penalty":
+			q.FrequencyPenalty = r.float(-2, 2)
+		case "presence_penalty":
+			q.PresencePenalty = r.float(-2, 2)
+		case "seed":
+			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
+		case "stream":
+			q.Stream = r.bool()
+		case "stream_options":
+			q.includeUsage = readStreamOptions(r)
+		case "ignore_eos":
+			q.IgnoreEOS = r.bool()
+		case "tools":
+			for range r.elements() {
+				p.tools = append(p.tools, readTool(r))
+			}
+		case "tool_choice":
+			readToolChoice(r, p)
+		case "parallel_tool_calls":
+			p.serialCalls = !r.bool()
+		case "response_format":
+			readResponseFormat(r, p)
+		case "stop":
+			p.stop = r.stops()
+		case "reasoning_effort":
+			p.effort = r.oneOf(efforts...)
+		default:
+			r.other(&chatFields)
+		}
+	}
+	r.require(p.hasMessages(), "messages")
+}
+
+func readStreamOptions(r *reader) (includeUsage bool) {
+	for name := range r.members() {
+		switch string(name) {
+		case "include_usage":
+			includeUsage = r.bool()
+		case "include_obfuscation", "continuous_usage_stats":
+			r.bool()
+		default:
+			r.unknown("include_usage")
+		}
+	}
+	return includeUsage
+}
+
+// readWrapped reads an object of the form {"type":"function","function":{...}}, in which the API wraps tools.
+// It calls readFunction to read the inner object.
+func readWrapped(r *reader, readFunction func()) {
+	found := false
+	for name := range r.members() {
+		switch string(name) {
+		case "type":
+			readFunctionType(r)
+		case "function":
+			readFunction()
+			found = true
+		default:
+			r.other(&wrapperFields)
+		}
+	}
+	r.require(found, "function")
+}
+
+const onlyFunctions = "Only tools of the type function are"
+
+var wrapperFields = fields{
+	known:   []string{"type", "function"},
+	ignored: []string{"cache_control"},
+	limits: map[string]limit{
+		"custom":        {"", onlyFunctions},
+		"allowed_tools": {"", "List only the allowed tools in tools"},
+		"name":          {"", "In a chat completion, it belongs inside the field function"},
+	},
+}
+
+func readFunctionType(r *reader) {
+	if string(r.text()) != "function" {
+		r.unsupportedValue("must be function. Describe the tool as a function, and run it yourself")
+	}
+}
+
+func readTool(r *reader) (d definition) {
+	readWrapped(r, func() { d = readDefinition(r, "parameters") })
+	return d
+}
+
+// readDefinition reads a function, or the json_schema of a response format. They differ only in the name of
+// the field that holds the schema.
+func readDefinition(r *reader, schemaName string) (d definition) {
+	for name := range r.members() {
+		switch string(name) {
+		case "name":
+			d.name = r.toolName()
+		case "description":
+			d.description = r.text()
+		case schemaName:
+			d.schema = r.schema()
+		case "strict":
+			d.strict = r.bool()
+		default:
+			r.unknown("name", "description", schemaName, "strict")
+		}
+	}
+	r.require(d.name != nil, "name")
+	r.require(d.schema != nil || schemaName == "parameters", schemaName)
+	return d
+}
+
+func readToolChoice(r *reader, p *promptBuilder) {
+	if r.peek() != '{' {
+		p.toolChoice = r.oneOf(toolChoices...)
+		return
+	}
+	readWrapped(r, func() {
+		for name := range r.members() {
+			if string(name) == "name" {
+				p.forcedTool = r.toolName()
+			} else {
+				r.unknown("name")
+			}
+		}
+		r.require(p.forcedTool != nil, "name")
+	})
+}
+
+func readResponseFormat(r *reader, p *promptBuilder) {
+	var kind string
+	for name := range r.members() {
+		switch string(name) {
+		case "type":
+			kind = r.oneOf("text", "json_object", "json_schema")
+		case "json_schema":
+			p.jsonSchema = new(readDefinition(r, "schema"))
+		default:
+			r.unknown("type", "json_schema")
+		}
+	}
+	r.require(kind != "", "type")
+	r.require(kind != "json_schema" || p.jsonSchema != nil, "json_schema")
+	r.forbid(kind != "json_schema" && p.jsonSchema != nil, "json_schema", "needs the type json_schema")
+	p.jsonObject = kind == "json_object"
+}
+
+// messageFields describes a message. Client libraries add the ignored fields to an answer, and then send it
+// back with them.
+var messageFields = fields{
+	known:   []string{"role", "content", "name", "reasoning_content", "reasoning", "tool_calls", "tool_call_id"},
+	ignored: []string{"annotations", "parsed", "provider_specific_fields", "cache_control"},
+	limits: map[string]limit{
+		"refusal":       {`""`, "Put its text in content"},
+		"audio":         {"", "Send a transcript in content"},
+		"function_call": {"", "Use tool_calls"},
+	},
+}
+
+func readMessage(r *reader) (m message) {
+	var hasContent bool
+	var reasoning quoted // under the name that some servers give it
+	for name := range r.members() {
+		switch string(name) {
+		case "role":
+			m.role = r.oneOf(roles...)
+		case "content":
+			hasContent = true
+			if r.peek() != '[' {
+				m.text = r.text()
+				continue
+			}
+			for range r.elements() {
+				m.parts = append(m.parts, readPart(r))
+			}
+		case "name":
+			m.name = r.text()
+		case "reasoning_content":
+			m.reasoning = r.text()
+		case "reasoning":
+			reasoning = r.text()
+		case "tool_calls":
+			for range r.elements() {
+				m.calls = append(m.calls, readToolCall(r))
+			}
+		case "tool_call_id":
+			m.callID = r.text()
+		default:
+			r.other(&messageFields)
+		}
+	}
+	if len(m.reasoning) == 0 {
+		m.reasoning = reasoning
+	}
+	assistant, tool := m.role == "assistant", m.role == "tool"
+	r.require(m.role != "", "role")
+	r.require(hasContent || assistant, "content")
+	r.require(len(m.callID) > 0 || !tool, "tool_call_id")
+	r.forbid(len(m.callID) > 0 && !tool, "tool_call_id", "needs the role tool")
+	r.forbid(len(m.calls) > 0 && !assistant, "tool_calls", "needs the role assistant")
+	r.forbid(len(m.reasoning) > 0 && !assistant, "reasoning_content", "needs the role assistant")
+	r.forbid(m.hasImage() && m.role != "user" && !tool, "content", "may have images only with the role user or tool")
+	return m
+}
+
+const onlyTextAndImages = "Send text, or an image in image_url"
+
+var partFields = fields{
+	known:   []string{"type", "text", "image_url"},
+	ignored: []string{"annotations", "cache_control"},
+	limits: map[string]limit{
+		"input_audio": {"", onlyTextAndImages},
+		"file":        {"", onlyTextAndImages},
+		"refusal":     {"", onlyTextAndImages},
+	},
+}
+
+// readPart reads one part of a message whose content is an array.
+func readPart(r *reader) (p part) {
+	var kind string
+	for name := range r.members() {
+		switch string(name) {
+		case "type":
+			kind = r.oneOf("text", "image_url")
+		case "text":
+			p.text = r.text()
+		case "image_url":
+			p.image, p.detail = readImage(r)
+		default:
+			r.other(&partFields)
+		}
+	}
+	r.require(kind != "", "type")
+	r.require(kind == "text" && p.text != nil || kind == "image_url" && p.image != nil, kind)
+	r.forbid(p.text != nil && p.image != nil, "image_url", "needs a part of its own, without text")
+	return p
+}
+
+func readImage(r *reader) (url quoted, detail string) {
+	if r.peek() != '{' { // as in LangChain's older examples
+		return r.imageURL(), ""
+	}
+	for name := range r.members() {
+		switch string(name) {
+		case "url":
+			url = r.imageURL()
+		case "detail":
+			detail = r.oneOf(details...)
+		default:
+			r.unknown("url", "detail")
+		}
+	}
+	r.require(url != nil, "url")
+	return url, detail
+}
+
+// readToolCall reads a call in an assistant's message.
+func readToolCall(r *reader) (c toolCall) {
+	for name := range r.members() {
+		switch string(name) {
+		case "id":
+			c.id = r.text()
+		case "type":
+			readFunctionType(r)
+		case "function":
+			c.name, c.arguments = readCalledFunction(r)
+		case "index": // left over from the deltas of a stream
+			r.value()
+		default:
+			r.unknown("id", "type", "function")
+		}
+	}
+	r.require(len(c.id) > 0, "id")
+	r.require(c.name != nil, "function")
+	return c
+}
+
+func readCalledFunction(r *reader) (function, arguments quoted) {
+	for name := range r.members() {
+		switch string(name) {
+		case "name":
+			function = r.toolName()
+		case "arguments":
+			arguments = r.text()
+		case "parsed_arguments": // OpenAI's libraries add it
+			r.value()
+		default:
+			r.unknown("name", "arguments")
+		}
+	}
+	r.require(function != nil, "name")
+	return function, arguments
+}

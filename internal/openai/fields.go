@@ -1,0 +1,178 @@
+package openai
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// This file words the errors about a request's fields. They tell a typo from a limit of this server, and
+// say what to do. They name the field by its path, as in messages[2].content, and never quote a value.
+
+// fields describes the members that one kind of object may have.
+type fields struct {
+	known   []string         // those that its reader handles
+	ignored []string         // those that cannot change the answer, whatever their value
+	limits  map[string]limit // those that exist in some server's API, but are not supported here
+}
+
+// A limit describes an unsupported field.
+type limit struct {
+	neutral string // a value that changes nothing, in canonical JSON; accepted, since libraries send such defaults
+	advice  string // a sentence without its full stop
+}
+
+// other reads the value of a member that is not one of f.known. It accepts the member only if dropping it
+// cannot change the answer.
+func (r *reader) other(f *fields) {
+	name := string(r.name)
+	v := r.value()
+	if r.err != nil || slices.Contains(f.ignored, name) {
+		return
+	}
+	limit, ok := f.limits[name]
+	if !ok {
+		r.unknown(slices.Concat(f.known, f.ignored, slices.Sorted(maps.Keys(f.limits)))...)
+		return
+	}
+	if len(v) <= 64 {
+		v = v.Clone()
+		if v.Canonicalize() == nil && string(v) == limit.neutral {
+			return
+		}
+	}
+	complaint := "is not supported"
+	if limit.neutral != "" {
+		complaint += ", except with the value " + limit.neutral
+	}
+	r.reject("unsupported_parameter", "", complaint+". "+limit.advice)
+}
+
+// unknown rejects the current member of an object whose members have the given names.
+func (r *reader) unknown(names ...string) {
+	advice := "Remove it. An answer must be repeatable, so this server never ignores a field that might change it"
+	if meant := nearest(r.name, names); meant != "" {
+		advice = "Did you mean " + meant + "?"
+	}
+	r.reject("unknown_parameter", "", "is unknown. "+advice)
+}
+
+// oneOf reads a string that must be one of the choices.
+func (r *reader) oneOf(choices ...string) string {
+	text := r.text()
+	for _, choice := range choices {
+		if string(text) == choice {
+			return choice
+		}
+	}
+	complaint := "must be one of: " + strings.Join(choices, ", ")
+	if meant := nearest(text, choices); meant != "" {
+		complaint += ". Did you mean " + meant + "?"
+	}
+	r.invalid(complaint)
+	return ""
+}
+
+// invalid rejects the value that was just read.
+func (r *reader) invalid(complaint string) { r.reject("invalid_value", "", complaint) }
+
+// unsupportedValue rejects the value that was just read, which other servers may accept.
+func (r *reader) unsupportedValue(complaint string) { r.reject("unsupported_value", "", complaint) }
+
+// require rejects the object that was just read for lack of a member, unless present is true.
+func (r *reader) require(present bool, member string) {
+	if !present {
+		r.reject("missing_required_parameter", member, "is required, and may not be empty")
+	}
+}
+
+// forbid rejects a member of the object that was just read, if misplaced is true.
+func (r *reader) forbid(misplaced bool, member, complaint string) {
+	if misplaced {
+		r.reject("invalid_value", member, complaint)
+	}
+}
+
+// reject records an error about the value that was just read, or about the given member of that value.
+func (r *reader) reject(code, member, complaint string) {
+	if r.err != nil {
+		return
+	}
+	path, whole := r.path()
+	if member != "" {
+		path = strings.TrimPrefix(path+"."+member, ".")
+	}
+	subject := "The field " + path
+	switch {
+	case path == "" && whole:
+		subject = "The request"
+	case path == "":
+		subject = "A field"
+	case !whole:
+		subject = "A field of " + path
+	}
+	if !strings.HasSuffix(complaint, "?") {
+		complaint += "."
+	}
+	r.err = &Error{Status: 400, Code: code, Param: path, Message: subject + " " + complaint}
+}
+
+// path returns where in the document the reader is. It stops early, at any name that is not a short
+// identifier, so that an error cannot echo a user's text.
+func (r *reader) path() (path string, whole bool) {
+	depth := 0
+	for step := range r.decoder.StackPointer().Tokens() {
+		depth++
+		if kind, _ := r.decoder.StackIndex(depth); kind == '[' {
+			path += fmt.Sprintf("[%s]", step)
+			continue
+		}
+		if step == "" || len(step) > maxIdentifier || strings.Trim(step, "abcdefghijklmnopqrstuvwxyz_") != "" {
+			return path, false
+		}
+		path = strings.TrimPrefix(path+"."+step, ".")
+	}
+	return path, true
+}
+
+// maxIdentifier is the length of the longest word that is taken for an attempt at the name of a field.
+const maxIdentifier = 32
+
+// nearest returns the name of which word is most likely a misspelling, or "" if none is close.
+func nearest(word []byte, names []string) (best string) {
+	if len(word) > maxIdentifier {
+		return ""
+	}
+	plain := func(s string) string { return strings.ReplaceAll(strings.ToLower(s), "_", "") } // maxTokens is max_tokens
+	typed := plain(string(word))
+	least := min(len(typed)/3, 2) + 1
+	for _, name := range names {
+		if d := editDistance(typed, plain(name)); d < least {
+			best, least = name, d
+		}
+	}
+	return best
+}
+
+// editDistance returns how many bytes must be inserted, deleted, replaced or swapped with their neighbour to
+// turn a into b.
+func editDistance(a, b string) int {
+	d := make([][]int, len(a)+1) // d[i][j] is the distance from a[:i] to b[:j]
+	for i := range d {
+		d[i] = make([]int, len(b)+1)
+		for j := range d[i] {
+			switch {
+			case i == 0 || j == 0:
+				d[i][j] = i + j
+			case a[i-1] == b[j-1]:
+				d[i][j] = d[i-1][j-1]
+			case i > 1 && j > 1 && a[i-1] == b[j-2] && a[i-2] == b[j-1]:
+				d[i][j] = 1 + min(d[i-2][j-2], d[i-1][j], d[i][j-1])
+			default:
+				d[i][j] = 1 + min(d[i-1][j-1], d[i-1][j], d[i][j-1])
+			}
+		}
+	}
+	return d[len(a)][len(b)]
+}
