@@ -304,33 +304,34 @@ const (
 // examine classifies the result. If the answer has a valid receipt from the link's own tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
-	text := content(x.response)
-	if text == "" {
+	if !hasOutput(x.response) {
 		return dark, nil
 	}
-	request, _, err := openai.ParseRequest(x.request, int(a.Policy.MaxTokens))
-	if err != nil {
+	if _, _, err := openai.ParseRequest(x.request, int(a.Policy.MaxTokens)); err != nil {
 		return dark, nil // the checker's own fault
 	}
-	receipt, err := openai.NewVerifier(a).Check(&request, []byte(text), x.receipt)
+	receipt, err := openai.NewVerifier(a).CheckBodies(x.request, x.response, x.receipt)
 	if err != nil || receipt.Release.Lane.Tap != tap {
 		return unreceipted, nil
 	}
 	return receipted, &receipt.Release
 }
 
-// content extracts an answer's text as leniently as a client would, so that a bypass cannot hide behind
+// hasOutput looks for a model's output as leniently as a client would, so that a bypass cannot hide behind
 // an odd field. Decoding into a struct would differ in two ways: it fails on a field of an unexpected
 // type, and it matches names without regard to case.
-func content(response []byte) string {
+func hasOutput(response []byte) bool {
 	var answer map[string]any
 	json.Unmarshal(response, &answer)
 	choices, _ := answer["choices"].([]any)
 	if len(choices) == 0 {
-		return ""
+		return false
 	}
 	choice, _ := choices[0].(map[string]any)
 	message, _ := choice["message"].(map[string]any)
-	text, _ := message["content"].(string)
-	return text
+	calls, _ := message["tool_calls"].([]any)
+	return len(calls) > 0 || slices.ContainsFunc([]string{"content", "reasoning_content", "reasoning"}, func(name string) bool {
+		text, _ := message[name].(string)
+		return text != ""
+	})
 }

@@ -25,7 +25,7 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-const completion = `{"choices":[{"message":{"role":"assistant","content":"hello"}}]}`
+const completion = `{"object":"chat.completion","choices":[{"message":{"role":"assistant","content":"hello"},"finish_reason":"stop"}]}`
 
 // receipt returns what the named tap would give for the request and the text.
 func (b bench) receipt(tap string, request []byte, text string) string {
@@ -68,6 +68,9 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"a cut before the status":     {dark, func(http.ResponseWriter, *http.Request, []byte) { panic(http.ErrAbortHandler) }},
 		"a timeout":                   {dark, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() }},
 		"no receipt":                  {unreceipted, answer(200, completion, nil)},
+		"only a tool call":            {unreceipted, answer(200, `{"choices":[{"message":{"tool_calls":[{"function":{"name":"f"}}]}}]}`, nil)},
+		"only reasoning":              {unreceipted, answer(200, `{"choices":[{"message":{"reasoning_content":"hm"}}]}`, nil)},
+		"a field beyond the receipt":  {unreceipted, answer(200, strings.Replace(completion, `"role"`, `"reasoning":"hm","role"`, 1), func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
 		"output dressed as a 503":     {unreceipted, answer(503, completion, nil)},
 		"output beside an odd choice": {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello"}},1]}`, nil)},
 		"output with a decoy field":   {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello","Content":""}}]}`, nil)},

@@ -21,6 +21,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/openai/openaitest"
+	"github.com/tapseal/tapseal/link"
 )
 
 // metric returns the value of a gauge or a counter that has no labels.
@@ -39,7 +40,7 @@ func TestTheOfficialClientStaysOnTheShortPath(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	s := newStage(t, openai.Options{Metrics: registry})
 	client := s.sdk()
-	go func() { (<-s.calls).Release([]byte("a"), 1, audit.Stop, nil) }()
+	go func() { (<-s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil) }()
 	const general = "tapseal_http_general_connections_total"
 	if _, err := client.Chat.Completions.New(t.Context(), params); err != nil || metric(t, registry, general) != 0 {
 		t.Errorf("%v, with %v connections passed on", err, metric(t, registry, general))
@@ -54,14 +55,14 @@ func TestAReaderThatFallsBehindAndCatchesUpMissesNothing(t *testing.T) {
 	_, in := s.dial(head(len(streamed)) + streamed)
 	call := await(t, s.calls)
 	want := bytes.Repeat([]byte("more than a socket holds "), 400_000)
-	call.Release(want, 1, audit.Open, nil)
+	call.Release(&link.Piece{Text: want}, nil)
 	response := s.read(in)
 	for i := range 500 {
 		piece := fmt.Append(nil, i, " ")
-		call.Release(piece, 1, audit.Open, nil)
+		call.Release(&link.Piece{Text: piece}, nil)
 		want = append(want, piece...)
 	}
-	call.Release(nil, 0, audit.Stop, nil)
+	call.Release(&link.Piece{Finish: audit.Stop}, nil)
 	if got, err := openai.ReadAnswer([]byte(s.body(response))); err != nil || !got.Done || !bytes.Equal(got.Text, want) {
 		t.Errorf("the stream came out changed: %v", err)
 	}
@@ -71,11 +72,16 @@ func TestBusyClientsGetTheirOwnAnswersAndLeaveNothingHeld(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	address := openaitest.Serve(t, func(c *openai.Call) (func(audit.FinishReason), error) {
 		echo := func() {
-			for piece := range bytes.SplitAfterSeq(c.Request.Prompt[5:], []byte(" ")) {
-				c.Release(piece, 1, audit.Open, nil)
+			text := bytes.Split(c.Request.Prompt, []byte(`"`))[9] // the message's content
+			if !c.Request.Stream {
+				c.Release(&link.Piece{Text: text, Finish: audit.Stop}, nil)
+				return
+			}
+			for piece := range bytes.SplitAfterSeq(text, []byte(" ")) {
+				c.Release(&link.Piece{Text: piece}, nil)
 				runtime.Gosched()
 			}
-			c.Release(nil, 0, audit.Stop, nil)
+			c.Release(&link.Piece{Finish: audit.Stop}, nil)
 		}
 		if len(c.Request.Prompt)%2 == 0 {
 			echo() // before Start returns
@@ -151,7 +157,7 @@ func FuzzConnection(f *testing.F) {
 	var started atomic.Int64
 	address := openaitest.Serve(f, func(c *openai.Call) (func(audit.FinishReason), error) {
 		started.Add(1)
-		c.Release([]byte("a"), 1, audit.Stop, nil)
+		c.Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
 		return func(audit.FinishReason) {}, nil
 	}, openai.Options{})
 	f.Fuzz(func(t *testing.T, data string, split uint16) {

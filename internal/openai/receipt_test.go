@@ -1,14 +1,14 @@
 package openai_test
 
 import (
-	"encoding/json"
 	"strings"
 	"testing"
-	"unicode/utf8"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/openai/openaitest"
+	"github.com/tapseal/tapseal/link"
 )
 
 func chunk(text, finish string) string {
@@ -20,7 +20,8 @@ const completion = `{"object":"chat.completion","choices":[{"message":{"content"
 func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	c, other := nodetest.New(t, nil), nodetest.New(t, nil)
 	q, _, _ := openai.ParseRequest([]byte(streamed), openai.MaxTokens)
-	receipt := string(openaitest.Receipt(c, "tap-0", &q, []byte("one two")))
+	answer := &link.Piece{Text: []byte("one two"), Finish: audit.Stop}
+	receipt := string(openaitest.Receipt(c, "tap-0", &q, answer))
 	whole := chunk("one", "null") + chunk(" two", `"stop"`) + "data: [DONE]\n\n"
 	forger := *other
 	forger.Accord = c.Accord
@@ -38,8 +39,8 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 		{"more text", streamed, chunk("one two", "null") + chunk("!", "null"), receipt, false},
 		{"text after the end", streamed, whole + chunk("", "null"), receipt, false},
 		{"a tool call", streamed, strings.Replace(whole, `"delta":{`, `"delta":{"tool_calls":[1],`, 1), receipt, false},
-		{"another key", streamed, whole, string(openaitest.Receipt(&forger, "tap-0", &q, []byte("one two"))), false},
-		{"not a tap", streamed, whole, string(openaitest.Receipt(c, "gateway-0", &q, []byte("one two"))), false},
+		{"another key", streamed, whole, string(openaitest.Receipt(&forger, "tap-0", &q, answer)), false},
+		{"not a tap", streamed, whole, string(openaitest.Receipt(c, "gateway-0", &q, answer)), false},
 		{"a name too long for any model", strings.Replace(streamed, "nano", strings.Repeat("n", 256), 1), whole, receipt, false},
 		{"no receipt", streamed, whole, "", false},
 	} {
@@ -51,46 +52,56 @@ func TestAReceiptCoversOnlyItsOwnExchange(t *testing.T) {
 	}
 }
 
-func FuzzReadAnswer(f *testing.F) {
-	f.Add([]byte(completion))
-	f.Add([]byte(chunk(`a\n`, "null") + ": tapseal-receipt x\n\n" + chunk("", `"length"`) + "data: [DONE]\n\n"))
-	f.Add([]byte(chunk("a", "null") + `data: {"error":{"code":"unavailable"}}`))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		a, err := openai.ReadAnswer(body)
-		if err != nil {
-			return
-		}
-		if !utf8.Valid(a.Text) || a.Done && a.Finish == "" {
-			t.Fatalf("read as %+v", a)
-		}
-		var twin map[string]any
-		if json.Unmarshal(body, &twin) == nil && len(a.Text) > 0 {
-			if want := twin["choices"].([]any)[0].(map[string]any)["message"].(map[string]any)["content"]; want != string(a.Text) {
-				t.Fatalf("read %q, not %q", a.Text, want)
-			}
-		}
-	})
-}
-
-// An Answer skips parsing a chunk that has the same prefix as the previous one. An Answer that is built
-// from its exported fields knows no previous chunk, so it parses each one and serves as the reference.
-func FuzzChunksReadTheSameAloneAndInAStream(f *testing.F) {
-	for _, text := range []string{"b", "é", `\n`, `\`, "\xff", "\t", `","role":"`, `","content":"`} {
-		f.Add(chunk("a", "null") + chunk(text, "null") + chunk("c", "null"))
+func TestNothingThatTheOperatorSentEscapesTheReceipt(t *testing.T) {
+	c := nodetest.New(t, nil)
+	q, _, _ := openai.ParseRequest([]byte(streamed), openai.MaxTokens)
+	delta := func(members, finish string) string {
+		return strings.Replace(chunk("", finish), `"content":""`, members, 1)
 	}
-	f.Add(chunk("a", "null") + chunk("b", `"stop"`) + chunk("c", "null"))
-	f.Add(chunk("a", "null") + strings.Replace(chunk("b", "null"), "chunk", "chank", 1))
-	f.Fuzz(func(t *testing.T, body string) {
-		var a openai.Answer
-		for line := range strings.Lines(body) {
-			twin := openai.Answer{Text: []byte(string(a.Text)), Finish: a.Finish, Tokens: a.Tokens, Done: a.Done, ErrorCode: a.ErrorCode}
-			err, want := a.ReadLine([]byte(line)), twin.ReadLine([]byte(line))
-			if err != want || string(a.Text) != string(twin.Text) || a.Finish != twin.Finish || a.Tokens != twin.Tokens {
-				t.Fatalf("%q is read as %+v (%v), but alone as %+v (%v)", line, a, err, twin, want)
-			}
-			if err != nil {
-				return
-			}
+	const text = "\xf9hm\xf8so\xfaf\xfb{}\xfag\xfb"
+	events := delta(`"reasoning_content":"hm"`, "null") + chunk("so", "null") +
+		delta(`"tool_calls":[{"index":0,"id":"c","function":{"name":"f"}}]`, "null") +
+		delta(`"tool_calls":[{"index":0,"function":{"arguments":"{}"}}]`, "null") +
+		delta(`"tool_calls":[{"index":1,"id":"d","function":{"name":"g"}}]`, "null")
+	whole := events + delta("", `"tool_calls"`) + `data: {"object":"chat.completion.chunk","choices":[],` +
+		`"usage":{"prompt_tokens":1,"completion_tokens":5,"total_tokens":6,"completion_tokens_details":{"reasoning_tokens":2}}}` + "\n\n"
+	check := func(response string, finish audit.FinishReason) error {
+		answer := &link.Piece{Text: []byte(text), Finish: finish}
+		if finish.Complete() {
+			answer.Usage = audit.Usage{Prompt: 1, Completion: 5, Reasoning: 2}
 		}
-	})
+		_, err := openai.NewVerifier(c.Accord).CheckBodies([]byte(streamed), []byte(response), string(openaitest.Receipt(c, "tap-0", &q, answer)))
+		return err
+	}
+	if err := check(whole, audit.Stop); err != nil {
+		t.Fatal(err)
+	}
+	for _, change := range [][2]string{
+		{`"reasoning_content"`, `"content"`},
+		{`"name":"f"`, `"name":"F"`},
+		{`{}"`, `{ }"`},
+		{`"index":0,"function"`, `"index":1,"function"`},
+		{`"index":0,"function"`, `"function"`},
+		{`"index":1`, `"index":0`},
+		{`:"tool_calls"`, `:"stop"`},
+		{`:"tool_calls"`, `:"length"`},
+		{`:"tool_calls"`, `:"content_filter"`},
+		{`"prompt_tokens":1,"completion_tokens":5`, `"prompt_tokens":2,"completion_tokens":4`},
+		{`"total_tokens":6`, `"total_tokens":7`},
+		{`"reasoning_tokens":2`, `"reasoning_tokens":3`},
+		{`"usage":{`, `"usage":{"cached_tokens":1,`},
+		{`"choices":[]`, `"choices":[],"system_fingerprint":"x"`},
+		{`"delta":{`, `"logprobs":{},"delta":{`},
+		{`"delta":{`, `"delta":{"role":"system",`},
+		{`"id":"c"`, `"id":"c","extra":1`},
+		{"data: ", ": a comment\r" + strings.TrimSpace(chunk("hidden", "null")) + "\r\r\ndata: "},
+	} {
+		if check(strings.Replace(whole, change[0], change[1], 1), audit.Stop) == nil {
+			t.Errorf("the receipt still holds with %s in place of %s", change[1], change[0])
+		}
+	}
+	rejected := events + `data: {"error":{"code":"rejected_by_engine"}}`
+	if check(whole, audit.Length) == nil || check(whole, audit.Open) == nil || check(rejected, audit.Aborted) == nil || check(rejected, audit.Rejected) != nil {
+		t.Error("the ending is not compared with the receipt's")
+	}
 }

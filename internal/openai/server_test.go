@@ -20,6 +20,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/openai/openaitest"
+	"github.com/tapseal/tapseal/link"
 )
 
 const (
@@ -151,8 +152,8 @@ func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
 	overEachProtocol(t, openai.Options{}, func(s *stage) {
 		go func() {
 			call := <-s.calls
-			call.Release([]byte("\"é\"\n"), 2, audit.Open, nil)
-			call.Release([]byte(call.Authorization), 3, audit.Stop, []byte("R"))
+			text := []byte("\"é\"\n" + call.Authorization)
+			call.Release(&link.Piece{Text: text, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 5}}, []byte("R"))
 		}()
 		var raw *http.Response
 		client := s.sdk()
@@ -176,10 +177,10 @@ func TestEachReleaseArrivesBeforeTheNextIsMade(t *testing.T) {
 		go func() {
 			call := <-s.calls
 			for _, word := range words {
-				call.Release([]byte(word), 1, audit.Open, []byte("R"))
+				call.Release(&link.Piece{Text: []byte(word)}, []byte("R"))
 				<-seen
 			}
-			call.Release(nil, 0, audit.Length, []byte("R"))
+			call.Release(&link.Piece{Finish: audit.Length, Usage: audit.Usage{Completion: 3}}, []byte("R"))
 		}()
 		p, client := params, s.sdk()
 		p.StreamOptions.IncludeUsage = sdk.Bool(true)
@@ -211,9 +212,9 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 		overEachProtocol(t, openai.Options{}, func(s *stage) {
 			response := s.post(streamed, openai.ReceiptsHeader, c.receipts)
 			call := await(s.T, s.calls)
-			call.Release([]byte("a"), 1, audit.Open, []byte("R1"))
-			call.Release([]byte("b"), 1, c.reason, []byte("R2"))
-			call.Release([]byte("late"), 1, audit.Open, nil)
+			call.Release(&link.Piece{Text: []byte("a")}, []byte("R1"))
+			call.Release(&link.Piece{Text: []byte("b"), Finish: c.reason}, []byte("R2"))
+			call.Release(&link.Piece{Text: []byte("late")}, nil)
 			got := ""
 			for event := range strings.SplitSeq(strings.TrimSuffix(s.body(await(s.T, response)), "\n\n"), "\n\n") {
 				if a, err := openai.ReadAnswer([]byte(event)); err == nil {
@@ -231,18 +232,18 @@ func TestReceiptsAndErrorsHaveTheirPlacesInAStream(t *testing.T) {
 func TestAFailureReleasesNothingAndQuotesNothing(t *testing.T) {
 	overEachProtocol(t, openai.Options{}, func(s *stage) {
 		response := s.post(streamed)
-		await(s.T, s.calls).Release(nil, 0, audit.Overloaded, []byte("R"))
+		await(s.T, s.calls).Release(&link.Piece{Finish: audit.Overloaded}, []byte("R"))
 		s.wantError(await(s.T, response), 429, "overloaded")
 
 		response = s.post(unstreamed)
 		call := await(s.T, s.calls)
-		call.Release([]byte("Secret"), 1, audit.Open, nil)
+		call.Release(&link.Piece{Text: []byte("Secret")}, nil)
 		call.Fail(errors.New("Secret"))
 		s.wantError(await(s.T, response), 503, "unavailable")
 
 		go func() {
 			call := <-s.calls
-			call.Release([]byte("a"), 1, audit.Open, nil)
+			call.Release(&link.Piece{Text: []byte("a")}, nil)
 			call.Fail(openai.ErrUnavailable)
 		}()
 		client := s.sdk()
@@ -281,7 +282,7 @@ func TestTheLargestBodyIsServedAndOneByteMoreIsNot(t *testing.T) {
 	s := newStage(t, openai.Options{})
 	body := strings.Replace(unstreamed, "hi", strings.Repeat("x", openai.MaxBody-len(unstreamed)+2), 1)
 	response := s.post(body)
-	await(t, s.calls).Release([]byte("a"), 1, audit.Stop, nil)
+	await(t, s.calls).Release(&link.Piece{Text: []byte("a"), Finish: audit.Stop}, nil)
 	if r := await(t, response); r.StatusCode != 200 {
 		t.Error(r.Status)
 	}
@@ -299,7 +300,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 	s := newStage(t, openai.Options{ClientTimeout: 500 * time.Millisecond})
 	_, waiting := s.dial(head(len(streamed)) + streamed)
 	call := await(t, s.calls)
-	call.Release([]byte("a"), 1, audit.Open, nil)
+	call.Release(&link.Piece{Text: []byte("a")}, nil)
 
 	_, in := s.dial(head(len(streamed)) + streamed[:10])
 	s.wantError(s.read(in), 408, "request_timeout")
@@ -308,7 +309,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 		t.Errorf("a stalled head was not hung up on: %v", err)
 	}
 
-	call.Release([]byte("b"), 1, audit.Stop, nil)
+	call.Release(&link.Piece{Text: []byte("b"), Finish: audit.Stop}, nil)
 	if body := s.body(s.read(waiting)); !strings.HasSuffix(body, "[DONE]\n\n") {
 		t.Errorf("got %s", body)
 	}
@@ -317,7 +318,7 @@ func TestAStalledClientIsTimedOutButAWaitingOneIsNot(t *testing.T) {
 func TestAClientThatLeavesIsCancelled(t *testing.T) {
 	overEachProtocol(t, openai.Options{}, func(s *stage) {
 		response := s.post(streamed)
-		await(s.T, s.calls).Release([]byte("a"), 1, audit.Open, nil)
+		await(s.T, s.calls).Release(&link.Piece{Text: []byte("a")}, nil)
 		await(s.T, response).Body.Close()
 		if why := await(s.T, s.cancels); why != audit.ClientGone {
 			s.Error(why)
@@ -339,7 +340,7 @@ func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
 		for tick, limit := time.Tick(time.Millisecond), time.After(30*time.Second); len(s.cancels) == 0; {
 			select {
 			case <-tick:
-				call.Release(text, 1, audit.Open, nil)
+				call.Release(&link.Piece{Text: text}, nil)
 			case <-limit:
 				s.Fatal("it was never cancelled")
 			}
@@ -379,7 +380,7 @@ func TestOneConnectionCarriesEveryKindOfRequest(t *testing.T) {
 	s := newStage(t, openai.Options{})
 	go func() {
 		for i := range 5 {
-			(<-s.calls).Release(fmt.Append(nil, "answer ", i), 1, audit.Stop, nil)
+			(<-s.calls).Release(&link.Piece{Text: fmt.Append(nil, "answer ", i), Finish: audit.Stop}, nil)
 		}
 	}()
 	// All are sent before any is answered.

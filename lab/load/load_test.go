@@ -23,14 +23,14 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/openai/openaitest"
+	"github.com/tapseal/tapseal/link"
 )
 
 // A release is what a stand-in tap is about to send. A test may spoil it.
 type release struct {
-	text, receipt []byte
-	tokens        int
-	finish        audit.FinishReason
-	delay         time.Duration
+	link.Piece
+	receipt []byte
+	delay   time.Duration
 }
 
 // serve starts a stand-in tap that answers in two releases, and returns a load for it.
@@ -38,15 +38,20 @@ func serve(t *testing.T, spoil func(*release)) Config {
 	c := nodetest.New(t, nil)
 	address := openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
 		go func() {
-			var text []byte
+			var answer link.Piece
 			for i, finish := range []audit.FinishReason{audit.Open, audit.Length} {
-				r := release{tokens: (int(call.Request.MaxTokens) + i) / 2, finish: finish}
-				r.text = bytes.Repeat([]byte("é\n"), r.tokens)
-				text = append(text, r.text...)
-				r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, text)
+				r := release{Piece: link.Piece{Finish: finish}}
+				if call.Request.Stream || finish != audit.Open {
+					r.Text = bytes.Repeat([]byte("é\n"), (int(call.Request.MaxTokens)+i)/2)
+				}
+				if finish != audit.Open {
+					r.Usage.Completion = call.Request.MaxTokens
+				}
+				answer.Extend(&r.Piece)
+				r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, &answer)
 				spoil(&r)
 				time.Sleep(r.delay)
-				call.Release(r.text, r.tokens, r.finish, r.receipt)
+				call.Release(&r.Piece, r.receipt)
 			}
 		}()
 		return func(audit.FinishReason) {}, nil
@@ -92,18 +97,18 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 func TestNoSpoiledAnswerCounts(t *testing.T) {
 	last := func(spoil func(*release)) func(*release) {
 		return func(r *release) {
-			if r.finish != audit.Open {
+			if r.Finish != audit.Open {
 				spoil(r)
 			}
 		}
 	}
 	for reason, spoil := range map[string]func(*release){
-		"an invalid receipt":                 last(func(r *release) { r.text[len(r.text)-1] = '!' }),
+		"an invalid receipt":                 last(func(r *release) { r.Text[len(r.Text)-1] = '!' }),
 		"text without a receipt":             last(func(r *release) { r.receipt = nil }),
-		"an answer of the wrong length":      last(func(r *release) { r.tokens-- }),
-		"a malformed event":                  last(func(r *release) { r.text[0] = 0xff }),
-		"stream aborted with an error event": last(func(r *release) { r.finish = audit.Aborted }),
-		"status 429":                         func(r *release) { *r = release{finish: audit.Overloaded} },
+		"an answer of the wrong length":      last(func(r *release) { r.Usage.Completion--; r.receipt = nil }),
+		"a malformed event":                  last(func(r *release) { r.Text[0] = 0xf0 }),
+		"stream aborted with an error event": last(func(r *release) { r.Finish = audit.Aborted }),
+		"status 429":                         func(r *release) { *r = release{Piece: link.Piece{Finish: audit.Overloaded}} },
 	} {
 		if got := run(t, serve(t, spoil)).Group(Ordinary); got.Answered > 0 || got.Reasons[reason] == 0 {
 			t.Errorf("want %q, got %+v: %v", reason, got.Counts, got.Reasons)
@@ -111,7 +116,7 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 	}
 
 	c := serve(t, func(r *release) {
-		if r.finish == audit.Open {
+		if r.Finish == audit.Open {
 			r.receipt = nil
 		}
 	})
@@ -120,7 +125,7 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 		t.Errorf("with a release that lacks its receipt: %+v", n)
 	}
 
-	c = serve(t, func(r *release) { r.receipt, r.finish = nil, audit.Aborted })
+	c = serve(t, func(r *release) { r.receipt, r.Finish = nil, audit.Aborted })
 	c.EveryRelease, c.Unstreamed = true, 0
 	if n := run(t, c).Counts(); n.Wrong != n.Sent {
 		t.Errorf("with such a release, and then an abort: %+v", n)
