@@ -61,7 +61,9 @@ var exampleExchanges = []struct {
 		[2]*step{{events: []link.Event{event(link.Content, "Thé")}}},
 	},
 	{ // a stream with reasoning and two calls, divided in the middle of the first one's arguments
-		`{"model":"nano","stream":true,"messages":[{"role":"user","content":"Weather and time in Oslo?"}]}`,
+		`{"model":"nano","stream":true,"reasoning_effort":"low","messages":[{"role":"user","content":"Weather and time in Oslo?"}],"tools":[` +
+			`{"type":"function","function":{"name":"get_weather","strict":true,"parameters":{"type": "object", "properties": {"city": {"type": "string"}}}}},` +
+			`{"function":{"description":"The local time","name":"get_time"}}]}`,
 		[2]*step{
 			{events: []link.Event{
 				event(link.Reasoning, "I should look it up."), event(link.Content, "One moment."),
@@ -71,15 +73,17 @@ var exampleExchanges = []struct {
 		},
 	},
 	{ // a stream that the operator cuts short
-		`{"model":"nano","stream":true,"max_tokens":50,"messages":[{"role":"user","content":"Count."}]}`,
+		`{"model":"nano","stream":true,"max_completion_tokens":50,"stop":"\u000a","top_p":0.9,"frequency_penalty":-0.5,"presence_penalty":-0.0,"user":"dropped",` +
+			`"messages":[{"name":"ann","role":"user","content":[{"type":"text","text":"Count <these>.\u0001"},{"type":"image_url","image_url":"data:image/png;base64,AAAA"}]}]}`,
 		[2]*step{{events: []link.Event{event(link.Content, "One, two,")}}, {finish: audit.Aborted}},
 	},
 	{ // an answer that reaches its limit
 		`{"model":"nano","max_tokens":2,"ignore_eos":true,"temperature":0,"messages":[{"role":"user","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}]}`,
 		[2]*step{1: {[]link.Event{event(link.Reasoning, "Hm"), event(link.Content, " c")}, audit.Length, audit.Usage{Prompt: 9, Completion: 2, Reasoning: 1}}},
 	},
-	{ // a refusal
-		`{"model":"nano","messages":[{"role":"user","content":"Anybody there?"}]}`,
+	{ // a refusal, of a request with a schema and the result of an earlier call
+		`{"model":"nano","response_format":{"type":"json_schema","json_schema":{"schema":{"z":1.0,"2":null,"\u0061":[1e2]},"name":"n","strict":false}},"tools":[],"messages":[` +
+			`{"role":"assistant","content":null,"reasoning":"Hm","tool_calls":[{"id":"c1","function":{"name":"get_time"}}]},{"role":"tool","tool_call_id":"c1","content":"Noon"}]}`,
 		[2]*step{1: {finish: audit.Overloaded}},
 	},
 }
@@ -218,7 +222,7 @@ func (e *epoch) describe(i int) object {
 	}
 	u, hashes := o.Answer.Usage, o.Hashes(e.accord)
 	return object{
-		"request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": audit.Hex(canon.Encode(o.Exchange.Code)),
+		"path": "/v1/chat/completions", "request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": audit.Hex(canon.Encode(o.Exchange.Code)),
 		"events": events, "text": audit.Hex(o.Answer.Text), "metadata": audit.Hex(o.Answer.Metadata),
 		"finish": o.Answer.Finish.String(), "usage": []uint32{u.Prompt, u.Completion, u.Reasoning},
 		"text_hash": hashes.Text, "metadata_hash": hashes.Metadata, "receipt": string(e.receipts[i].Append(nil)),

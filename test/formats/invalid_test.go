@@ -41,7 +41,7 @@ func (e *epoch) invalidReceipts(t *testing.T) (vectors []object) {
 	genuine := changed(func(*audit.Receipt) {})
 	for _, v := range []struct{ why, fails, receipt string }{
 		{"version 1", "format version 1", "ts1." + genuine[len("ts2."):]},
-		{"a trailing byte", "malformed", genuine + "AAAA"},
+		{"trailing bytes", "trailing bytes", genuine + "AAAA"},
 		{"an ending that only a tap records", "unknown code", changed(func(r *audit.Receipt) { r.Finish = audit.ClientGone })},
 		{"another ending", notCovered, changed(func(r *audit.Receipt) { r.Finish = audit.Length })},
 		{"no ending", notCovered, changed(func(r *audit.Receipt) { r.Finish, r.Usage = audit.Open, audit.Usage{} })},

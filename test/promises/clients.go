@@ -29,13 +29,13 @@ func (r *run) load(ctx context.Context) {
 	if r.Heavy {
 		r.heavyLoad(ctx, &open)
 	}
-	rng := rand.New(rand.NewPCG(r.Seed, 0))
+	rng, features := rand.New(rand.NewPCG(r.Seed, 0)), rand.New(rand.NewPCG(r.Seed, 1<<40))
 	burst, until := 1.0, time.Now()
 	for due := time.Now(); sleep(ctx, time.Until(due)); due = due.Add(time.Duration(rng.ExpFloat64() / (r.Rate * burst) * float64(time.Second))) {
 		if due.After(until) {
 			burst, until = []float64{0.2, 0.5, 0.7, 1, 2.6}[rng.IntN(5)], due.Add(time.Second)
 		}
-		x := newExchange(rng)
+		x := newExchange(rng, features)
 		if r.quiet.Load() {
 			continue
 		}
@@ -54,31 +54,36 @@ func (r *run) load(ctx context.Context) {
 // An exchange is what one client sent and got.
 type exchange struct {
 	link                      int
+	path                      string
 	body                      []byte
+	maxTokens                 int
 	stream, everyRelease, bad bool
+	showsUsage                bool
 	timeout                   time.Duration // when the client hangs up
 
 	sent      time.Time
 	request   []byte // in canonical form
-	text      []byte
+	got       verify.Response
 	receipt   string // the last
 	receipted int    // how much of the text it covers
 	release   verify.Release
 	salt      verify.Hash
+	ending    verify.Ending
 	response  []byte // unless it is a stream
 }
 
-func newExchange(rng *rand.Rand) *exchange {
-	x := &exchange{link: []int{0, 0, 0, 0, 0, 0, 0, 1, 1, 2}[rng.IntN(10)], stream: rng.IntN(5) > 0, timeout: 40 * time.Second}
+func newExchange(rng, features *rand.Rand) *exchange {
+	x := &exchange{path: verify.ChatPath, link: []int{0, 0, 0, 0, 0, 0, 0, 1, 1, 2}[rng.IntN(10)], stream: rng.IntN(5) > 0, timeout: 40 * time.Second}
 	x.everyRelease = x.stream && rng.IntN(5) > 0
 	logNormal := func(median, most float64) int { return int(min(most, 1+median*math.Exp(1.1*rng.NormFloat64()))) }
 	prompt := []byte(marker)
 	for range logNormal(60, 3000) {
 		prompt = fmt.Appendf(prompt, " %x", rng.IntN(1<<(4*(1+rng.IntN(4)))))
 	}
+	x.maxTokens = logNormal(25, 1500)
 	q := map[string]any{
-		"model": "nano", "stream": x.stream, "max_tokens": logNormal(25, 1500), "ignore_eos": rng.IntN(4) > 0,
-		"messages": []map[string]string{{"role": "system", "content": "Be brief."}, {"role": "user", "content": string(prompt)}},
+		"model": "nano", "stream": x.stream, "max_tokens": x.maxTokens, "ignore_eos": rng.IntN(4) > 0,
+		"messages": []map[string]any{{"role": "system", "content": "Be brief."}, {"role": "user", "content": string(prompt)}},
 	}
 	if rng.IntN(3) == 0 {
 		q["seed"], q["temperature"] = rng.Int64()-math.MaxInt64/2, rng.Float64()*1.5
@@ -89,10 +94,11 @@ func newExchange(rng *rand.Rand) *exchange {
 	case 1:
 		x.bad, q["model"] = true, marker
 	case 4:
-		x.bad, q["stop"] = true, marker // it would change the answer, so it must not be ignored
+		x.bad, q["logit_bias"] = true, map[string]int{marker: 5} // it would change the answer, so it must not be ignored
 	case 2, 3:
 		x.timeout = time.Duration(rng.IntN(400)) * time.Millisecond
 	}
+	x.addFeatures(q, features)
 	x.body, _ = json.Marshal(q)
 	return x
 }
@@ -106,12 +112,12 @@ func (x *exchange) String() string {
 func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	ctx, cancel := context.WithTimeout(ctx, x.timeout)
 	defer cancel()
-	request, _ := http.NewRequestWithContext(ctx, "POST", r.rig.Links[x.link]+"/v1/chat/completions", bytes.NewReader(x.body))
+	request, _ := http.NewRequestWithContext(ctx, "POST", r.rig.Links[x.link]+x.path, bytes.NewReader(x.body))
 	request.Header.Set("Authorization", "Bearer "+marker)
 	if x.everyRelease {
 		request.Header.Set("Tapseal-Receipts", "every-release")
 	}
-	x.request, _ = r.accord.Request(x.body)
+	x.request, _ = r.accord.Request(x.path, x.body)
 	x.sent = time.Now()
 	ending := "unanswered"
 	if response, err := client.Do(request); err == nil {
@@ -120,11 +126,12 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	}
 	r.count("exchanges", 1)
 	r.count("exchanges "+ending, 1)
-	r.count("bytes released", len(x.text))
-	r.secrets.add(x.text)
-	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), ending, "sent", len(x.body), "got", len(x.text), "receipted", x.receipted, x.release.Lane, x.release.Index)
+	r.count("bytes released", len(x.got.Bytes))
+	r.secrets.add(x.got.Bytes)
+	fmt.Fprintln(r.exchanges, stamp(x.sent), stamp(time.Now()), x.tap(), ending, "sent", len(x.body), "got", len(x.got.Bytes), "receipted", x.receipted, x.release.Lane, x.release.Index)
 	if ending == "whole" {
 		r.served[x.link].set(x.sent)
+		r.checkWhole(x)
 	}
 	if ending != "whole" && ending != "rejected" && x.timeout > time.Second {
 		r.failed.set(x.sent)
@@ -137,12 +144,6 @@ func (r *run) send(ctx context.Context, client *http.Client, x *exchange) {
 	}
 }
 
-// A chunk is a whole answer, one event of a stream, or an error.
-type chunk struct {
-	Choices []struct{ Message, Delta struct{ Content string } }
-	Error   *struct{ Message string }
-}
-
 // receive reads a response, and says how it ended.
 func (r *run) receive(x *exchange, response *http.Response) string {
 	if response.StatusCode == http.StatusOK && x.stream && !x.bad {
@@ -152,19 +153,17 @@ func (r *run) receive(x *exchange, response *http.Response) string {
 	if err != nil {
 		return "broken"
 	}
-	var c chunk
 	status := response.StatusCode
 	refusal := status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests && response.Header.Get("Retry-After") != ""
 	switch {
-	case json.Unmarshal(body, &c) != nil:
-	case status == http.StatusOK && !x.bad && len(c.Choices) == 1:
+	case !r.gotData(x, body):
+	case status == http.StatusOK && !x.bad && !x.got.Failed:
 		x.response = body
-		r.gotText(x, c.Choices[0].Message.Content)
 		r.gotReceipt(x, response.Header.Get("Tapseal-Receipt"))
 		return "whole"
-	case c.Error != nil && c.Choices == nil && refusal:
+	case x.got.Failed && refusal:
 		return "refused"
-	case c.Error != nil && c.Choices == nil && x.bad && (status == http.StatusBadRequest || status == http.StatusNotFound):
+	case x.got.Failed && x.bad && (status == http.StatusBadRequest || status == http.StatusNotFound):
 		return "rejected"
 	}
 	r.violate("answers", "%v got status %d and %.200q", x, status, body)
@@ -188,43 +187,71 @@ func (r *run) receiveStream(x *exchange, body *bufio.Reader) string {
 		if !ok {
 			continue
 		}
-		var c chunk
 		done := data == "[DONE]"
-		if !done && json.Unmarshal([]byte(data), &c) != nil {
-			r.violate("answers", "%v got the event %.200q", x, data)
+		if !done {
+			r.gotData(x, []byte(data))
 		}
-		for _, choice := range c.Choices {
-			r.gotText(x, choice.Delta.Content)
+		if (done || x.got.Failed && x.everyRelease) && x.receipted < len(x.got.Bytes) || done && x.receipt == "" {
+			r.violate("receipts", "%v got %d bytes, and receipts for %d", x, len(x.got.Bytes), x.receipted)
 		}
-		if (done || c.Error != nil && x.everyRelease) && x.receipted < len(x.text) || done && x.receipt == "" {
-			r.violate("receipts", "%v got %d bytes, and receipts for %d", x, len(x.text), x.receipted)
+		if x.got.Failed && x.ending.Complete() {
+			r.violate("receipts", "%v got an error, and a receipt for a complete answer", x)
 		}
-		if done || c.Error != nil {
+		if done || x.got.Failed {
 			io.Copy(io.Discard, body)
 			return map[bool]string{true: "whole", false: "cut"}[done]
 		}
 	}
 }
 
-func (r *run) gotText(x *exchange, text string) {
-	if len(x.text) == 0 && text != "" {
+// gotData takes a whole answer, one event of a stream, or an error. It reports whether a tap could have written it.
+func (r *run) gotData(x *exchange, data []byte) bool {
+	first := len(x.got.Bytes) == 0
+	err := x.got.Chat(data)
+	if err != nil {
+		r.violate("answers", "%v got %.200q: %v", x, data, err)
+	}
+	if first && len(x.got.Bytes) > 0 {
 		if useless, noMajority := r.absences.useless(x.sent, time.Now(), x.tap()); noMajority {
 			r.violate("P1", "%v got text, though none of %v can have stored it", x, useless)
 		}
 	}
-	x.text = append(x.text, text...)
+	return err == nil
 }
 
 func (r *run) gotReceipt(x *exchange, text string) {
-	receipt, err := r.accord.Receipt(text, x.request, x.text)
+	receipt, err := r.accord.Receipt(text, x.request, x.got.Bytes)
 	if err != nil || receipt.Lane.Tap != x.tap() {
 		r.violate("receipts", "%v got a receipt of lane %v, and: %v", x, receipt.Lane, err)
 		return
 	}
-	if news := len(x.text) - x.receipted; (x.everyRelease || !x.stream) && int(receipt.Size) != news {
-		r.violate("P6", "%v got %d bytes in a piece that is recorded as %d", x, news, receipt.Size)
+	if err := x.got.Agrees(receipt.Ending); err != nil {
+		r.violate("receipts", "%v: %v", x, err)
+	}
+	// Only a client that gets a receipt for every piece can tell how much text was in the last.
+	size := pieceSize{receipt.Size(0), x.everyRelease || !x.stream}
+	if size.exact {
+		size.bytes = receipt.Size(len(x.got.Bytes) - x.receipted)
 	}
 	r.count("receipts", 1)
-	x.receipt, x.receipted, x.release, x.salt = text, len(x.text), receipt.Release, receipt.Salt
-	r.history.released(receipt)
+	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending
+	r.history.released(receipt, size)
+}
+
+// checkWhole checks the ending of an answer that came without an error, and counts the kinds of event in it.
+func (r *run) checkWhole(x *exchange) {
+	finish, usage := x.got.Shown()
+	err, u := x.got.Agrees(x.ending), x.ending.Usage
+	if err != nil || !finish || usage != x.showsUsage || !x.ending.Complete() {
+		r.violate("receipts", "%v has the ending %v. It showed a finish reason (%t), and token counts (%t): %v", x, x.ending, finish, usage, err)
+	}
+	reachedLimit := int(u.Completion) == x.maxTokens
+	if u.Prompt == 0 || u.Reasoning > u.Completion || int(u.Completion) > x.maxTokens || x.ending.Finish == verify.Length && !reachedLimit {
+		r.violate("receipts", "%v asked for %d tokens, and has the ending %v", x, x.maxTokens, x.ending)
+	}
+	for kind, marker := range map[string]byte{"reasoning": 0xf9, "a tool call": 0xfa} {
+		if bytes.IndexByte(x.got.Bytes, marker) >= 0 {
+			r.count("whole answers with "+kind, 1)
+		}
+	}
 }

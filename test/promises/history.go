@@ -51,13 +51,16 @@ type heard struct {
 // A lane is the frames that clients hold receipts for, and the parts that audited epochs hold.
 type lane struct {
 	frames   map[uint64]*frame
-	unplaced map[uint64]uint64 // released bytes, by the index of a frame that is in no part yet
+	unplaced map[uint64]uint64 // released bytes, with their padding, by the index of a frame that is in no part yet
 	parts    []part
 }
 
 type frame struct {
 	pieces uint32
 	root   verify.Hash
+
+	released uint32 // the sum of the sizes in leaves
+	leaves   []leaf // those that clients hold receipts for
 }
 
 type part struct {
@@ -304,20 +307,6 @@ func (h *history) extend(n uint64, e verify.Entry) {
 	for index := range l.unplaced {
 		h.place(l, index)
 	}
-}
-
-// released takes a sound receipt.
-func (h *history) released(r verify.Receipt) {
-	defer h.lock()()
-	l, f := h.lane(r.Lane), frame{r.Pieces, r.Root}
-	if l.frames[r.Index] == nil {
-		l.frames[r.Index] = &f
-	}
-	if *l.frames[r.Index] != f {
-		h.violate("P1", "two receipts differ about record %d of lane %v", r.Index, r.Lane)
-	}
-	l.unplaced[r.Index] += uint64(r.Size)
-	h.place(l, r.Index)
 }
 
 func (l *lane) part(index uint64) *part {

@@ -21,12 +21,15 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		e.Lane, c.Blob = lane, verify.Hash{1}
 		return &verify.Bundle{Seal: verify.Seal{Epoch: n, Previous: verify.Hash{byte(n - 1)}, Root: verify.Hash{byte(n)}, Entries: []verify.Entry{e}}, Challenges: []verify.Challenge{c}}
 	}
-	ten := verify.Totals{Bytes: 10}
+	padded := verify.Totals{Bytes: 32}
 	second := func(h *history, c verify.Challenge) {
-		h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 5, Size: 6, From: ten, To: ten}, c))
+		h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 5, Size: 6, From: padded, To: padded}, c))
 	}
-	receipt := func(index uint64, size uint32) verify.Receipt {
-		return verify.Receipt{Release: verify.Release{Lane: lane, Index: index, Pieces: 1}, Size: size}
+	receipt := func(index uint64, size uint32) (verify.Receipt, pieceSize) {
+		return verify.Receipt{Release: verify.Release{Lane: lane, Index: index, Pieces: 2}}, pieceSize{size, true}
+	}
+	leaves := func(h *history, sizes ...uint32) {
+		h.sawLeaves("the opening", verify.Challenge{Lane: lane, Index: 4, Record: verify.Record{Size: 32}}, sizes)
 	}
 	votes := func(h *history, asked time.Time, verdict string, votes map[string]string) {
 		h.sawChallenges(asked, 1, []challengeRow{{"request", verdict, votes}})
@@ -40,7 +43,9 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 			votes(h, before, "pending", nil)
 			h.sawFindings(before, nil)
 		}},
-		"two receipts differ":     {"P1", func(h *history) { h.released(verify.Receipt{Release: verify.Release{Lane: lane, Index: 4, Pieces: 2}}) }},
+		"two receipts differ": {"P1", func(h *history) {
+			h.released(verify.Receipt{Release: verify.Release{Lane: lane, Index: 4, Pieces: 3}}, pieceSize{})
+		}},
 		"another record is there": {"P1", func(h *history) { second(h, verify.Challenge{Lane: lane, Index: 4, Votes: agreed, Verdict: 1}) }},
 		"a root changes":          {"P2", func(h *history) { h.sawRoot("replica-1", 1, "other") }},
 		"an epoch is forgotten":   {"P2", func(h *history) { h.sawEpochs("replica-1", time.Now(), 1, nil) }},
@@ -55,9 +60,14 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"an epoch reopens": {"P4", func(h *history) {
 			h.sawEpochs("replica-1", time.Now(), 1, []epochRow{{Epoch: 1, Root: root, State: "drawn"}})
 		}},
-		"bytes dodge the draw": {"P6", func(h *history) { h.released(receipt(3, 1)) }},
+		"bytes dodge the draw":       {"P6", func(h *history) { h.released(receipt(3, 1)) }},
+		"a piece has the padding":    {"", func(h *history) { leaves(h, 32, 0) }},
+		"a piece is exact":           {"", func(h *history) { leaves(h, 10, 22) }},
+		"a piece is recorded short":  {"P6", func(h *history) { leaves(h, 9, 23) }},
+		"a piece is recorded long":   {"P6", func(h *history) { leaves(h, 11, 21) }},
+		"leaves do not fill a frame": {"P6", func(h *history) { leaves(h, 10, 21) }},
 		"a record is skipped": {"P6", func(h *history) {
-			h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 6, Size: 6, From: ten, To: ten}, verify.Challenge{Votes: agreed, Verdict: 1}))
+			h.sawBundle(time.Now(), bundle(2, verify.Entry{FromSize: 6, Size: 6, From: padded, To: padded}, verify.Challenge{Votes: agreed, Verdict: 1}))
 		}},
 		"a false mismatch": {"P7", func(h *history) {
 			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
@@ -78,7 +88,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		h := newHistory(r, verify.Hash{})
 		h.cheat = true
 		h.released(receipt(4, 10))
-		h.sawBundle(time.Now(), bundle(1, verify.Entry{Size: 5, To: ten}, verify.Challenge{Votes: agreed, Verdict: 1}))
+		h.sawBundle(time.Now(), bundle(1, verify.Entry{Size: 5, To: padded}, verify.Challenge{Votes: agreed, Verdict: 1}))
 		h.sawFindings(time.Now(), []findingRow{{Kind: "outage"}})
 		time.Sleep(time.Millisecond) // so that what follows is asked later, by any clock
 		test.report(h)
@@ -89,7 +99,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 }
 
 func TestAClientNeverGetsMoreThanIsOpened(t *testing.T) {
-	got := answer{sha256.Sum256([]byte("request")), []byte("ab")}
+	got := answer{sha256.Sum256([]byte("request")), []byte("ab"), verify.Ending{}}
 	for _, test := range []struct {
 		request, text string
 		byByte, want  bool
@@ -200,6 +210,19 @@ func TestAStripeIsWholeOnlyWithDistinctShardsOnDistinctVaults(t *testing.T) {
 	} {
 		if h.whole() != want {
 			t.Errorf("%x is whole: %v", h, !want)
+		}
+	}
+}
+
+func TestAnOpeningEndsAsTheReceiptSays(t *testing.T) {
+	stop, other := verify.Ending{Finish: verify.Stop}, verify.Ending{Finish: verify.Stop, Usage: verify.Usage{Prompt: 1}}
+	got := answer{request: sha256.Sum256(nil), ending: stop}
+	for _, test := range []struct {
+		ending       verify.Ending
+		byByte, want bool
+	}{{stop, false, true}, {verify.Ending{}, true, true}, {verify.Ending{}, false, false}, {other, false, false}, {other, true, false}} {
+		if got.isIn(verify.Opening{Ending: test.ending}, test.byByte) != test.want {
+			t.Errorf("%+v", test)
 		}
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/tapseal/tapseal/test/promises/verify"
 )
 
 // largeRequest is the size from which a request's openings are counted apart.
@@ -23,7 +25,7 @@ func newLargeExchange(link, size, tokens int) *exchange {
 		"model": "nano", "stream": true, "max_tokens": tokens, "ignore_eos": true,
 		"messages": []map[string]string{{"role": "user", "content": marker + strings.Repeat(word, size/len(word))}},
 	})
-	return &exchange{link: link, body: body, stream: true, timeout: time.Hour}
+	return &exchange{link: link, path: verify.ChatPath, body: body, maxTokens: tokens, stream: true, timeout: time.Hour}
 }
 
 // heavyLoad adds clients that ask for very long answers, and one that sends huge prompts, until ctx ends.

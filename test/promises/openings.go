@@ -33,6 +33,7 @@ type answers struct {
 type answer struct {
 	request verify.Hash
 	text    []byte
+	ending  verify.Ending
 }
 
 func (a *answers) add(x *exchange) {
@@ -44,7 +45,7 @@ func (a *answers) add(x *exchange) {
 	if len(a.bySalt)%100 == 0 {
 		a.receipts = append(a.receipts, "")
 	}
-	a.bySalt[x.salt], a.receipts[len(a.receipts)-1] = answer{sha256.Sum256(x.request), x.text}, x.receipt
+	a.bySalt[x.salt], a.receipts[len(a.receipts)-1] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending}, x.receipt
 }
 
 func (a *answers) get(salt verify.Hash) (got answer, ok bool) {
@@ -153,6 +154,9 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 			r.count(largeSamples, 1)
 			large[c.Blob] = true
 		}
+		if c.ByByte {
+			r.history.sawLeaves(name, c, o.Sizes)
+		}
 		if !o.Declared && c.Verdict.Outcome() == "match" {
 			r.violate("openings", "%s is of an undeclared model", name)
 		}
@@ -168,5 +172,6 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 // isIn reports whether an opening agrees with what a client sent and got. A client may have got
 // less than is recorded, but never more. A sample by byte is opened only as far as its frame.
 func (a answer) isIn(o verify.Opening, byByte bool) bool {
-	return a.request == sha256.Sum256(o.Request) && (bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
+	sameEnding := a.ending == o.Ending || a.ending == verify.Ending{} || byByte && o.Ending == verify.Ending{}
+	return sameEnding && a.request == sha256.Sum256(o.Request) && (bytes.HasPrefix(o.Text, a.text) || byByte && bytes.HasPrefix(a.text, o.Text))
 }

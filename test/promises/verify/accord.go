@@ -31,17 +31,21 @@ type Accord struct {
 // ParseAccord reads accord.toml, works out its identity, and applies its amendments.
 func ParseAccord(text []byte) (*Accord, error) {
 	var file struct {
+		Version               *int
 		Name, Nonce, Operator string
 		OpeningKey            string `toml:"opening_key"`
 		DrawKey               string `toml:"draw_key"`
 		Policy                map[string]any
-		Model                 []struct{ Name, Digest string }
+		Model                 []modelTable
 		Node                  []struct {
 			Name, Role, Key, Addr, Public string
 			Gateways                      []string
 		}
 	}
 	err := toml.Unmarshal(text, &file)
+	if file.Version != nil && *file.Version != 2 {
+		return nil, fmt.Errorf("an accord of format version %d", *file.Version)
+	}
 	key := func(s string) []byte {
 		b, bad := hex.DecodeString(s)
 		err = errors.Join(err, bad)
@@ -65,7 +69,8 @@ func ParseAccord(text []byte) (*Accord, error) {
 	}
 	terms = slices.Concat(terms, u64(number("unanswered_budget")), u32(uint32(len(file.Model))))
 	for _, m := range file.Model {
-		terms = slices.Concat(terms, name(m.Name), key(m.Digest))
+		model, bad := m.encode()
+		terms, err = append(terms, model...), errors.Join(err, bad)
 	}
 	terms = append(terms, u32(uint32(len(file.Node)))...)
 	for _, n := range file.Node {

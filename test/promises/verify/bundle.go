@@ -38,6 +38,7 @@ type Record struct {
 	Kind, Ending uint8
 	Number       uint64
 	Size         uint32
+	Nonce        [16]byte
 	Digest       Hash
 	Totals       Totals
 }
@@ -81,7 +82,8 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	r, b := &reader{data: data}, new(Bundle)
 	r.require(r.name() == "bundle", "not a bundle")
 	body := r.at
-	r.require(r.u8() == 1, "unknown version")
+	version := r.u8()
+	r.require(version == 2, fmt.Sprint("a bundle of format version ", version))
 	r.each(func() { a.amendment(r) })
 	previous := Seal{Root: a.ID}
 	if r.bool() {
@@ -146,7 +148,7 @@ func (a *Accord) head(r *reader) Entry {
 	afterLane := r.at
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
-	r.take(5 * 8) // the rest of the counters
+	r.take((4 + 3*4) * 8) // the rest of the counters
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
@@ -253,10 +255,13 @@ func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
 
 	leaf, x := r.at, &c.Record
 	x.Kind, x.Ending = r.u8(), r.u8()
-	r.take(1 + 4 + 8 + 8) // by, conn, first and frame
-	x.Number, x.Size, x.Digest, x.Totals = r.u64(), r.u32(), r.hash(), r.totals()
+	parties := []byte{0, 0, 0, 0, 0, 0, 0, 3, 3, 3, 0, 1, 1, 2, 2} // by finish reason
+	by := r.u8()
+	r.require(int(x.Ending) < len(parties) && by == parties[x.Ending], "a record has an unknown ending, or the wrong party for it")
+	r.take(4 + 8 + 8) // conn, first and frame
+	x.Number, x.Size, x.Nonce, x.Digest, x.Totals = r.u64(), r.u32(), [16]byte(r.take(16)), r.hash(), r.totals()
 	record := r.since(leaf)
-	r.require(includes(e.Root, e.Size, c.Index, record, r.path()), "a record is not under its lane's root")
+	r.require(includes(e.Root, e.Size, c.Index, sum([]byte{0}, record), r.path()), "a record is not under its lane's root")
 	if c.ByByte {
 		r.require(x.Kind == 1 && x.Totals.Bytes-uint64(x.Size) <= c.Position && c.Position < x.Totals.Bytes, "a record does not hold the drawn byte")
 	} else {

@@ -17,7 +17,7 @@ func (a *Accord) Finding(data []byte) error {
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
 	r.require(cause <= historyLost, "the cause is unknown")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
-	r.take(6 * 8) // the time, length, count and unanswered bytes, which are the replica's word
+	r.take(7 * 8) // the time, length, count and unanswered bytes, which are the replica's word
 
 	var head, next Lane
 	if r.bool() {

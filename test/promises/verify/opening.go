@@ -3,16 +3,17 @@ package verify
 import (
 	"crypto/ecdh"
 	"crypto/hpke"
-	"encoding/binary"
+	"math/bits"
 	"slices"
-	"unicode/utf8"
 )
 
 // An Opening is an exchange, as a vault showed it to the checkers.
 type Opening struct {
 	Salt          Hash
-	Request, Text []byte // the request in canonical form, and the answer as far as the challenge reaches
-	Declared      bool   // whether it names the digest that its epoch's terms give the model
+	Request, Text []byte   // the request in canonical form, and the answer as far as the challenge reaches
+	Ending        Ending   // zero unless the challenge reaches it
+	Declared      bool     // whether it names the profile that its epoch's terms give the model
+	Sizes         []uint32 // of the frame's leaves, for a sample by byte
 }
 
 // Opening decrypts the blob of one of a bundle's challenges, and checks that it opens the commitment
@@ -30,89 +31,116 @@ func (a *Accord) Opening(b *Bundle, index int, secret, blob []byte) (Opening, er
 	return a.opens(b, index, data)
 }
 
+// opens is [Accord.Opening], for an opening that is not encrypted. Each error starts with the part that is unsound.
 func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	r := &reader{data: data}
-	number, salt1, salt2 := r.u64(), r.hash(), r.take(32)
-	request := r.at
-	model, _, _ := r.name(), r.u32(), r.u32()
+	_, salt1, salt2, date := r.u64(), r.hash(), r.take(32), r.take(4)
+	start := r.at
+	model := r.request()
+	o.Salt, o.Request = salt1, r.since(start)
+
+	r.u64() // the exchange's number again
+	var profile Hash
+	if r.bool() {
+		profile = r.hash()
+		r.require(profile != Hash{}, "piece: its profile is zero")
+	}
+	declared, known := a.at(b.Epoch).models[model]
+	o.Declared = known && profile == declared
+	text, metadata, ending := r.bytes(), r.bytes(), r.ending()
+	r.require(ending.Size(len(text)) > 0 && wellFormed(text), "text: it is malformed, or there is no output")
+
+	wanted, covered := b.Challenges[index], false
+	for _, p := range r.prefixes(len(text), len(metadata), ending) {
+		r.require(p.index < len(b.Challenges), "prefixes: one names no challenge")
+		if r.err != nil {
+			break
+		}
+		c := b.Challenges[p.index]
+		committed, same := c.Record.Digest, c.Lane == wanted.Lane && c.Record == wanted.Record
+		r.require(c.ByByte || p.digests == nil, "leaves: a sample by request has some")
+		if c.ByByte {
+			leaf := p.sampledLeaf(c)
+			r.require(leaf >= 0 && uint64(len(p.digests)) == c.Record.Number && p.root(c.Record.Nonce) == c.Record.Digest, "leaves: they are not the frame's")
+			if r.err != nil {
+				break
+			}
+			committed, same = p.digests[leaf], same && leaf == p.sampledLeaf(wanted)
+		}
+		metadataHash := sum(a.domain("metadata"), salt2, date, profile[:], metadata[:p.metadata])
+		blinded := sum([]byte("blind\n"), c.Record.Nonce[:], metadataHash[:])
+		r.require(digest(a.textHash(salt1, o.Request, text[:p.text], p.ending), blinded) == committed, "digest: it is not the one that was committed")
+		if same && !covered {
+			o.Text, o.Ending, o.Sizes, covered = text[:p.text], p.ending, p.sizes, true
+		}
+	}
+	r.require(covered, "prefixes: none covers the challenge")
+	return o, r.end()
+}
+
+// request reads a request, and returns its model.
+func (r *reader) request() string {
+	model, _ := r.name(), r.take(5*4) // max_tokens, and the four numbers for sampling
 	if r.bool() {
 		r.u64() // the seed
 	}
 	_, _, _ = r.bool(), r.bool(), r.bytes()
-	o.Salt, o.Request = salt1, r.since(request)
-
-	r.require(r.u64() == number, "the piece is another exchange's")
-	var weights, end []byte
-	if r.bool() {
-		weights = r.take(32)
-		o.Declared = Hash(weights) == a.at(b.Epoch).models[model]
-	}
-	answer, steps := r.bytes(), r.bytes()
-	ends := []int{0} // the length of the text after each number of tokens
-	for step := range slices.Chunk(steps, 3) {
-		r.require(len(step) == 3 && step[0]|step[1] != 0 && step[2] != 0, "a step is malformed")
-		if r.err == nil {
-			ends = append(ends, ends[len(ends)-1]+int(step[2]))
-		}
-	}
-	all := len(ends) - 1
-	r.require(ends[all] == len(answer) && utf8.Valid(answer), "the tokens are not the text")
-	if ending := r.u8(); ending != 0 {
-		r.require(ending <= 6, "the ending is not a piece's")
-		end = append([]byte{0, 0, 0, ending}, r.take(32)...)
-	}
-
-	wanted, covered, whole := b.Challenges[index], false, false
-	var previous []int
-	r.each(func() {
-		named, tokens, ended := int(r.u32()), int(r.u32()), r.bool()
-		var leaves [][]byte
-		r.each(func() { leaves = append(leaves, r.take(32+4)) })
-		whole = tokens == all && ended == (end != nil)
-		var ending []byte
-		if ended {
-			ending = end
-		}
-		order := []int{tokens, len(ending), named}
-		r.require(named < len(b.Challenges) && tokens <= all && (whole || !ended), "a prefix names no challenge, or no part of the answer")
-		r.require(slices.Compare(previous, order) < 0, "the prefixes are out of order")
-		if r.err != nil {
-			return
-		}
-		previous = order
-		c, part := b.Challenges[named], answer[:ends[tokens]]
-		committed, same := c.Record.Digest, c.Lane == wanted.Lane && c.Record == wanted.Record
-		if c.ByByte {
-			r.require(leaves != nil && uint64(len(leaves)) == c.Record.Number && treeRoot(leaves) == c.Record.Digest, "the leaves are not the frame's")
-			piece := sampledPiece(c, leaves)
-			r.require(piece >= 0, "no leaf holds the drawn byte")
-			if r.err != nil {
-				return
-			}
-			committed, same = Hash(leaves[piece][:32]), same && piece == sampledPiece(wanted, leaves)
-		} else {
-			r.require(leaves == nil, "a sample by request has leaves")
-			r.require(number == c.Record.Number && len(part) == int(c.Record.Size), "it is not the recorded exchange")
-		}
-		text, metadata := sum(a.domain("text"), salt1[:], o.Request, part), sum(a.domain("metadata"), salt2, weights, steps[:3*tokens], ending)
-		r.require(sum(tag("digest"), text[:], metadata[:]) == committed, "it does not hash to the commitment")
-		if same {
-			o.Text, covered = part, true
-		}
-	})
-	r.require(whole, "it has more of the answer than any prefix covers")
-	r.require(covered, "no prefix covers the challenge")
-	return o, r.end()
+	return model
 }
 
-// sampledPiece returns which of a frame's leaves holds the drawn byte, or -1.
-func sampledPiece(c Challenge, leaves [][]byte) int {
+type prefix struct {
+	index, text, metadata int
+	ending                Ending
+	digests               []Hash // these two are its leaves
+	sizes                 []uint32
+}
+
+// prefixes reads the prefixes of a piece that has so many bytes of text and metadata, and checks their order.
+func (r *reader) prefixes(text, metadata int, ending Ending) (list []prefix) {
+	var last prefix
+	order := func(p prefix) []int { return []int{p.text, int(p.ending.Finish), p.index} }
+	whole := func(p prefix) bool { return p.text == text && p.metadata == metadata && p.ending == ending }
+	r.each(func() {
+		p := prefix{index: int(r.u32()), text: int(r.u32()), metadata: int(r.u32())}
+		if r.bool() {
+			p.ending = ending
+			r.require(ending.Finish != 0 && whole(p), "prefixes: one has ended, and is not the whole of an answer that has")
+		}
+		r.each(func() { p.digests, p.sizes = append(p.digests, r.hash()), append(p.sizes, r.u32()) })
+		r.require(list == nil || slices.Compare(order(last), order(p)) < 0 && last.metadata <= p.metadata, "prefixes: they are out of order")
+		list, last = append(list, p), p
+	})
+	r.require(0 < len(list) && len(list) <= 131_072 && whole(last), "prefixes: the last is not the whole piece")
+	return list
+}
+
+// sampledLeaf returns which of the prefix's leaves holds the drawn byte, or -1.
+func (p prefix) sampledLeaf(c Challenge) int {
 	end := c.Record.Totals.Bytes - uint64(c.Record.Size)
-	for i, leaf := range leaves {
-		end += uint64(binary.BigEndian.Uint32(leaf[32:]))
+	for i, size := range p.sizes {
+		end += uint64(size)
 		if c.Position < end {
 			return i
 		}
 	}
 	return -1
+}
+
+// root returns the root of the frame that has the prefix's leaves.
+func (p prefix) root(nonce [16]byte) Hash {
+	sizes := slices.Concat([]byte{0}, tag("sizes"), nonce[:])
+	for _, size := range p.sizes {
+		sizes = append(sizes, u32(size)...)
+	}
+	return rootOver(append(slices.Clip(p.digests), sum(sizes)))
+}
+
+// rootOver returns the root of the tree with the given leaf hashes.
+func rootOver(hashes []Hash) Hash {
+	if len(hashes) == 1 {
+		return hashes[0]
+	}
+	half := 1 << (bits.Len(uint(len(hashes)-1)) - 1)
+	left, right := rootOver(hashes[:half]), rootOver(hashes[half:])
+	return sum([]byte{1}, left[:], right[:])
 }

@@ -13,7 +13,7 @@ import (
 type Hash = [32]byte
 
 func sum(parts ...[]byte) Hash { return sha256.Sum256(slices.Concat(parts...)) }
-func tag(x string) []byte      { return []byte("tapseal/v1/" + x + "\n") }
+func tag(x string) []byte      { return []byte("tapseal/v2/" + x + "\n") }
 func u32(n uint32) []byte      { return binary.BigEndian.AppendUint32(nil, n) }
 func u64(n uint64) []byte      { return binary.BigEndian.AppendUint64(nil, n) }
 func name(s string) []byte     { return append([]byte{byte(len(s))}, s...) }

@@ -34,7 +34,7 @@ func (r *reader) terms() terms {
 	r.require(t.epoch > 0, "the epoch has no length")
 	r.each(func() {
 		name := r.name()
-		t.models[name] = r.hash()
+		t.models[name] = r.profile()
 	})
 	r.each(func() {
 		n := node{r.name(), r.name()}

@@ -13,17 +13,17 @@ type vectors struct {
 	AccordID                 string `json:"accord_id"`
 	AccordTOML               string `json:"accord_toml"`
 	EpochRoot                string `json:"epoch_root"`
-	FrameRoot                string `json:"frame_root"`
 	ProbeReport              string `json:"probe_report"`
 	Watch                    string
 	Bundle, Checkpoint, Seed string
-	Exchanges                []struct{ Request, Answer, Receipt string }
+	Exchanges                []exchangeVector
 	Openings                 []struct {
 		Exchange int
 		Samples  []int
 		Opening  string
 	}
 	Invalid []struct{ Bundle, Why string }
+	answerVectors
 	Samples []sample
 }
 
@@ -49,29 +49,6 @@ func load(t testing.TB) (v vectors, a *Accord) {
 func unhex(s string) []byte {
 	b, _ := hex.DecodeString(s)
 	return b
-}
-
-func TestTheDocumentIsEnoughToCheckReceipts(t *testing.T) {
-	v, a := load(t)
-	for i, x := range v.Exchanges {
-		request, err := a.Request([]byte(x.Request))
-		if err != nil {
-			t.Fatal(err)
-		}
-		if r, err := a.Receipt(x.Receipt, request, []byte(x.Answer)); err != nil || fmt.Sprintf("%x", r.Root) != v.FrameRoot {
-			t.Errorf("receipt %d: root %x, %v", i, r.Root, err)
-		}
-		if _, err := a.Receipt(x.Receipt, request, []byte(x.Answer+".")); err == nil {
-			t.Errorf("receipt %d covers another text", i)
-		}
-		for at := range x.Receipt {
-			changed := []byte(x.Receipt)
-			changed[at] ^= 1
-			if _, err := a.Receipt(string(changed), request, []byte(x.Answer)); err == nil {
-				t.Errorf("receipt %d is good with byte %d changed", i, at)
-			}
-		}
-	}
 }
 
 func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {

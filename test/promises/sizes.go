@@ -1,0 +1,63 @@
+//go:build linux
+
+package promises
+
+import "github.com/tapseal/tapseal/test/promises/verify"
+
+// This file checks that every byte which a client got is in the draw. A receipt shows no size, so the bytes
+// are compared with what does: each epoch's total, and the leaves of the frames that are opened.
+
+// A pieceSize is what a client can tell of a piece's size.
+type pieceSize struct {
+	bytes uint32
+	exact bool // otherwise the piece has at least so many
+}
+
+// A leaf is a piece that a client got, and its index in the frame's tree.
+type leaf struct {
+	index uint32
+	pieceSize
+}
+
+// released takes a sound receipt.
+func (h *history) released(r verify.Receipt, size pieceSize) {
+	defer h.lock()()
+	l := h.lane(r.Lane)
+	if l.frames[r.Index] == nil {
+		l.frames[r.Index] = &frame{pieces: r.Pieces, root: r.Root}
+	}
+	f := l.frames[r.Index]
+	if f.pieces != r.Pieces || f.root != r.Root {
+		h.violate("P1", "two receipts differ about record %d of lane %v", r.Index, r.Lane)
+	}
+	// The padding is counted too. Otherwise it would leave room in the epoch's total for bytes that are missing.
+	l.unplaced[r.Index] += uint64(verify.Pad(f.released+size.bytes) - verify.Pad(f.released))
+	f.released, f.leaves = f.released+size.bytes, append(f.leaves, leaf{r.Leaf, size})
+	h.place(l, r.Index)
+}
+
+// sawLeaves takes the sizes of the leaves in a sound opening of a sample by byte.
+func (h *history) sawLeaves(name string, c verify.Challenge, sizes []uint32) {
+	defer h.lock()()
+	total, padded := uint32(0), -1 // the last leaf with any output has the padding
+	for i, size := range sizes {
+		total += size
+		if size > 0 {
+			padded = i
+		}
+	}
+	if total != c.Record.Size || verify.Pad(total) != total {
+		h.violate("P6", "%s has leaves of %d bytes, in a frame that is recorded as %d", name, total, c.Record.Size)
+	}
+	f := h.lane(c.Lane).frames[c.Index]
+	if f == nil || int(f.pieces) != len(sizes) { // the second is reported with the challenge
+		return
+	}
+	for _, got := range f.leaves {
+		h.count("sizes of pieces compared with what a client got", 1)
+		recorded, mayBeLarger := sizes[got.index], !got.exact || int(got.index) == padded
+		if recorded < got.bytes || recorded > got.bytes && !mayBeLarger {
+			h.violate("P6", "%s records a piece as %d bytes, and a client got %d in it", name, recorded, got.bytes)
+		}
+	}
+}
