@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 
 	"github.com/tapseal/tapseal/audit"
@@ -236,10 +237,10 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 	// Comparing floats would branch, and the processor could not predict which way.
 	top, hash := int32(math.MinInt32), s.logits
 	for _, l := range &logits {
-		top = max(top, ordered(l))
-		hash = (hash ^ uint64(math.Float32bits(l))) * 0x9e3779b97f4a7c15
+		n := ordered(l)
+		top, hash = max(top, n), bits.RotateLeft64(hash, 5)+uint64(n)
 	}
-	s.logits = hash
+	s.logits = hash * 0x9e3779b97f4a7c15 // odd, so it loses nothing, and it carries every bit into the highest
 	best := 0
 	for i, l := range &logits {
 		if ordered(l) == top {
