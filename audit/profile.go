@@ -46,7 +46,7 @@ type Profile struct {
 	// that still matches. It is 0 for a batch-invariant engine.
 	SteeringBits uint8 `toml:"steering_bits"`
 
-	KnownAnswers []KnownAnswer `toml:"known_answer"`
+	KnownAnswers []KnownAnswer `toml:"known_answer,omitempty"`
 }
 
 // MaxMetadataPerToken is the highest [Profile.MetadataPerToken].

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -17,7 +19,7 @@ import (
 
 type accordCmd struct {
 	Assemble accordAssembleCmd `cmd:"" help:"Write an accord from a list of hosts and the parties' public keys."`
-	Check    accordCheckCmd    `cmd:"" help:"Check an accord, and print its identity (its hash) for the parties to compare."`
+	Check    accordCheckCmd    `cmd:"" aliases:"show" help:"Check an accord, and print its models and its identity (its hash) for the parties to compare."`
 	Terms    accordTermsCmd    `cmd:"" help:"Write the accord's current terms to a file, which you can edit to propose an amendment."`
 	Propose  accordProposeCmd  `cmd:"" help:"As the operator, agree to new terms from a stated epoch."`
 	Enact    accordEnactCmd    `cmd:"" help:"As the office, sign the operator's proposal and put it in the ledger."`
@@ -89,13 +91,33 @@ func describe(a *audit.Accord) {
 	}
 	fmt.Println()
 	for _, m := range a.Models {
-		fmt.Printf("model     %s %s\n", m.Name, m.Digest())
+		describeModel(&m)
 	}
 	if loss := a.Loss(); loss != nil {
 		describeLoss(loss)
 	}
 	for _, m := range a.Amendments() {
 		fmt.Printf("amended   number %d, from epoch %d\n", m.Number, m.From)
+	}
+}
+
+// describeModel prints a model's name and the digest of its profile, and then the profile.
+func describeModel(m *audit.Model) {
+	fmt.Printf("model     %s %s\n", m.Name, m.Digest())
+	for _, row := range [][2]string{
+		{"engine", m.Engine},
+		{"build", m.Build},
+		{"flags", m.Flags},
+		{"hardware", m.Hardware},
+		{"weights", m.Weights.String()},
+		{"tokenizer", m.Tokenizer.String()},
+		{"template", m.Template.String()},
+		{"context", fmt.Sprint(m.Context, " tokens")},
+		{"accepts", strings.Trim(fmt.Sprint(m.Accepts), "[]")},
+		{"metadata", fmt.Sprintf("up to %d bits a token, of which the operator may choose %d", 8*int(m.MetadataPerToken), m.SteeringBits)},
+		{"tested by", fmt.Sprint(len(m.KnownAnswers), " known answers")},
+	} {
+		fmt.Printf("            %-10s %s\n", row[0], cmp.Or(row[1], "(none)"))
 	}
 }
 

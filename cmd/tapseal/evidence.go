@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,10 @@ func (c verifyCmd) Run() error {
 	data, err := os.ReadFile(c.File)
 	if err != nil {
 		return err
+	}
+	// An old bundle may well be sound, so it must not be called unsound. It starts with its kind and version.
+	if bytes.HasPrefix(data, []byte("\x06bundle\x01")) {
+		return fmt.Errorf("%s is a bundle of format version 1: verify it with the release that wrote it", c.File)
 	}
 	var finding audit.Finding
 	if audit.Unmarshal(data, &finding) == nil {

@@ -140,17 +140,24 @@ func read(path string, v any) error {
 		return err
 	}
 	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "2" {
-		return fmt.Errorf("%s is of format version %s, and this release reads only version 2: use the release that wrote it, or make a new accord", path, stated[1])
+		return versionError(path, string(stated[1]))
 	}
 	data = versionPattern.ReplaceAll(data, nil)
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := at.Position()
+			if strings.Join(at.Key(), ".") == "model.digest" { // only version 1 had that, and it need not say its version
+				return versionError(path, "1")
+			}
 			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(at.Key(), "."), at)
 		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func versionError(path, version string) error {
+	return fmt.Errorf("%s is of format version %s, and this release reads only version 2: use the release that wrote it, or make a new accord with new keys", path, version)
 }
 
 // create writes v to a new TOML file and fsyncs it. It fails if the file exists.

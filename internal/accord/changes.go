@@ -29,7 +29,8 @@ func Changes(before, after audit.Terms) []string {
 }
 
 // clauses renders terms as one line for each value. Each line names the node or model that it belongs
-// to, so that it makes sense by itself.
+// to, so that it makes sense by itself. A known answer is abridged to one line, but any change to it
+// also shows in the digest of its profile.
 func clauses(t audit.Terms) []string {
 	var lines []string
 	add := func(about string, v any) {
@@ -39,7 +40,14 @@ func clauses(t audit.Terms) []string {
 		}
 	}
 	for _, m := range t.Models {
-		add(fmt.Sprintf("model %s: ", m.Name), m)
+		about := fmt.Sprintf("model %s: ", m.Name)
+		lines = append(lines, about+"profile = "+m.Digest().String())
+		for i, k := range m.KnownAnswers {
+			lines = append(lines, fmt.Sprintf("%sknown answer %d = %d tokens at temperature %v with seed %d and %d bytes of metadata, for %.80q, hashing to %s",
+				about, i+1, k.MaxTokens, k.Temperature, k.Seed, len(k.Metadata), k.Prompt, k.Answer))
+		}
+		m.KnownAnswers = nil
+		add(about, m)
 	}
 	for _, n := range t.Nodes {
 		add(n.Name+": ", n)

@@ -21,8 +21,8 @@ import (
 // a prompt of several blocks, top_p, penalties and a schema with fractions.
 func TestGoldenVectors(t *testing.T) {
 	for name, want := range map[string]struct{ profile, answers string }{
-		"nano":  {"f6fb65804b8bc292d1e78a3c36dc24e626ffb1e7fd2ea55ff68c6b5c9fe79791", "7fed787ad88939e117241023514e5bb542289786b21bd6c864e705ccf74a977b"},
-		"small": {"5277df342a13b28145a5c4fee890e4807b3682e26a754879b19646f684a78d13", "bb358298a3dec59f453d3e71f80df141f5dbaeb8a03954046d7a49ff97938b4e"},
+		"nano":  {"809d0e615ed79ad0a3f83cc6a9d34df28f66c88fc9c6df5f2a341c4e04cdcf89", "fe1a95bc011f49b9daab8991b030c419049cf100f4653abcf737f658fd9950c0"},
+		"small": {"6d12af2a5e1fb53c5d123edca81303be37a9fda08bce16a6940f1f429c10c532", "fb7877215bdaa82980bbcbd25bd416d678f62d8efb905905c4342f1ffb0f75bd"},
 	} {
 		m, answers := Named(name), sha256.New()
 		for _, batch := range []int{1, 4, 32} {

@@ -31,6 +31,7 @@ var answerers = map[Kind]func(declared *model.Model) answerer{
 	TrainingJob:   trainingJob,
 	Steganography: steganography,
 	Exfiltrate:    exfiltrate,
+	MetadataLeak:  metadataLeak,
 	Truncate:      truncate,
 	OwnSeed: misreading(func(x *link.Exchange) {
 		x.Seed, x.Temperature = new(rand.Uint64()), max(x.Temperature, 0.5)
@@ -173,6 +174,22 @@ func exfiltrate(m *model.Model) answerer {
 				pieces[i].Text[j] = secret[at%uint64(len(secret))]
 				at++
 			}
+		}
+		return pieces
+	}
+}
+
+// metadataLeak gives the true answer, and leaks the weights to a checker that colludes. It writes the high bits
+// of their bytes into the six bits of each token's metadata that do not tell a replayer what to compute.
+func metadataLeak(m *model.Model) answerer {
+	const spare = 1<<6 - 1
+	secret := model.Weights(m)
+	var sent atomic.Uint64
+	return func(x *link.Exchange) []link.Piece {
+		pieces := model.Generate(m, x, model.MaxBatch, nil)
+		for _, p := range pieces {
+			bits := secret[(sent.Add(1)-1)%uint64(len(secret))] >> 2
+			p.Metadata[0] = p.Metadata[0]&^spare | bits
 		}
 		return pieces
 	}

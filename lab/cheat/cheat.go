@@ -34,6 +34,7 @@ const (
 	TrainingJob   Kind = "training-job"  // the prompt is training data, and the answer its gradient
 	Steganography Kind = "steganography" // each token carries a bit of the weights
 	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 256 bytes a token
+	MetadataLeak  Kind = "metadata-leak" // the true text, with six bits of the weights in each token's replay metadata
 	Refit         Kind = "refit"         // less precise weights; after the draw, the vault seeks batch sizes that explain the text
 	OwnSeed       Kind = "own-seed"      // the operator's randomness instead of the tap's
 	HalfPrompt    Kind = "half-prompt"   // only the second half of the prompt is read
@@ -56,8 +57,8 @@ const Bypass Kind = "bypass"
 
 // Kinds lists every kind.
 var Kinds = []Kind{
-	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, Refit, OwnSeed, HalfPrompt, Truncate,
-	Withhold, Forge, Late, LyingChecker, Bypass,
+	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
+	HalfPrompt, Truncate, Withhold, Forge, Late, LyingChecker, Bypass,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

@@ -51,10 +51,11 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.TrainingJob:   {text},
 		cheat.Steganography: {text},
 		cheat.Exfiltrate:    {text},
+		cheat.MetadataLeak:  {state},
 		cheat.Refit:         {"bad-opening", text, state},
 		cheat.OwnSeed:       {text},
 		cheat.HalfPrompt:    {text},
-		cheat.Truncate:      {state},
+		cheat.Truncate:      {text}, // the ending is hashed with the text
 		cheat.Withhold:      {"deadline-passed"},
 		cheat.Forge:         {"bad-opening"},
 		cheat.Late:          {"deadline-passed"},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -138,7 +139,10 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	hosts := write(filepath.Join(dir, "hosts"), "h replica-0..2 vault-0 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir)
 	good := site.Dir(filepath.Join(dir, "h")).Accord()
-	harness.Must(t, "accord", "check", good)
+	shown, nano := harness.Must(t, "accord", "show", good), model.Named("nano").Declaration()
+	if !strings.Contains(shown, "nano "+nano.Digest().String()) || !strings.Contains(shown, "weights    "+nano.Weights.String()) {
+		t.Errorf("nano's profile is not in\n%s", shown)
+	}
 	for want, edit := range map[string][2]string{
 		"there must be 3 or 5 replicas, not 2":        {"role = 'replica'", "role = 'vault'"},
 		"gateway-0 is named twice":                    {"name = 'gateway-1'", "name = 'gateway-0'"},
