@@ -1,0 +1,213 @@
+// Package soak finds out whether an engine can be audited. It keeps one server busy with hostile requests, as a
+// gateway would, and replays each answer on another, as a checker would. A few known answers are not enough for
+// that: an engine can pass dozens of requests, and still differ on one in a thousand.
+//
+// cases.go makes the requests, which can also be sent to a running cluster.
+package soak
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine"
+	"github.com/tapseal/tapseal/link"
+)
+
+// Config describes a soak.
+type Config struct {
+	Model         *audit.Model // its known answers are not used
+	Serve, Replay *engine.Server
+	Authorization string // for the serving engine
+	Requests      int
+	Concurrency   int
+	Seed          uint64
+}
+
+// An Outcome is what became of one case.
+type Outcome uint8
+
+const (
+	Replayed Outcome = iota // the replay gave the same bits
+	Refused                 // the serving engine declined a request that it may decline, and gave no output
+	Differed                // the replay gave something else, so an honest operator would have been accused
+	Failed                  // an engine gave an error that the case does not explain
+	outcomes
+)
+
+// A Result is the outcome of one case.
+type Result struct {
+	Number  int
+	Case    *Case
+	Outcome Outcome
+	Detail  string // what differed or failed
+}
+
+// Counts are numbers of cases by outcome.
+type Counts [outcomes]int
+
+// A Report is the results of a soak, in the order of their cases.
+type Report []Result
+
+// Count counts the cases of one kind, or all of them if kind is empty.
+func (r Report) Count(kind string) (c Counts) {
+	for _, result := range r {
+		if kind == "" || result.Case.Kind == kind {
+			c[result.Outcome]++
+		}
+	}
+	return c
+}
+
+// Kinds returns the kinds of the cases.
+func (r Report) Kinds() (kinds []string) {
+	for _, result := range r {
+		if !slices.Contains(kinds, result.Case.Kind) {
+			kinds = append(kinds, result.Case.Kind)
+		}
+	}
+	return kinds
+}
+
+// Problems returns the cases that differed or failed.
+func (r Report) Problems() Report {
+	return slices.DeleteFunc(slices.Clone(r), func(result Result) bool { return result.Outcome < Differed })
+}
+
+// Passed reports whether there were answers, and all of them replayed.
+func (r Report) Passed() bool { return r.Count("")[Replayed] > 0 && len(r.Problems()) == 0 }
+
+// Run runs a soak. It returns an error only if ctx ends, or the serving engine is not there.
+func Run(ctx context.Context, c Config) (Report, error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	digest := c.Model.Digest()
+	pool := engine.NewPool(ctx, engine.PoolConfig{
+		Servers: []*engine.Server{c.Serve}, Unchecked: true, Log: slog.New(slog.DiscardHandler),
+		Model: func() (*audit.Model, audit.Hash) { return c.Model, digest },
+	})
+	if pool.InService() == 0 {
+		return nil, fmt.Errorf("no engine answers at %s; check the URL, and the key if it needs one", c.Serve)
+	}
+
+	// Replays are a stage of their own, so that a slow replay does not thin out the serving engine's batches.
+	report := make(Report, c.Requests)
+	answered := make(chan func(), c.Requests)
+	var replays sync.WaitGroup
+	for range max(c.Concurrency/4, 1) {
+		replays.Go(func() {
+			for replay := range answered {
+				replay()
+			}
+		})
+	}
+	var serving errgroup.Group
+	serving.SetLimit(c.Concurrency)
+	for i := 0; i < c.Requests && ctx.Err() == nil; i++ {
+		serving.Go(func() error {
+			r := &report[i]
+			r.Number, r.Case = i, NewCase(c.Model, c.Seed, i)
+			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Authorization: c.Authorization}
+			rand.Read(x.TextSalt[:])
+			answer, extents := serve(ctx, pool, x, r.Case.CutAfter)
+			answered <- func() { r.Outcome, r.Detail = judge(ctx, c.Replay.Replayer(c.Model), r.Case, x, answer, extents) }
+			return nil
+		})
+	}
+	serving.Wait()
+	close(answered)
+	replays.Wait()
+	return report, ctx.Err()
+}
+
+// serve returns an exchange's answer as a tap would commit it, with the extent of the answer after each piece.
+// If cutAfter is positive, the client hangs up after that many pieces.
+func serve(ctx context.Context, e link.Engine, x *link.Exchange, cutAfter int) (answer *link.Piece, extents []link.Extent) {
+	answer = new(link.Piece)
+	ended := make(chan struct{})
+	cancel := e.Start(x, func(p *link.Piece) {
+		if answer.Finish != audit.Open {
+			return
+		}
+		answer.Extend(p)
+		extents = append(extents, answer.Extent())
+		if answer.Finish == audit.Open && len(extents) == cutAfter {
+			answer.Finish = audit.Cancelled
+		}
+		if answer.Finish != audit.Open {
+			close(ended)
+		}
+	})
+	defer context.AfterFunc(ctx, cancel)()
+	<-ended
+	cancel()
+	return answer, extents
+}
+
+// judge replays an answer, and compares every hash of it that a sample could fall on.
+func judge(ctx context.Context, r link.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
+	switch f := answer.Finish; {
+	case f.Complete() || f == audit.Cancelled:
+	case !c.MayBeRefused || f != audit.Rejected && f != audit.ContextTooLong:
+		return Failed, fmt.Sprintf("the serving engine ended it as %q", f)
+	}
+	if answer.Size() == 0 {
+		return Refused, ""
+	}
+	var (
+		accord   audit.Accord // only its id goes into the hashes, and any will do
+		recorder = recorder{Replayer: r}
+		job      = link.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: extents}
+	)
+	hashes, _, err := job.Run(ctx, &accord, &recorder)
+	if err != nil {
+		return Failed, fmt.Sprintf("the replay failed: %v", engine.Explain(err))
+	}
+	if !slices.Equal(hashes, link.HashPrefixes(&accord, x, answer, extents)) {
+		return Differed, difference(answer, &recorder.answer)
+	}
+	return Replayed, ""
+}
+
+// A recorder keeps what a replayer emits.
+type recorder struct {
+	link.Replayer
+	answer link.Piece
+}
+
+func (r *recorder) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	return r.Replayer.Replay(ctx, x, metadata, func(p *link.Piece) bool {
+		r.answer.Extend(p)
+		return emit(p)
+	})
+}
+
+// difference says in what way two answers differ.
+func difference(served, replayed *link.Piece) string {
+	at := commonPrefix(served.Text, replayed.Text)
+	switch {
+	case at < len(served.Text) || served.Finish.Complete() && at < len(replayed.Text):
+		around := func(text []byte) []byte { return text[max(at-16, 0):min(at+24, len(text))] }
+		return fmt.Sprintf("the text differs from byte %d: served %q, replayed %q", at, around(served.Text), around(replayed.Text))
+	case served.Finish.Complete() && (served.Finish != replayed.Finish || served.Usage != replayed.Usage):
+		return fmt.Sprintf("the ending differs: served %v %+v, replayed %v %+v", served.Finish, served.Usage, replayed.Finish, replayed.Usage)
+	case !bytes.HasPrefix(replayed.Metadata, served.Metadata):
+		return "the text is the same, but the bits of its log-probabilities differ"
+	}
+	return "the text is the same, but the engines report its tokens at different points of the stream"
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
