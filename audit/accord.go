@@ -165,7 +165,7 @@ func (t *Terms) check() error {
 	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
 	want(len(t.Models) > 0, "the accord declares no model")
 	for i, m := range t.Models {
-		errs = append(errs, m.check())
+		errs = append(errs, m.Check())
 		want(!slices.ContainsFunc(t.Models[:i], func(o Model) bool { return o.Name == m.Name }), "model %s is declared twice", m.Name)
 	}
 	roles, owners, count := map[string]Role{}, map[Key]string{t.Operator: "the operator"}, map[Role]int{}

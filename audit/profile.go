@@ -125,8 +125,8 @@ func (k *KnownAnswer) code(c *canon.Coder) {
 // validModelName allows the names that model hubs use, such as "meta-llama/Llama-3.1-8B-Instruct".
 var validModelName = regexp.MustCompile(`^[A-Za-z0-9][\w.:@+-]*(/[A-Za-z0-9][\w.:@+-]*)*$`)
 
-// check validates a model's declaration. It reports every problem, and not only the first.
-func (m *Model) check() error {
+// Check validates a model's declaration. It reports every problem, and not only the first.
+func (m *Model) Check() error {
 	var errs []error
 	want := func(ok bool, format string, args ...any) {
 		if !ok {

@@ -20,6 +20,9 @@ import (
 
 type demoCmd struct {
 	Stay bool `help:"Afterwards keep the cluster and its console up, until Ctrl-C."`
+
+	engineFlags `group:"For a real engine"`
+	CheatEngine string `group:"For a real engine" placeholder:"URL" help:"A server with other weights, which the operator then passes off as the model of --engine."`
 }
 
 const (
@@ -30,12 +33,15 @@ const (
 // Run audits one operator twice: while it is honest, and after it has restarted
 // its gateways to cheat.
 func (c demoCmd) Run(ctx context.Context) error {
+	if c.CheatEngine != "" && len(c.Engine) == 0 {
+		return errors.New("--cheat-engine needs --engine and --replay-engine")
+	}
 	dir, err := os.MkdirTemp("", "tapseal-demo-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	d := &demo{up: upCmd{Dir: dir, Restart: true, New: shapeFlags{
+	d := &demo{up: upCmd{Dir: dir, Restart: true, engineFlags: c.engineFlags, New: shapeFlags{
 		Taps: 2, Replicas: 3, Vaults: 9, Replayers: 1,
 		planFlags: planFlags{
 			Name: "demo", Models: []string{"nano", "small"},
@@ -59,8 +65,13 @@ func (c demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 
-	fmt.Println("2. The operator cheats: one answer in five comes from another model, under the same name.")
-	d.up.Cheat = []string{"other-model=0.2"}
+	if c.CheatEngine != "" {
+		fmt.Println("2. The operator cheats: it serves other weights under the same name, and switches off its own check of them.")
+		d.swapEngine(c.CheatEngine)
+	} else {
+		fmt.Println("2. The operator cheats: one of the stand-in's answers in five comes from another model, under the same name.")
+		d.up.Cheat = []string{"other-model=0.2"}
+	}
 	return d.whileUp(ctx, func(ctx context.Context) error {
 		verdicts, err := d.audit(ctx)
 		if err != nil {
@@ -123,20 +134,31 @@ func (d *demo) showStanding(ctx context.Context) error {
 	return nil
 }
 
-// audit sends traffic. It then waits for each epoch to close, which means that all its samples have verdicts,
-// and prints a line about it. It stops after the epoch that was still unsealed when the traffic ended. It
-// returns the sum of those epochs' verdicts.
-func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
+// send sends traffic to the real engine, or else to the stand-in. Only the stand-in can be given a --cheat.
+func (d *demo) send(ctx context.Context) error {
+	if len(d.up.Engine) > 0 && len(d.up.Cheat) == 0 {
+		return d.sendToEngine(ctx)
+	}
 	result, err := load.Run(ctx, load.Config{
 		Links: d.manifest.Links, Accord: d.self.Accord(), Rate: demoRate, Duration: demoTraffic,
 		Seed: rand.Uint64(), Unstreamed: 0.2,
 		Progress: func(n load.Counts) { fmt.Printf("   %5d answers released, each with a valid receipt\n", n.Answered) },
 	})
 	if err != nil {
-		return sum, err
+		return err
 	}
 	if n := result.Counts(); n.Wrong > 0 {
-		return sum, verificationError{fmt.Errorf("%d answers were wrong", n.Wrong)}
+		return verificationError{fmt.Errorf("%d answers were wrong", n.Wrong)}
+	}
+	return nil
+}
+
+// audit sends traffic. It then waits for each epoch to close, which means that all its samples have verdicts,
+// and prints a line about it. It stops after the epoch that was still unsealed when the traffic ended. It
+// returns the sum of those epochs' verdicts.
+func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
+	if err := d.send(ctx); err != nil {
+		return sum, err
 	}
 	reader := clientFlags{Dir: d.up.Dir}.reader(d.self)
 	status, err := ledger.New(d.self).Status(ctx)

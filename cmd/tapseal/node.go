@@ -43,7 +43,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	})
 }
 
-// runBare serves the small built-in model (the stand-in) at a tap's address, with no audit.
+// runBare serves the declared models at a tap's address, with no audit.
 func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if self.Node().Role != audit.Tap {
 		return fmt.Errorf("--bare needs a tap's key, but this is the key of %s", self.Name)
@@ -60,8 +60,12 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	for _, m := range self.Accord().Models {
 		models = append(models, &m)
 	}
-	engine := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
-	defer engine.Close()
+	standIn := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
+	defer standIn.Close()
+	engine, err := c.Role.Route(ctx, self, standIn)
+	if err != nil {
+		return err
+	}
 	self.SetReady(func() error { return nil })
 	return bare.Serve(ctx, listener, engine, models, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
 }

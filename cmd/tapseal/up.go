@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/lab/cheat"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -26,7 +27,16 @@ type upCmd struct {
 	Bare     bool     `help:"Serve the model with no audit, as a baseline for what the audit costs."`
 	NodeFlag []string `sep:"none" placeholder:"WHO=FLAG" help:"Give a flag of \"tapseal node\" to a role or to one node."`
 
-	New shapeFlags `embed:"" group:"For a new cluster"`
+	engineFlags `group:"For a real engine"`
+	New         shapeFlags `embed:"" group:"For a new cluster"`
+}
+
+// engineFlags name the outside inference servers of a cluster on this machine.
+type engineFlags struct {
+	Engine              []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Declare the model NAME, and serve it from this OpenAI-compatible server. Repeat it to spread over several."`
+	ReplayEngine        []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Replay NAME on this server, from which a new cluster also takes the profile. Repeat it to deal several to the replayers."`
+	EngineKeyFile       string           `type:"existingfile" placeholder:"FILE" help:"A file with the API key of the servers of --engine, for the gateways' own checks."`
+	ReplayEngineKeyFile string           `type:"existingfile" placeholder:"FILE" help:"A file with the API key of the servers of --replay-engine."`
 }
 
 // shapeFlags describe a new cluster on this machine.
@@ -69,6 +79,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 		return err
 	}
 	opts := cluster.Options{Flags: map[string][]string{}, Restart: c.Restart, Bare: c.Bare, Log: log, Serving: serving}
+	opts.Engines = cluster.Engines{Serve: c.Engine, ServeKeyFile: c.EngineKeyFile, Replay: c.ReplayEngine, ReplayKeyFile: c.ReplayEngineKeyFile}
 	give := func(flag string, to ...string) {
 		for _, who := range to {
 			opts.Flags[who] = append(opts.Flags[who], flag)

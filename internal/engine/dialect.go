@@ -170,7 +170,7 @@ func (e *apiError) status() int {
 }
 
 var (
-	errUnauthorized = &refusal{reason: audit.Unauthorized, what: "the engine wants another API key; see --engine-key-file and --replay-engine-key-file"}
+	errUnauthorized = &refusal{reason: audit.Unauthorized, what: "the engine wants another API key; --help lists the flags for key files"}
 
 	// Only llama.cpp has a type for this error. The others must be known by their wording.
 	contextTooLong = regexp.MustCompile(`exceed_context_size_error|maximum context length|model's context length|maximum model length|maximum allowed length`)

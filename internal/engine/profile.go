@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"strings"
 
@@ -42,25 +44,23 @@ var featurePrompts = map[audit.Feature]string{
 // greyPNG is a grey square of 32 by 32 pixels.
 const greyPNG = "iVBORw0KGgoAAAANSUhEUgAAACAAAAAgCAAAAABWESUoAAAAFklEQVR42mNoIAAYRhWMKhhVMFIVAABCAAAfN5c2AAAAAABJRU5ErkJggg=="
 
-// Describe makes the profile of the model that a server runs, as far as the server can tell it. The rest is for
-// people to fill in: the hashes of the weights and the tokenizer, the flags and the hardware. weightsPath is
-// where the server says that its weights are, if it does.
-func (s *Server) Describe(ctx context.Context, name string) (m *audit.Model, weightsPath string, err error) {
+// Describe makes the profile of the model that a server runs, as far as the server can tell it. No server tells its
+// flags and its hardware, and the weights are hashed only if they are one file on this machine.
+func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error) {
 	st, err := s.status(ctx, name)
 	if err != nil {
-		return nil, "", fmt.Errorf("is an engine running at %s? %w", s, err)
+		return nil, fmt.Errorf("is an engine running at %s? %w", s, err)
 	}
 	if st.engine == "" || st.context == 0 {
-		return nil, "", fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, LlamaCpp, VLLM, SGLang)
+		return nil, fmt.Errorf("%s/v1/models is not that of %s, %s or %s, with the size of its context", s, LlamaCpp, VLLM, SGLang)
 	}
-	m = &audit.Model{Name: name, Profile: audit.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
-	weightsPath, err = s.describeBuild(ctx, m)
-	if err != nil {
-		return nil, "", err
+	m := &audit.Model{Name: name, Profile: audit.Profile{Engine: st.engine, Context: st.context, MetadataPerToken: metadataPerToken}}
+	if err := s.describeBuild(ctx, m); err != nil {
+		return nil, err
 	}
 	for _, prompt := range plainPrompts {
 		if err := s.addKnownAnswer(ctx, m, prompt); err != nil {
-			return nil, "", fmt.Errorf("the engine at %s cannot answer a plain request (if its chat template calls strftime_now, see docs/engines.md): %w", s, Explain(err))
+			return nil, fmt.Errorf("the engine at %s cannot answer a plain request (if its chat template calls strftime_now, see docs/engines.md): %w", s, Explain(err))
 		}
 	}
 	m.Accepts = slices.Clone(audit.Features)
@@ -72,14 +72,14 @@ func (s *Server) Describe(ctx context.Context, name string) (m *audit.Model, wei
 		if r, ok := errors.AsType[*refusal](err); ok && r.reason == audit.Rejected {
 			m.Accepts = slices.DeleteFunc(m.Accepts, func(other audit.Feature) bool { return other == f })
 		} else if err != nil {
-			return nil, "", fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
+			return nil, fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
 		}
 	}
-	return m, weightsPath, nil
+	return m, nil
 }
 
-// describeBuild fills in what the server says about its build and its chat template.
-func (s *Server) describeBuild(ctx context.Context, m *audit.Model) (weightsPath string, err error) {
+// describeBuild fills in what the server says about its build, its chat template and its weights.
+func (s *Server) describeBuild(ctx context.Context, m *audit.Model) error {
 	var about struct {
 		Version   string `json:"version"`
 		BuildInfo string `json:"build_info"`
@@ -87,13 +87,34 @@ func (s *Server) describeBuild(ctx context.Context, m *audit.Model) (weightsPath
 		ModelPath string `json:"model_path"`
 	}
 	if err := s.get(ctx, dialects[m.Engine].aboutPath, &about); err != nil {
-		return "", err
+		return err
 	}
 	m.Build = about.Version + about.BuildInfo // each engine has one of them
 	if m.Engine == LlamaCpp {                 // SGLang gives only the template's name
 		m.Template = sha256.Sum256([]byte(about.Template))
 	}
-	return about.ModelPath, nil
+	if s.local {
+		m.Weights, _ = HashFile(about.ModelPath) // the server may be in a container, or have a folder of weights
+		m.Tokenizer = m.Weights
+	}
+	return nil
+}
+
+// HashFile returns the SHA-256 of a regular file.
+func HashFile(path string) (audit.Hash, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return audit.Hash{}, fmt.Errorf("%s is not a regular file", path)
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return audit.Hash{}, err
+	}
+	defer f.Close()
+	h := sha256.New()
+	if _, err := io.Copy(h, f); err != nil {
+		return audit.Hash{}, err
+	}
+	return audit.Hash(h.Sum(nil)), nil
 }
 
 // addKnownAnswer has the server answer a prompt, and adds that to the model's known answers.

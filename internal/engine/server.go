@@ -48,6 +48,7 @@ type Options struct {
 // A Server is a client of one inference server. It is safe for concurrent use.
 type Server struct {
 	url           string // without the /v1
+	local         bool   // it is on this machine
 	authorization string // for our own requests
 	timeout       time.Duration
 	client        *http.Client
@@ -60,6 +61,7 @@ func NewServer(address string, o Options) (*Server, error) {
 		return nil, fmt.Errorf("%q is not an engine's URL; write it like http://127.0.0.1:8080", address)
 	}
 	s := &Server{url: strings.TrimSuffix(strings.TrimRight(address, "/"), "/v1"), timeout: o.Timeout}
+	s.local = u.Hostname() == "localhost" || net.ParseIP(u.Hostname()).IsLoopback()
 	if s.timeout <= 0 {
 		s.timeout = DefaultTimeout
 	}
@@ -80,6 +82,9 @@ func NewServer(address string, o Options) (*Server, error) {
 }
 
 func (s *Server) String() string { return s.url }
+
+// Authorization returns the HTTP header that carries the server's key, or "" if it has none.
+func (s *Server) Authorization() string { return s.authorization }
 
 // A refusal is an error with which a server, or the adapter, declines an exchange. Any other error means that
 // the server has failed.

@@ -23,6 +23,7 @@ import (
 // Flags are the command-line flags that only some roles use.
 type Flags struct {
 	daemon.TLSFlags
+	EngineFlags
 	MaxRate  float64 `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
 	Capacity int64   `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token    string  `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
@@ -51,7 +52,11 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		if role != audit.Checker {
 			return fmt.Errorf("--replayer needs a checker's key, but this is the key of %s", self.Name)
 		}
-		return checker.RunReplayer(ctx, self, model.Replayer)
+		engines, err := f.replayers()
+		if err != nil {
+			return err
+		}
+		return checker.RunReplayer(ctx, self, engines)
 	}
 	switch role {
 	case audit.Tap:
@@ -75,11 +80,16 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	}
 }
 
-// runGateway runs a gateway with the stand-in, the small CPU model that takes the place of a real one.
+// runGateway runs a gateway with its outside engines, and with the stand-in, a small model that is built in.
 func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) error {
 	standIn := model.NewEngine(model.Options{Pace: f.Pace, Metrics: self.Metrics})
 	defer standIn.Close()
-	var engine link.Engine = standIn
+	watching, stop := context.WithCancel(context.WithoutCancel(ctx)) // the gateway drains after ctx has ended
+	defer stop()
+	engine, err := f.Route(watching, self, standIn)
+	if err != nil {
+		return err
+	}
 	if hooks.WrapEngine != nil {
 		engine = hooks.WrapEngine(engine)
 	}

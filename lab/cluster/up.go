@@ -17,7 +17,7 @@ import (
 	"github.com/tapseal/tapseal/internal/site"
 )
 
-// Options configure one run of a cluster. They are not saved, so they may differ from run to run.
+// Options configure one run of a cluster. Except for Engines they are not saved, so they may differ from run to run.
 //
 // A lab cluster runs every role as "tapseal node", which is what tapseald and tapseal-tap run, plus the lab's cheats.
 type Options struct {
@@ -25,6 +25,7 @@ type Options struct {
 	Restart bool                // start a node again when it dies
 	Bare    bool                // run only an unaudited server at each tap's address, as a baseline
 	Bypass  bool                // cheat: put an unaudited server at the address of a tap that dies
+	Engines Engines
 	Log     *slog.Logger
 
 	// Serving is called once every node is ready and cluster.json is written.
@@ -59,6 +60,9 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 		return err
 	}
 	if _, err := os.Stat(layoutFile(d)); errors.Is(err, fs.ErrNotExist) {
+		if plan.Models, err = opts.Engines.declare(ctx, plan.Models); err != nil {
+			return err
+		}
 		if plan.HTTPS && !opts.givesCertificate() {
 			if err := writeCertificate(d, plan.Hosts); err != nil {
 				return err
@@ -68,6 +72,9 @@ func Up(ctx context.Context, dir string, plan site.Plan, opts Options) error {
 		if err := create(plan, sameFolder); err != nil {
 			return err
 		}
+	}
+	if err := opts.Engines.remember(d); err != nil {
+		return err
 	}
 	manifest, err := plannedManifest(d, opts)
 	if err != nil {
@@ -109,7 +116,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		// The prefix, if there is one, is a wrapper command such as taskset.
 		n.Argv = slices.Concat(at.Prefix,
 			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},
-			opts.Flags[role], opts.Flags[n.Name])
+			opts.Engines.flags(n.Name), opts.Flags[role], opts.Flags[n.Name])
 		switch {
 		case opts.Bare && role != "tap":
 			continue

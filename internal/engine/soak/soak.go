@@ -26,7 +26,6 @@ import (
 type Config struct {
 	Model         *audit.Model // its known answers are not used
 	Serve, Replay *engine.Server
-	Authorization string // for the serving engine
 	Requests      int
 	Concurrency   int
 	Seed          uint64
@@ -115,7 +114,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 		serving.Go(func() error {
 			r := &report[i]
 			r.Number, r.Case = i, NewCase(c.Model, c.Seed, i)
-			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Authorization: c.Authorization}
+			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Authorization: c.Serve.Authorization()}
 			rand.Read(x.TextSalt[:])
 			answer, extents := serve(ctx, pool, x, r.Case.CutAfter)
 			answered <- func() { r.Outcome, r.Detail = judge(ctx, c.Replay.Replayer(c.Model), r.Case, x, answer, extents) }

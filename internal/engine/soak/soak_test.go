@@ -24,7 +24,7 @@ func soak(t *testing.T, serve, replay enginetest.Config, requests int) Report {
 	c.Serve, _ = engine.NewServer(enginetest.Start(t, serve).URL, engine.Options{})
 	c.Replay, _ = engine.NewServer(enginetest.Start(t, replay).URL, engine.Options{})
 	var err error
-	c.Model, _, err = c.Replay.Describe(t.Context(), "wordnet")
+	c.Model, err = c.Replay.Describe(t.Context(), "wordnet")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,84 @@
+package roles
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/link"
+)
+
+// EngineFlags say which outside servers run the declared models. The stand-in needs none.
+type EngineFlags struct {
+	Engine              []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Gateway: serve the declared model NAME from this inference server. Repeat it for more models, or for more servers of one."`
+	EngineKeyFile       string           `type:"path" placeholder:"FILE" help:"Gateway: a file with its servers' API key, for checking them. Clients' requests carry their own."`
+	SkipEngineCheck     bool             `help:"Gateway: use servers without checking the known answers. One that differs from its profile then earns mismatches."`
+	ReplayEngine        []engine.Address `sep:"none" placeholder:"NAME=URL" help:"Replayer: replay the declared model NAME on this inference server. Repeat it for more models."`
+	ReplayEngineKeyFile string           `type:"path" placeholder:"FILE" help:"Replayer: a file with its servers' API key."`
+	EngineTimeout       time.Duration    `default:"1m" help:"Gateway or replayer: how long a server may take over a token, the first included."`
+}
+
+// Route returns an engine that sends the models of --engine to their servers, and all others to the stand-in.
+// It watches the servers until ctx ends.
+func (f EngineFlags) Route(ctx context.Context, self *node.Self, standIn link.Engine) (link.Engine, error) {
+	if len(f.Engine) == 0 {
+		return standIn, nil
+	}
+	servers, err := engine.Connect(f.Engine, f.EngineKeyFile, f.EngineTimeout)
+	if err != nil {
+		return nil, err
+	}
+	r := router{pools: map[string]*engine.Pool{}, standIn: standIn}
+	for name := range servers {
+		pool := engine.NewPool(ctx, engine.PoolConfig{
+			Servers: servers[name], Unchecked: f.SkipEngineCheck, Log: self.Log.With("model", name),
+			Model: func() (*audit.Model, audit.Hash) { return self.Accord().Model(name) },
+		})
+		r.pools[name] = pool
+		self.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "tapseal_gateway_engines_in_service", Help: "Inference servers that are taking a model's exchanges.",
+			ConstLabels: prometheus.Labels{"model": name},
+		}, func() float64 { return float64(pool.InService()) }))
+	}
+	return r, nil
+}
+
+type router struct {
+	pools   map[string]*engine.Pool // by model name
+	standIn link.Engine             // it refuses the models that it does not have
+}
+
+func (r router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	if pool := r.pools[x.Model]; pool != nil {
+		return pool.Start(x, emit)
+	}
+	return r.standIn.Start(x, emit)
+}
+
+// replayers returns the function by which a replayer finds the engine of a declared model.
+//
+// A replayer has one server for each model. If it spread its jobs over several, the known answers that it checks
+// after a difference could come from another server than the one that differed.
+func (f EngineFlags) replayers() (func(*audit.Model) link.Replayer, error) {
+	servers, err := engine.Connect(f.ReplayEngine, f.ReplayEngineKeyFile, f.EngineTimeout)
+	if err != nil {
+		return nil, err
+	}
+	for name := range servers {
+		if len(servers[name]) > 1 {
+			return nil, fmt.Errorf("--replay-engine names %s twice; run one replayer for each of its servers", name)
+		}
+	}
+	return func(m *audit.Model) link.Replayer {
+		if s := servers[m.Name]; s != nil && engine.Serves(&m.Profile) {
+			return s[0].Replayer(m)
+		}
+		return model.Replayer(m)
+	}, nil
+}

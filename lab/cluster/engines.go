@@ -1,0 +1,94 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine"
+	"github.com/tapseal/tapseal/internal/site"
+)
+
+// Engines are the outside inference servers that a cluster uses. A cluster cannot work without them, so unlike
+// its other options they are saved, in engines.json. Each side, serving and replaying, is kept until a later run
+// gives that side anew.
+type Engines struct {
+	Serve         []engine.Address `json:"serve"` // every gateway uses all of them
+	ServeKeyFile  string           `json:"serve_key_file"`
+	Replay        []engine.Address `json:"replay"` // each model's are dealt to the replayers in turn
+	ReplayKeyFile string           `json:"replay_key_file"`
+}
+
+// declare returns the given models, and those of the replay engines that are not among them. It takes each new
+// model's profile from its first replay engine.
+func (e Engines) declare(ctx context.Context, models []audit.Model) ([]audit.Model, error) {
+	servers, err := engine.Connect(e.Replay, e.ReplayKeyFile, 0)
+	if err != nil {
+		return nil, err
+	}
+	for _, at := range slices.Concat(e.Replay, e.Serve) {
+		i := slices.IndexFunc(models, func(m audit.Model) bool { return m.Name == at.Model })
+		switch {
+		case i >= 0 && !engine.Serves(&models[i].Profile):
+			return nil, fmt.Errorf("%s is the name of a stand-in model; give the engine's model another", at.Model)
+		case i >= 0:
+		case servers[at.Model] == nil:
+			return nil, fmt.Errorf("--engine %s needs --replay-engine %s=URL, a server on which the checkers replay it", at, at.Model)
+		default:
+			m, err := servers[at.Model][0].Describe(ctx, at.Model)
+			if err != nil {
+				return nil, err
+			}
+			models = append(slices.Clip(models), *m)
+		}
+	}
+	return models, nil
+}
+
+// remember fills in what e leaves out from the folder's last run, and saves the result for the next.
+func (e *Engines) remember(d site.Dir) error {
+	path := filepath.Join(string(d), "engines.json")
+	var last Engines
+	if err := readJSON(path, &last); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(e.Serve) == 0 {
+		e.Serve, e.ServeKeyFile = last.Serve, cmp.Or(e.ServeKeyFile, last.ServeKeyFile)
+	}
+	if len(e.Replay) == 0 {
+		e.Replay, e.ReplayKeyFile = last.Replay, cmp.Or(e.ReplayKeyFile, last.ReplayKeyFile)
+	}
+	if len(e.Serve)+len(e.Replay) == 0 {
+		return nil
+	}
+	return writeJSON(path, e)
+}
+
+// flags returns the flags of "tapseal node" that tell the named node of its engines.
+func (e Engines) flags(name string) (flags []string) {
+	switch role, number := site.SplitName(name); role {
+	case "gateway", "tap": // a tap's process runs the model when it is a bare server
+		for _, at := range e.Serve {
+			flags = append(flags, "--engine="+at.String())
+		}
+		if e.ServeKeyFile != "" {
+			flags = append(flags, "--engine-key-file="+e.ServeKeyFile)
+		}
+	case site.Replayer:
+		for _, at := range e.Replay {
+			peers := slices.DeleteFunc(slices.Clone(e.Replay), func(other engine.Address) bool { return other.Model != at.Model })
+			if flag := "--replay-engine=" + peers[number%len(peers)].String(); !slices.Contains(flags, flag) {
+				flags = append(flags, flag)
+			}
+		}
+		if e.ReplayKeyFile != "" {
+			flags = append(flags, "--replay-engine-key-file="+e.ReplayKeyFile)
+		}
+	}
+	return flags
+}
