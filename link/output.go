@@ -2,9 +2,9 @@ package link
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
@@ -127,16 +127,12 @@ func (e *Encoder) check(text []byte) bool {
 
 // cutRun divides text before its first marker.
 func cutRun(text []byte) (run, rest []byte) {
-	// Skip eight bytes at a time while none is a marker, which is a byte whose five highest bits are set.
-	i := 0
-	for ; i+8 <= len(text); i += 8 {
-		w := binary.LittleEndian.Uint64(text[i:])
-		if w&(w<<1)&(w<<2)&(w<<3)&(w<<4)&0x8080808080808080 != 0 {
-			break
-		}
+	if utf8.Valid(text) { // far faster than the search below, and it too stops at the first marker
+		return text, nil
 	}
-	for i < len(text) && text[i] < firstMarker {
-		i++
+	i := slices.IndexFunc(text, func(b byte) bool { return b >= firstMarker })
+	if i < 0 {
+		return text, nil
 	}
 	return text[:i], text[i:]
 }

@@ -3,6 +3,7 @@ package openai
 import (
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/link"
@@ -13,21 +14,23 @@ import (
 
 // A chatEncoder writes the body of one response.
 type chatEncoder struct {
-	head         []byte // the start of each of the response's JSON objects, up to its choices
+	head         []byte // the start of each of the response's JSON objects or server-sent events, up to its choices
 	includeUsage bool
 	begun        bool // a chunk of the stream has been written
 	calls        int  // how many tool calls have been written
+	inContent    bool // the last event of the stream was content
 	events       link.Decoder
-	room         [128]byte // holds head, unless the model's name is long
+	room         [144]byte // holds head, unless the model's name is long
 }
 
 func (chat) newEncoder(q *request) encoder {
 	e := &chatEncoder{includeUsage: q.includeUsage}
-	b := appendID(append(e.room[:0], `{"id":`...), "chatcmpl-")
-	b = append(b, `,"object":"chat.completion`...)
+	b, object := e.room[:0], "chat.completion"
 	if q.Stream {
-		b = append(b, ".chunk"...)
+		b, object = append(b, "data: "...), "chat.completion.chunk"
 	}
+	b = appendID(append(b, `{"id":`...), "chatcmpl-")
+	b = append(append(b, `,"object":"`...), object...)
 	b = strconv.AppendInt(append(b, `","created":`...), time.Now().Unix(), 10)
 	b = AppendString(append(b, `,"model":`...), q.Model)
 	e.head = append(b, `,"choices":[`...)
@@ -87,17 +90,21 @@ func appendNewCall(b, name, arguments []byte) []byte {
 
 func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 	const moreToCome = `},"finish_reason":null}]}` + "\n\n"
-	open, last := false, link.Content // whether a delta is still open, and the kind of its event
+	if e.inContent && len(p.Text) > 0 && !p.Finish.Complete() && utf8.Valid(p.Text) { // only more content, as in most pieces
+		b = append(append(b, e.head...), `{"index":0,"delta":{"content":"`...)
+		return append(appendEscaped(b, p.Text), `"`+moreToCome...)
+	}
+	open := false // whether the last event's delta is still open
 	for event := range e.events.Events(p.Text) {
 		if open {
 			b = append(b, moreToCome...)
 		}
 		b = e.appendDelta(separate(e.openDelta(b)), event)
-		open, last = true, event.Kind
+		open, e.inContent = true, event.Kind == link.Content
 	}
 	// The finish reason may share a chunk with content. But some clients act on a tool call only once they
 	// get a chunk without it.
-	if open && last != link.Content && p.Finish.Complete() {
+	if open && !e.inContent && p.Finish.Complete() {
 		b, open = append(b, moreToCome...), false
 	}
 	if !open {
@@ -108,7 +115,7 @@ func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 	}
 	b = append(AppendString(append(b, `},"finish_reason":`...), chatFinish(p.Finish, e.calls)), "}]}\n\n"...)
 	if e.includeUsage {
-		b = append(append(append(b, "data: "...), e.head...), ']')
+		b = append(append(b, e.head...), ']')
 		b = append(appendChatUsage(b, p.Usage), "\n\n"...)
 	}
 	return b
@@ -116,7 +123,7 @@ func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 
 // openDelta begins a chunk, and stops inside its delta.
 func (e *chatEncoder) openDelta(b []byte) []byte {
-	b = append(append(append(b, "data: "...), e.head...), `{"index":0,"delta":{`...)
+	b = append(append(b, e.head...), `{"index":0,"delta":{`...)
 	if !e.begun {
 		b, e.begun = append(b, `"role":"assistant"`...), true
 	}

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
 	"github.com/tapseal/tapseal/audit"
@@ -30,7 +31,6 @@ var (
 	errNotFound = &Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions and GET /v1/models."}
 	errMethod   = &Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions and GET /v1/models."}
 	errTooLarge = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
-	errTooLong  = &Error{Status: 400, Code: "invalid_value", Message: "The field max_tokens is above the accord's limit.", Param: "max_tokens"}
 	errStalled  = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
 	errBody     = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
 	errReceipts = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
@@ -40,6 +40,11 @@ var (
 	errToolChoice = &Error{Status: 400, Code: "invalid_value", Message: "The field tool_choice demands a tool that the field tools does not define.", Param: "tool_choice"}
 	errPromptSize = &Error{Status: 413, Code: "request_too_large", Message: "With its defaults filled in, the request is larger than the accord allows. Send fewer tools or messages."}
 )
+
+// tooManyTokens returns the error for a request that asks for a longer answer than the accord allows.
+func tooManyTokens(limit int) *Error {
+	return &Error{Status: 400, Code: "invalid_value", Param: "max_tokens", Message: fmt.Sprintf("The accord limits an answer to %d tokens. Ask for no more than that.", limit)}
+}
 
 // engineErrors has the errors for the finish reasons with which an engine blames the request. The engine's own
 // words never reach the client, since no replay could check them.

@@ -212,7 +212,7 @@ func (s *server) start(d dialect, body []byte, authorization, receipts string, w
 		return nil, e
 	}
 	if int(request.MaxTokens) > s.MaxTokens {
-		return nil, errTooLong
+		return nil, tooManyTokens(s.MaxTokens)
 	}
 	if len(request.Prompt) > s.MaxBody {
 		return nil, errPromptSize

@@ -165,7 +165,7 @@ func TestTheOfficialClientGetsAnAnswerAndItsReceipt(t *testing.T) {
 			got.Usage.CompletionTokens != 5 || got.Usage.TotalTokens != 7 || raw.Header.Get(openai.ReceiptHeader) != "R" {
 			s.Errorf("got %s with %v", got.RawJSON(), raw.Header)
 		}
-		if list, err := client.Models.List(s.Context()); err != nil || len(list.Data) != 1 || list.Data[0].ID != "nano" {
+		if list, err := client.Models.List(s.Context()); err != nil || len(list.Data) != 2 || list.Data[0].ID != "nano" {
 			s.Errorf("the models are %v, %v", list, err)
 		}
 	})
@@ -260,6 +260,10 @@ func TestBadInputNeverReachesTheBackend(t *testing.T) {
 		s.wantError(await(s.T, s.post("")), 400, "invalid_json")
 		s.wantError(await(s.T, s.post(strings.Replace(streamed, "nano", "Secret", 1))), 404, "model_not_found")
 		s.wantError(await(s.T, s.post(strings.Replace(streamed, "{", `{"max_tokens":11,`, 1))), 400, "invalid_value")
+		s.wantError(await(s.T, s.post(strings.Replace(streamed, `"nano"`, `"example/plain-1.5B","stop":"Secret"`, 1))), 400, "unsupported_by_model")
+		// These tools fit in the body, but not once their defaults are filled in.
+		tools := strings.Repeat(`,{"function":{"name":"f"}}`, 20)
+		s.wantError(await(s.T, s.post(strings.Replace(streamed, "{", `{"tools":[`+tools[1:]+"],", 1))), 413, "request_too_large")
 		s.wantError(await(s.T, s.post(streamed, openai.ReceiptsHeader, "Secret")), 400, "invalid_header")
 		s.wantError(await(s.T, s.post(streamed+strings.Repeat(" ", 1000))), 413, "request_too_large")
 		must := func(r *http.Response, err error) *http.Response {

@@ -30,14 +30,15 @@ type client struct {
 	conn *conn
 
 	// The request under way.
-	request link.Request
-	answer  openai.Answer
-	due     time.Time
-	sample  sample
-	covered int                 // how many bytes of the text a valid receipt covers
-	entry   openai.HistoryEntry // for the history: its Response is the part of the body that its Receipt covers
-	events  []byte              // for the history: the stream so far
-	buf     []byte              // the part of the response's body that has been read but not parsed
+	request    link.Request
+	answer     openai.Answer
+	due        time.Time
+	sample     sample
+	covered    int                 // how many bytes of the text a valid receipt covers
+	coveredAll bool                // a valid receipt covers the whole answer, with its finish reason and token counts
+	entry      openai.HistoryEntry // for the history: its Response is the part of the body that its Receipt covers
+	events     []byte              // for the history: the stream so far
+	buf        []byte              // the part of the response's body that has been read but not parsed
 }
 
 // A scratch holds the buffers in which a request is composed. Clients share them through a pool, because
@@ -139,26 +140,42 @@ func (c *client) send(a *arrival) error {
 func (c *client) compose(a *arrival, s *scratch) []byte {
 	var prefix int
 	s.text, prefix = a.appendPrompt(s.text[:0], c.Seed)
-	b := append(c.request.Prompt[:0], `{"messages":[`...)
-	if prefix > 0 {
-		b = append(openai.AppendString(append(b, `{"role":"system","content":`...), s.text[:prefix]), "},"...)
-	}
-	prompt := append(openai.AppendString(append(b, `{"role":"user","content":`...), s.text[prefix:]), "}]}"...)
-	b = openai.AppendString(append(s.body[:0], `{"model":`...), c.Model)
-	b = append(append(b, ','), prompt[1:len(prompt)-1]...)
-	b = strconv.AppendInt(append(b, `,"ignore_eos":true,"max_tokens":`...), int64(a.answer), 10)
-	if a.stream {
-		b = append(b, `,"stream":true,"stream_options":{"include_usage":true}`...)
-	}
-	s.body = append(b, '}')
-	c.request = link.Request{
-		Model: c.Model, MaxTokens: uint32(a.answer), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: a.stream, Prompt: prompt,
+	system, user := s.text[:prefix], s.text[prefix:]
+	if p := a.pattern(c.Features); p != nil {
+		s.body = closeBody(p.appendBody(s.body[:0], c.Model, system, user, a.answer), a.stream)
+		c.request, _, _ = openai.ParseRequest(s.body, openai.MaxTokens) // if this fails, the tap refuses the request too
+	} else {
+		// A plain request is written in the canonical form, which spares parsing it.
+		prompt := appendSystem(append(c.request.Prompt[:0], `{"messages":[`...), system)
+		prompt = append(openai.AppendString(append(prompt, `{"role":"user","content":`...), user), "}]}"...)
+		b := openai.AppendString(append(s.body[:0], `{"model":`...), c.Model)
+		b = append(append(b, ','), prompt[1:len(prompt)-1]...)
+		s.body = closeBody(strconv.AppendInt(append(b, `,"ignore_eos":true,"max_tokens":`...), int64(a.answer), 10), a.stream)
+		c.request = link.Request{
+			Model: c.Model, MaxTokens: uint32(a.answer), Temperature: 1, TopP: 1, IgnoreEOS: true, Stream: a.stream, Prompt: prompt,
+		}
 	}
 	if c.history != nil {
 		c.entry.Request = bytes.Clone(s.body)
 	}
 	s.wire = append(c.appendHead(s.wire[:0], a.tenant, len(s.body)), s.body...)
 	return s.wire
+}
+
+// appendSystem appends a system message and a comma, unless the text is empty.
+func appendSystem(b, text []byte) []byte {
+	if len(text) == 0 {
+		return b
+	}
+	return append(openai.AppendString(append(b, `{"role":"system","content":`...), text), "},"...)
+}
+
+// closeBody appends the end of a request's body.
+func closeBody(b []byte, stream bool) []byte {
+	if stream {
+		b = append(b, `,"stream":true,"stream_options":{"include_usage":true}`...)
+	}
+	return append(b, '}')
 }
 
 func (c *client) appendHead(b []byte, tenant, length int) []byte {
@@ -179,7 +196,7 @@ func (c *client) receive() error {
 		return err
 	}
 	c.answer.Reset()
-	c.covered = 0
+	c.covered, c.coveredAll = 0, false
 	var each func([]byte) (int, error)
 	if h.status == 200 && h.events {
 		each = c.readEvents
@@ -215,12 +232,15 @@ func (c *client) receive() error {
 		s.outcome, s.reason = failed, "stream aborted with an error event"
 		return nil
 	}
+	tokens := int(c.answer.Usage.Completion)
+	full := c.answer.Finish == audit.Length && tokens == s.tokens && len(c.answer.Text) >= tokens
 	switch {
-	case c.answer.Finish != audit.Length || int(c.answer.Usage.Completion) != s.tokens || len(c.answer.Text) < s.tokens:
+	case !c.answer.HasUsage || tokens > s.tokens || c.request.IgnoreEOS && !full:
 		return fault("an answer of the wrong length")
-	case c.verifier != nil && c.covered != len(c.answer.Text):
+	case c.verifier != nil && !c.coveredAll:
 		return fault("text without a receipt")
 	}
+	s.tokens = tokens
 	if c.Pace > 0 {
 		s.total -= time.Duration(float64(s.tokens-1) / c.Pace * float64(time.Second))
 	}
@@ -283,6 +303,6 @@ func (c *client) checkReceipt(receipt string, body []byte) error {
 	if c.tap != "" && r.Release.Lane.Tap != c.tap {
 		return fault("a receipt from another link's tap")
 	}
-	c.covered = len(c.answer.Text)
+	c.covered, c.coveredAll = len(c.answer.Text), c.answer.HasUsage
 	return nil
 }

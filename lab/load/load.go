@@ -46,6 +46,7 @@ type Config struct {
 
 	Model        string  // default nano
 	Unstreamed   float64 // share of requests; 0.2 in the reference load
+	Features     float64 // share of requests with tools, reasoning, images and so on; 0 in the reference load
 	EveryRelease bool    // ask for a receipt with every part of a streamed answer, not only at its end
 	// Pace is the servers' tokens a second, if they are paced. The time that the pace imposes is then left
 	// out of total latency, where it would hide differences of a few milliseconds.
@@ -80,7 +81,7 @@ func (c *Config) Threads() int {
 	if c.Pace > 0 {
 		cost += AnswerMean * 16 * time.Microsecond
 	}
-	if c.EveryRelease || c.History != nil || c.Long > 0 {
+	if c.EveryRelease || c.History != nil || c.Long > 0 || c.Features > 0 {
 		cost *= 2
 	}
 	return 2 + int(newSchedule(c).rate*cost.Seconds())
@@ -113,7 +114,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 		return nil, errors.New("there are no links to send load to")
 	case !(c.Rate > 0) || c.Duration <= 0:
 		return nil, errors.New("the rate and the duration must be positive")
-	case min(c.Unstreamed, c.Long, c.Unruly) < 0 || max(c.Unstreamed, c.Long+c.Unruly) > 1:
+	case min(c.Unstreamed, c.Features, c.Long, c.Unruly) < 0 || max(c.Unstreamed, c.Features, c.Long+c.Unruly) > 1:
 		return nil, errors.New("shares must be from 0 to 1")
 	}
 	c.Model = cmp.Or(c.Model, "nano")

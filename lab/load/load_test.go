@@ -15,14 +15,17 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/openai/openaitest"
+	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -77,7 +80,7 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 	for _, every := range []bool{false, true} {
 		var history bytes.Buffer
 		c := serve(t, honest)
-		c.History, c.EveryRelease, c.Long = &history, every, 0.05
+		c.History, c.EveryRelease, c.Long, c.Features = &history, every, 0.05, 0.5
 		r := run(t, c)
 		if n := r.Counts(); n.Answered != n.Sent || r.Group(Long).Answered == 0 || int64(bytes.Count(history.Bytes(), []byte("\n"))) != n.Sent {
 			t.Fatalf("%+v: %v", n, r.Group(Ordinary).Reasons)
@@ -92,6 +95,47 @@ func TestHonestAnswersCountAndTheirHistoryVerifies(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheMixOfFeaturesUsesEveryPartOfTheAPI(t *testing.T) {
+	engine := model.NewEngine(model.Options{})
+	defer engine.Close()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	seen := &watchedEngine{Engine: engine}
+	go bare.Serve(t.Context(), l, seen, openaitest.Backend(nil).Models(), openai.Options{})
+	c := Config{Links: []string{"http://" + l.Addr().String()}, Rate: 400, Duration: 300 * time.Millisecond, Unstreamed: 0.3}
+	for _, c.Features = range []float64{0, 0.8} {
+		if got := run(t, c).Group(Ordinary); got.Answered != got.Sent {
+			t.Errorf("%+v: %v", got.Counts, got.Reasons)
+		}
+		seen.Lock()
+		for _, sign := range []string{`"tools"`, `"tool_call_id"`, `"json_schema"`, `"json_object"`, `"stop"`, `"reasoning_effort"`, `"image_url"`, "\xf9", "\xfa"} {
+			if found := bytes.Contains(seen.traffic, []byte(sign)); found != (c.Features > 0) {
+				t.Errorf("with a share of %g, it is %t that the traffic has %q", c.Features, found, sign)
+			}
+		}
+		seen.Unlock()
+	}
+}
+
+// A watchedEngine keeps every prompt and answer.
+type watchedEngine struct {
+	link.Engine
+	sync.Mutex
+	traffic []byte
+}
+
+func (e *watchedEngine) Start(x *link.Exchange, emit func(*link.Piece)) func() {
+	keep := func(text []byte) {
+		e.Lock()
+		defer e.Unlock()
+		e.traffic = append(e.traffic, text...)
+	}
+	keep(x.Prompt)
+	return e.Engine.Start(x, func(p *link.Piece) { keep(p.Text); emit(p) })
 }
 
 func TestNoSpoiledAnswerCounts(t *testing.T) {
@@ -115,7 +159,12 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 		}
 	}
 
-	c := serve(t, func(r *release) {
+	c := serve(t, last(func(r *release) { r.Usage.Prompt++ }))
+	if got := run(t, c).Group(Ordinary); got.Reasons["an invalid receipt"] != got.Sent {
+		t.Errorf("with other token counts than the receipt has: %+v: %v", got.Counts, got.Reasons)
+	}
+
+	c = serve(t, func(r *release) {
 		if r.Finish == audit.Open {
 			r.receipt = nil
 		}

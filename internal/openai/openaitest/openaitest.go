@@ -12,10 +12,11 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
-// A Backend turns a Start function into an [openai.Backend] that serves the model nano.
+// A Backend turns a Start function into an [openai.Backend] that serves the model nano, with
+// every feature, and the model example/plain-1.5B, with none.
 type Backend func(*openai.Call) (func(audit.FinishReason), error)
 
-var models = []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}}
+var models = []*audit.Model{{Name: "nano", Profile: audit.Profile{Accepts: audit.Features}}, {Name: "example/plain-1.5B"}}
 
 func (Backend) Models() []*audit.Model                                   { return models }
 func (b Backend) Start(c *openai.Call) (func(audit.FinishReason), error) { return b(c) }
