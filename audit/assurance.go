@@ -12,7 +12,7 @@ import (
 // Sampled gives the statistics for one half of an epoch's draw: the samples by request, or those by
 // byte.
 type Sampled struct {
-	Population uint64 // exchanges with output, or bytes of output
+	Population uint64 // exchanges with output, or padded bytes of output
 	Samples    uint64 // challenges drawn from them
 	Failures   uint64 // challenges whose verdict is not match, pending ones included
 }

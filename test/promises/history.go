@@ -320,7 +320,7 @@ func (l *lane) part(index uint64) *part {
 func (h *history) place(l *lane, index uint64) {
 	if p := l.part(index); p != nil {
 		p.released += l.unplaced[index]
-		h.count("bytes traced from a receipt to a draw", int(l.unplaced[index]))
+		h.count("padded bytes traced from a receipt to a draw", int(l.unplaced[index]))
 		if index >= p.FromSize && p.released > p.To.Bytes-p.From.Bytes {
 			h.violate("P6", "clients got %d bytes of lane %v in epoch %d, whose draw is over %d", p.released, p.Lane, p.epoch, p.To.Bytes-p.From.Bytes)
 		}

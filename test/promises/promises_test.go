@@ -55,7 +55,7 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 	if exit != 0 {
 		t.Fatalf("soak %v: exit status %d", flags, exit)
 	}
-	for _, total := range []string{"faults", "challenges", "bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
+	for _, total := range []string{"faults", "challenges", "padded bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
 		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed", "standings that were checked",
 		"whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got"} {
 		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {

@@ -60,7 +60,8 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 func (r *run) unheard() (err error) {
 	for _, what := range []string{
 		"reports by the office", "reports of challenges", "complaints that were rightly dismissed",
-		"bytes traced from a receipt to a draw", "openings compared with what a client sent and got",
+		"padded bytes traced from a receipt to a draw", "openings compared with what a client sent and got",
+		"whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got",
 	} {
 		err = errors.Join(err, unless(r.total(what) > 0, "there are no %s", what))
 	}
