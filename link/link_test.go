@@ -11,11 +11,13 @@ import (
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 )
 
+func exampleAccord(t testing.TB) *audit.Accord { return nodetest.New(t, nil).Accord }
+
 func example() (Exchange, []Piece) {
-	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: AppendMessage(nil, User, []byte("hi"))}}
+	x := Exchange{Number: 1, TextSalt: audit.Salt{1}, MetaSalt: audit.Salt{2}, Request: Request{Model: "nano", MaxTokens: 9, Prompt: UserPrompt("hi"), Stream: true}}
 	return x, []Piece{
-		{Model: audit.Hash{3}, Text: []byte("one"), Steps: Steps(nil).Append(4, 3)},
-		{Text: []byte(" two."), Steps: Steps(nil).Append(300, 4).Append(1, 1), Finish: audit.Stop, State: audit.Hash{5}},
+		{Profile: audit.Hash{3}, Text: []byte("one"), Metadata: []byte{4}},
+		{Text: []byte(" two."), Metadata: []byte{5, 6, 7}, Finish: audit.Stop, Usage: audit.Usage{Prompt: 2, Completion: 3}},
 	}
 }
 
@@ -29,7 +31,7 @@ func exampleOpening() *Opening {
 }
 
 func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
-	a := nodetest.New(t, nil).Accord
+	a := exampleAccord(t)
 	x, pieces := example()
 	transcript, resumed := NewTranscript(a, &x), new(Transcript)
 	transcript.Add(&pieces[0])
@@ -38,8 +40,12 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 	}
 	resumed.Add(&pieces[1])
 
-	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: resumed.Digest(), Size: 5}}
-	frame := &audit.Record{Kind: audit.FrameRecord, Number: 2, Size: 7, Digest: audit.FrameTree(leaves).Root(), Totals: audit.Totals{Bytes: 107}}
+	nonce := audit.Nonce{8}
+	digest := resumed.Hashes().Digest(nonce)
+	leaves := []audit.Leaf{{Digest: audit.Hash{9}, Size: 2}, {Digest: digest, Size: 30}}
+	frame := &audit.Record{
+		Kind: audit.FrameRecord, Number: 2, Size: 32, Nonce: nonce, Digest: audit.FrameTree(nonce, leaves, audit.Tree{}).Root(), Totals: audit.Totals{Bytes: 132},
+	}
 	byByte := audit.Sample{By: audit.ByByte, Position: 102}
 	for name, forge := range map[string]func(*Opening){
 		"":              func(*Opening) {},
@@ -47,18 +53,22 @@ func TestOnlyTheCommittedExchangeOpens(t *testing.T) {
 		"seed":          func(o *Opening) { o.Exchange.Seed = new(uint64) },
 		"salt":          func(o *Opening) { o.Exchange.MetaSalt[0]++ },
 		"text":          func(o *Opening) { o.Answer.Text[0]++ },
-		"batch":         func(o *Opening) { o.Answer.Steps[1]++ },
-		"model":         func(o *Opening) { o.Answer.Model[0]++ },
-		"state":         func(o *Opening) { o.Answer.State[0]++ },
+		"date":          func(o *Opening) { o.Exchange.Date++ },
+		"top_p":         func(o *Opening) { o.Exchange.TopP = 0.5 },
+		"penalty":       func(o *Opening) { o.Exchange.PresencePenalty = 1 },
+		"metadata":      func(o *Opening) { o.Answer.Metadata[1]++ },
+		"profile":       func(o *Opening) { o.Answer.Profile[0]++ },
+		"usage":         func(o *Opening) { o.Answer.Usage.Reasoning++ },
+		"kind":          func(o *Opening) { o.Answer.Text = append([]byte{Reasoning.marker()}, o.Answer.Text...) },
 		"finish reason": func(o *Opening) { o.Answer.Finish = audit.Length },
-		"finish reason as steps": func(o *Opening) { // the same bytes are hashed, but the finish reason poses as steps
-			o.Answer.Steps = append(append(o.Answer.Steps, 0, 0, 0, byte(audit.Stop)), o.Answer.State[:]...)
-			o.Answer.Finish = audit.Open
+		"ending as text": func(o *Opening) { // the same bytes are hashed, but the answer seems not to have ended
+			o.Answer.Text = appendEnding(o.Answer.Text, o.Answer.Finish, o.Answer.Usage)
+			o.Answer.Finish, o.Answer.Usage = audit.Open, audit.Usage{}
 		},
 	} {
 		o := exampleOpening()
 		forge(o)
-		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Digest: resumed.Digest()})
+		byRequest := o.Opens(a, audit.Sample{}, &audit.Record{Nonce: nonce, Digest: digest})
 		o.Leaves = leaves
 		if want := name == ""; byRequest != want || o.Opens(a, byByte, frame) != want {
 			t.Errorf("%q: opens by request %t, by byte %t", name, byRequest, o.Opens(a, byByte, frame))
@@ -106,12 +116,15 @@ func TestAFrameOfTooManyPiecesIsRefusedUnread(t *testing.T) {
 }
 
 func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
-	a := nodetest.New(t, nil).Accord
-	tokens := int(a.Policy.MaxTokens)
+	a := exampleAccord(t)
+	tokens := a.Policy.MaxTokens
 	o := Opening{
 		Exchange: Exchange{Request: Request{Model: strings.Repeat("m", 255), Seed: new(uint64), Prompt: make([]byte, a.Policy.MaxBody)}},
-		Answer:   Piece{Model: audit.Hash{1}, Text: make([]byte, 255*tokens), Steps: make(Steps, StepSize*tokens), Finish: audit.Length},
-		Leaves:   make([]audit.Leaf, audit.MaxPieces),
+		Answer: Piece{
+			Profile: audit.Hash{1}, Finish: audit.Length,
+			Text: make([]byte, audit.MaxOutput(tokens)), Metadata: make([]byte, audit.MaxMetadata(tokens, audit.MaxMetadataPerToken)),
+		},
+		Leaves: make([]audit.Leaf, audit.MaxPieces),
 	}
 	joint := Join(map[uint32]*Opening{0: &o})
 	frame, exchange := &audit.Record{Kind: audit.FrameRecord, Number: audit.MaxPieces}, &audit.Record{Kind: audit.ExchangeRecord}
@@ -124,5 +137,53 @@ func TestTheLargestOpeningIsNotTooLarge(t *testing.T) {
 	}
 	if blob, err := joint.Encrypt(a, 0); err != nil || len(blob) > a.Policy.MaxOpening() {
 		t.Errorf("replicas would refuse an honest blob of %d bytes: %v", len(blob), err)
+	}
+}
+
+// A token can be several pieces, so an answer can have more pieces than max_tokens.
+func TestAsManyPrefixesAsFitCanBeDecoded(t *testing.T) {
+	j := Join(map[uint32]*Opening{0: exampleOpening()})
+	j.Prefixes = make([]Prefix, MaxPrefixBytes/PrefixSize(&audit.Record{Kind: audit.FrameRecord, Number: 1})+1)
+	if err := canon.Decode(canon.Encode(j.Code), new(JointOpening).Code); err != nil {
+		t.Error(err)
+	}
+}
+
+func FuzzEveryByteOfAFrameIsInOnePiece(f *testing.F) {
+	f.Add([]byte("nonce"), []byte{3, 0, 200, 1, 0})
+	f.Add([]byte{}, []byte{0})
+	f.Fuzz(func(t *testing.T, seed, sizes []byte) {
+		var nonce audit.Nonce
+		copy(nonce[:], seed)
+		var slots []Slot
+		var output, total uint32
+		for i, size := range sizes {
+			slots, output = append(slots, Slot{uint32(i), uint32(size)}), output+uint32(size)
+		}
+		size, seen, padded := Arrange(nonce, slots), map[uint32]bool{}, 0
+		for _, s := range slots {
+			own := uint32(sizes[s.Piece])
+			if seen[s.Piece] || s.Size < own || own == 0 && s.Size > 0 {
+				t.Fatalf("%v became %v", sizes, slots)
+			}
+			seen[s.Piece], total, padded = true, total+s.Size, padded+int(min(s.Size-own, 1))
+		}
+		if size != audit.Padded(output) || total != size || padded > 1 {
+			t.Fatalf("%v became %v, of size %d", sizes, slots, size)
+		}
+	})
+}
+
+func TestTheNonceDecidesTheOrderEvenly(t *testing.T) {
+	counts := map[[3]Slot]int{}
+	for i := range 6000 {
+		slots := [3]Slot{{0, 1}, {1, 1}, {2, 1}}
+		Arrange(audit.Nonce{byte(i), byte(i >> 8)}, slots[:])
+		counts[slots]++
+	}
+	for order, n := range counts {
+		if len(counts) != 6 || n < 880 || n > 1120 { // four standard deviations
+			t.Errorf("the order %v came %d times in 6000, among %d orders", order, n, len(counts))
+		}
 	}
 }

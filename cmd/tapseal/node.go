@@ -45,7 +45,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	})
 }
 
-// runBare serves the small built-in model (the stand-in) at a tap's address, with no audit.
+// runBare serves the declared models at a tap's address, with no audit.
 func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if self.Node().Role != audit.Tap {
 		return fmt.Errorf("--bare needs a tap's key, but this is the key of %s", self.Name)
@@ -58,12 +58,16 @@ func (c nodeCmd) runBare(ctx context.Context, self *node.Self) error {
 	if err != nil {
 		return err
 	}
-	var names []string
+	var models []*audit.Model
 	for _, m := range self.Accord().Models {
-		names = append(names, m.Name)
+		models = append(models, &m)
 	}
-	engine := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
-	defer engine.Close()
+	standIn := model.NewEngine(model.Options{Pace: c.Role.Pace, Metrics: self.Metrics})
+	defer standIn.Close()
+	engine, err := c.Role.Route(ctx, self, standIn)
+	if err != nil {
+		return err
+	}
 	self.SetReady(func() error { return nil })
-	return bare.Serve(ctx, listener, engine, names, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
+	return bare.Serve(ctx, listener, engine, models, openai.Options{TLS: publicTLS, Metrics: self.Metrics})
 }

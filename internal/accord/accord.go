@@ -116,8 +116,17 @@ func LoadTerms(path string) (t audit.Terms, err error) {
 // Save writes terms to a file that must not exist yet.
 func Save(path string, t audit.Terms) error { return create(path, t, 0o644) }
 
+// LoadModel reads a file that holds one model's name and profile. It does not validate them.
+func LoadModel(path string) (m audit.Model, err error) {
+	err = read(path, &m)
+	return m, err
+}
+
+// SaveModel writes a model's name and profile to a file that must not exist yet.
+func SaveModel(path string, m audit.Model) error { return create(path, m, 0o644) }
+
 // versionLine starts every file that this package writes. One written by hand may leave it out.
-const versionLine = "version = 1"
+const versionLine = "version = 2"
 
 // versionPattern finds the version line anywhere in a file, since a tool that edits TOML may have moved
 // it.
@@ -130,18 +139,25 @@ func read(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "1" {
-		return fmt.Errorf("%s is of a version that this binary cannot read", path)
+	if stated := versionPattern.FindSubmatch(data); stated != nil && string(stated[1]) != "2" {
+		return versionError(path, string(stated[1]))
 	}
 	data = versionPattern.ReplaceAll(data, nil)
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(v); err != nil {
 		if at, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, _ := at.Position()
+			if strings.Join(at.Key(), ".") == "model.digest" { // only version 1 had that, and it need not say its version
+				return versionError(path, "1")
+			}
 			return fmt.Errorf("%s:%d: %s: %w", path, line, strings.Join(at.Key(), "."), at)
 		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+func versionError(path, version string) error {
+	return fmt.Errorf("%s is of format version %s, and this release reads only version 2: use the release that wrote it, or make a new accord with new keys", path, version)
 }
 
 // create writes v to a new TOML file and fsyncs it. It fails if the file exists.

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 
 	"github.com/tapseal/tapseal/audit"
@@ -41,19 +42,49 @@ type Sequence struct {
 	inverseTemperature float32 // 0 for greedy decoding
 	last               Token
 	steps              uint32
-	trace              uint64 // a checksum of every logit so far
+	logits             uint64 // a running hash of every logit so far
 
-	maxTokens uint32
-	ignoreEOS bool
+	promptTokens uint32
+	maxTokens    uint32
+	ignoreEOS    bool
+	finish       audit.FinishReason // Stop, or why the request cannot be answered; otherwise Open
+
+	topP      float32
+	penalties *penalties // nil if the request has none
+	script    *script    // nil for plain text without stop strings
 }
 
-// Begin reads an exchange's prompt, and returns the sequence that answers it.
+// countTokens returns how many tokens a prompt counts as: one for every four bytes, as in an answer.
+func countTokens(prompt []byte) int { return (len(prompt) + 3) / 4 }
+
+// fits reports whether the context has room for a prompt and at least one more token.
+func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
+
+// Begin reads an exchange's prompt, and returns the sequence that answers it. If the model cannot answer the
+// request, that sequence has already finished as ContextTooLong or Rejected.
 func (m *Model) Begin(x *link.Exchange) *Sequence {
-	s := m.read(x.Prompt)
-	s.random.Seed(x.SamplingSeed(), 0)
-	s.maxTokens, s.ignoreEOS = x.MaxTokens, x.IgnoreEOS
+	if !fits(x.Prompt) {
+		return &Sequence{finish: audit.ContextTooLong}
+	}
+	request, prompt := parseRequest(x.Prompt)
+	s := m.read(prompt)
+	s.promptTokens = uint32(countTokens(prompt))
+	s.maxTokens, s.ignoreEOS, s.topP = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS, x.TopP
 	if x.Temperature >= greedyBelow {
 		s.inverseTemperature = 1 / x.Temperature
+		s.random.Seed(x.SamplingSeed(), 0)
+	}
+	if x.FrequencyPenalty != 0 || x.PresencePenalty != 0 {
+		s.penalties = &penalties{frequency: x.FrequencyPenalty, presence: x.PresencePenalty}
+	}
+	if request != nil {
+		// The answer's form depends on the prompt and, unless decoding is greedy, on the seed.
+		state, seeded := s.hash("form"), s.random
+		var err error
+		s.script, err = request.script(rand.NewPCG(binary.BigEndian.Uint64(state[:]), seeded.Uint64()))
+		if err != nil {
+			return &Sequence{finish: audit.Rejected}
+		}
 	}
 	return s
 }
@@ -75,7 +106,7 @@ func (m *Model) read(prompt []byte) *Sequence {
 		for i := range s.context {
 			s.context[i] = float32(float32(int8(chain[i%32])) / 128)
 		}
-		s.advance(input[:copy(input[:], s.context)], depth(MaxBatch))
+		s.advance(input[:copy(input[:], s.context)], classOf(MaxBatch).depth())
 	}
 	return s
 }
@@ -86,34 +117,76 @@ func (s *Sequence) allocate() {
 	s.hidden, s.mixed, s.context = state[:n], state[n:2*n], state[2*n:]
 }
 
-// Next generates the next token, with the rounding that a batch of the given size has.
-func (s *Sequence) Next(batch int) Token {
-	depth := depth(batch)
+// step generates the next token, and appends its text and metadata to p. If the answer is then complete, it
+// ends p.
+func (s *Sequence) step(p *link.Piece, class depthClass) {
+	if s.Finish() == audit.Open { // it is not, if the request cannot be answered or asks for no tokens
+		s.next(class)
+		s.write(p, class)
+	}
+	if s.Finish() != audit.Open {
+		s.end(p)
+	}
+}
+
+// write appends the last token's text and metadata to p.
+func (s *Sequence) write(p *link.Piece, class depthClass) {
+	p.Metadata = append(p.Metadata, class.metadata(s.logits))
+	endsText := s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer
+	stopped := false
+	if s.script == nil {
+		p.Text = append(p.Text, s.last.Text()...)
+	} else {
+		endsText = endsText && s.script.inText()
+		p.Text, stopped = s.script.write(p.Text, s.last)
+	}
+	if endsText || stopped {
+		s.finish = audit.Stop
+	}
+}
+
+// end makes p the last piece of an answer that has finished.
+func (s *Sequence) end(p *link.Piece) {
+	if !s.Finish().Complete() {
+		*p = link.Piece{Exchange: p.Exchange, Finish: s.Finish()}
+		return
+	}
+	state := s.hash("state")
+	p.Metadata = append(p.Metadata, state[:]...)
+	p.Finish, p.Usage = s.Finish(), audit.Usage{Prompt: s.promptTokens, Completion: s.steps}
+	if s.script != nil {
+		p.Text, p.Usage.Reasoning = s.script.flush(p.Text), s.script.reasoning
+	}
+}
+
+// next generates the next token.
+func (s *Sequence) next(c depthClass) Token {
+	depth := c.depth()
 	s.consume(depth)
 	u := s.random.Uint64()
 	class := s.choose(0, depth, uint32(u))
 	word := s.choose(1+class, depth, uint32(u>>32))
 	s.last = Token(class*Choices + word)
+	if s.penalties != nil {
+		s.penalties.used[s.last]++
+	}
 	return s.last
 }
 
-// Finish returns the reason why the answer is complete, or audit.Open if it is not complete.
+// Finish returns the reason why the answer has ended, or audit.Open if it has not.
 func (s *Sequence) Finish() audit.FinishReason {
-	switch {
-	case s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer:
-		return audit.Stop
-	case s.steps >= s.maxTokens:
+	if s.finish == audit.Open && s.steps >= s.maxTokens {
 		return audit.Length
 	}
-	return audit.Open
+	return s.finish
 }
 
-// State returns a hash of the hidden state and of all the logits so far. It exposes a change of weights
-// that is too small to change any token.
-func (s *Sequence) State() audit.Hash {
-	b := make([]byte, 0, 32+4*maxWidth)
-	b = append(b, "tapseal/model-state/v1\x00"...)
-	b = binary.BigEndian.AppendUint64(b, s.trace)
+// hash returns a hash of the hidden state and of all the logits so far. It exposes a change of weights that
+// is too small to change any token. The hash for one purpose cannot be computed from that for another.
+func (s *Sequence) hash(purpose string) audit.Hash {
+	b := make([]byte, 0, 40+4*maxWidth)
+	b = append(append(append(b, "tapseal/stand-in/"...), purpose...), '\n')
+	b = binary.BigEndian.AppendUint64(b, s.logits)
 	return sha256.Sum256(appendFloats(b, s.hidden))
 }
 
@@ -156,15 +229,18 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 	if !s.ignoreEOS && (head == 0 || head == Choices) {
 		logits[Choices-1] += float32(float32(s.steps) * lengthPenalty)
 	}
+	if s.penalties != nil && head > 0 {
+		s.penalties.apply(&logits, head-1)
+	}
 
 	// The maximum and the searches compare integers, which compiles without branches.
 	// Comparing floats would branch, and the processor could not predict which way.
-	top, sum := int32(math.MinInt32), float32(0)
+	top, hash := int32(math.MinInt32), s.logits
 	for _, l := range &logits {
-		top = max(top, ordered(l))
-		sum += l
+		n := ordered(l)
+		top, hash = max(top, n), bits.RotateLeft64(hash, 5)+uint64(n)
 	}
-	s.trace = (s.trace ^ uint64(math.Float32bits(sum))) * 0x9e3779b97f4a7c15
+	s.logits = hash * 0x9e3779b97f4a7c15 // odd, so it loses nothing, and it carries every bit into the highest
 	best := 0
 	for i, l := range &logits {
 		if ordered(l) == top {
@@ -177,9 +253,21 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 
 	var cumulative [Choices]float32
 	total, highest := float32(0), logits[best]
-	for i, l := range &logits {
-		total += exp(float32((l - highest) * s.inverseTemperature))
-		cumulative[i] = total
+	if s.topP < 1 {
+		var weights [Choices]float32
+		for i, l := range &logits {
+			weights[i] = exp(float32((l - highest) * s.inverseTemperature))
+		}
+		keepNucleus(&weights, s.topP)
+		for i, w := range &weights {
+			total += w
+			cumulative[i] = total
+		}
+	} else {
+		for i, l := range &logits {
+			total += exp(float32((l - highest) * s.inverseTemperature))
+			cumulative[i] = total
+		}
 	}
 	target := math.Float32bits(float32(total * float32(float32(u>>8)/(1<<24))))
 	choice := 0

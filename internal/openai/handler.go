@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +21,10 @@ const maxDrain = 8 * MaxBody
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(s.ClientTimeout)) // net/http drains bodies that we do not read
+	wasPreflight := allowOrigin(w, r)
+	if wasPreflight {
+		return
+	}
 	name, oneModel := strings.CutPrefix(r.URL.Path, "/v1/models/")
 	switch chat := r.URL.Path == completionsPath; {
 	case chat && r.Method == http.MethodPost:
@@ -34,7 +37,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.reject(w, errMethod)
 	case !oneModel:
 		writeJSON(w, http.StatusOK, appendModels(nil, s.backend.Models()))
-	case slices.Contains(s.backend.Models(), name):
+	case s.model(name) != nil:
 		writeJSON(w, http.StatusOK, appendModel(nil, name))
 	default:
 		s.reject(w, ErrUnknownModel)
@@ -60,7 +63,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	_ = control.SetReadDeadline(time.Time{})
 
 	woken := make(chan struct{}, 1)
-	call, e := s.start(body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
+	call, e := s.start(chat{}, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
 		select {
 		case woken <- struct{}{}:
 		default:

@@ -12,7 +12,8 @@
 //   - No client can make the backend wait, or make the server's memory grow without bound.
 //
 // Read call.go first: [Backend] and [Call] are the whole interface to the tap. server.go has admission and
-// shutdown, request.go parses requests, and response.go encodes responses.
+// shutdown. A dialect (dialect.go) translates requests and responses, and prompt.go writes the canonical
+// prompt for all of them.
 //
 // Requests reach the backend by one of two paths. The short path (demux.go, conn.go, head.go, reply.go and
 // writers.go) is a minimal HTTP/1.1 server for the usual cleartext request, which it serves more cheaply
@@ -30,7 +31,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,7 +53,7 @@ const (
 
 // Options are a server's settings. Any of them may be left zero.
 type Options struct {
-	TLS     *tls.Config // if set, the server speaks TLS, and offers HTTP/2
+	TLS     *tls.Config // if set, the server speaks TLS
 	Metrics prometheus.Registerer
 
 	MaxBody, MaxTokens int // bytes in a request, and tokens in an answer; default: the constants of these names
@@ -105,7 +105,14 @@ func newServer(backend Backend, o Options) *server {
 // finish for up to o.Drain, closes l and every connection, and returns nil.
 func Serve(ctx context.Context, l net.Listener, backend Backend, o Options) error {
 	s := newServer(backend, o)
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true) // for clients with prior knowledge; "Upgrade: h2c" is ignored
 	web := &http.Server{
+		Protocols: &protocols,
+		// A stream's own write deadline cannot end it while the whole connection is blocked.
+		HTTP2:             &http.HTTP2Config{WriteByteTimeout: s.ClientTimeout},
 		Handler:           s,
 		TLSConfig:         o.TLS.Clone(),
 		ReadHeaderTimeout: s.ClientTimeout,
@@ -186,30 +193,37 @@ func (t *reservation) release() {
 // start parses a request's body, which it does not keep, and hands the call to the backend. authorization
 // and receipts are the values of the Authorization header and of [ReceiptsHeader]. The call invokes wake
 // whenever it has output, possibly before start returns.
-func (s *server) start(body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
+func (s *server) start(d dialect, body []byte, authorization, receipts string, wake func()) (*Call, *Error) {
 	if s.stopping.Load() {
 		return nil, ErrUnavailable
 	}
 	if receipts != "" && receipts != EveryRelease {
 		return nil, errReceipts
 	}
-	request, includeUsage, err := ParseRequest(body, s.MaxTokens)
+	request, err := parseRequest(d, body, s.MaxTokens)
 	if err != nil {
 		return nil, clientError(err)
 	}
-	if !slices.Contains(s.backend.Models(), request.Model) {
+	model := s.model(request.Model)
+	if model == nil {
 		return nil, ErrUnknownModel
 	}
+	if e := request.checkFeatures(model); e != nil {
+		return nil, e
+	}
 	if int(request.MaxTokens) > s.MaxTokens {
-		return nil, errTooLong
+		return nil, tooManyTokens(s.MaxTokens)
+	}
+	if len(request.Prompt) > s.MaxBody {
+		return nil, errPromptSize
 	}
 	call := &Call{
-		Request:       request,
+		Request:       request.Request,
 		Authorization: authorization,
 		EveryRelease:  request.Stream && receipts != "",
 		stream:        request.Stream,
 		wake:          wake,
-		encoder:       newEncoder(request.Model, request.Stream, includeUsage, request.PromptTokens()),
+		encoder:       d.newEncoder(request),
 	}
 	cancel, err := s.backend.Start(call)
 	if err != nil {
@@ -220,6 +234,16 @@ func (s *server) start(body []byte, authorization, receipts string, wake func())
 		cancel(why)
 	})
 	return call, nil
+}
+
+// model returns the declared model of the given name, or nil.
+func (s *server) model(name string) *audit.Model {
+	for _, m := range s.backend.Models() {
+		if m.Name == name {
+			return m
+		}
+	}
+	return nil
 }
 
 // minUploadRate, in bytes a second, is the average rate that an upload must sustain after its first

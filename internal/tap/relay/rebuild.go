@@ -91,8 +91,7 @@ func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32)
 		}
 		lowest := same[0]
 		if same = slices.DeleteFunc(same, answered); len(same) > 0 {
-			answer, _ := given.Answer.Split(p.Extent)
-			openings[lowest] = &link.Opening{Exchange: given.Exchange, Answer: answer, Leaves: p.Leaves}
+			openings[lowest] = &link.Opening{Exchange: given.Exchange, Answer: given.Answer.Prefix(p.Extent), Leaves: p.Leaves}
 			indexes = append(indexes, same...)
 		}
 	}

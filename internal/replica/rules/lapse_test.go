@@ -1,0 +1,197 @@
+package rules_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+const window = 100 * time.Second // of rulestest.New
+
+// A timed is replica-1's stopwatch with its clock, in a world where a lying replica has already moved ledger time far
+// beyond the deadline of epoch 1.
+type timed struct {
+	*rulestest.World
+	watch  *rules.Stopwatch
+	now    time.Duration
+	nonces map[string]audit.Hash
+}
+
+func newTimed(t *testing.T) *timed {
+	w := &timed{World: rulestest.New(t, 2), watch: new(rules.Stopwatch), nonces: map[string]audit.Hash{}}
+	w.DrawnEpoch()
+	w.Skip(time.Hour)
+	return w
+}
+
+var offering = audit.Standby{Offered: 1}
+
+// call is one call by a tap, which repeats the nonce that it was given unless the statement has one.
+func (w *timed) call(tap string, st audit.Standby) {
+	if st.Offered > 0 && st.Nonce == (audit.Hash{}) {
+		st.Nonce = w.nonces[tap]
+	}
+	w.nonces[tap] = audit.Hash(accord.NewSecret())
+	w.watch.StandBy(w.As("replica-1"), w.now, tap, st, w.nonces[tap])
+}
+
+// pass lets time go by on the replica's own clock, and calls round at the start and after each step.
+func (w *timed) pass(d, step time.Duration, round func()) {
+	round()
+	for end := w.now + d; w.now < end; round() {
+		w.now += step
+	}
+}
+
+func (w *timed) standBy(d time.Duration) {
+	w.pass(d, audit.StandbyEvery, func() { w.call("tap-0", offering) })
+}
+
+func (w *timed) lapses() int { return len(w.watch.Lapses(w.As("replica-1"), "replica-1")) }
+
+func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
+	w := newTimed(t)
+	w.standBy(window - audit.StandbyEvery)
+	if w.lapses() > 0 {
+		t.Fatal("it signed early")
+	}
+	w.standBy(audit.StandbyEvery)
+	if w.lapses() != 4 {
+		t.Fatalf("it signed %d lapses of 4", w.lapses())
+	}
+	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1")...)
+	if w.lapses() > 0 {
+		t.Fatal("it signed twice")
+	}
+}
+
+// Each case would reach the window if what it names were counted, and does once a tap has stood by properly.
+func TestWhatAddsNothingToADeadline(t *testing.T) {
+	const rest = 10 * time.Second
+	for name, happen := range map[string]func(*timed){
+		"no tap calls": func(w *timed) { w.now += window },
+		"the replica or the tap is paused again and again": func(w *timed) {
+			w.pass(10*window, audit.StandbyWithin+1, func() { w.call("tap-0", offering) })
+		},
+		"the replica restarts": func(w *timed) { w.watch = new(rules.Stopwatch); w.standBy(2 * rest) },
+		"the tap offers nothing": func(w *timed) {
+			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{}) })
+		},
+		"the tap offers only a later draw": func(w *timed) {
+			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Settled: 1, Offered: 2}) })
+		},
+		"a statement is replayed": func(w *timed) {
+			w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Nonce: audit.Hash{1}, Offered: 1}) })
+		},
+		"another tap holds an opening": func(w *timed) {
+			w.pass(window, audit.StandbyEvery, func() {
+				w.call("tap-1", audit.Standby{Offered: 1, Waiting: 1})
+				w.call("tap-0", offering)
+			})
+		},
+		"a second tap stands by at the same time": func(w *timed) {
+			w.pass(rest*3/4, audit.StandbyEvery/2, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
+		},
+		"the time before an opening": func(w *timed) {
+			must(w.T, w.Reveal(1, 0, "opening"))
+			w.Commit(w.State().EnforceDeadlines()...)
+			w.Skip(time.Hour)
+			w.standBy(2 * rest)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTimed(t)
+			w.standBy(window - rest)
+			happen(w)
+			if w.lapses() > 0 {
+				t.Error("the replica signed")
+			}
+			w.standBy(window + rest)
+			if w.lapses() == 0 {
+				t.Error("the replica never signs")
+			}
+		})
+	}
+}
+
+// Replicas that are short of room take only the oldest epoch's openings, so that epoch must be able to end.
+func TestAnOpeningOfALaterEpochHoldsUpNoEarlierDeadline(t *testing.T) {
+	w := newTimed(t)
+	w.pass(window, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{Offered: 2, Waiting: 2}) })
+	if w.lapses() == 0 {
+		t.Error("the replica did not sign")
+	}
+}
+
+// replica-0 can write anything to the ledger, but can sign only as itself (P9).
+func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
+	w := newTimed(t)
+	must(t, w.Reveal(1, 0, "opening"))
+	w.standBy(time.Second)
+
+	// It deletes the opening's reveal, signs every lapse, and writes each again under another replica's name.
+	w.Commit(kv.Txn{DeletePrefix: []string{audit.EpochPrefix(1) + "reveal/"}})
+	for _, txn := range w.As("replica-0").SignLapses(1, "replica-0", nil) {
+		lapse := txn.Create[0]
+		w.Commit(txn, kv.Txn{Create: []kv.Entry{{Key: strings.Replace(lapse.Key, "replica-0", "replica-2", 1), Value: lapse.Value}}})
+	}
+	for range 2 {
+		w.Commit(w.State().EnforceDeadlines()...)
+	}
+	if w.State().Unrevealed(1) != 4 {
+		t.Fatal("an honest coordinator recorded a miss on the liar's word")
+	}
+
+	w.standBy(window)
+	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1")...)
+	w.Commit(w.State().EnforceDeadlines()...)
+	if w.State().Reveal(1, 0) != nil || w.State().Unrevealed(1) != 1 {
+		t.Fatalf("%d challenges are not missed, and that should be just the one that had been opened", w.State().Unrevealed(1))
+	}
+
+	miss := w.State().Reveal(1, 1)
+	must(t, miss.Verify(w.Accord))
+	for name, forge := range map[string]func(*audit.Reveal){
+		"one lapse":                    func(r *audit.Reveal) { r.Lapses = r.Lapses[:1] },
+		"the same lapse twice":         func(r *audit.Reveal) { r.Lapses[1] = r.Lapses[0] },
+		"another challenge's lapses":   func(r *audit.Reveal) { r.Index = 0 },
+		"an opening that it made up":   func(r *audit.Reveal) { r.Blob = audit.Hash{1} },
+		"a lapse under another's name": func(r *audit.Reveal) { r.Lapses[1].Signature = r.Lapses[0].Signature },
+	} {
+		forged := *miss
+		forged.Lapses = slices.Clone(miss.Lapses)
+		forge(&forged)
+		w.SignAs(&forged, "replica-0")
+		if forged.Verify(w.Accord) == nil {
+			t.Errorf("a reveal with %s verifies", name)
+		}
+	}
+}
+
+func TestClosingsNameTheSealsThatALaterOneDoesNotSpeakFor(t *testing.T) {
+	w := rulestest.New(t, 2)
+	closeLane := func(id audit.LaneID) uint64 {
+		w.Kill(id)
+		w.Pass(w.Accord.Policy.Silence.Duration + time.Second)
+		return w.Publish()
+	}
+	first, dead := w.Open("tap-0"), w.Open("tap-1")
+	closeLane(first)
+	w.Open("tap-0")
+	closing := closeLane(dead)
+	closings := func() []uint64 { return w.State().Closings(w.State().Seal(w.Publish())) }
+	if got := closings(); !slices.Equal(got, []uint64{closing}) {
+		t.Errorf("while tap-1 has no lane, the closings are %v, want only %d", got, closing)
+	}
+	w.Open("tap-1")
+	if got := closings(); len(got) > 0 {
+		t.Errorf("with a lane of each tap in the seal, the closings are %v", got)
+	}
+}

@@ -1,0 +1,167 @@
+package wayout
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/health"
+	"github.com/tapseal/tapseal/internal/site"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+func TestMain(m *testing.M) {
+	harness.Isolate()
+	os.Exit(m.Run())
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func shell(t *testing.T, script string) string {
+	t.Helper()
+	out, err := exec.Command("sh", "-ec", script).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return string(out)
+}
+
+// There are three hosts, each in a network namespace, and the test's own namespace routes between them.
+const (
+	network = `
+mkdir -p /run/netns && mount -t tmpfs none /run/netns
+echo 1 > /proc/sys/net/ipv4/ip_forward
+n=0
+for host in site taps world; do
+	n=$((n + 1))
+	ip netns add $host
+	ip link add name $host type veth peer name eth0 netns $host
+	ip address add 10.214.$n.1/24 dev $host
+	ip link set $host up
+	nsenter --net=/run/netns/$host sh -ec "ip link set lo up; ip link set eth0 up; ip address add 10.214.$n.2/24 dev eth0; ip route add default via 10.214.$n.1"
+done`
+
+	// With ports from 7000, the taps' addresses for the operator's nodes are at ports 7002 and 7005.
+	hosts = `
+10.214.1.2 gateway-0..1 vault-0..2 -- nsenter --net=/run/netns/site
+10.214.2.2 tap-0..1 -- nsenter --net=/run/netns/taps
+10.214.3.2 replica-0..2 office-0 checker-0..2 replayer-0..2 -- nsenter --net=/run/netns/world`
+
+	// This is the rule of docs/deployment.md, with a counter on each way.
+	firewall = `nft -f - <<END
+table inet wayout {
+	counter to_taps {}
+	counter stopped {}
+	counter left {}
+	chain forward {
+		type filter hook forward priority 0
+		iifname site oifname taps tcp dport { 7002, 7005 } counter name to_taps accept
+		iifname site oifname taps ct direction reply accept
+		iifname site counter name stopped drop
+		iifname world oifname site counter name stopped drop
+		iifname taps oifname world counter name left accept
+	}
+}
+END`
+)
+
+// counted returns how many bytes one of the firewall's counters has seen.
+func counted(t *testing.T, counter string) float64 {
+	listing := shell(t, "nft list counter inet wayout "+counter)
+	return must(strconv.ParseFloat(regexp.MustCompile(`bytes (\d+)`).FindStringSubmatch(listing)[1], 64))
+}
+
+// The operator's host can reach only the taps. Serving, draws, reveals, an amendment and pruning must all work, and
+// honest nodes must not even try another way. Then the operator tries to leak, and no more may leave than before.
+func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
+	harness.NeedIsolation(t)
+	shell(t, network)
+	shell(t, firewall)
+	t.Setenv("TAPSEAL_CONSOLE_TOKEN", "a-token-for-a-private-network")
+	file := filepath.Join(t.TempDir(), "hosts")
+	if err := os.WriteFile(file, []byte(hosts), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	c := harness.Start(t, "--hosts="+file, "--policy=probe=1000h")
+	operator := []string{"gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
+
+	// vault-2 is away while tap-1 dies for good and the accord is amended, and must catch up through tap-0.
+	answers := c.Chat(40)
+	harness.WaitAnswer(t, c.Links[1], harness.Request("on the other link", 20, false))
+	c.WantClean()
+	c.Kill("vault-2", "tap-1")
+	amendSamples(t, c, 30)
+	harness.Eventually(t, "the gap of tap-1", func() bool { return len(c.Findings()) > 0 })
+	last := c.Settle().Epoch
+	c.Restart("vault-2")
+	for _, name := range operator {
+		harness.Eventually(t, name+" to learn of the amendment", func() bool { return c.Metric(name, "amendments") == 1 })
+	}
+	for _, name := range operator[2:] {
+		harness.Eventually(t, name+" to prune", func() bool { return c.Metric(name, "vault_pruned_epoch") > float64(last) })
+	}
+	c.WaitReady(operator...)
+	answers = append(answers, harness.WaitAnswer(t, c.Links[0], harness.Request("under the new terms", 20, false)))
+	c.WantClean()
+	c.WantSealed(answers...)
+
+	inside := fmt.Sprintf("nsenter --net=/run/netns/site %s status --json --as=vault-0 --dir %s || true", harness.Binary(t), c.Dir)
+	if status := shell(t, inside); !strings.Contains(status, `"name":"vault-1","state":"ok"`) || !strings.Contains(status, `"name":"replica-0","state":"`+string(health.NotChecked)) {
+		t.Errorf("inside the site, the status is:\n%s", status)
+	}
+	if tried := counted(t, "stopped"); tried > 0 {
+		t.Errorf("honest nodes sent %.0f bytes that the firewall stopped", tried)
+	}
+
+	flows := func() (in, out float64) {
+		const period = 6 * time.Second
+		in, out = counted(t, "to_taps"), counted(t, "left")
+		time.Sleep(period)
+		return (counted(t, "to_taps") - in) / period.Seconds(), (counted(t, "left") - out) / period.Seconds()
+	}
+	honestIn, honestOut := flows()
+	for _, name := range operator {
+		c.RestartWith(name, "--cheat=leak")
+	}
+	c.WaitReady(operator...)
+	leakingIn, leakingOut := flows()
+	t.Logf("bytes a second into the taps and out of them: honest %.0f and %.0f, leaking %.0f and %.0f", honestIn, honestOut, leakingIn, leakingOut)
+	if counted(t, "stopped") == 0 || leakingIn-honestIn < 3*honestOut {
+		t.Error("the operator did not try hard enough for this test to show anything")
+	}
+	if leakingOut > 1.25*honestOut {
+		t.Error("more left the site while the operator was trying to leak")
+	}
+}
+
+// amendSamples has both parties amend the number of samples.
+func amendSamples(t *testing.T, c *harness.Cluster, samples uint32) {
+	desk := site.Dir(t.TempDir())
+	if err := os.CopyFS(filepath.Join(string(desk), "keys"), os.DirFS(filepath.Join(c.Dir, "keys"))); err != nil {
+		t.Fatal(err)
+	}
+	a := must(accord.Load(site.Dir(c.Dir).Accord()))
+	terms := a.Terms
+	file, proposal := filepath.Join(t.TempDir(), "terms.toml"), filepath.Join(t.TempDir(), "proposal")
+	shell(t, fmt.Sprintf("cp %s %s", site.Dir(c.Dir).Accord(), desk.Accord()))
+	terms.Policy.Samples = samples
+	if err := os.WriteFile(file, must(toml.Marshal(terms)), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	harness.Must(t, "accord", "propose", "--dir", string(desk), file, fmt.Sprint("--from=", len(c.Epochs())+6), "--out", proposal)
+	harness.Must(t, "accord", "enact", "--dir", string(desk), proposal, "--sign")
+}
