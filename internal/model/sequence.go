@@ -241,18 +241,18 @@ func (s *Sequence) choose(head, depth int, u uint32) int {
 		top, hash = max(top, n), bits.RotateLeft64(hash, 5)+uint64(n)
 	}
 	s.logits = hash * 0x9e3779b97f4a7c15 // odd, so it loses nothing, and it carries every bit into the highest
-	best := 0
-	for i, l := range &logits {
-		if ordered(l) == top {
-			best = i
-		}
-	}
 	if s.inverseTemperature == 0 {
+		best := 0
+		for i, l := range &logits {
+			if ordered(l) == top {
+				best = i
+			}
+		}
 		return best
 	}
 
 	var cumulative [Choices]float32
-	total, highest := float32(0), logits[best]
+	total, highest := float32(0), unordered(top)
 	if s.topP < 1 {
 		var weights [Choices]float32
 		for i, l := range &logits {
@@ -284,3 +284,6 @@ func ordered(x float32) int32 {
 	b := int32(math.Float32bits(x))
 	return b ^ int32(uint32(b>>31)>>1)
 }
+
+// unordered reverses ordered.
+func unordered(n int32) float32 { return math.Float32frombits(uint32(n ^ int32(uint32(n>>31)>>1))) }
