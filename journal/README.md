@@ -44,6 +44,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
 | [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time |
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
+| [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |
