@@ -1,0 +1,8 @@
+// Package clients tests a running cluster with the clients that people really use: the quick-starts of the
+// common libraries, curl, and a browser.
+//
+// The JavaScript quick-starts are in testdata, with pinned versions. They need npm and its registry, so they
+// are long tests. To see the count of those that work, run
+//
+//	TAPSEAL_LONG=1 go test -v -run QuickStarts ./test/clients
+package clients

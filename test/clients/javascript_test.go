@@ -1,0 +1,74 @@
+package clients
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// javaScriptLibraries installs the libraries of testdata/package.json in a folder of the test's own.
+func javaScriptLibraries(t *testing.T) map[string]library {
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS("testdata")))
+	install := exec.Command(harness.Tool(t, "npm"), "ci", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline")
+	install.Dir = dir
+	output, err := install.CombinedOutput()
+	if err != nil {
+		t.Fatalf("npm ci: %v\n%s", err, output)
+	}
+	// The package brings its own Node.js on Linux. Elsewhere, the machine's must be version 22 or later.
+	own, _ := filepath.Glob(filepath.Join(dir, "node_modules/node-linux-*/bin/node"))
+	node := harness.Tool(t, append(own, "node")...)
+
+	libraries := map[string]library{}
+	for _, name := range []string{"openai", "vercel", "langchain", "agents"} {
+		libraries[name] = func(t *testing.T, baseURL, model, api string) func(string) error {
+			script := exec.Command(node, filepath.Join(dir, "main.mjs"), name, api)
+			// Without the last setting, the Agents SDK would send a trace of each run to OpenAI.
+			script.Env = []string{"OPENAI_BASE_URL=" + baseURL, "OPENAI_API_KEY=any", "MODEL=" + model, "OPENAI_AGENTS_DISABLE_TRACING=1"}
+			return startScript(t, script)
+		}
+	}
+	return libraries
+}
+
+// startScript starts testdata/main.mjs, and returns a function that has it run one quick-start.
+func startScript(t *testing.T, script *exec.Cmd) func(name string) error {
+	names, err := script.StdinPipe()
+	check(t, err)
+	results, theirEnd, err := os.Pipe()
+	check(t, err)
+	defer theirEnd.Close()
+	script.Stdout, script.Stderr, script.ExtraFiles = t.Output(), t.Output(), []*os.File{theirEnd}
+	check(t, script.Start())
+	t.Cleanup(func() {
+		script.Process.Kill()
+		script.Wait()
+		results.Close()
+	})
+	decoder := json.NewDecoder(results)
+	return func(name string) error {
+		fmt.Fprintln(names, name)
+		results.SetReadDeadline(time.Now().Add(harness.Timeout))
+		var failure string
+		err := decoder.Decode(&failure)
+		if err == nil && failure != "" {
+			return errors.New(failure)
+		}
+		return err
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

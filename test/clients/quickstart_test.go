@@ -1,0 +1,185 @@
+package clients
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// A quickStart is one kind of example that every library's documentation has. The library checks the result
+// that it returns. The fields say what the test must see on the wire meanwhile, so that a quick-start cannot
+// pass because its library, or the tap, quietly dropped the part that it is about.
+type quickStart struct {
+	name     string
+	requests int
+	inPrompt string // what the canonical prompt of the last request must have
+}
+
+var (
+	toolLoops = []quickStart{
+		{"tools", 2, `"content":"It is sunny in `},
+		{"streamed tools", 2, `"content":"It is sunny in `},
+	}
+	quickStarts = append([]quickStart{
+		{"plain", 1, "Tell me about river."},
+		{"streamed", 1, "Tell me about river."},
+		{"conversation", 2, "Tell me about mountain."},
+		{"streamed conversation", 2, "Tell me about mountain."},
+		{"structured", 1, `"response_format":{"type":"json_schema"`},
+		{"image", 1, `"url":"data:image/png;base64,iVBOR`},
+		{"reasoning", 1, `"reasoning_effort":"medium"`},
+	}, toolLoops...)
+)
+
+// paths has the path of each API.
+var paths = map[string]string{"chat": "/v1/chat/completions", "responses": "/v1/responses"}
+
+// A library starts a client of one API, and returns a function that runs one of its quick-starts.
+type library func(t *testing.T, baseURL, model, api string) (run func(name string) error)
+
+func TestTheQuickStartsOfTheGoLibraryWork(t *testing.T) {
+	t.Parallel()
+	runQuickStarts(t, harness.Start(t), "nano", quickStarts, map[string]library{"openai-go": goLibrary})
+}
+
+func TestTheQuickStartsOfTheJavaScriptLibrariesWork(t *testing.T) {
+	longtest.Only(t)
+	t.Parallel()
+	libraries := javaScriptLibraries(t)
+	runQuickStarts(t, harness.Start(t), "nano", quickStarts, libraries)
+}
+
+// runQuickStarts runs the quick-starts of each library through both APIs. It then checks that every sample
+// matched, and that every receipt is good for the very bytes that the library sent and received.
+func runQuickStarts(t *testing.T, c *harness.Cluster, model string, cases []quickStart, libraries map[string]library) {
+	var answers []harness.Answer
+	var worked, tried int
+	for name, start := range libraries {
+		for api, path := range paths {
+			t.Run(name+"/"+api, func(t *testing.T) {
+				wire := newRecorder(t, c.Links[0], path)
+				run := start(t, wire.url+"/v1", model, api)
+				for _, q := range cases {
+					t.Run(q.name, func(t *testing.T) {
+						tried++
+						err := run(q.name)
+						seen := wire.take()
+						if err != nil {
+							t.Fatalf("%v\nafter these exchanges:\n%s", err, describe(seen))
+						}
+						q.check(t, seen)
+						answers, worked = append(answers, seen...), worked+1
+					})
+				}
+			})
+		}
+	}
+	t.Logf("%d of %d quick-starts work", worked, tried)
+	c.WantClean()
+	c.WantSealed(answers...)
+}
+
+// check ends the test unless the exchanges are the ones that the quick-start should make.
+func (q quickStart) check(t *testing.T, seen []harness.Answer) {
+	if len(seen) != q.requests {
+		t.Fatalf("want %d exchanges, got:\n%s", q.requests, describe(seen))
+	}
+	last, _, err := openai.ParseRequest(seen[len(seen)-1].Request, openai.MaxTokens)
+	if err != nil || last.Stream != strings.HasPrefix(q.name, "streamed") || !bytes.Contains(last.Prompt, []byte(q.inPrompt)) {
+		t.Fatalf("the last prompt is %s (%v), from:\n%s", last.Prompt, err, describe(seen))
+	}
+	// Whatever the model said earlier must come back to it.
+	for _, earlier := range seen[:len(seen)-1] {
+		answer, err := openai.ReadAnswer(earlier.Response)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for event := range new(link.Decoder).Events(answer.Text) {
+			quoted := openai.AppendString(nil, event.Text)
+			if (event.Kind == link.Content || event.Kind == link.ToolCall) && !bytes.Contains(last.Prompt, quoted) {
+				t.Fatalf("the last prompt lacks %s: %s", quoted, last.Prompt)
+			}
+		}
+	}
+}
+
+func describe(answers []harness.Answer) string {
+	var b strings.Builder
+	for _, a := range answers {
+		request, _ := json.Marshal(json.RawMessage(a.Request))
+		b.WriteString(string(request) + "\n" + string(a.Response[:min(len(a.Response), 2000)]) + "\n")
+	}
+	return b.String()
+}
+
+// A recorder is a proxy in front of a link. It passes everything on at once, and keeps a copy.
+type recorder struct {
+	url string
+
+	mu      sync.Mutex // held during each exchange, so that take waits for its end
+	answers []harness.Answer
+}
+
+// newRecorder returns a recorder that fails the test if a request has any path but the given one.
+func newRecorder(t *testing.T, link, path string) *recorder {
+	target, err := url.Parse(link)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy, r := httputil.NewSingleHostReverseProxy(target), new(recorder)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if request.URL.Path != path {
+			t.Errorf("a request went to %s, not %s", request.URL.Path, path)
+		}
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		copied := httptest.NewRecorder()
+		// A client may hang up as soon as it has the last event, and the proxy then panics on purpose.
+		defer func() { r.answers = append(r.answers, harness.ReadAnswer(string(body), copied.Result())) }()
+		proxy.ServeHTTP(tee{w, copied}, request)
+	}))
+	t.Cleanup(server.Close)
+	r.url = server.URL
+	return r
+}
+
+// take returns the exchanges since it was last called.
+func (r *recorder) take() (answers []harness.Answer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	answers, r.answers = r.answers, nil
+	return answers
+}
+
+// A tee writes a response, and a copy of it.
+type tee struct {
+	http.ResponseWriter
+	copied *httptest.ResponseRecorder
+}
+
+func (t tee) Unwrap() http.ResponseWriter { return t.ResponseWriter }
+
+func (t tee) WriteHeader(status int) {
+	t.copied.Header().Set(openai.ReceiptHeader, t.Header().Get(openai.ReceiptHeader))
+	t.copied.WriteHeader(status)
+	t.ResponseWriter.WriteHeader(status)
+}
+
+func (t tee) Write(b []byte) (int, error) {
+	t.copied.Write(b)
+	return t.ResponseWriter.Write(b)
+}
