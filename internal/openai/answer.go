@@ -37,29 +37,29 @@ type Answer struct {
 // Reset empties the Answer for another response, and keeps its buffers.
 func (a *Answer) Reset() { *a = Answer{Text: a.Text[:0], chunkPrefix: a.chunkPrefix[:0]} }
 
-// ReadAnswer reads the body of a response: a completion, or as much of a stream as was received.
-func ReadAnswer(body []byte) (*Answer, error) { return readAnswer(chat{}, body) }
+// ReadAnswer reads the body of a response in either dialect: a whole one, or a stream up to the end of any release.
+func ReadAnswer(body []byte) (*Answer, error) {
+	if bytes.HasPrefix(body, []byte("event: ")) || bytes.HasPrefix(body, []byte(`{"id":"resp_`)) {
+		return responses{}.readAnswer(body)
+	}
+	return chat{}.readAnswer(body)
+}
 
-func readAnswer(d dialect, body []byte) (*Answer, error) {
+func (chat) readAnswer(body []byte) (*Answer, error) {
 	a := new(Answer)
 	if bytes.HasPrefix(bytes.TrimSpace(body), []byte("{")) {
-		return a, d.readBody(a, body)
+		return a, a.ReadCompletion(body)
 	}
 	for line := range bytes.Lines(body) {
-		if err := a.readLine(d, line); err != nil {
+		if err := a.ReadLine(line); err != nil {
 			return nil, err
 		}
 	}
 	return a, nil
 }
 
-// ReadCompletion reads the body of an unstreamed chat completion.
-func (a *Answer) ReadCompletion(body []byte) error { return chat{}.readBody(a, body) }
-
 // ReadLine reads the next line of a streamed chat completion.
-func (a *Answer) ReadLine(line []byte) error { return a.readLine(chat{}, line) }
-
-func (a *Answer) readLine(d dialect, line []byte) error {
+func (a *Answer) ReadLine(line []byte) error {
 	line = bytes.TrimRight(line, "\r\n")
 	if bytes.IndexByte(line, '\r') >= 0 { // a browser would end the line there, and read the rest as another
 		return errNotAnswer
@@ -74,7 +74,7 @@ func (a *Answer) readLine(d dialect, line []byte) error {
 	if !ok || a.Done || a.ErrorCode != "" {
 		return errNotAnswer
 	}
-	return d.readEvent(a, data)
+	return a.readChunk(data)
 }
 
 // add appends an event to the answer's text, and reports whether an answer can have that event there.

@@ -15,6 +15,8 @@ func chunk(text, finish string) string {
 	return `data: {"object":"chat.completion.chunk","choices":[{"index":0,"delta":{"content":"` + text + `"},"finish_reason":` + finish + "}]}\n\n"
 }
 
+var dialects = []dialect{chat{}, responses{}, responses{sendsReferences: true}}
+
 // newCall returns a call that no connection reads.
 func newCall(d dialect, stream bool) *Call {
 	q := &request{Request: link.Request{Model: "nano", Stream: stream}, includeUsage: true}
@@ -77,8 +79,10 @@ func FuzzEventsSurviveAResponse(f *testing.F) {
 				t.Fatalf("%q came back as %+v, %v, from %s", want.Text, a, err, body)
 			}
 		}
-		check(respond(chat{}, true, pieces...), joined)
-		check(respond(chat{}, false, collated), collated)
+		for _, d := range dialects {
+			check(respond(d, true, pieces...), joined)
+			check(respond(d, false, collated), collated)
+		}
 	})
 }
 
@@ -89,8 +93,10 @@ func FuzzReadAnswer(f *testing.F) {
 		for _, p := range scripted(script) {
 			whole.Extend(&p)
 		}
-		f.Add(respond(chat{}, true, append(scripted(script), link.Piece{Finish: audit.Length})...))
-		f.Add(respond(chat{}, false, link.Piece{Text: link.Collate(whole.Text), Finish: audit.Stop}))
+		for _, d := range dialects {
+			f.Add(respond(d, true, append(scripted(script), link.Piece{Finish: audit.Length})...))
+			f.Add(respond(d, false, link.Piece{Text: link.Collate(whole.Text), Finish: audit.Stop}))
+		}
 	}
 	f.Add([]byte(chunk("a", "null") + ": tapseal-receipt x\n\n" + `data: {"error":{"code":"unavailable"}}`))
 	f.Fuzz(func(t *testing.T, body []byte) {

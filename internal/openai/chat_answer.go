@@ -16,7 +16,8 @@ const (
 	afterText  = `"},"finish_reason":null}]}`
 )
 
-func (chat) readBody(a *Answer, body []byte) error {
+// ReadCompletion reads the body of an unstreamed chat completion.
+func (a *Answer) ReadCompletion(body []byte) error {
 	if err := a.readChatObject(body, false); err != nil || a.Finish == audit.Open {
 		return errNotAnswer
 	}
@@ -24,7 +25,8 @@ func (chat) readBody(a *Answer, body []byte) error {
 	return nil
 }
 
-func (chat) readEvent(a *Answer, data []byte) error {
+// readChunk reads the data of a stream's next server-sent event.
+func (a *Answer) readChunk(data []byte) error {
 	if string(data) == "[DONE]" && a.Finish != audit.Open {
 		a.Done = true
 		return nil

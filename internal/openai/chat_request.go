@@ -147,13 +147,13 @@ func readFunctionType(r *reader) {
 }
 
 func readTool(r *reader) (d definition) {
-	readWrapped(r, func() { d = readDefinition(r, "parameters") })
+	readWrapped(r, func() { d = readDefinition(r, "parameters", fields{}) })
 	return d
 }
 
 // readDefinition reads a function, or the json_schema of a response format. They differ only in the name of
-// the field that holds the schema.
-func readDefinition(r *reader, schemaName string) (d definition) {
+// the field that holds the schema. others describes any further members that the dialect has there.
+func readDefinition(r *reader, schemaName string, others fields) (d definition) {
 	for name := range r.members() {
 		switch string(name) {
 		case "name":
@@ -165,7 +165,8 @@ func readDefinition(r *reader, schemaName string) (d definition) {
 		case "strict":
 			d.strict = r.bool()
 		default:
-			r.unknown("name", "description", schemaName, "strict")
+			others.known = []string{"name", "description", schemaName, "strict"}
+			r.other(&others)
 		}
 	}
 	r.require(d.name != nil, "name")
@@ -197,7 +198,7 @@ func readResponseFormat(r *reader, p *promptBuilder) {
 		case "type":
 			kind = r.oneOf("text", "json_object", "json_schema")
 		case "json_schema":
-			p.jsonSchema = new(readDefinition(r, "schema"))
+			p.jsonSchema = new(readDefinition(r, "schema", fields{}))
 		default:
 			r.unknown("type", "json_schema")
 		}
@@ -268,9 +269,10 @@ func readMessage(r *reader) (m message) {
 
 const onlyTextAndImages = "Send text, or an image in image_url"
 
+// partFields describes a part. OpenAI's Agents SDK copies the other members of an answer's message into its text part.
 var partFields = fields{
 	known:   []string{"type", "text", "image_url"},
-	ignored: []string{"annotations", "cache_control"},
+	ignored: []string{"annotations", "cache_control", "role", "reasoning_content", "tool_calls"},
 	limits: map[string]limit{
 		"input_audio": {"", onlyTextAndImages},
 		"file":        {"", onlyTextAndImages},

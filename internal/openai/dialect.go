@@ -1,6 +1,11 @@
 package openai
 
-import "github.com/tapseal/tapseal/link"
+import (
+	"net/http"
+	"strings"
+
+	"github.com/tapseal/tapseal/link"
+)
 
 // A dialect is one of OpenAI's APIs for asking a model, such as chat completions. It only translates: from
 // its own JSON to a [link.Request], from an answer's events to its own JSON, and, for clients, back to the
@@ -12,11 +17,8 @@ type dialect interface {
 	// newEncoder returns the encoder of the response to q. It must not keep q's prompt, or anything else
 	// that shares the memory of the request's body.
 	newEncoder(q *request) encoder
-
-	// readBody adds the body of an unstreamed response to a.
-	readBody(a *Answer, body []byte) error
-	// readEvent adds the data of a stream's next server-sent event to a.
-	readEvent(a *Answer, data []byte) error
+	// readAnswer reads the body of a response: a whole one, or a stream up to the end of any release.
+	readAnswer(body []byte) (*Answer, error)
 }
 
 // An encoder writes the body of one response. Each method appends to b. A [Call] uses either whole alone, or
@@ -35,3 +37,36 @@ type encoder interface {
 
 // chat is the dialect of /v1/chat/completions. Its methods are in the files named chat_*.go.
 type chat struct{}
+
+// responses is the dialect of /v1/responses. Its methods are in the files named responses_*.go.
+type responses struct {
+	sendsReferences bool // the client will send back the ids of output items, in place of the items; see memoPrefix
+}
+
+// dialectAt returns the dialect that is served at a request's path, or nil.
+func dialectAt(r *http.Request) dialect {
+	switch r.URL.Path {
+	case completionsPath:
+		return chat{}
+	case responsesPath:
+		return responses{sendsReferences: strings.Contains(r.UserAgent(), "ai-sdk")}
+	}
+	return nil
+}
+
+// dialectOf returns the dialect of a request's body, for a client that did not save the path. One dialect
+// requires the member "input", and the other refuses it.
+func dialectOf(request []byte) dialect {
+	r := newReader(request)
+	defer r.close()
+	for name := range r.members() {
+		switch string(name) {
+		case "messages":
+			return chat{}
+		case "input":
+			return responses{}
+		}
+		r.value()
+	}
+	return chat{}
+}

@@ -28,14 +28,15 @@ var (
 )
 
 var (
-	errNotFound = &Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions and GET /v1/models."}
-	errMethod   = &Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions and GET /v1/models."}
-	errTooLarge = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
-	errStalled  = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
-	errBody     = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
-	errReceipts = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
-	errSlow     = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
-	errOverAge  = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
+	errNotFound  = &Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errMethod    = &Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errNotStored = &Error{Status: 404, Code: "unknown_url", Message: "A link stores no responses or conversations. Keep each output, and send it in the input of the next POST /v1/responses."}
+	errTooLarge  = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
+	errStalled   = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
+	errBody      = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
+	errReceipts  = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
+	errSlow      = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
+	errOverAge   = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
 
 	errToolChoice = &Error{Status: 400, Code: "invalid_value", Message: "The field tool_choice demands a tool that the field tools does not define.", Param: "tool_choice"}
 	errPromptSize = &Error{Status: 413, Code: "request_too_large", Message: "With its defaults filled in, the request is larger than the accord allows. Send fewer tools or messages."}

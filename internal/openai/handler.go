@@ -26,14 +26,16 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	name, oneModel := strings.CutPrefix(r.URL.Path, "/v1/models/")
-	switch chat := r.URL.Path == completionsPath; {
-	case chat && r.Method == http.MethodPost:
-		if e := s.complete(w, r, control); e != nil {
+	switch d := dialectAt(r); {
+	case d != nil && r.Method == http.MethodPost:
+		if e := s.complete(d, w, r, control); e != nil {
 			s.refuse(w, r, control, e)
 		}
-	case !chat && !oneModel && r.URL.Path != "/v1/models":
+	case strings.HasPrefix(r.URL.Path, responsesPath+"/") || strings.HasPrefix(r.URL.Path, "/v1/conversations"):
+		s.reject(w, errNotStored)
+	case d == nil && !oneModel && r.URL.Path != "/v1/models":
 		s.reject(w, errNotFound)
-	case chat || r.Method != http.MethodGet:
+	case d != nil || r.Method != http.MethodGet:
 		s.reject(w, errMethod)
 	case !oneModel:
 		writeJSON(w, http.StatusOK, appendModels(nil, s.backend.Models()))
@@ -44,9 +46,9 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// complete serves one chat completion. If it returns an error, it has written nothing, and the caller sends
+// complete serves one request for an answer. If it returns an error, it has written nothing, and the caller sends
 // the error.
-func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.ResponseController) *Error {
+func (s *server) complete(d dialect, w http.ResponseWriter, r *http.Request, control *http.ResponseController) *Error {
 	if r.ContentLength > int64(s.MaxBody) {
 		return errTooLarge
 	}
@@ -63,7 +65,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	_ = control.SetReadDeadline(time.Time{})
 
 	woken := make(chan struct{}, 1)
-	call, e := s.start(chat{}, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
+	call, e := s.start(d, body, r.Header.Get("Authorization"), r.Header.Get(ReceiptsHeader), func() {
 		select {
 		case woken <- struct{}{}:
 		default:
@@ -115,7 +117,7 @@ func (s *server) complete(w http.ResponseWriter, r *http.Request, control *http.
 	return nil
 }
 
-// refuse answers a chat completion request with an error at once, and then discards what is left of the
+// refuse answers a request for an answer with an error at once, and then discards what is left of the
 // request's body.
 func (s *server) refuse(w http.ResponseWriter, r *http.Request, control *http.ResponseController, e *Error) {
 	_ = control.SetWriteDeadline(time.Now().Add(s.ClientTimeout))

@@ -101,6 +101,14 @@ func (p *promptBuilder) add(m *message) {
 	p.hasToolMessages = p.hasToolMessages || len(m.calls) > 0 || m.role == "tool"
 }
 
+// addFirst puts a message before all those that have been added.
+func (p *promptBuilder) addFirst(m *message) {
+	rest := p.messages[len(promptStart):]
+	p.messages = []byte(promptStart)
+	p.add(m)
+	p.messages = append(append(p.messages, ','), rest...)
+}
+
 func (m *message) hasImage() bool {
 	return slices.ContainsFunc(m.parts, func(p part) bool { return p.image != nil })
 }

@@ -36,7 +36,7 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit
 	if err != nil {
 		return nil, err
 	}
-	answer, err := ReadAnswer(response)
+	answer, err := dialectOf(request).readAnswer(response)
 	if err != nil {
 		return nil, err
 	}

@@ -22,9 +22,10 @@ type request struct {
 	link.Request               // Prompt is set last, from prompt
 	prompt       promptBuilder // may share the memory of the request's body
 	includeUsage bool          // the client wants token counts at the end of a stream
+	noStore      bool          // the client knows that the response will not be stored
 }
 
-// ParseRequest reads the body of a chat completion request, which it does not keep. A field whose value is
+// ParseRequest reads the body of a request in either dialect, which it does not keep. A field whose value is
 // null counts as absent. Any error is an [*Error].
 //
 // policyTokens is the accord's limit on an answer. A request that sets no max_tokens gets 4,096, or
@@ -32,14 +33,14 @@ type request struct {
 //
 // includeUsage reports whether the client wants token counts at the end of a stream.
 func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage bool, err error) {
-	parsed, err := parseRequest(chat{}, body, policyTokens)
+	parsed, err := parseRequest(dialectOf(body), body, policyTokens)
 	if err != nil {
 		return link.Request{}, false, err
 	}
 	return parsed.Request, parsed.includeUsage, nil
 }
 
-// parseRequest is ParseRequest for any dialect.
+// parseRequest is ParseRequest for a known dialect.
 func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
 	q := &request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}
 	r := newReader(body)

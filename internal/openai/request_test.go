@@ -231,6 +231,9 @@ func FuzzParseRequest(f *testing.F) {
 		f.Add([]byte(c.body[:min(len(c.body), 200)]))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
+		if dialectOf(body) != (chat{}) {
+			return // FuzzResponsesRequest has those
+		}
 		original := bytes.Clone(body)
 		got, _, err := ParseRequest(body, MaxTokens)
 		if !bytes.Equal(body, original) {

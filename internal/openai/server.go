@@ -43,6 +43,7 @@ import (
 
 const (
 	completionsPath = "/v1/chat/completions"
+	responsesPath   = "/v1/responses"
 	maxHeader       = 16 << 10
 	idleTimeout     = 2 * time.Minute
 

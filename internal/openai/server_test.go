@@ -48,14 +48,18 @@ func newStage(t *testing.T, o openai.Options) *stage {
 	return s
 }
 
-// overEachProtocol runs a test over HTTP/1.1, with and without TLS, and over HTTP/2.
+// overEachProtocol runs a test over HTTP/1.1 and HTTP/2, each with and without TLS.
 func overEachProtocol(t *testing.T, o openai.Options, test func(*stage)) {
 	donor := httptest.NewTLSServer(nil) // only its certificate is used
 	defer donor.Close()
-	for _, name := range []string{"http1", "http1+tls", "http2+tls"} {
+	for _, name := range []string{"http1", "http2", "http1+tls", "http2+tls"} {
 		t.Run(name, func(t *testing.T) {
-			if name == "http1" {
-				test(newStage(t, o))
+			if !strings.HasSuffix(name, "+tls") {
+				s, protocols := newStage(t, o), new(http.Protocols)
+				protocols.SetHTTP1(name == "http1")
+				protocols.SetUnencryptedHTTP2(name == "http2")
+				s.client.Transport = &http.Transport{Protocols: protocols}
+				test(s)
 				return
 			}
 			o := o

@@ -2,7 +2,7 @@ package clients
 
 import (
 	"bytes"
-	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,8 +12,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine/enginetest"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -51,25 +54,73 @@ type library func(t *testing.T, baseURL, model, api string) (run func(name strin
 
 func TestTheQuickStartsOfTheGoLibraryWork(t *testing.T) {
 	t.Parallel()
-	runQuickStarts(t, harness.Start(t), "nano", quickStarts, map[string]library{"openai-go": goLibrary})
+	testLibraries(t, map[string]library{"openai-go": goLibrary})
 }
 
 func TestTheQuickStartsOfTheJavaScriptLibrariesWork(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	libraries := javaScriptLibraries(t)
-	runQuickStarts(t, harness.Start(t), "nano", quickStarts, libraries)
+	testLibraries(t, javaScriptLibraries(t))
 }
 
-// runQuickStarts runs the quick-starts of each library through both APIs. It then checks that every sample
-// matched, and that every receipt is good for the very bytes that the library sent and received.
-func runQuickStarts(t *testing.T, c *harness.Cluster, model string, cases []quickStart, libraries map[string]library) {
-	var answers []harness.Answer
+func testLibraries(t *testing.T, libraries map[string]library) {
+	// Afterwards every sample must match, and every receipt must hold for the very bytes that the library got.
+	onCluster := func(t *testing.T, c *harness.Cluster, model string, cases []quickStart) {
+		answers := runQuickStarts(t, c.Links[0], model, cases, libraries)
+		c.WantClean()
+		c.WantSealed(answers...)
+	}
+	t.Run("stand-in", func(t *testing.T) {
+		t.Parallel()
+		onCluster(t, harness.Start(t), "nano", quickStarts)
+	})
+	t.Run("real engine", func(t *testing.T) {
+		t.Parallel()
+		serving, replaying := enginetest.Start(t, enginetest.Config{}), enginetest.Start(t, enginetest.Config{})
+		const model = "lab/wordnet"
+		onCluster(t, harness.Start(t, "--engine", model+"="+serving.URL, "--replay-engine", model+"="+replaying.URL), model, toolLoops)
+	})
+
+	// Large models also give answers that neither of those does.
+	t.Run("reasoning and text before two calls", func(t *testing.T) {
+		t.Parallel()
+		runQuickStarts(t, scriptedLink(t, func(q *link.Request) link.Piece {
+			if bytes.Contains(q.Prompt, []byte(`"role":"tool"`)) {
+				return link.Piece{Text: []byte("\xf9Now I know.\xf8It is sunny."), Finish: audit.Stop}
+			}
+			const call = "\xfaget_weather\xfb"
+			return link.Piece{Text: []byte("\xf9I should look.\xf8One moment…\n" + call + `{"city":"Oslo"}` + call + `{"city":"Bergen"}`), Finish: audit.Stop}
+		}), "nano", toolLoops, libraries)
+	})
+	t.Run("aborted stream", func(t *testing.T) {
+		t.Parallel()
+		url := scriptedLink(t, func(*link.Request) link.Piece { return link.Piece{Text: []byte("Half an"), Finish: audit.Aborted} })
+		for name, start := range libraries {
+			for api := range paths {
+				err := start(t, url+"/v1", "nano", api)("streamed")
+				if err == nil || !strings.Contains(err.Error(), openai.ErrUnavailable.Message) {
+					t.Errorf("%s, through %s, reports %v", name, api, err)
+				}
+			}
+		}
+	})
+}
+
+// scriptedLink returns the URL of the tap's HTTP server alone, in front of a function that makes each answer.
+func scriptedLink(t *testing.T, answer func(*link.Request) link.Piece) string {
+	return "http://" + openaitest.Serve(t, func(call *openai.Call) (func(audit.FinishReason), error) {
+		call.Release(new(answer(&call.Request)), nil)
+		return func(audit.FinishReason) {}, nil
+	}, openai.Options{})
+}
+
+// runQuickStarts runs the quick-starts of each library through both APIs, and returns their exchanges.
+func runQuickStarts(t *testing.T, url, model string, cases []quickStart, libraries map[string]library) (answers []harness.Answer) {
 	var worked, tried int
 	for name, start := range libraries {
 		for api, path := range paths {
 			t.Run(name+"/"+api, func(t *testing.T) {
-				wire := newRecorder(t, c.Links[0], path)
+				wire := newRecorder(t, url, path)
 				run := start(t, wire.url+"/v1", model, api)
 				for _, q := range cases {
 					t.Run(q.name, func(t *testing.T) {
@@ -87,8 +138,7 @@ func runQuickStarts(t *testing.T, c *harness.Cluster, model string, cases []quic
 		}
 	}
 	t.Logf("%d of %d quick-starts work", worked, tried)
-	c.WantClean()
-	c.WantSealed(answers...)
+	return answers
 }
 
 // check ends the test unless the exchanges are the ones that the quick-start should make.
@@ -118,8 +168,7 @@ func (q quickStart) check(t *testing.T, seen []harness.Answer) {
 func describe(answers []harness.Answer) string {
 	var b strings.Builder
 	for _, a := range answers {
-		request, _ := json.Marshal(json.RawMessage(a.Request))
-		b.WriteString(string(request) + "\n" + string(a.Response[:min(len(a.Response), 2000)]) + "\n")
+		fmt.Fprintf(&b, "%s\n%.2000s\n", a.Request, a.Response)
 	}
 	return b.String()
 }

@@ -40,16 +40,3 @@ func TestCurlWorks(t *testing.T) {
 	c.WantClean()
 	c.WantSealed(whole, streamed)
 }
-
-func TestTheOfficialNpmClientWorks(t *testing.T) {
-	longtest.Only(t)
-	t.Parallel()
-	dir := t.TempDir()
-	script := filepath.Join(dir, "client.mjs")
-	copyFile("testdata/client.mjs", script)
-	// Version 6 is the last that runs on the Node.js of Debian 12.
-	output(t, exec.Command(harness.Tool(t, "npm"), "install", "--prefix", dir, "--ignore-scripts", "--no-audit", "--no-fund", "openai@6.49.0"))
-	c := harness.Start(t)
-	output(t, exec.Command(harness.Tool(t, "node"), script, c.Links[0]))
-	c.WantClean()
-}

@@ -17,7 +17,9 @@ export default (api) => {
       wantText((await generateText({ model, prompt: question })).text);
     },
     async streamed() {
-      wantText(await join(streamText({ model, prompt: question }).textStream));
+      let failure;
+      wantText(await join(streamText({ model, prompt: question, onError: ({ error }) => (failure = error) }).textStream));
+      if (failure) throw failure;
     },
     async conversation() {
       const messages = [{ role: "user", content: question }];

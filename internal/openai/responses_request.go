@@ -1,0 +1,182 @@
+package openai
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"strings"
+)
+
+// This file reads a request of the Responses API, apart from its input (responses_input.go).
+
+const noState = "A link stores nothing, so send the whole conversation in input"
+
+// responsesFields describes the top level of a request.
+var responsesFields = fields{
+	known: []string{
+		"model", "input", "instructions", "max_output_tokens", "temperature", "top_p", "frequency_penalty", "presence_penalty", "seed",
+		"stream", "stream_options", "ignore_eos", "tools", "tool_choice", "parallel_tool_calls", "text", "reasoning", "store", "include",
+	},
+	ignored: chatFields.ignored,
+	limits: map[string]limit{
+		"previous_response_id":  {"", noState + ", with the output items of the earlier responses"},
+		"conversation":          {"", noState},
+		"prompt":                {"", "A link stores no prompts, so send the text in instructions"},
+		"background":            {`false`, "A link stores nothing to fetch later. For a long answer, use stream"},
+		"truncation":            {`"disabled"`, "Shorten the input yourself"},
+		"context_management":    {`[]`, "Shorten the input yourself"},
+		"max_tool_calls":        {"", "It limits hosted tools, and a link has none, so leave it out"},
+		"top_logprobs":          {`0`, noLogProbabilities},
+		"messages":              {"", "Use input, or send the request to " + completionsPath},
+		"stop":                  {`[]`, "Send the request to " + completionsPath},
+		"max_tokens":            {"", "Use max_output_tokens"},
+		"max_completion_tokens": {"", "Use max_output_tokens"},
+		"response_format":       {"", "Use text.format"},
+		"reasoning_effort":      {"", "Use reasoning.effort"},
+	},
+}
+
+func (responses) readRequest(r *reader, q *request) {
+	p := &q.prompt
+	var instructions quoted
+	for name := range r.members() {
+		switch string(name) {
+		case "model":
+			q.Model = r.shortString()
+		case "input":
+			readInput(r, p)
+		case "instructions":
+			instructions = r.text()
+		case "max_output_tokens":
+			q.MaxTokens = uint32(r.int(1, MaxTokens))
+		case "temperature":
+			q.Temperature = r.float(0, 2)
+		case "top_p":
+			q.TopP = r.float(0, 1)
+		case "frequency_penalty":
+			q.FrequencyPenalty = r.float(-2, 2)
+		case "presence_penalty":
+			q.PresencePenalty = r.float(-2, 2)
+		case "seed":
+			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
+		case "stream":
+			q.Stream = r.bool()
+		case "stream_options":
+			readStreamOptions(r) // a stream of this API always ends with the token counts
+		case "ignore_eos":
+			q.IgnoreEOS = r.bool()
+		case "tools":
+			for range r.elements() {
+				r.objectType("", "A link has no hosted tools. Describe the tool as a function, and run it yourself", "function")
+				p.tools = append(p.tools, readDefinition(r, "parameters", functionFields))
+			}
+		case "tool_choice":
+			if r.peek() != '{' {
+				p.toolChoice = r.oneOf(toolChoices...)
+				continue
+			}
+			r.objectType("", "List only the allowed functions in tools", "function")
+			p.forcedTool = readDefinition(r, "parameters", functionFields).name
+		case "parallel_tool_calls":
+			p.serialCalls = !r.bool()
+		case "text":
+			readTextOptions(r, p)
+		case "reasoning":
+			readReasoningOptions(r, p)
+		case "store":
+			q.noStore = !r.bool()
+		case "include":
+			for range r.elements() {
+				if string(r.text()) != "reasoning.encrypted_content" { // needless, since the reasoning is sent in the clear
+					r.unsupportedValue("may only be reasoning.encrypted_content. A link has no hosted tools or log-probabilities")
+				}
+			}
+		default:
+			r.other(&responsesFields)
+		}
+	}
+	r.require(p.hasMessages(), "input")
+	if len(instructions) > 0 {
+		p.addFirst(&message{role: "system", text: instructions})
+	}
+}
+
+var (
+	functionFields = fields{
+		ignored: []string{"type"},
+		limits: map[string]limit{
+			"function":      {"", "In this API, a function's name and parameters go beside its type"},
+			"defer_loading": {`false`, "A link has no tool search, so leave it out"},
+		},
+	}
+	onlyType = fields{ignored: []string{"type"}}
+
+	textFields = fields{known: []string{"format"}, limits: map[string]limit{"verbosity": chatFields.limits["verbosity"]}}
+	// The whole reasoning is always sent, whatever summary is asked for.
+	reasoningFields = fields{known: []string{"effort"}, ignored: []string{"summary", "generate_summary"}}
+)
+
+func readTextOptions(r *reader, p *promptBuilder) {
+	for name := range r.members() {
+		if string(name) != "format" {
+			r.other(&textFields)
+			continue
+		}
+		kind := r.objectType("", "", "text", "json_object", "json_schema")
+		if kind == "json_schema" {
+			p.jsonSchema = new(readDefinition(r, "schema", onlyType))
+			continue
+		}
+		p.jsonObject = kind == "json_object"
+		for range r.members() {
+			r.other(&onlyType)
+		}
+	}
+}
+
+func readReasoningOptions(r *reader, p *promptBuilder) {
+	for name := range r.members() {
+		if string(name) == "effort" {
+			p.effort = r.oneOf(efforts...)
+		} else {
+			r.other(&reasoningFields)
+		}
+	}
+}
+
+// objectType returns the type of the object that comes next, or fallback if it has none. It leaves the object
+// unread, so that the caller can choose how to read it: the type may be the object's last member.
+//
+// It rejects any type but the supported ones. The error has the advice, unless the type looks like a typo.
+func (r *reader) objectType(fallback, advice string, supported ...string) string {
+	if r.peek() != '{' {
+		r.value()
+		r.invalid("must be an object")
+		return ""
+	}
+	kind := fallback
+	ahead := newReader(bytes.TrimLeft(r.document[r.decoder.InputOffset():], " \t\r\n,:"))
+	for name := range ahead.members() {
+		if string(name) == "type" {
+			kind = ahead.shortString()
+			break
+		}
+		ahead.value()
+	}
+	_ = ahead.close() // r will meet any error itself
+	if slices.Contains(supported, kind) {
+		return kind
+	}
+	r.value()
+	r.require(kind != "", "type")
+	complaint := "must be one of: " + strings.Join(supported, ", ")
+	switch meant := nearest([]byte(kind), supported); {
+	case meant != "":
+		r.reject("invalid_value", "type", complaint+". Did you mean "+meant+"?")
+	case advice != "":
+		r.reject("unsupported_value", "type", complaint+". "+advice)
+	default:
+		r.reject("invalid_value", "type", complaint)
+	}
+	return ""
+}
