@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -281,10 +282,25 @@ func (a *Accord) Declares(name string, profile Hash) bool {
 // Profile returns a model whose profile has the given digest, under these terms or any earlier ones. It
 // returns nil if there has never been one.
 func (a *Accord) Profile(digest Hash) *Model {
-	for ; a != nil; a = a.previous {
-		if i := slices.Index(a.digests, digest); i >= 0 {
-			return &a.Models[i]
+	for d, m := range a.Profiles() {
+		if d == digest {
+			return m
 		}
 	}
 	return nil
+}
+
+// Profiles returns the digest of each profile that has ever been declared, once, with the latest model that had it.
+func (a *Accord) Profiles() iter.Seq2[Hash, *Model] {
+	return func(yield func(Hash, *Model) bool) {
+		seen := map[Hash]bool{}
+		for terms := a; terms != nil; terms = terms.previous {
+			for i, digest := range terms.digests {
+				if !seen[digest] && !yield(digest, &terms.Models[i]) {
+					return
+				}
+				seen[digest] = true
+			}
+		}
+	}
 }

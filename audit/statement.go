@@ -34,8 +34,8 @@ type Statement interface {
 }
 
 // A Fact is a statement that the ledger, the replicas' key-value store, keeps under the fact's Key. Once
-// written, a fact never changes. The exceptions are a [Watch] and a [ProbeReport], whose signer may
-// replace them with a later version.
+// written, a fact never changes. The exceptions are a [Watch], a [ProbeReport] and an [Attestation], whose
+// signer may replace them with a later version.
 type Fact interface {
 	Statement
 	Key() string
@@ -55,6 +55,7 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(Watch) },
 	func() Fact { return new(Finding) },
 	func() Fact { return new(Summary) },
+	func() Fact { return new(Attestation) },
 }
 
 // Signed is embedded at the end of every statement. It names the signing node and holds its signature.

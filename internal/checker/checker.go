@@ -16,16 +16,21 @@
 //     two checkers have given every challenge a verdict.
 //   - When a step fails through the checker's own fault, the checker retries and does not vote. When
 //     the operator could have caused the failure, the checker votes and does not retry.
-//   - A blob is fetched and replayed once, however many reveals name it.
+//   - A replay that keeps failing holds up no other.
+//   - It votes that a replay differs only if a second replay gives the same, on an engine that gives the
+//     known answers just before and just after.
+//   - A blob is fetched and judged once, however many reveals name it.
 //   - Memory does not grow with the backlog or with the size of openings, and plaintext is never
 //     written or logged.
 //   - Replayers may come and go at any time, and never see the text that they must reproduce.
 //
 // Read vote.go first, for the rules of judging. checker.go is the pipeline around them. pool.go and
-// replayer.go are the two ends of a replay. probe.go sends the probes, and report.go counts them.
+// replayer.go are the two ends of a replay, and aside.go retries those that fail. attest.go tells the
+// taps which models can be replayed. probe.go sends the probes, and report.go counts them.
 package checker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -78,10 +83,12 @@ type checker struct {
 	ledger *ledger.Client
 	pool   *pool
 
-	epochs   []*epochState       // a cache, latest last; owned by take
+	aside    asideList
 	fetching *semaphore.Weighted // limited to fetchers
 	openings *semaphore.Weighted // limited to openingBytes
 	votes    chan *audit.Vote    // signed votes that wait for submit
+
+	attestations atomic.Pointer[audit.Attestations] // of all the checkers; nil until the ledger has answered
 
 	taken, waiting, heldBytes atomic.Int64
 	voted                     *prometheus.CounterVec
@@ -94,6 +101,7 @@ type checker struct {
 func Run(ctx context.Context, self *node.Self, o Options) error {
 	c := &checker{
 		Options: o, self: self, ledger: ledger.New(self), pool: newPool(self),
+		aside:    asideList{blobs: map[blobID]*failedBlob{}},
 		fetching: semaphore.NewWeighted(fetchers),
 		openings: semaphore.NewWeighted(openingBytes),
 		votes:    make(chan *audit.Vote, ledger.MaxBatch),
@@ -104,15 +112,11 @@ func Run(ctx context.Context, self *node.Self, o Options) error {
 		return err
 	}
 	probes := newProber(self, c.ledger, templates)
-	self.SetReady(func() error {
-		if c.pool.slots.Load() == 0 {
-			return errors.New("no replayer is connected: start one with this checker's key")
-		}
-		return probes.err()
-	})
+	probes.servable = c.servableModels
+	self.SetReady(func() error { return cmp.Or(c.checkReplayers(), probes.err()) })
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return self.RPC.Serve(ctx, c.pool.server()) })
-	for _, stage := range []func(context.Context){c.take, c.submit, probes.run} {
+	for _, stage := range []func(context.Context){c.take, c.retryAside, c.submit, c.followAttestations, c.attest, probes.run} {
 		g.Go(func() error { stage(ctx); return nil })
 	}
 	return g.Wait()
@@ -122,6 +126,7 @@ func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_challenges", "Challenges taken from the ledger and not yet decided.", load(&c.taken))
 	c.self.Gauge("checker_opening_bytes", "Size of the openings being judged.", load(&c.heldBytes))
 	c.self.Gauge("checker_replays_pending", "Replays that are running or waiting for a slot.", load(&c.waiting))
+	c.self.Gauge("checker_challenges_set_aside", "Challenges whose replay failed, and that wait for a retry.", func() float64 { return float64(c.aside.challenges()) })
 	c.self.Gauge("checker_slots", "Slots that replayers offer.", load(&c.pool.slots))
 	c.self.Gauge("checker_slots_busy", "Slots that are running a replay.", load(&c.pool.busy))
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
@@ -137,11 +142,11 @@ func (c *checker) registerMetrics() {
 func (c *checker) take(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	room := semaphore.NewWeighted(window)
+	room, epochs := semaphore.NewWeighted(window), new(epochCache)
 	for queue := c.ledger.Unvoted(); ctx.Err() == nil; {
 		reveals, _ := retry(ctx, c, func() ([]audit.Reveal, error) { return queue.Next(ctx) })
 		for _, reveal := range reveals {
-			ch, ok := retry(ctx, c, func() (challenge, error) { return c.challenge(ctx, &reveal) })
+			ch, ok := retry(ctx, c, func() (challenge, error) { return c.challenge(ctx, epochs, &reveal) })
 			if !ok || room.Acquire(ctx, 1) != nil {
 				continue
 			}
@@ -155,10 +160,13 @@ func (c *checker) take(ctx context.Context) {
 	}
 }
 
+// An epochCache holds the last keptEpochs epochs that one goroutine has used, latest last.
+type epochCache struct{ states []*epochState }
+
 // An epochState caches an epoch's verified draw, and the judgments of the blobs that its reveals name.
 type epochState struct {
 	drawn *ledger.Challenges
-	blobs map[audit.Hash]*judgment // only take uses the map
+	blobs map[audit.Hash]*judgment // only the cache's goroutine uses the map
 }
 
 // A judgment is the result of judging one blob. All the challenges whose reveals name the blob share
@@ -167,6 +175,7 @@ type judgment struct {
 	mu      sync.Mutex // held while the blob is being judged, so that the other challenges wait for the result
 	done    bool
 	rulings rulings
+	failure *replayError // set in place of rulings if the replay failed
 }
 
 // A challenge is a reveal that the ledger has recorded, with the draw that the reveal answers.
@@ -178,20 +187,20 @@ type challenge struct {
 
 // challenge pairs a reveal with its epoch's draw and its blob's judgment. It fetches the draw if that
 // is not cached.
-func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challenge, error) {
-	i := slices.IndexFunc(c.epochs, func(e *epochState) bool { return e.drawn.Draw.Epoch == reveal.Epoch })
+func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *audit.Reveal) (challenge, error) {
+	i := slices.IndexFunc(epochs.states, func(e *epochState) bool { return e.drawn.Draw.Epoch == reveal.Epoch })
 	if i < 0 {
 		drawn, err := c.ledger.Challenges(ctx, reveal.Epoch) // checks the root, the draw and each proof
 		if err != nil {
 			return challenge{}, err
 		}
-		if len(c.epochs) == keptEpochs {
-			c.epochs = slices.Delete(c.epochs, 0, 1)
+		if len(epochs.states) == keptEpochs {
+			epochs.states = slices.Delete(epochs.states, 0, 1)
 		}
-		c.epochs = append(c.epochs, &epochState{drawn, map[audit.Hash]*judgment{}})
-		i = len(c.epochs) - 1
+		epochs.states = append(epochs.states, &epochState{drawn, map[audit.Hash]*judgment{}})
+		i = len(epochs.states) - 1
 	}
-	e := c.epochs[i]
+	e := epochs.states[i]
 	if int(reveal.Index) >= len(e.drawn.Samples) {
 		return challenge{}, fmt.Errorf("%w: epoch %d has no challenge %d", ledger.ErrRejected, reveal.Epoch, reveal.Index)
 	}
@@ -201,13 +210,23 @@ func (c *checker) challenge(ctx context.Context, reveal *audit.Reveal) (challeng
 	return challenge{e.drawn, *reveal, e.blobs[reveal.Blob]}, nil
 }
 
-// vote decides a challenge, and queues the signed vote for submit.
+// vote decides a challenge and casts its vote, or sets it aside if its replay failed.
 func (c *checker) vote(ctx context.Context, ch challenge) {
-	reason, ok := retry(ctx, c, func() (audit.Reason, error) { return c.decide(ctx, ch) })
-	if !ok {
+	if ch.reveal.Missed() {
+		c.cast(ctx, ch.reveal, audit.DeadlinePassed)
 		return
 	}
-	vote := audit.Vote{Epoch: ch.reveal.Epoch, Index: ch.reveal.Index, Blob: ch.reveal.Blob, Reason: reason}
+	j, ok := retry(ctx, c, func() (*judgment, error) { return c.decide(ctx, ch) })
+	if ok && j.failure != nil {
+		c.aside.add(ch.reveal, j.failure.profile)
+	} else if ok {
+		c.cast(ctx, ch.reveal, j.rulings.reason(ch.drawn.Samples[ch.reveal.Index]))
+	}
+}
+
+// cast signs a vote on a reveal, and queues it for submit.
+func (c *checker) cast(ctx context.Context, reveal audit.Reveal, reason audit.Reason) {
+	vote := audit.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: reason}
 	if c.Vote != nil {
 		vote = c.Vote(vote)
 	}
@@ -218,23 +237,24 @@ func (c *checker) vote(ctx context.Context, ch challenge) {
 	}
 }
 
-// decide returns the reason that the checker's vote should give, such as audit.Replayed. An error is
-// never the operator's fault, and the caller retries.
-func (c *checker) decide(ctx context.Context, ch challenge) (audit.Reason, error) {
-	if ch.reveal.Missed() {
-		return audit.DeadlinePassed, nil
-	}
+// decide completes the judgment of a challenge's blob, unless another challenge has, and returns it. It
+// does not change afterwards. An error is never the operator's fault, and the caller retries.
+func (c *checker) decide(ctx context.Context, ch challenge) (*judgment, error) {
 	j := ch.judgment
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if !j.done {
-		rs, err := c.judgeBlob(ctx, ch)
-		if err != nil {
-			return audit.Undecided, err
-		}
-		j.rulings, j.done = rs, true
+	if j.done {
+		return j, nil
 	}
-	return j.rulings.reason(ch.drawn.Samples[ch.reveal.Index]), nil
+	rs, err := c.judgeBlob(ctx, ch)
+	failure, replayFailed := errors.AsType[*replayError](err)
+	if replayFailed {
+		c.fault(err)
+	} else if err != nil {
+		return nil, err
+	}
+	j.rulings, j.failure, j.done = rs, failure, true
+	return j, nil
 }
 
 func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) {
@@ -244,11 +264,11 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	}
 	defer release()
 	a := c.self.Accord()
-	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *link.Job) (result, error) {
+	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *link.Job, confirm bool) (result, error) {
 		c.replays.Inc()
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
-		return c.pool.replay(ctx, j)
+		return c.pool.replay(ctx, j, confirm)
 	})
 }
 

@@ -64,15 +64,18 @@ func (b bench) drawStream(whole *link.Opening) *streamDraw {
 	return d
 }
 
-// votes returns the reason that a blob gives each sample of the draw, and how many replays that took.
+// votes returns the reason that a blob gives each sample of the draw, and how many replays that took,
+// apart from any that confirmed a difference.
 func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []audit.Reason, replays int) {
 	blob, err := o.Encrypt(b.Accord, 1)
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, &d.Challenges, blob, func(j *link.Job) (result, error) {
-		replays++
-		return b.replay(j)
+	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, &d.Challenges, blob, func(j *link.Job, confirm bool) (result, error) {
+		if !confirm {
+			replays++
+		}
+		return b.replay(j, confirm)
 	})
 	if err != nil {
 		b.t.Fatal(err)

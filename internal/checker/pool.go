@@ -3,6 +3,7 @@ package checker
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,28 +31,59 @@ const (
 var (
 	errSlotLost = errors.New("a replayer went away or fell silent during a job")
 	errFailed   = errors.New("a replayer could not run a job: see its log")
+	errLacking  = errors.New("no replayer gives the known answers of the job's profile: see their logs")
 )
 
-// A pool hands jobs to replayers. A replayer opens one stream, called a slot, for each job that it can
-// run at once, and a slot takes a job only when it is free. So no job queues behind a long one, a slow
-// replayer takes fewer jobs, and the pool keeps no state that must be cleaned up when a replayer goes
-// away.
+// A pool hands jobs to replayers. A replayer opens one stream, called a slot, for each job of a profile
+// that it can run at once, and a slot takes a job only when it is free. So no job queues behind a long one,
+// a slow replayer takes fewer jobs, and nothing must be handed back when a replayer goes away.
+//
+// Each replayer also keeps one slot open for noProfile, which gets no jobs. That is how the pool can tell
+// replayers that lack a profile from no replayers at all.
 type pool struct {
 	checkerpb.UnimplementedCheckerServer
 	self        *node.Self
-	offers      chan offer
-	slots, busy atomic.Int64
+	slots, busy atomic.Int64 // of all the profiles together
+
+	mu     sync.Mutex
+	queues map[audit.Hash]*queue // by profile
+}
+
+var noProfile audit.Hash
+
+// A queue is where one profile's jobs meet its slots.
+type queue struct {
+	offers chan offer
+	slots  atomic.Int64
 }
 
 // An offer is a job that is waiting for a slot. The slot that takes it sends exactly one answer.
 type offer struct {
-	data   []byte
+	job    *checkerpb.Job
 	answer chan *checkerpb.Report // receives nil if the slot was lost
 }
 
 func newPool(self *node.Self) *pool {
-	return &pool{self: self, offers: make(chan offer)}
+	return &pool{self: self, queues: map[audit.Hash]*queue{}}
 }
+
+func (p *pool) queue(profile audit.Hash) *queue {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.queues[profile] == nil {
+		p.queues[profile] = &queue{offers: make(chan offer)}
+	}
+	return p.queues[profile]
+}
+
+// offers reports whether some replayer has a slot for the profile, busy or not.
+func (p *pool) offers(profile audit.Hash) bool { return p.queue(profile).slots.Load() > 0 }
+
+// connected reports whether any replayer is connected.
+func (p *pool) connected() bool { return p.offers(noProfile) }
+
+// lacks reports whether there are replayers, and yet none has a slot for the profile.
+func (p *pool) lacks(profile audit.Hash) bool { return p.connected() && !p.offers(profile) }
 
 // server returns the server that replayers call. They hold their checker's key, so their role is audit.Checker.
 func (p *pool) server() *rpc.Server {
@@ -63,13 +95,23 @@ func (p *pool) server() *rpc.Server {
 // replay runs j on the next free slot, and returns the result. It is the method that the checker calls,
 // whereas [pool.Replay] is the RPC that replayers call. A job may take any length of time, as long as the
 // slot sends heartbeats. If the slot is lost, replay returns errSlotLost, and does not try another slot.
-func (p *pool) replay(ctx context.Context, j *link.Job) (result, error) {
+//
+// It waits for a slot while all are busy, or while there is no replayer at all. It returns errLacking if
+// the replayers do not have the job's profile.
+func (p *pool) replay(ctx context.Context, j *link.Job, confirm bool) (result, error) {
 	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
-	o := offer{data: canon.Append(buf, j.Code), answer: make(chan *checkerpb.Report, 1)}
-	select {
-	case p.offers <- o:
-	case <-ctx.Done():
-		return result{}, ctx.Err()
+	o := offer{job: &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm}, answer: make(chan *checkerpb.Report, 1)}
+	for taken := false; !taken; {
+		if p.lacks(j.Profile) {
+			return result{}, errLacking
+		}
+		select {
+		case p.queue(j.Profile).offers <- o:
+			taken = true
+		case <-time.After(heartbeatInterval):
+		case <-ctx.Done():
+			return result{}, ctx.Err()
+		}
 	}
 	select {
 	case report := <-o.answer:
@@ -104,17 +146,31 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	if rpc.Caller(ctx).Name != p.self.Name {
 		return status.Error(codes.PermissionDenied, "a replayer must hold its own checker's key")
 	}
+	hello, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	var profile audit.Hash
+	copy(profile[:], hello.Profile)
+	if profile != noProfile && p.self.Accord().Profile(profile) == nil {
+		return status.Error(codes.NotFound, "this checker does not know that profile yet")
+	}
 	// The header tells the replayer that its slot was accepted, without its having to wait for a job.
 	if err := stream.SendHeader(nil); err != nil {
 		return err
 	}
-	p.slots.Add(1)
-	defer p.slots.Add(-1)
+	q := p.queue(profile)
+	q.slots.Add(1)
+	defer q.slots.Add(-1)
+	if profile != noProfile {
+		p.slots.Add(1)
+		defer p.slots.Add(-1)
+	}
 	for {
 		select {
-		case o := <-p.offers:
+		case o := <-q.offers:
 			p.busy.Add(1)
-			report := runOn(stream, o.data)
+			report := runOn(stream, o.job)
 			p.busy.Add(-1)
 			o.answer <- report
 			if report == nil {
@@ -128,13 +184,13 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 
 // runOn sends a job to a slot and returns its final report, or nil if the stream broke or the slot fell
 // silent.
-func runOn(stream checkerpb.Checker_ReplayServer, data []byte) *checkerpb.Report {
-	watchdog := time.NewTimer(slotTimeout + time.Duration(len(data)/minTransferRate)*time.Second)
+func runOn(stream checkerpb.Checker_ReplayServer, job *checkerpb.Job) *checkerpb.Report {
+	watchdog := time.NewTimer(slotTimeout + time.Duration(len(job.Data)/minTransferRate)*time.Second)
 	defer watchdog.Stop()
 	last := make(chan *checkerpb.Report, 1)
 	go func() { // ends with the stream, at the latest
 		defer close(last)
-		if stream.Send(&checkerpb.Job{Data: data}) != nil {
+		if stream.Send(job) != nil {
 			return
 		}
 		for {

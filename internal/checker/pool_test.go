@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/checkerpb"
 )
@@ -38,18 +40,30 @@ func (b bench) pool() *pool {
 
 // replayer starts one that calls work, and then reports the job's number as its hash.
 func (b bench) replayer(slots int, work func(context.Context, *link.Job)) (stop func()) {
-	r := &replayer{self: b.Self("checker-0"), engines: model.Replayer, replay: func(ctx context.Context, j *link.Job) (result, error) {
+	r := &replayer{self: b.Self("checker-0"), engines: model.Replayer, slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ link.Replayer, j *link.Job) (result, error) {
 		work(ctx, j)
 		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
 	}}
-	return b.background(func(ctx context.Context) error { return r.run(ctx, slots) })
+	return b.run(r)
+}
+
+// run starts a replayer, and waits until it has connected all its slots for nano.
+func (b bench) run(r *replayer) (stop func()) {
+	stop = b.background(func(ctx context.Context) error { r.run(ctx); return nil })
+	nodetest.Eventually(b.t, "the replayer's slots", func() bool { return r.connected.Load() == int64(r.slots) })
+	return stop
 }
 
 // start offers a numbered job, and returns how it ends.
 func (b bench) start(p *pool, number byte) <-chan error {
 	done := make(chan error, 1)
 	go func() {
-		r, err := p.replay(b.t.Context(), &link.Job{Exchange: link.Exchange{Number: uint64(number)}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)})
+		job := &link.Job{Exchange: link.Exchange{Number: uint64(number)}, Profile: nano.Digest(), Extents: make([]link.Extent, 1)}
+		r, err := p.replay(b.t.Context(), job, false)
+		for errors.Is(err, errLacking) { // a replayer has connected, and is still checking its known answers
+			time.Sleep(time.Millisecond)
+			r, err = p.replay(b.t.Context(), job, false)
+		}
 		if err == nil && r.hashes[0].Text[0] != number {
 			err = errors.New("the result of another job")
 		}
@@ -77,12 +91,39 @@ func hold(ctx context.Context, until <-chan struct{}) {
 	}
 }
 
-func TestAReplayerThatFailsTheGoldenVectorsDoesNotStart(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	r := &replayer{self: newBench(t).Self("checker-0"), engines: func(*audit.Model) link.Replayer { return model.Reseeded(model.Named("nano"), 1) }}
-	if err := r.run(ctx, 1); !errors.Is(err, link.ErrWrongAnswer) || r.self.Ready() == nil {
-		t.Errorf("it ran, and ended with %v", err)
+// swappable is an engine whose weights can be changed while it runs.
+type swappable struct{ atomic.Pointer[model.Model] }
+
+func (s *swappable) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	return s.Load().Replay(ctx, x, metadata, emit)
+}
+
+func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
+	t.Parallel()
+	b, engine := newBench(t), new(swappable)
+	engine.Store(model.Named("nano"))
+	p, job := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
+	r := &replayer{self: b.Self("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
+		return map[string]link.Replayer{"nano": engine}[m.Name]
+	}}
+	b.run(r)
+	nodetest.Eventually(t, "the pool to see the replayer", p.connected)
+	if _, err := p.replay(t.Context(), &link.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
+		t.Errorf("a job for a profile that the replayer lacks ended with %v", err)
+	}
+
+	engine.Store(model.Reseeded(model.Named("nano"), 1))
+	if _, err := p.replay(t.Context(), job, true); err == nil {
+		t.Error("other weights confirmed a replay")
+	}
+	nodetest.Eventually(t, "the replayer to abstain", func() bool {
+		return p.lacks(nano.Digest()) && errors.Is(r.self.Ready(), link.ErrWrongAnswer)
+	})
+
+	engine.Store(model.Named("nano"))
+	nodetest.Eventually(t, "the replayer to resume", func() bool { return p.offers(nano.Digest()) && r.self.Ready() == nil })
+	if _, err := p.replay(t.Context(), job, true); err != nil {
+		t.Error(err)
 	}
 }
 
@@ -142,7 +183,11 @@ func TestASilentReplayerGivesItsJobBack(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	p := b.pool()
-	if _, err := checkerpb.NewCheckerClient(b.Self("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true)); err != nil {
+	stream, err := checkerpb.NewCheckerClient(b.Self("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
+	if profile := nano.Digest(); err == nil {
+		err = stream.Send(&checkerpb.Report{Profile: profile[:]})
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 	b.await("the job", b.start(p, 1), errSlotLost)
@@ -168,6 +213,9 @@ func TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker(t *testing.T) {
 	self := b.Self("checker-0")
 	go self.RPC.Serve(t.Context(), newPool(self).server())
 	stream, err := b.Self("checker-0").RPC.Stream(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
+	if err == nil {
+		err = stream.SendMsg(new(checkerpb.Report))
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

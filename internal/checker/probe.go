@@ -60,6 +60,7 @@ type prober struct {
 	ledger    *ledger.Client
 	client    *http.Client
 	templates []probeTemplate
+	servable  func() []string // the models that taps admit now; may be nil
 	sent      *prometheus.CounterVec
 	counters  *probeCounters
 	links     atomic.Pointer[linkStatus] // the replicas' last answer
@@ -161,7 +162,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	}
 	wasLive := p.links.Load().live(link.Tap)
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.counters.delivered(time.Now()) }}
-	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, pickTemplate(p.templates, a))
+	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, pickTemplate(p.templates, a, p.models(a)))
 	found, release := x.examine(a, link.Tap)
 	if found == unreceipted {
 		// Before accusing anyone, fetch the amendments. One may have given the tap a new key or
@@ -334,4 +335,16 @@ func hasOutput(response []byte) bool {
 		text, _ := message[name].(string)
 		return text != ""
 	})
+}
+
+// models returns the names of the models that a probe may ask for. Taps refuse a declared model that is not attested,
+// and a probe that asked for one would make a healthy link look dark.
+func (p *prober) models(a *audit.Accord) (names []string) {
+	if p.servable != nil {
+		names = p.servable()
+	}
+	if len(names) == 0 {
+		names = []string{a.Models[0].Name}
+	}
+	return names
 }

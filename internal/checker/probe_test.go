@@ -77,7 +77,9 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"a made-up receipt":           {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
 		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
 		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
-		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", pickTemplate(nil, b.Accord).Body, "hello") })},
+		"an old probe's receipt": {unreceipted, answer(200, completion, func([]byte) string {
+			return b.receipt("tap-0", pickTemplate(nil, b.Accord, []string{"nano"}).Body, "hello")
+		})},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			request, _ := io.ReadAll(r.Body)
@@ -87,11 +89,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if name == "a timeout" {
 			client.Timeout = 50 * time.Millisecond
 		}
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != c.want {
 			t.Errorf("%s counts as %q, want %q", name, got, c.want)
 		}
 		server.Close()
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord)).examine(b.Accord, "tap-0"); got != dark {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
 	}
@@ -203,7 +205,7 @@ func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) 
 		t.Fatal(err)
 	}
 	for want, templates := range map[sighting][]probeTemplate{dark: nil, unreceipted: customer} {
-		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, b.Accord)).examine(b.Accord, "tap-0"); got != want {
+		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != want {
 			t.Errorf("with %d templates the probe found %q, want %q", len(templates), got, want)
 		}
 	}
@@ -224,7 +226,7 @@ func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
 
 func FuzzProbeResponse(f *testing.F) {
 	b := newBench(f)
-	request := pickTemplate(nil, b.Accord).Body
+	request := pickTemplate(nil, b.Accord, []string{"nano"}).Body
 	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
 	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
 		if got, _ := (probeResult{request: request, response: response, receipt: receipt}).examine(b.Accord, "tap-0"); got == receipted {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,20 @@ import (
 )
 
 // This file is the replayer, a process that runs the model again for one checker. It opens several
-// streams to its checker, called slots, and each slot carries one job at a time. A job is a [link.Job],
-// and pool.go is the checker's end of the slots.
+// streams to its checker, called slots, and each slot carries one [link.Job] at a time. pool.go is the
+// checker's end of the slots.
+//
+// A replayer offers slots for a profile only while its engine gives that profile's known answers.
+// Otherwise it abstains, since it would accuse an honest operator.
 
-// slotsPerCore is above 1 so that a core stays busy while a job is in transit, and so that short replays
-// can pass long ones.
-const slotsPerCore = 4
+const (
+	// slotsPerCore is above 1 so that a core stays busy while a job is in transit, and so that short
+	// replays can pass long ones.
+	slotsPerCore = 4
+
+	// recheckEvery is how often a replayer looks for new profiles, and tries again those that failed.
+	recheckEvery = 500 * time.Millisecond
+)
 
 // RunReplayer runs jobs for the checker whose key self holds, until ctx ends. A replayer keeps no state
 // and accepts no RPCs, so any number may be started or killed at any time. The checker's limit on the
@@ -33,62 +42,145 @@ const slotsPerCore = 4
 //
 // engines returns the engine that replays a declared model, or nil if this replayer has none.
 func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) link.Replayer) error {
-	r := &replayer{self: self, engines: engines}
-	r.replay = func(ctx context.Context, j *link.Job) (result, error) { return replay(ctx, self.Accord(), engines, j) }
-	return r.run(ctx, slotsPerCore*runtime.GOMAXPROCS(0))
+	r := &replayer{self: self, engines: engines, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
+	r.run(ctx)
+	return nil
 }
 
 // A replayer offers slots to its checker.
 type replayer struct {
 	self    *node.Self
 	engines func(*audit.Model) link.Replayer
-	replay  func(context.Context, *link.Job) (result, error)
+	slots   int // for each profile
+
+	// replay is a field so that tests can replace it.
+	replay func(context.Context, *audit.Accord, link.Replayer, *link.Job) (result, error)
 
 	connected, busy atomic.Int64
+	failures        sync.Map // from a profile's digest to the error of its known answers, while they fail
 }
 
-func (r *replayer) run(ctx context.Context, slots int) error {
-	a := r.self.Accord()
-	for i := range a.Models {
-		if engine := r.engines(&a.Models[i]); engine != nil {
-			if err := link.CheckKnownAnswers(ctx, engine, &a.Models[i]); err != nil {
-				return fmt.Errorf("this machine does not compute the model exactly, and would accuse an honest operator: %w", err)
-			}
-		}
-	}
+func (r *replayer) run(ctx context.Context) {
 	r.self.Gauge("replayer_slots", "Slots that are connected to the checker.", load(&r.connected))
 	r.self.Gauge("replayer_replaying", "Replays under way.", load(&r.busy))
-	r.self.SetReady(func() error {
-		if r.connected.Load() == 0 {
-			return fmt.Errorf("not connected to %s", r.self.Name)
-		}
-		return nil
-	})
-	checker := checkerpb.NewCheckerClient(r.self.RPC.Dial(r.self.Name))
+	r.self.SetReady(r.ready)
 	var wg sync.WaitGroup
-	for range slots {
-		wg.Go(func() {
-			for ctx.Err() == nil {
-				err := r.serveSlot(ctx, checker)
-				r.self.Log.Debug("a slot ended", "error", err)
-				sleep.For(ctx, 100*time.Millisecond)
+	defer wg.Wait()
+	wg.Go(func() { r.keepSlot(ctx, noProfile, nil) })
+	for started := map[audit.Hash]bool{}; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
+		for profile, model := range r.self.Accord().Profiles() {
+			if started[profile] {
+				continue
 			}
-		})
+			started[profile] = true
+			if engine := r.engines(model); engine != nil {
+				wg.Go(func() { r.serveProfile(ctx, profile, model, engine) })
+			}
+		}
+	}
+}
+
+// ready returns an error if the replayer has no slots, or abstains on a model that is declared now.
+func (r *replayer) ready() error {
+	a := r.self.Accord()
+	for _, m := range a.Models {
+		_, profile := a.Model(m.Name)
+		if err, failing := r.failures.Load(profile); failing {
+			return err.(error)
+		}
+	}
+	if r.connected.Load() == 0 {
+		return fmt.Errorf("not connected to %s, or has no engine for any declared model", r.self.Name)
+	}
+	return nil
+}
+
+// serveProfile offers slots for one profile whenever its engine gives the known answers, until ctx ends.
+func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, model *audit.Model, engine link.Replayer) {
+	for ; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
+		err := link.CheckKnownAnswers(ctx, engine, model)
+		if err == nil {
+			r.failures.Delete(profile)
+			r.self.Log.Info("replaying", "model", model.Name)
+			err = r.offerSlots(ctx, profile, model, engine)
+		}
+		_, knownToFail := r.failures.Swap(profile, err)
+		if !knownToFail && ctx.Err() == nil {
+			r.self.Log.Error("abstaining until the engine gives the known answers", "model", model.Name, "error", err)
+		}
+	}
+}
+
+// offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
+func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, model *audit.Model, engine link.Replayer) error {
+	ctx, withdraw := context.WithCancelCause(ctx)
+	defer withdraw(nil)
+	e := &trustedEngine{Replayer: engine, check: func() error {
+		err := link.CheckKnownAnswers(ctx, engine, model)
+		if err != nil {
+			withdraw(err)
+		}
+		return err
+	}}
+	var wg sync.WaitGroup
+	for range r.slots {
+		wg.Go(func() { r.keepSlot(ctx, profile, e) })
 	}
 	wg.Wait()
-	return nil
+	return context.Cause(ctx)
+}
+
+// A trustedEngine is an engine that gave the known answers when it was last asked.
+type trustedEngine struct {
+	link.Replayer
+	check func() error // asks it again, and withdraws its slots if it fails
+
+	mu        sync.Mutex // held during a check
+	lastBegan time.Time  // of the last check that passed
+}
+
+// recheck returns nil if the engine has passed a check that began after this call did. Callers that wait at the same
+// time share one check.
+func (e *trustedEngine) recheck() error {
+	called := time.Now()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.lastBegan.After(called) {
+		return nil
+	}
+	began := time.Now()
+	err := e.check()
+	if err == nil {
+		e.lastBegan = began
+	}
+	return err
+}
+
+// keepSlot keeps one slot open until ctx ends.
+func (r *replayer) keepSlot(ctx context.Context, profile audit.Hash, engine *trustedEngine) {
+	for ; ctx.Err() == nil; sleep.For(ctx, 100*time.Millisecond) {
+		err := r.serveSlot(ctx, profile, engine)
+		r.self.Log.Debug("a slot ended", "error", err)
+	}
 }
 
 // serveSlot opens one slot and runs its jobs one after another, sending heartbeats meanwhile, until the
 // stream fails.
-func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClient) error {
+func (r *replayer) serveSlot(ctx context.Context, profile audit.Hash, engine *trustedEngine) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream, err := checker.Replay(ctx, grpc.WaitForReady(true))
+	stream, err := checkerpb.NewCheckerClient(r.self.RPC.Dial(r.self.Name)).Replay(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}
+	if err := stream.Send(&checkerpb.Report{Profile: profile[:]}); err != nil {
+		return err
+	}
 	if _, err := stream.Header(); err != nil {
+		return err
+	}
+	if profile == noProfile {
+		_, err := stream.Recv() // blocks until the stream ends
 		return err
 	}
 	r.connected.Add(1)
@@ -99,7 +191,7 @@ func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClien
 			return err
 		}
 		last := make(chan *checkerpb.Report, 1)
-		go func() { last <- r.report(ctx, next.Data) }()
+		go func() { last <- r.report(ctx, engine, next) }()
 		for working := true; working; {
 			report := &checkerpb.Report{State: checkerpb.Report_WORKING}
 			select {
@@ -114,16 +206,11 @@ func (r *replayer) serveSlot(ctx context.Context, checker checkerpb.CheckerClien
 	}
 }
 
-// report runs one encoded job and returns the final report on it.
-func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
+// report runs one job and returns the final report on it.
+func (r *replayer) report(ctx context.Context, engine *trustedEngine, job *checkerpb.Job) *checkerpb.Report {
 	r.busy.Add(1)
 	defer r.busy.Add(-1)
-	var j link.Job
-	var res result
-	err := canon.Decode(data, j.Code)
-	if err == nil {
-		res, err = r.replay(ctx, &j)
-	}
+	res, err := r.runJob(ctx, engine, job)
 	switch {
 	case err != nil:
 		if ctx.Err() == nil {
@@ -140,16 +227,27 @@ func (r *replayer) report(ctx context.Context, data []byte) *checkerpb.Report {
 	return report
 }
 
-// replay runs the declared model on the job's request and metadata. It returns the hashes of each prefix
-// of the answer that the job's extents ask for.
-func replay(ctx context.Context, a *audit.Accord, engines func(*audit.Model) link.Replayer, j *link.Job) (result, error) {
-	var engine link.Replayer
-	if model := a.Profile(j.Profile); model != nil {
-		engine = engines(model)
+// runJob replays one job, and checks the known answers around it if the checker asks for that. It also checks them after
+// a failure, because only they can tell an engine that is broken from one that cannot handle this input.
+func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *checkerpb.Job) (result, error) {
+	var j link.Job
+	if err := canon.Decode(job.Data, j.Code); err != nil {
+		return result{}, err
 	}
-	if engine == nil {
-		return result{}, fmt.Errorf("this replayer has no engine for the profile %s", j.Profile)
+	if job.Confirm {
+		if err := engine.recheck(); err != nil {
+			return result{}, err
+		}
 	}
+	res, err := r.replay(ctx, r.self.Accord(), engine.Replayer, &j)
+	if job.Confirm || err != nil && ctx.Err() == nil {
+		err = cmp.Or(engine.recheck(), err)
+	}
+	return res, err
+}
+
+// replay runs a job on an engine. It returns the hashes of each prefix of the answer that the job's extents ask for.
+func replay(ctx context.Context, a *audit.Accord, engine link.Replayer, j *link.Job) (result, error) {
 	hashes, _, err := j.Run(ctx, a, engine)
 	if errors.Is(err, link.ErrImpossible) {
 		return result{impossible: true}, nil

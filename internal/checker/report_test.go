@@ -66,7 +66,7 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 			io.WriteString(conn, response)
 			conn.Close()
 		}))
-		if got := send(t.Context(), server.Client(), server.URL, pickTemplate(nil, a)).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
+		if got := send(t.Context(), server.Client(), server.URL, pickTemplate(nil, a, []string{"nano"})).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
 			t.Errorf("%q is logged as %q", response, got)
 		}
 		server.Close()

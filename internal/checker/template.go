@@ -45,9 +45,9 @@ func readTemplates(name string) (all []probeTemplate, _ error) {
 var probeWords = strings.Fields(`explain list compare describe why how what the a of in and for with between short simple
 	water river city bread train letter garden winter music history price plan recipe meeting question answer`)
 
-// pickTemplate returns one of the templates at random. If there are none, it makes up a small request,
-// which differs every time so that no old receipt can match it.
-func pickTemplate(templates []probeTemplate, a *audit.Accord) probeTemplate {
+// pickTemplate returns one of the templates at random. If there are none, it makes up a small request
+// for one of the models, which differs every time so that no old receipt can match it.
+func pickTemplate(templates []probeTemplate, a *audit.Accord, models []string) probeTemplate {
 	if len(templates) > 0 {
 		return templates[rand.N(len(templates))]
 	}
@@ -56,7 +56,7 @@ func pickTemplate(templates []probeTemplate, a *audit.Accord) probeTemplate {
 		words[i] = probeWords[rand.N(len(probeWords))]
 	}
 	body, _ := json.Marshal(map[string]any{ // cannot fail
-		"model":      a.Models[rand.N(len(a.Models))].Name,
+		"model":      models[rand.N(len(models))],
 		"messages":   []map[string]string{{"role": "user", "content": strings.Join(words, " ")}},
 		"max_tokens": 1 + rand.N(min(probeTokens, a.Policy.MaxTokens)),
 	})

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
@@ -58,14 +59,14 @@ func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason
 	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), reason}
 }
 
-// judge decides every challenge for which the blob is an opening, with at most one replay. The caller
-// must have verified the draw's proofs.
+// judge decides every challenge for which the blob is an opening, with one replay if they all match.
+// The caller must have verified the draw's proofs.
 //
 // The rulings depend only on the accord, the draw and the blob, so honest checkers agree whenever they
 // run, and in whatever order they see the reveals. Nothing that the operator puts in the blob causes an
 // error: an invalid blob gives no rulings, which means a vote of BadOpening. An error is always the
 // checker's own fault, and never becomes a vote.
-func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay func(*link.Job) (result, error)) (rulings, error) {
+func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay replayFunc) (rulings, error) {
 	epoch := drawn.Draw.Epoch
 	opening, err := link.DecryptOpening(a, secret, epoch, blob)
 	if errors.Is(err, link.ErrBadBlob) {
@@ -82,9 +83,9 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
-		replayed, err = replay(opening.Job())
+		replayed, err = replayTwiceIfDifferent(opening.Job(), claimed, replay)
 		if err != nil {
-			return nil, err
+			return nil, &replayError{err, opening.Answer.Profile}
 		}
 	}
 	var rs rulings
@@ -103,4 +104,25 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		rs = append(rs, newRuling(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, reason))
 	}
 	return rs, nil
+}
+
+// A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and
+// just after.
+type replayFunc func(j *link.Job, confirm bool) (result, error)
+
+var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")
+
+// replayTwiceIfDifferent returns a result that may be believed. One that agrees with what the operator claimed is
+// believed at once, since a broken engine would not hit on the right hashes. A difference could also mean that the replay
+// engine has been restarted with other weights, or is not deterministic. So it must show again in a confirmed replay.
+func replayTwiceIfDifferent(j *link.Job, claimed []link.Hashes, replay replayFunc) (result, error) {
+	first, err := replay(j, false)
+	if err != nil || slices.Equal(first.hashes, claimed) {
+		return first, err
+	}
+	second, err := replay(j, true)
+	if err == nil && !slices.Equal(second.hashes, claimed) && !slices.Equal(second.hashes, first.hashes) {
+		err = errUnsteady
+	}
+	return second, err
 }

@@ -68,7 +68,7 @@ func drawOf(sample audit.Sample, record *audit.Record) *ledger.Challenges {
 }
 
 // judgeOne returns a checker's vote on a draw's only interesting sample.
-func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay func(*link.Job) (result, error)) (audit.Reason, error) {
+func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *audit.Record, blob []byte, replay replayFunc) (audit.Reason, error) {
 	rs, err := judge(a, secret, drawOf(sample, record), blob, replay)
 	if err != nil {
 		return audit.Undecided, err
@@ -89,8 +89,12 @@ func (b bench) judge(sample audit.Sample, record *audit.Record, blob []byte) (au
 }
 
 // replay does what a replayer does with a job.
-func (b bench) replay(j *link.Job) (result, error) {
-	return replay(b.t.Context(), b.Accord, model.Replayer, j)
+func (b bench) replay(j *link.Job, _ bool) (result, error) {
+	engine := model.Replayer(b.Accord.Profile(j.Profile))
+	if engine == nil {
+		return result{}, errLacking
+	}
+	return replay(b.t.Context(), b.Accord, engine, j)
 }
 
 func (b bench) want(want audit.Reason, sample audit.Sample, record *audit.Record, blob []byte) {
@@ -200,13 +204,40 @@ func TestACheckersOwnFaultIsNeverAVote(t *testing.T) {
 	reason, err := judgeOne(b.Accord, accord.NewSecret(), byRequest, b.committed(o), b.blob(byRequest, o), nil)
 	wantFault("the wrong opening key", reason, err)
 
-	lost := func(*link.Job) (result, error) { return result{}, errors.New("lost") }
+	lost := func(*link.Job, bool) (result, error) { return result{}, errors.New("lost") }
 	reason, err = judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), lost)
 	wantFault("a lost replayer", reason, err)
 
 	o.Exchange.Model, o.Answer.Profile = "huge", huge.Digest()
 	reason, err = b.judge(byRequest, b.committed(o), b.blob(byRequest, o))
 	wantFault("declared weights that the replayer lacks", reason, err)
+}
+
+func TestADifferenceIsBelievedOnlyIfAConfirmedReplayRepeatsIt(t *testing.T) {
+	nano := model.Named("nano")
+	wrong, otherWrong := model.Reseeded(nano, 1), model.Reseeded(nano, 2)
+	for name, c := range map[string]struct {
+		served, first, second *model.Model // a nil second engine fails the known answers
+		want                  audit.Reason
+	}{
+		"the operator cheats":         {wrong, nano, nano, audit.TextDiffers},
+		"the engine slips once":       {nano, wrong, nano, audit.Replayed},
+		"the engine has been swapped": {nano, wrong, nil, audit.Undecided},
+		"the engine is never steady":  {nano, wrong, otherWrong, audit.Undecided},
+	} {
+		b, o := newBench(t), served(c.served)
+		reason, _ := judgeOne(b.Accord, b.Secrets["checker-0"].Opening, byRequest, b.committed(o), b.blob(byRequest, o), func(j *link.Job, confirm bool) (result, error) {
+			if !confirm {
+				return replay(t.Context(), b.Accord, c.first, j)
+			} else if c.second == nil {
+				return result{}, errFailed
+			}
+			return replay(t.Context(), b.Accord, c.second, j)
+		})
+		if reason != c.want {
+			t.Errorf("%s: the vote is %q, want %q", name, reason, c.want)
+		}
+	}
 }
 
 func TestAJobHoldsNoneOfTheTextThatWasClaimed(t *testing.T) {
@@ -251,6 +282,6 @@ func FuzzJob(f *testing.F) {
 		if !bytes.Equal(canon.Encode(j.Code), data) {
 			t.Fatal("a job has two encodings")
 		}
-		replay(t.Context(), a, model.Replayer, &j)
+		replay(t.Context(), a, model.Named("nano"), &j)
 	})
 }

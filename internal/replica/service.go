@@ -42,6 +42,8 @@ var access = rpc.Access{
 	// distinguish probes from customers' requests.
 	pb.Replica_Observations_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
 	pb.Replica_ProbeReports_FullMethodName: {audit.Office, audit.Checker, audit.Replica},
+
+	pb.Replica_Attestations_FullMethodName: {audit.Tap, audit.Office, audit.Checker, audit.Replica},
 }
 
 // A service answers the calls in proto/replicapb/replica.proto, which documents them.
@@ -315,6 +317,23 @@ func (s service) ProbeReports(ctx context.Context, _ *pb.Empty) (*pb.Facts, erro
 			reply.Facts = append(reply.Facts, audit.Marshal(report))
 		}
 		return reply, nil
+	})
+}
+
+func (s service) Attestations(ctx context.Context, req *pb.Cursor) (*pb.Facts, error) {
+	return answerNow(ctx, s, func(state rules.State) (*pb.Facts, error) {
+		var all [][]byte
+		var cursor uint64
+		state = s.longPoll(ctx, state, func(state rules.State) bool {
+			var revision uint64
+			all, revision = state.Attestations()
+			cursor = revision + 1 // never 0, so that a first call is answered at once
+			return cursor != req.After
+		})
+		if cursor == req.After {
+			all = nil
+		}
+		return factsReply(state, cursor, all...), nil
 	})
 }
 

@@ -11,17 +11,19 @@
 //
 // To follow a request, read these files in order:
 //
-//   - tap.go and session.go admit it, and choose a gateway;
+//   - tap.go, models.go and session.go admit it, and choose a gateway;
 //   - conn.go sends it to the gateway, and receives the answer in frames;
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
 //   - release.go waits for the replicas, and hands the text to the client.
 package tap
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,7 +47,9 @@ type tap struct {
 	self    *node.Self
 	limiter *rate.Limiter
 	session atomic.Pointer[session] // nil between lanes
-	served  atomic.Pointer[servedModels]
+
+	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
+	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
 
 	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
@@ -76,9 +80,12 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 
 	// The lane stays open until the HTTP server has drained, so that answers in flight can finish.
 	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
-	stopped := make(chan struct{})
-	go func() { t.openLanes(lanes); close(stopped) }()
-	defer func() { stop(); <-stopped }()
+	var background sync.WaitGroup
+	background.Go(func() { t.openLanes(lanes) })
+	background.Go(func() {
+		ledger.New(self).FollowAttestations(lanes, func(ts audit.Attestations) { t.attestations.Store(&ts) })
+	})
+	defer func() { stop(); background.Wait() }()
 	policy := self.Accord().Policy
 	return openai.Serve(ctx, listener, t, openai.Options{
 		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
@@ -130,36 +137,13 @@ func (t *tap) ready() error {
 	if s == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
-	return s.ready()
-}
-
-// servedModels caches the result of Models, which the HTTP server asks for with every request.
-type servedModels struct {
-	accord *audit.Accord
-	epoch  uint64
-	models []*audit.Model
-}
-
-// Models lists the models that the tap may serve. It cannot know in which epoch an answer will fall, so
-// it lists only those that are declared both in the open epoch and under every later amendment.
-func (t *tap) Models() []*audit.Model {
-	a, epoch := t.self.Accord(), t.self.Epoch()
-	served := t.served.Load()
-	if served == nil || served.accord != a || served.epoch != epoch {
-		served = &servedModels{accord: a, epoch: epoch}
-		for i := range a.Models {
-			if a.Serves(a.Models[i].Name, epoch) {
-				served.models = append(served.models, &a.Models[i])
-			}
-		}
-		t.served.Store(served)
-	}
-	return served.models
+	return cmp.Or(s.ready(), t.models().err)
 }
 
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
-// commit now, if the link is over its rate limit, or if no gateway has room.
+// commit now, if the checkers cannot replay the model, if the link is over its rate limit, or if no
+// gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil {
@@ -168,10 +152,10 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 	if !t.limiter.Allow() {
 		return nil, openai.ErrOverloaded
 	}
-	a, now := t.self.Accord(), time.Now()
-	model, _ := a.Model(call.Request.Model)
-	if model == nil { // an amendment has withdrawn it since the server called Models
-		return nil, openai.ErrUnknownModel
+	models, now := t.models(), time.Now()
+	a, model := models.accord, models.admitted[call.Request.Model]
+	if model == nil {
+		return nil, errUnattested
 	}
 	request := &link.Exchange{Request: call.Request, Date: link.DateOf(now), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory

@@ -75,7 +75,8 @@ func (Report_State) EnumDescriptor() ([]byte, []int) {
 
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"` // a request and its metadata, never the text that the operator claimed
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`        // a request and its metadata, never the text that the operator claimed
+	Confirm       bool                   `protobuf:"varint,2,opt,name=confirm,proto3" json:"confirm,omitempty"` // check the known answers just before and just after the replay, and fail unless both pass
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,11 +118,19 @@ func (x *Job) GetData() []byte {
 	return nil
 }
 
+func (x *Job) GetConfirm() bool {
+	if x != nil {
+		return x.Confirm
+	}
+	return false
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         Report_State           `protobuf:"varint,1,opt,name=state,proto3,enum=tapseal.checker.Report_State" json:"state,omitempty"`
 	TextHash      []byte                 `protobuf:"bytes,2,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`             // 32 bytes for each of the job's extents
 	MetadataHash  []byte                 `protobuf:"bytes,3,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"` // 32 bytes for each of the job's extents
+	Profile       []byte                 `protobuf:"bytes,4,opt,name=profile,proto3" json:"profile,omitempty"`                               // the profile's digest, in a slot's first message only
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,17 +186,26 @@ func (x *Report) GetMetadataHash() []byte {
 	return nil
 }
 
+func (x *Report) GetProfile() []byte {
+	if x != nil {
+		return x.Profile
+	}
+	return nil
+}
+
 var File_proto_checkerpb_checker_proto protoreflect.FileDescriptor
 
 const file_proto_checkerpb_checker_proto_rawDesc = "" +
 	"\n" +
-	"\x1dproto/checkerpb/checker.proto\x12\x0ftapseal.checker\"\x19\n" +
+	"\x1dproto/checkerpb/checker.proto\x12\x0ftapseal.checker\"3\n" +
 	"\x03Job\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\xbf\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xd9\x01\n" +
 	"\x06Report\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.tapseal.checker.Report.StateR\x05state\x12\x1b\n" +
 	"\ttext_hash\x18\x02 \x01(\fR\btextHash\x12#\n" +
-	"\rmetadata_hash\x18\x03 \x01(\fR\fmetadataHash\">\n" +
+	"\rmetadata_hash\x18\x03 \x01(\fR\fmetadataHash\x12\x18\n" +
+	"\aprofile\x18\x04 \x01(\fR\aprofile\">\n" +
 	"\x05State\x12\v\n" +
 	"\aWORKING\x10\x00\x12\f\n" +
 	"\bREPLAYED\x10\x01\x12\x0e\n" +

@@ -29,8 +29,9 @@ const (
 // Checker is served by a checker to its own replayers, which use the checker's key. It carries
 // plaintext.
 type CheckerClient interface {
-	// Replay offers the checker one slot, which runs one job at a time. The checker sends the next
-	// job once the last has its final report.
+	// Replay offers the checker one slot, which runs one job at a time. The replayer's first message
+	// names a profile, and the slot gets only that profile's jobs. The checker sends the next job once
+	// the last has its final report.
 	Replay(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Report, Job], error)
 }
 
@@ -62,8 +63,9 @@ type Checker_ReplayClient = grpc.BidiStreamingClient[Report, Job]
 // Checker is served by a checker to its own replayers, which use the checker's key. It carries
 // plaintext.
 type CheckerServer interface {
-	// Replay offers the checker one slot, which runs one job at a time. The checker sends the next
-	// job once the last has its final report.
+	// Replay offers the checker one slot, which runs one job at a time. The replayer's first message
+	// names a profile, and the slot gets only that profile's jobs. The checker sends the next job once
+	// the last has its final report.
 	Replay(grpc.BidiStreamingServer[Report, Job]) error
 	mustEmbedUnimplementedCheckerServer()
 }

@@ -1118,7 +1118,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xb2\b\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf3\b\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1136,7 +1136,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
 	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
-	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12N\n" +
+	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
+	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatusesB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
 
 var (
@@ -1197,26 +1198,28 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	5,  // 19: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
 	5,  // 20: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
 	2,  // 21: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	16, // 22: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	7,  // 23: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	10, // 24: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	6,  // 25: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	13, // 26: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	6,  // 27: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 28: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	6,  // 29: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 30: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	6,  // 31: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.Facts
-	6,  // 32: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	15, // 33: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	6,  // 34: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 35: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	6,  // 36: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	6,  // 37: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	6,  // 38: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	18, // 39: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	23, // [23:40] is the sub-list for method output_type
-	6,  // [6:23] is the sub-list for method input_type
+	5,  // 22: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	16, // 23: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	7,  // 24: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	10, // 25: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	6,  // 26: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	13, // 27: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	6,  // 28: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 29: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	6,  // 30: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 31: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	6,  // 32: tapseal.replica.Replica.Reveals:output_type -> tapseal.replica.Facts
+	6,  // 33: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	15, // 34: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	6,  // 35: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 36: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	6,  // 37: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	6,  // 38: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	6,  // 39: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	6,  // 40: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	18, // 41: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	24, // [24:42] is the sub-list for method output_type
+	6,  // [6:24] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
 	6,  // [6:6] is the sub-list for extension extendee
 	0,  // [0:6] is the sub-list for field type_name

@@ -35,6 +35,7 @@ const (
 	Replica_Findings_FullMethodName     = "/tapseal.replica.Replica/Findings"
 	Replica_Observations_FullMethodName = "/tapseal.replica.Replica/Observations"
 	Replica_ProbeReports_FullMethodName = "/tapseal.replica.Replica/ProbeReports"
+	Replica_Attestations_FullMethodName = "/tapseal.replica.Replica/Attestations"
 	Replica_Releases_FullMethodName     = "/tapseal.replica.Replica/Releases"
 )
 
@@ -78,6 +79,9 @@ type ReplicaClient interface {
 	Observations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
 	ProbeReports(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Facts, error)
+	// Attestations returns every audit.Attestation. If there is nothing new since the reply that gave the cursor, it
+	// waits up to a second for that to change, and otherwise returns none.
+	Attestations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error)
 	// Releases says, for each audit.Release, whether its lane holds the record that it names.
 	Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error)
 }
@@ -268,6 +272,16 @@ func (c *replicaClient) ProbeReports(ctx context.Context, in *Empty, opts ...grp
 	return out, nil
 }
 
+func (c *replicaClient) Attestations(ctx context.Context, in *Cursor, opts ...grpc.CallOption) (*Facts, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Facts)
+	err := c.cc.Invoke(ctx, Replica_Attestations_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *replicaClient) Releases(ctx context.Context, in *ReleasesRequest, opts ...grpc.CallOption) (*ReleaseStatuses, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReleaseStatuses)
@@ -318,6 +332,9 @@ type ReplicaServer interface {
 	Observations(context.Context, *Cursor) (*Facts, error)
 	// ProbeReports returns each checker's latest audit.ProbeReport.
 	ProbeReports(context.Context, *Empty) (*Facts, error)
+	// Attestations returns every audit.Attestation. If there is nothing new since the reply that gave the cursor, it
+	// waits up to a second for that to change, and otherwise returns none.
+	Attestations(context.Context, *Cursor) (*Facts, error)
 	// Releases says, for each audit.Release, whether its lane holds the record that it names.
 	Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error)
 	mustEmbedUnimplementedReplicaServer()
@@ -377,6 +394,9 @@ func (UnimplementedReplicaServer) Observations(context.Context, *Cursor) (*Facts
 }
 func (UnimplementedReplicaServer) ProbeReports(context.Context, *Empty) (*Facts, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeReports not implemented")
+}
+func (UnimplementedReplicaServer) Attestations(context.Context, *Cursor) (*Facts, error) {
+	return nil, status.Error(codes.Unimplemented, "method Attestations not implemented")
 }
 func (UnimplementedReplicaServer) Releases(context.Context, *ReleasesRequest) (*ReleaseStatuses, error) {
 	return nil, status.Error(codes.Unimplemented, "method Releases not implemented")
@@ -676,6 +696,24 @@ func _Replica_ProbeReports_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Replica_Attestations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Cursor)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ReplicaServer).Attestations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Replica_Attestations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ReplicaServer).Attestations(ctx, req.(*Cursor))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Replica_Releases_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReleasesRequest)
 	if err := dec(in); err != nil {
@@ -756,6 +794,10 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbeReports",
 			Handler:    _Replica_ProbeReports_Handler,
+		},
+		{
+			MethodName: "Attestations",
+			Handler:    _Replica_Attestations_Handler,
 		},
 		{
 			MethodName: "Releases",

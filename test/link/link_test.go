@@ -129,10 +129,26 @@ func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 		linkpb.RegisterLinkServer(srv, r)
 		return self.RPC.Serve(ctx, srv)
 	})
+	r.attest()
 	r.stopTap = r.run("tap-0", runTap)
 	n, _ := r.Accord.Node("tap-0")
 	r.url = n.Public + "/v1/chat/completions"
 	return r
+}
+
+// attest has every checker say that it can replay the models, as no checker runs in these tests.
+func (r *rig) attest() {
+	for _, name := range r.Accord.Names(audit.Checker) {
+		client := ledger.New(r.Self(name))
+		for profile := range r.Accord.Profiles() {
+			attestation := &audit.Attestation{Profile: profile, Version: 1, Able: true}
+			r.Sign(attestation, name)
+			nodetest.Eventually(r.t, "the attestation of "+name, func() bool {
+				results, err := client.Submit(r.t.Context(), attestation)
+				return err == nil && results[0] == nil
+			})
+		}
+	}
 }
 
 func runTap(ctx context.Context, self *node.Self) error { return tap.Run(ctx, self, tap.Options{}) }

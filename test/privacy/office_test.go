@@ -68,7 +68,7 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	t.Parallel()
 	var allowed []string
-	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Observations ProbeReports Releases") {
+	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Observations ProbeReports Attestations Releases") {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
 	c := harness.Start(t, "--vaults=3")

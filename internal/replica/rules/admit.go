@@ -59,6 +59,7 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	}
 	var signer string
 	var rule func() (*kv.Txn, error)
+	var replaceable bool // a later version may overwrite the fact
 	switch f := f.(type) {
 	case *audit.LaneClaim:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitLane(f) }
@@ -69,7 +70,9 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	case *audit.Probe:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbe(f, heard) }
 	case *audit.ProbeReport:
-		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbeReport(f) }
+		signer, rule, replaceable = f.Signer, func() (*kv.Txn, error) { return s.admitProbeReport(f) }, true
+	case *audit.Attestation:
+		signer, rule, replaceable = f.Signer, func() (*kv.Txn, error) { return s.admitAttestation(f) }, true
 	case *audit.Amendment:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitAmendment(f) }
 	default:
@@ -82,7 +85,6 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	if signer != o.Caller {
 		return nil, nil, fmt.Errorf("%s may not submit what %s signed", o.Caller, signer)
 	}
-	_, replaceable := f.(*audit.ProbeReport)
 	if held, ok := s.View.Get(f.Key()); ok && !replaceable {
 		return f, nil, ConflictError(f, held)
 	}

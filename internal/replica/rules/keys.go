@@ -35,6 +35,9 @@ var (
 	// amendment/NUMBER holds each change to the accord, for ever.
 	amendments = prefix[*audit.Amendment]{"amendment/", statement[audit.Amendment]()}
 
+	// attestation/PROFILE/CHECKER holds whether the checker can replay a model's profile. Each version overwrites the last.
+	attestations = prefix[*audit.Attestation]{"attestation/", statement[audit.Attestation]()}
+
 	// finding/CAUSE/SUBJECT/NUMBER holds each finding, for ever. NUMBER is an epoch or a lane, depending on the cause.
 	findings = prefix[*audit.Finding]{"finding/", statement[audit.Finding]()}
 )

@@ -1,0 +1,149 @@
+package checker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// This file retries the replays that failed. A replay may keep failing, say because an engine is down or crashes on one
+// input. If it were retried in place, it would hold its part of the checker's window and memory for ever, and a few dozen
+// such would stop all verdicts. So its challenges are set aside, with nothing kept but their reveals.
+//
+// Setting a challenge aside does not help the operator. It has no verdict meanwhile, so it counts as bad in the bound.
+
+const (
+	retriers    = 8 // replays that are being retried at once
+	firstRetry  = 100 * time.Millisecond
+	latestRetry = time.Minute // the wait doubles with each failure, up to this
+)
+
+// A replayError is the failure of a replay, as opposed to a failure to fetch its opening.
+type replayError struct {
+	error
+	profile audit.Hash
+}
+
+// A blobID names one blob of one epoch.
+type blobID struct {
+	epoch uint64
+	hash  audit.Hash
+}
+
+// A failedBlob is an opening whose replay failed, with the challenges that wait for it.
+type failedBlob struct {
+	reveals  []audit.Reveal
+	profile  audit.Hash
+	wait     time.Duration // before the attempt that is due next
+	due      time.Time
+	retrying bool
+}
+
+// asideList holds the challenges that have been set aside. It is safe for concurrent use.
+type asideList struct {
+	mu    sync.Mutex
+	blobs map[blobID]*failedBlob
+}
+
+// add sets a challenge aside.
+func (l *asideList) add(reveal audit.Reveal, profile audit.Hash) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	id := blobID{reveal.Epoch, reveal.Blob}
+	if l.blobs[id] == nil {
+		l.blobs[id] = &failedBlob{profile: profile, wait: firstRetry, due: time.Now().Add(firstRetry)}
+	}
+	l.blobs[id].reveals = append(l.blobs[id].reveals, reveal)
+}
+
+// takeDue returns one reveal for each blob that should be retried now. The caller must pass each to failed or remove. A
+// blob is not due while no replayer has its profile, since the attempt would be wasted.
+func (l *asideList) takeDue(offered func(profile audit.Hash) bool) (due []audit.Reveal) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for _, b := range l.blobs {
+		if !b.retrying && !now.Before(b.due) && offered(b.profile) {
+			b.retrying, due = true, append(due, b.reveals[0])
+		}
+	}
+	return due
+}
+
+// failed puts the next retry of a reveal's blob off for longer.
+func (l *asideList) failed(reveal audit.Reveal) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := l.blobs[blobID{reveal.Epoch, reveal.Blob}]
+	b.wait = min(2*b.wait, latestRetry)
+	b.due, b.retrying = time.Now().Add(b.wait), false
+}
+
+// remove forgets a reveal's blob, and returns all the reveals that were waiting for it.
+func (l *asideList) remove(reveal audit.Reveal) []audit.Reveal {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	id := blobID{reveal.Epoch, reveal.Blob}
+	defer delete(l.blobs, id)
+	return l.blobs[id].reveals
+}
+
+// challenges returns how many challenges are set aside.
+func (l *asideList) challenges() (n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, b := range l.blobs {
+		n += len(b.reveals)
+	}
+	return n
+}
+
+// retryAside judges the challenges that were set aside, as they come due, until ctx ends.
+func (c *checker) retryAside(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	room, epochs := semaphore.NewWeighted(retriers), new(epochCache)
+	for sleep.For(ctx, firstRetry) {
+		due := c.aside.takeDue(c.pool.offers)
+		slices.SortFunc(due, func(a, b audit.Reveal) int { return cmp.Compare(a.Epoch, b.Epoch) }) // so that each draw is fetched once
+		for _, reveal := range due {
+			ch, err := c.challenge(ctx, epochs, &reveal)
+			if err == nil {
+				err = room.Acquire(ctx, 1)
+			}
+			if err != nil {
+				c.endRetry(ctx, challenge{reveal: reveal}, nil, err)
+				continue
+			}
+			wg.Go(func() {
+				defer room.Release(1)
+				rs, err := c.judgeBlob(ctx, ch)
+				c.endRetry(ctx, ch, rs, err)
+			})
+		}
+	}
+}
+
+// endRetry acts on the outcome of retrying a challenge's blob.
+func (c *checker) endRetry(ctx context.Context, ch challenge, rs rulings, err error) {
+	switch {
+	case err == nil:
+		for _, reveal := range c.aside.remove(ch.reveal) {
+			c.cast(ctx, reveal, rs.reason(ch.drawn.Samples[reveal.Index]))
+		}
+	case errors.Is(err, ledger.ErrFrozen): // the other two checkers have decided the whole epoch
+		c.aside.remove(ch.reveal)
+	case ctx.Err() == nil:
+		c.fault(err)
+		c.aside.failed(ch.reveal)
+	}
+}

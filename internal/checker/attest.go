@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// This file tells the ledger which models this checker can replay (see [audit.Attestation]). It can replay a model if a
+// replayer offers it a slot for that model's profile, which a replayer does only while it gives the known answers.
+
+// attestEvery is how often a checker compares its attestations with its slots.
+const attestEvery = 50 * time.Millisecond
+
+// followAttestations keeps c.attestations up to date until ctx ends.
+func (c *checker) followAttestations(ctx context.Context) {
+	c.ledger.FollowAttestations(ctx, func(ts audit.Attestations) { c.attestations.Store(&ts) })
+}
+
+// attest keeps the checker's attestations true until ctx ends.
+//
+// It says that it is able as soon as it is. It says that it is not only once its replayers have lacked the profile for as
+// long as a verdict may be overdue, so that restarting an engine stops no service. While no replayer is connected at all,
+// it knows nothing about their engines, and says nothing.
+func (c *checker) attest(ctx context.Context) {
+	lackedSince := map[audit.Hash]time.Time{}
+	for sleep.For(ctx, attestEvery) {
+		a, known := c.self.Accord(), c.attestations.Load()
+		if known == nil {
+			continue
+		}
+		for profile := range a.Profiles() {
+			able, lacks := c.pool.offers(profile), c.pool.lacks(profile)
+			if !lacks || lackedSince[profile].IsZero() {
+				lackedSince[profile] = time.Now()
+			}
+			unable := time.Since(lackedSince[profile]) > a.Policy.Overdue.Duration
+			last := known.Latest(profile, c.self.Name)
+			if able && !last.Able || unable && last.Able {
+				c.submitAttestation(ctx, &audit.Attestation{Profile: profile, Version: last.Version + 1, Able: able})
+			}
+		}
+	}
+}
+
+// submitAttestation makes one attempt to write an attestation. If that fails, the next round of attest tries again.
+func (c *checker) submitAttestation(ctx context.Context, t *audit.Attestation) {
+	c.self.Sign(t)
+	results, err := c.ledger.Submit(ctx, t)
+	if err == nil {
+		err = results[0]
+	}
+	if err != nil && ctx.Err() == nil {
+		c.fault(fmt.Errorf("%s: %w", t.Key(), err))
+	} else if err == nil {
+		c.self.Log.Info("attested", "model", c.self.Accord().Profile(t.Profile).Name, "able", t.Able)
+	}
+}
+
+// servableModels returns the names of the models that taps admit now, as far as this checker knows.
+func (c *checker) servableModels() (names []string) {
+	a, known := c.self.Accord(), c.attestations.Load()
+	for _, m := range a.Models {
+		if known != nil && known.CheckServable(a, m.Name) == nil {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// checkReplayers returns an error unless the checker can replay every model that is declared now.
+func (c *checker) checkReplayers() error {
+	if !c.pool.connected() {
+		return errors.New("no replayer is connected: start one with this checker's key")
+	}
+	a := c.self.Accord()
+	for _, m := range a.Models {
+		if _, profile := a.Model(m.Name); !c.pool.offers(profile) {
+			return fmt.Errorf("no replayer gives the known answers of %s: start one with --replay-engine, or see the replayers' logs", m.Name)
+		}
+	}
+	return nil
+}

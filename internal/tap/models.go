@@ -1,0 +1,74 @@
+package tap
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+)
+
+// This file decides which models a tap serves. A model must be declared, and the checkers must have attested that they
+// can replay it.
+
+var errUnattested = &openai.Error{
+	Status: 503, Code: "model_not_attested", Param: "model",
+	Message: "That model is declared, but the inspectors cannot replay it at present, so it may not be served. Try again later, or use another model.",
+}
+
+// A catalogue says which models may be served, given an accord, the open epoch and the attestations. It is immutable.
+type catalogue struct {
+	accord       *audit.Accord
+	epoch        uint64
+	attestations *audit.Attestations
+
+	declared []*audit.Model
+	admitted map[string]*audit.Model // those of the declared ones that the checkers can replay
+	err      error                   // why the tap is not ready, if its models are the reason
+}
+
+// Models lists the declared models. The tap cannot know in which epoch an answer will fall, so it lists only those that
+// are declared both in the open epoch and under every later amendment.
+func (t *tap) Models() []*audit.Model { return t.models().declared }
+
+// models returns the current catalogue. Every request needs it, so it is rebuilt only when one of its inputs changes.
+func (t *tap) models() *catalogue {
+	a, epoch, attestations := t.self.Accord(), t.self.Epoch(), t.attestations.Load()
+	c := t.catalogue.Load()
+	if c == nil || c.accord != a || c.epoch != epoch || c.attestations != attestations {
+		c = newCatalogue(a, epoch, attestations)
+		t.catalogue.Store(c)
+	}
+	return c
+}
+
+// newCatalogue works out a catalogue. attestations is nil if they have not been read yet.
+//
+// A new cluster is ready once all its first models are attested. After that, one model that the checkers cannot replay
+// must not make a load balancer take the tap away from the others, so it is ready while it admits any model.
+func newCatalogue(a *audit.Accord, epoch uint64, attestations *audit.Attestations) *catalogue {
+	c := &catalogue{accord: a, epoch: epoch, attestations: attestations, admitted: map[string]*audit.Model{}}
+	var known audit.Attestations
+	if attestations != nil {
+		known = *attestations
+	}
+	var stopped []error
+	for i := range a.Models {
+		m, profile := a.Model(a.Models[i].Name)
+		if !a.Serves(m.Name, epoch) {
+			continue
+		}
+		c.declared = append(c.declared, m)
+		err := known.CheckServable(a, m.Name)
+		if err == nil {
+			c.admitted[m.Name] = m
+		} else if !known.Attested(profile) && a.At(1).Declares(m.Name, profile) {
+			c.err = cmp.Or(c.err, err)
+		}
+		stopped = append(stopped, err)
+	}
+	if len(c.admitted) == 0 {
+		c.err = cmp.Or(c.err, errors.Join(stopped...))
+	}
+	return c
+}
