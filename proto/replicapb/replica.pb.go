@@ -1240,7 +1240,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf8\b\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xb9\t\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1259,7 +1259,8 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x06Bundle\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12;\n" +
 	"\bFindings\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12?\n" +
 	"\fObservations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12>\n" +
-	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12N\n" +
+	"\fProbeReports\x12\x16.tapseal.replica.Empty\x1a\x16.tapseal.replica.Facts\x12?\n" +
+	"\fAttestations\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12N\n" +
 	"\bReleases\x12 .tapseal.replica.ReleasesRequest\x1a .tapseal.replica.ReleaseStatusesB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
 
 var (
@@ -1326,27 +1327,29 @@ var file_proto_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 22: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
 	7,  // 23: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
 	2,  // 24: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	18, // 25: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	9,  // 26: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	12, // 27: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	8,  // 28: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	15, // 29: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	8,  // 30: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 31: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	8,  // 32: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 33: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 34: tapseal.replica.Replica.Closings:output_type -> tapseal.replica.EpochList
-	6,  // 35: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	8,  // 36: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	17, // 37: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	8,  // 38: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 39: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	8,  // 40: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	8,  // 41: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	8,  // 42: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	20, // 43: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	26, // [26:44] is the sub-list for method output_type
-	8,  // [8:26] is the sub-list for method input_type
+	7,  // 25: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	18, // 26: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	9,  // 27: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	12, // 28: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	8,  // 29: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	15, // 30: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	8,  // 31: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 32: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	8,  // 33: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 34: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 35: tapseal.replica.Replica.Closings:output_type -> tapseal.replica.EpochList
+	6,  // 36: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	8,  // 37: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	17, // 38: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	8,  // 39: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 40: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	8,  // 41: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	8,  // 42: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	8,  // 43: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	8,  // 44: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	20, // 45: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	27, // [27:46] is the sub-list for method output_type
+	8,  // [8:27] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
