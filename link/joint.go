@@ -6,6 +6,7 @@ import (
 	"crypto/hpke"
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
@@ -193,19 +194,44 @@ func openingInfo(a *audit.Accord, epoch uint64) []byte {
 	return binary.BigEndian.AppendUint64(a.Domain("opening"), epoch)
 }
 
-// Encrypt encodes the opening and encrypts it with HPKE to the checkers' key for the epoch. The result
-// is the blob that a vault posts to the replicas, which cannot read it.
+// sealOverhead is what HPKE adds to a message: an encapsulated key and a tag.
+const sealOverhead = 32 + 16
+
+// paddedOpening rounds the size of an encoded opening up to a multiple of 1 KiB, or of a sixteenth of the largest power
+// of two that it reaches if that is more. So a blob's size says little about its text, and wastes at most 6.25% or 1 KiB.
+func paddedOpening(size int) int {
+	step := max(1<<10, 1<<bits.Len(uint(size))>>5)
+	return (size + step - 1) / step * step
+}
+
+// Encrypt encodes the opening, pads it with zeros, and encrypts it with HPKE to the checkers' key for the epoch. The
+// result is the blob that a tap posts to the replicas, which cannot read it. It fails if they would not take one so large.
 func (j *JointOpening) Encrypt(a *audit.Accord, epoch uint64) ([]byte, error) {
 	key, err := kem.NewPublicKey(a.At(epoch).OpeningKey[:])
 	if err != nil {
 		return nil, err
 	}
 	// Growing the buffer as it filled would copy a large prompt several times.
-	room := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024)
-	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), canon.Append(room, j.Code))
+	room := make([]byte, 0, paddedOpening(len(j.Exchange.Prompt)+len(j.Answer.Text)+len(j.Answer.Metadata)+1024))
+	data, most := canon.Append(room, j.Code), a.Policy.MaxOpening()-sealOverhead
+	if len(data) > most {
+		return nil, errors.New("the opening has too many prefixes for one blob")
+	}
+	data = append(data, make([]byte, min(paddedOpening(len(data)), most)-len(data))...)
+	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), data)
 }
 
-// ErrBadBlob means that a blob does not decrypt to an opening for the epoch. The operator is at fault.
+// codePadded decodes the opening, and then any number of zeros.
+func (j *JointOpening) codePadded(c *canon.Coder) {
+	j.Code(c)
+	for padding := uint8(0); c.More(); {
+		c.U8(&padding)
+		c.Require(padding == 0, "trailing bytes")
+	}
+}
+
+// ErrBadBlob means that a blob does not decrypt to an opening for the epoch. Only a tap that was
+// tampered with posts such a blob.
 var ErrBadBlob = errors.New("the blob is not an opening for this epoch")
 
 // DecryptOpening reverses [JointOpening.Encrypt], and does not verify the result. Any error other than
@@ -221,7 +247,7 @@ func DecryptOpening(a *audit.Accord, secret audit.Key, epoch uint64, blob []byte
 	}
 	j := new(JointOpening)
 	data, err := hpke.Open(key, hpke.HKDFSHA256(), hpke.AES128GCM(), openingInfo(a, epoch), blob)
-	if err != nil || canon.Decode(data, j.Code) != nil {
+	if err != nil || canon.Decode(data, j.codePadded) != nil {
 		return nil, ErrBadBlob
 	}
 	return j, nil

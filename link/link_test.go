@@ -187,3 +187,16 @@ func TestTheNonceDecidesTheOrderEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestABlobsSizeIsPadded(t *testing.T) {
+	a := nodetest.New(t, nil).Accord
+	for _, c := range []struct{ shortest, longest, padded int }{{0, 500, 1 << 10}, {1 << 20, 1<<20 + 60_000, 17 << 16}} {
+		for _, prompt := range []int{c.shortest, c.longest} {
+			o := exampleOpening()
+			o.Exchange.Prompt = make([]byte, prompt)
+			if blob, err := Join(map[uint32]*Opening{0: o}).Encrypt(a, 1); err != nil || len(blob) != c.padded+sealOverhead {
+				t.Errorf("a prompt of %d bytes gave a blob of %d: %v", prompt, len(blob), err)
+			}
+		}
+	}
+}

@@ -104,7 +104,7 @@ func (r *Relay) take(d *draw, data []byte) bool {
 	}
 	blob, err := fresh.Encrypt(a, d.Draw.Epoch)
 	if err != nil {
-		return false // The accord's key is not one to which anything can be encrypted.
+		return false // It is larger than the replicas would take, which no honest vault's is.
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -51,10 +51,17 @@ type reply struct {
 
 // New returns a relay that does nothing until Run is called.
 func New(self *node.Self) *Relay {
-	return &Relay{
+	r := &Relay{
 		self: self, ledger: ledger.New(self), checking: make(chan struct{}, 1),
 		changed: make(chan struct{}), replies: map[string]reply{}, draws: map[uint64]*draw{},
 	}
+	self.Gauge("tap_offered_epoch", "The last epoch that is settled or whose draw this tap offers, or 0 if it reaches no majority.", func() float64 {
+		return float64(r.statement().Offered)
+	})
+	self.Gauge("tap_opening_epoch", "The oldest epoch of which this tap holds an opening that is not yet recorded, or 0.", func() float64 {
+		return float64(r.statement().Waiting)
+	})
+	return r
 }
 
 // Run serves the operator's nodes at the tap's address, until ctx ends.

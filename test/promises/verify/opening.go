@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-// An Opening is an exchange, as a vault showed it to the checkers.
+// An Opening is an exchange, as a tap showed it to the checkers.
 type Opening struct {
 	Salt          Hash
 	Request, Text []byte   // the request in canonical form, and the answer as far as the challenge reaches
@@ -75,6 +75,9 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 		}
 	}
 	r.require(covered, "prefixes: none covers the challenge")
+	for r.err == nil && r.at < len(data) {
+		r.require(r.u8() == 0, "padding: it is not zero")
+	}
 	return o, r.end()
 }
 
