@@ -326,7 +326,7 @@ func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (conceal
 		case max(f.Epoch, 1) < firstEpoch && !f.Time.After(e.From): // before the period; the max is because a replica may put any epoch on a finding, even 0
 		case f.Kind() == "concealment":
 			concealed = append(concealed, f.Subject)
-		case n.Role != Tap: // not about a link, or about one that an amendment retired, which is expected to be silent
+		case n.Role != Tap && f.Cause != FalseSeal: // not about a link, or about one that an amendment retired, which is expected to be silent
 		case f.Cause != TapSilent || !explained[LaneID{f.Subject, f.Lane}]:
 			subjects[f.Cause] = append(subjects[f.Cause], f.Subject)
 		}
@@ -336,6 +336,8 @@ func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (conceal
 		format string
 	}{
 		{BypassUnproven, "Two checkers got answers without a receipt from %s, but over plain HTTP, so it is not proved who is to blame."},
+		{ReceiptUnproven, "A receipt from %s is not in the record, but it is not proved who is to blame."},
+		{FalseSeal, "The audit has stopped, because %s signed a false seal."},
 		{TapSilent, "Nothing yet shows whether traffic went around %s during a gap."},
 		{GapsOverBudget, "The replicas found %s over the budget for gaps."},
 		{RestartsOverBudget, "The replicas found %s over the budget for restarts."},

@@ -40,6 +40,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [clean-stop](clean-stop.md) | Can a replica restart while another of three is dead? | Yes, if a running peer witnessed its stop, and has seen no start since |
 | **Auditing** | | |
 | [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes |
+| [lying-replica](lying-replica.md) | What does an even number of replicas buy? | An honest replica in every overlap, so that signed reports are enough and no Byzantine consensus is needed |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |

@@ -62,6 +62,9 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 	if d.Kind == cheat.Bypass {
 		return bypass(ctx, c.Nodes, ledger.New(office))
 	}
+	if d.Kind.ByReplica() {
+		return d.lyingReplica(ctx, c.Links[1], ledger.New(office))
+	}
 	return d.sample(ctx, c.Links[0], ledger.New(office), progress)
 }
 
@@ -75,6 +78,10 @@ func (d Drill) flags() []string {
 	flags := []string{
 		"--taps=1", "--vaults=3", "--policy=probe=1000h", "--deadline=20s",
 		fmt.Sprint("--epoch=", d.Epoch), fmt.Sprint("--samples=", d.Samples),
+	}
+	if d.Kind.ByReplica() { // it needs something to hide, and lies about the second tap
+		flags[0] = "--taps=2"
+		return append(flags, "--replicas=4", "--cheat=other-model", fmt.Sprint("--cheat=", d.Kind))
 	}
 	if d.Kind != Honest {
 		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))

@@ -60,7 +60,7 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.Late:          {"deadline-passed"},
 	}
 	for _, kind := range cheat.Kinds {
-		if kind == cheat.LyingChecker || kind == cheat.Bypass { // these end in findings
+		if kind == cheat.LyingChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
 			continue
 		}
 		t.Run(string(kind), func(t *testing.T) {
@@ -231,6 +231,16 @@ func TestADrillAgreesWithTheOddsAndPlotsThem(t *testing.T) {
 	data, _ := os.ReadFile(plot)
 	if err := xml.Unmarshal(data, &svg); err != nil || len(svg.Circles) != 1 {
 		t.Errorf("the plot has %d points: %v", len(svg.Circles), err)
+	}
+}
+
+func TestADrillNamesEachLyingReplica(t *testing.T) {
+	longtest.Variant(t) // test/standing runs the same cheats
+	t.Parallel()
+	for _, r := range runDrill(t, "hiding-replica", "framing-replica", "miscounting-replica", "--samples=20") {
+		if r.Epochs != 1 || r.Caught != 1 {
+			t.Errorf("%+v", r)
+		}
 	}
 }
 

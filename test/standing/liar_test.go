@@ -3,42 +3,14 @@ package standing
 import (
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
-	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
-
-// miscountingBinary builds a tapseal whose replica calls every mismatch a match in the summaries that it signs.
-// It also ticks faster than the others, and so becomes the coordinator, whose summaries are archived for everybody.
-func miscountingBinary(t *testing.T) string {
-	const (
-		summary = "func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {\n"
-		lie     = `sum := s.trueSummary(epoch, c)
-			for _, v := range []*audit.Verdicts{&sum.ByRequest, &sum.ByByte} {
-				v.Match, v.Mismatch = v.Match+v.Mismatch, 0
-			}
-			return sum
-		}
-		func (s State) trueSummary(epoch uint64, c *VoteCount) *audit.Summary {
-		`
-		tickWait = "func (s State) TickWait(name string) time.Duration {\n"
-		hurry    = "return TickEvery / 2\n"
-	)
-	source, err := filepath.Abs("../../internal/replica/rules")
-	if err != nil {
-		t.Fatal(err)
-	}
-	verdict, clock := filepath.Join(source, "verdict.go"), filepath.Join(source, "clock.go")
-	return harness.BinaryWith(t, map[string]string{
-		verdict: longtest.Changed(t, verdict, summary, summary+lie),
-		clock:   longtest.Changed(t, clock, tickWait, tickWait+hurry),
-	})
-}
 
 // One lying replica changes no count (P9). The liar gets a false summary archived, so that even honest replicas
 // serve it. The command line and the console must still report the mismatches, because they count the signed votes
@@ -46,11 +18,7 @@ func miscountingBinary(t *testing.T) string {
 func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 	t.Parallel()
 	const liar = "replica-0"
-	binary := miscountingBinary(t)
-	c := harness.Start(t, "--cheat=other-model")
-	c.Kill(liar)
-	c.StartByHand(liar, append([]string{binary}, c.Node(liar).Argv[1:]...))
-	c.WaitReady(liar)
+	c := harness.Start(t, "--cheat=other-model", "--cheat=miscounting-replica")
 
 	// The attack has worked once even an honest replica hands out an archived summary in which everything matched.
 	var forged audit.Summary
@@ -101,10 +69,61 @@ func TestAReplicaThatMiscountsChangesNoCount(t *testing.T) {
 			listed = f.Challenges
 		}
 	}
+	waitForLiar(t, c, "which the checkers' votes disprove")
 	if listed != mismatches {
 		t.Errorf("the findings list %d of the epoch's %d mismatches", listed, mismatches)
 	}
 	if s := c.Standing(); s.Standing != "not-compliant" || s.Claims.Answers.BadRequests < int(forged.Totals.Exchanges) {
 		t.Errorf("the standing is %+v", s)
+	}
+}
+
+// waitForLiar waits for a finding that names replica-0 a liar, and fails the test if any finding accuses somebody else.
+func waitForLiar(t *testing.T, c *harness.Cluster, detail string) {
+	t.Helper()
+	harness.Eventually(t, "a finding against the liar", func() (named bool) {
+		for _, f := range c.Findings() {
+			if f.Kind == "concealment" || f.Kind == "lying-replica" && f.Subject != "replica-0" {
+				t.Fatalf("a false accusation: %+v", f)
+			}
+			named = named || f.Kind == "lying-replica" && strings.Contains(f.Detail, detail)
+		}
+		return named
+	})
+}
+
+// A replica that seals a link at an old head, or closes its lane there, gets no cosignature (P9). It is named, the
+// service stops, and the receipts that it tried to disown are still good, even when a customer complains of one.
+func TestAReplicaThatSealsFalselyIsNamedAndChangesNoAnswer(t *testing.T) {
+	t.Parallel()
+	for kind, replicas := range map[string]int{"hiding-replica": 3, "framing-replica": 4} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, "--taps=2", "--vaults=3", "--policy=probe=1000h", "--cheat="+kind, fmt.Sprint("--replicas=", replicas))
+			var answers []harness.Answer
+			harness.Eventually(t, "the service to stop after an answer", func() bool {
+				answer := harness.Post(c.Links[1], harness.Request("Is this recorded?", 20, false))
+				if answer.Whole() {
+					answers = append(answers, answer)
+				}
+				return len(answers) > 0 && !answer.Whole() && slices.ContainsFunc(c.Findings(), func(f harness.Finding) bool { return f.Kind == "lying-replica" })
+			})
+			waitForLiar(t, c, "the audit has stopped")
+			for _, link := range c.Links {
+				harness.Eventually(t, link+" to refuse", func() bool { return !harness.Post(link, harness.Request("And this?", 5, false)).Whole() })
+			}
+
+			statuses := c.Receipts(c.History(answers...))
+			if statuses["committed"] == 0 || statuses["committed"]+statuses["sealed"] != len(answers) {
+				t.Errorf("the receipts of %d answers are %v, and the liar's seal should have published none of the last", len(answers), statuses)
+			}
+			if result := harness.Run(t, "receipt", "complain", "--console", c.Console, answers[len(answers)-1].Receipt); result.Exit != 0 {
+				t.Errorf("a complaint about a true receipt: %+v", result)
+			}
+			waitForLiar(t, c, "the audit has stopped")
+			if s := c.Standing(); s.Standing != "unconfirmed" || !strings.Contains(s.Claims.Coverage.Because, "replica-0 signed a false seal") {
+				t.Errorf("the standing is %+v", s)
+			}
+		})
 	}
 }

@@ -41,6 +41,11 @@ type cluster struct {
 	onReply     func(_ *replica, slow bool) // called when a replica has replied; slow says whether the question was of the slow kind
 	slow        *pb.Question                // questions of this kind are often held up
 
+	// If sceptical is set, cuts come with signed reports, and replicas believe only what the ledger proves. liar, if
+	// not nil, is a replica whose messages are falsified. See liar_test.go.
+	sceptical bool
+	liar      *replica
+
 	epoch   uint64
 	blobs   []simBlob // those confirmed
 	dropped uint64
@@ -124,6 +129,9 @@ func (c *cluster) start(r *replica) {
 		accord: func() *audit.Accord { return c.keys.Accord }, log: slog.New(slog.DiscardHandler), behind: make(chan struct{}, 1),
 		Hooks: Hooks{Fork: func(f *audit.Fork) { c.forks = append(c.forks, f) }},
 	}
+	if c.sceptical {
+		c.addLedgerHooks(&s.Hooks, r)
+	}
 	again := func(err error) {
 		c.log("replica %d starts over: %v", r.index, err)
 		c.crash(r)
@@ -190,6 +198,9 @@ func (c *cluster) serve(to int, q *pb.Question, answer func(*pb.Answer)) {
 		}
 		if err != nil {
 			a = nil
+		}
+		if a != nil && r == c.liar {
+			c.falsify(q, a)
 		}
 		answer(a)
 		if c.onReply != nil {
@@ -264,6 +275,9 @@ func (c *cluster) deliver(l *simLane, r *replica, s *simStream, batch *pb.Batch)
 			if ack.Incarnations, err = inc.syncBeforeReply(); err != nil {
 				ack = &pb.Ack{Status: pb.Ack_LATER}
 			}
+			if head, _ := parseHead(batch.Head); r == c.liar && ack.Incarnations != nil {
+				ack.Status, ack.Size = pb.Ack_HELD, head.Size // even through a fence
+			}
 			carry(1, r.index, l.node, l.process, func() {
 				if !s.finished {
 					l.Ack(r.index, ack, c.now)
@@ -293,7 +307,12 @@ func (c *cluster) seal(r *replica, ends func(l *simLane, silent time.Duration) b
 	for i, l := range lanes {
 		edges[i].Fence, committed[i] = ends(l, silent[i]), l.Committed()
 	}
-	heads, err := inc.cut(context.Background(), edges)
+	var heads []audit.Head
+	if c.sceptical {
+		heads, _, err = inc.cutForSeal(context.Background(), epoch+1, edges, func(*audit.HeadReport) bool { return true })
+	} else {
+		heads, err = inc.cut(context.Background(), edges)
+	}
 	if err != nil {
 		return err
 	}
@@ -348,7 +367,7 @@ func (c *cluster) check() {
 	held := func(has func(*incarnation) bool) bool {
 		lacking := 0
 		for _, r := range c.replicas {
-			if r.ready() && !r.bad && !has(r.inc) {
+			if r == c.liar || r.ready() && !r.bad && !has(r.inc) {
 				lacking++
 			}
 		}

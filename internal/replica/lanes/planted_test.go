@@ -46,3 +46,20 @@ func TestTheSimulationCatchesACommitByHalfOfTheReplicas(t *testing.T) {
 	longtest.Only(t)
 	longtest.WantCaught(t, "../../tap/lanewriter/sender.go", "held[(len(held)-1)/2])", "held[len(held)/2])", "-run=^TestSimulationOfEvenClusters$")
 }
+
+// TestTheLiarExploitsPlantedFaults breaks one defence at a time, and requires that the lying replica gets through.
+func TestTheLiarExploitsPlantedFaults(t *testing.T) {
+	longtest.Only(t)
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"believe that a lane is closed", "proved.go", "flags.End = nil", "_ = end"},
+		{"believe that records have expired", "proved.go", "min(flags.Pruned, expired)", "flags.Pruned + 0"},
+		{"believe that a lane is retired", "antientropy.go", "inc.believeRetired(parseID(last))", "true"},
+		{"believe that blobs are deleted", "antientropy.go", "inc.believeDropped(r.Dropped)", "r.Dropped"},
+		{"skip ahead on a peer's word", "antientropy.go", "len(p.Start) > 0 &&", "false &&"},
+		{"cut lower on one word of a fork", "cut.go", "(!forSeal || edges[i].Forked)", "true"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationWithALiar$", fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}

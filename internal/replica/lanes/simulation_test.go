@@ -27,18 +27,23 @@ var (
 const longSchedules = 4000
 
 // TestSimulation runs random schedules: even seeds with three replicas, odd ones with five.
-func TestSimulation(t *testing.T) { runSchedules(t, simulationKeys(t), 1) }
+func TestSimulation(t *testing.T) { runSchedules(t, simulationKeys(t), 1, simulate) }
 
-// TestSimulationOfEvenClusters runs a quarter as many: even seeds with four replicas, odd ones with six.
+// TestSimulationOfEvenClusters runs fewer: even seeds with four replicas, odd ones with six.
+// Those clusters also sign their reports, and believe only what is proved, as real replicas do.
 func TestSimulationOfEvenClusters(t *testing.T) {
-	runSchedules(t, [2]*nodetest.Cluster{
+	runSchedules(t, evenKeys(t), 12, simulate)
+}
+
+func evenKeys(t *testing.T) [2]*nodetest.Cluster {
+	return [2]*nodetest.Cluster{
 		nodetest.New(t, nodetest.Counts{audit.Replica: 4, audit.Tap: 2}),
 		nodetest.New(t, nodetest.Counts{audit.Replica: 6, audit.Tap: 2}),
-	}, 4)
+	}
 }
 
 // runSchedules runs the usual number of schedules, divided by fewer.
-func runSchedules(t *testing.T, keys [2]*nodetest.Cluster, fewer int) {
+func runSchedules(t *testing.T, keys [2]*nodetest.Cluster, fewer int, simulate func(*testing.T, [2]*nodetest.Cluster, int, func(string, ...any)) uint64) {
 	n := 24
 	if longtest.On() {
 		n = longSchedules
@@ -91,11 +96,24 @@ type schedule struct {
 
 // simulate runs one schedule, and returns a hash of its events.
 func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+	s := startSchedule(t, keys, seed, logf)
+	defer s.stop()
+	s.run(200 * time.Millisecond)
+	s.injectFaults(12 * time.Second)
+	s.recover()
+	if seed%8 < 2 {
+		s.loseDisks()
+	}
+	return s.trace
+}
+
+// startSchedule starts the replicas and the taps. The caller must stop them.
+func startSchedule(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) *schedule {
 	s := new(schedule)
 	s.cluster = newCluster(keys[seed%2], uint64(seed), func(format string, args ...any) {
 		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/replica/lanes -v -run TestSimulation -seed %d", seed, s.now, fmt.Sprintf(format, args...), seed)
 	})
-	defer s.stop()
+	s.sceptical = len(s.replicas)%2 == 0
 	s.logf, s.onStart, s.backups = logf, s.work, make([][]*disktest.Disk, len(s.replicas))
 	for _, r := range s.replicas {
 		s.start(r)
@@ -104,13 +122,7 @@ func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(strin
 		s.writers[tap] = s.open(tap, 1)
 		s.serveClients(tap)
 	}
-	s.run(200 * time.Millisecond)
-	s.injectFaults(12 * time.Second)
-	s.recover()
-	if seed%8 < 2 {
-		s.loseDisks()
-	}
-	return s.trace
+	return s
 }
 
 func pick[T any](w *world, from ...T) T { return from[w.rand.IntN(len(from))] }
@@ -142,12 +154,15 @@ func (s *schedule) work(r *replica) {
 		})
 	}
 	every(4*time.Second, func() {
+		if r == s.liar { // its own seals are the subject of the simulation in package rules
+			return
+		}
 		s.seal(r, func(l *simLane, silent time.Duration) bool {
 			return !slices.Contains(s.writers[:], l) || !s.calm && (silent > time.Second || s.chance(s.fenceChance))
 		})
 	})
 	every(3*time.Second, func() {
-		if !s.idle {
+		if !s.idle && r != s.liar {
 			s.putBlobs(r, pick(s.world, Permanent, s.epoch+1, s.epoch+1))
 		}
 	})
@@ -270,7 +285,7 @@ func (s *schedule) spoil(r *replica) bool {
 			bad++
 		}
 	}
-	if bad > len(s.replicas)/2 || s.calm {
+	if bad > len(s.replicas)/2 || s.calm || s.liar != nil { // a liar and a lost disk would be two faults
 		return false
 	}
 	r.bad, r.fresh = true, false

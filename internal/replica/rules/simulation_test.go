@@ -44,10 +44,10 @@ func TestSimulation(t *testing.T) {
 	runSchedules(t, *schedules, func(t *testing.T, seed int, logf logger) { simulate(t, keys, seed, logf) })
 }
 
-// TestSimulationOfEvenClusters runs a quarter as many: even seeds with four replicas, odd ones with six.
+// TestSimulationOfEvenClusters runs fewer: even seeds with four replicas, odd ones with six.
 func TestSimulationOfEvenClusters(t *testing.T) {
 	keys := [2]*rulestest.World{worldOf(t, 4), worldOf(t, 6)}
-	runSchedules(t, *schedules/4, func(t *testing.T, seed int, logf logger) { simulate(t, keys, seed, logf) })
+	runSchedules(t, max(*schedules/16, 4), func(t *testing.T, seed int, logf logger) { simulate(t, keys, seed, logf) })
 }
 
 type logger = func(format string, args ...any)

@@ -1,0 +1,62 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
+	p := newParties(t)
+	bundle := p.closeEpoch()
+	verifies := func(f audit.Finding) bool {
+		f.Epoch = 1
+		p.Sign(&f, "replica-1")
+		var decoded audit.Finding
+		return audit.Unmarshal(audit.Marshal(&f), &decoded) == nil && decoded.Verify(p.Accord) == nil
+	}
+
+	honest := bundle.Published.Seal
+	hiding := honest
+	hiding.Cut = []audit.Entry{{Head: audit.Head{Lane: honest.Cut[0].Head.Lane}}}
+	altered := hiding // by somebody else than its signer
+	p.Sign(&hiding, "replica-0")
+
+	counted, green := bundle.Count(p.Accord), bundle.Count(p.Accord)
+	for _, v := range []*audit.Verdicts{&green.ByRequest, &green.ByByte} {
+		v.Match, v.Mismatch = v.Match+v.Mismatch, 0
+	}
+	p.Sign(counted, "replica-0")
+	p.Sign(green, "replica-0")
+	votes := bundle.Miscount(green)
+	if bundle.Miscount(counted) != nil || audit.SealFault(p.Accord, nil, &honest) != nil {
+		t.Error("there is evidence against an honest replica")
+	}
+
+	seal := func(subject string, s audit.Seal) audit.Finding {
+		return audit.Finding{Cause: audit.FalseSeal, Subject: subject, Seals: []audit.Seal{s}}
+	}
+	count := func(subject string, s *audit.Summary, votes ...audit.Vote) audit.Finding {
+		return audit.Finding{Cause: audit.Miscounted, Subject: subject, Summary: s, Votes: votes}
+	}
+	for name, c := range map[string]struct {
+		finding audit.Finding
+		want    bool
+	}{
+		"a seal that hides":         {seal("replica-0", hiding), true},
+		"a true seal":               {seal("replica-0", honest), false},
+		"another replica's seal":    {seal("replica-2", hiding), false},
+		"a seal that was altered":   {seal("replica-0", altered), false},
+		"a false predecessor":       {audit.Finding{Cause: audit.FalseSeal, Subject: "replica-0", Seals: []audit.Seal{hiding, honest}}, false},
+		"a false count":             {count("replica-0", green, votes...), true},
+		"a true count":              {count("replica-0", counted, votes...), false},
+		"another replica's count":   {count("replica-2", green, votes...), false},
+		"one verdict counted twice": {count("replica-0", counted, slices.Concat(votes, votes)...), false},
+		"one checker counted twice": {count("replica-0", green, votes[0], votes[0]), false},
+	} {
+		if got := verifies(c.finding); got != c.want {
+			t.Errorf("%s: the finding verifies: %v", name, got)
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package lanes
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/lanes/logstore"
+	"github.com/tapseal/tapseal/internal/replica/lanes/tile"
+	pb "github.com/tapseal/tapseal/proto/lanepb"
+)
+
+// TestSimulationWithALiar runs schedules of four and six replicas in which one lies to the taps and to its peers, while
+// the others crash, pause and are partitioned. The usual checks count the liar as holding nothing. So the honest replicas
+// alone must keep every committed record, and every cut must cover them. A liar may stop progress, so none is required.
+func TestSimulationWithALiar(t *testing.T) {
+	runSchedules(t, evenKeys(t), 12, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+		s := startSchedule(t, keys, seed, logf)
+		defer s.stop()
+		s.run(200 * time.Millisecond)
+		s.liar = s.replicas[0]
+		s.after = func() { s.check(); s.checkNothingIsGivenUp() }
+		s.injectFaults(12 * time.Second)
+		return s.trace
+	})
+}
+
+// addLedgerHooks gives a replica the hooks that package replica would, from the modelled ledger.
+func (c *cluster) addLedgerHooks(h *Hooks, r *replica) {
+	h.Report = func(_ context.Context, epoch uint64) *audit.HeadReport { return &audit.HeadReport{Epoch: epoch} }
+	h.Sign = func(s audit.Statement) { c.keys.Sign(s, fmt.Sprint("replica-", r.index)) }
+	h.Proved = func() *Proved {
+		p := &Proved{Ends: map[audit.LaneID]audit.Head{}, OldestKept: new(audit.Seal), Archived: c.dropped}
+		for _, l := range c.lanes {
+			p.OldestKept.Cut = append(p.OldestKept.Cut, audit.Entry{Head: l.last(), FromSize: l.pruned})
+			if l.ended {
+				p.Ends[l.Lane()] = l.last()
+			}
+		}
+		slices.SortFunc(p.OldestKept.Cut, func(x, y audit.Entry) int { return x.Head.Lane.Compare(y.Head.Lane) })
+		p.OldestKept.Reports = make([]audit.HeadReport, 1)
+		p.OldestKept.Derive(nil)
+		p.OldestKept.Cut = slices.DeleteFunc(p.OldestKept.Cut, func(e audit.Entry) bool {
+			_, ended := p.Ends[e.Head.Lane]
+			return ended && e.FromSize == e.Head.Size
+		})
+		return p
+	}
+}
+
+// falsify changes the liar's answer to a question, in a way that it picks each time.
+func (c *cluster) falsify(q *pb.Question, a *pb.Answer) {
+	report := new(audit.HeadReport)
+	audit.Unmarshal(a.Report, report)
+	report.Lanes = nil
+	for _, wire := range a.Lanes {
+		head, _ := parseHead(wire.Head)
+		l := c.lanes[slices.IndexFunc(c.lanes, func(l *simLane) bool { return l.Lane() == head.Lane })]
+		old := pick(c.world, l.sealed...)
+		switch c.rand.IntN(6) {
+		case 0:
+			wire.End = audit.Marshal(&old)
+		case 1:
+			wire.Pruned = tile.MaxSize
+		case 2:
+			a.Retired = append(a.Retired, wireID(head.Lane))
+		case 3:
+			head.Size += 5 // a head that the tap never signed
+		default:
+			head = &old
+		}
+		wire.Head = audit.Marshal(head)
+		report.Lanes = append(report.Lanes, audit.HeldLane{Lane: head.Lane, Size: head.Size, Fenced: true})
+	}
+	slices.SortFunc(report.Lanes, func(x, y audit.HeldLane) int { return x.Lane.Compare(y.Lane) })
+	c.keys.Sign(report, "replica-0")
+	a.Report, a.Dropped = audit.Marshal(report), a.Dropped+c.rand.Uint64N(9)
+	a.Pruned = q.GetProve() != nil || q.GetGetBlobs() != nil
+	for i := range a.HeadStatuses {
+		a.HeadStatuses[i] = pick(c.world, pb.HeadStatus_HELD, pb.HeadStatus_DIVERGED)
+	}
+	for i, item := range q.GetCopy().GetItems() {
+		if head, _ := parseHead(item.Head); i < len(a.Ranges) && c.liar.inc != nil {
+			a.Ranges[i] = c.skipAhead(head, a.Ranges[i])
+		}
+	}
+}
+
+// skipAhead replaces the records that the liar was asked for by the last tile alone, as if it had pruned the rest.
+func (c *cluster) skipAhead(head *audit.Head, honest *pb.RecordRange) *pb.RecordRange {
+	_, tree := c.liar.inc.logStore.Lane(head.Lane)
+	if head.Size > tree.Size() || head.Size <= tile.Records {
+		return honest
+	}
+	tree.Base = (head.Size - 1) / tile.Records * tile.Records
+	start, _ := tree.Start()
+	records, _ := tree.Range(tree.Base, head.Size)
+	return wireRange(logstore.RecordRange{From: tree.Base, Start: start, Records: records})
+}
+
+// checkNothingIsGivenUp fails if an honest replica has closed or deleted anything that the ledger has not.
+func (c *cluster) checkNothingIsGivenUp() {
+	for _, r := range c.replicas {
+		if r == c.liar || r.inc == nil {
+			continue
+		}
+		if dropped := r.inc.logStore.Metadata().Dropped; dropped > c.dropped {
+			c.fatalf("replica %d has deleted the blobs of epoch %d", r.index, dropped)
+		}
+		for _, l := range c.lanes {
+			if expired := l.ended && l.pruned == l.last().Size; expired {
+				continue
+			}
+			s, _ := r.inc.logStore.Lane(l.Lane())
+			if s.Pruned > l.pruned || s.End != nil && (!l.ended || *s.End != l.last()) {
+				c.fatalf("replica %d has given up records of %s%s", r.index, l.Lane(), c.describe(l))
+			}
+		}
+	}
+}
