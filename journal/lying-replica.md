@@ -30,7 +30,7 @@ None but the last was built, so there are no measurements to compare.
 - **Each cosigner compares the seal with its own lanes.** But taps keep appending, so a cosigner always holds more than the cut, and cannot tell how much less is honest.
 - **The seal carries a majority's signed reports.** The cosigner then has a rule with one right answer. We chose this. The price is that a false seal takes its epoch's place in the ledger, and the audit stops.
 
-A report lists sizes, and not the taps' signed heads: about 23 bytes a lane against about 190. With 1,024 lanes and four reports, whole heads would take most of the ledger's megabyte for a transaction.
+A report lists sizes, and not the taps' signed heads: about 23 bytes a lane against about 280. With 1,024 lanes and four reports, whole heads would exceed the ledger's megabyte for a transaction.
 
 ## What the reports alone did not cover
 

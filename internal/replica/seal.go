@@ -52,6 +52,9 @@ func (r *replica) epochAge(state rules.State) time.Duration {
 // seal is the task that seals the open epoch once it is due. Every replica runs it,
 // but the others leave the coordinator a head start.
 func (r *replica) seal(ctx context.Context, state rules.State) error {
+	if refusal := *r.refusal.Load(); refusal != nil {
+		return refusal // no seal after a false one can be published
+	}
 	wait := state.OpenPolicy().Epoch.Duration - r.epochAge(state)
 	if !r.isCoordinator(state) {
 		wait += rules.SealTakeOver

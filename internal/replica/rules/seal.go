@@ -153,7 +153,8 @@ func (s State) NextSeal(cut Cut, age, previousAge time.Duration) (kv.Txn, error)
 	for i, edge := range cut.Edges {
 		from := edge.Previous
 		seal.Cut = append(seal.Cut, audit.Entry{Head: cut.Heads[i], FromSize: from.Size, From: from.Counters.Totals, Closed: edge.Fence})
-		if edge.Forked {
+		above := func(r audit.HeadReport) bool { return r.Held(from.Lane).Size > cut.Heads[i].Size }
+		if edge.Forked && slices.ContainsFunc(cut.Reports, above) {
 			fork := keyOf(&audit.Finding{Cause: audit.LaneForked, Subject: from.Lane.Tap, Lane: from.Lane.Number}).get(s).Fork
 			if fork == nil || fork.Verify(s.Accord) != nil {
 				return kv.Txn{}, fmt.Errorf("the ledger has a false proof that lane %s is forked", from.Lane)
