@@ -13,7 +13,7 @@ import (
 // list both to encode and to decode.
 
 // tagPrefix starts everything that Tapseal hashes or signs under a domain tag.
-const tagPrefix = "tapseal/v1/"
+const tagPrefix = "tapseal/v2/"
 
 // Domain returns the domain-separation prefix for one purpose under this accord. Because of it, a hash
 // or signature that was made for one purpose or accord is never valid for another.
@@ -34,8 +34,8 @@ type Statement interface {
 }
 
 // A Fact is a statement that the ledger, the replicas' key-value store, keeps under the fact's Key. Once
-// written, a fact never changes. The exceptions are a [Watch] and a [ProbeReport], whose signer may
-// replace them with a later version.
+// written, a fact never changes. The exceptions are a [Watch], a [ProbeReport] and an [Attestation], whose
+// signer may replace them with a later version.
 type Fact interface {
 	Statement
 	Key() string
@@ -45,6 +45,7 @@ type Fact interface {
 var factConstructors = []func() Fact{
 	func() Fact { return new(Vote) },
 	func() Fact { return new(Reveal) },
+	func() Fact { return new(Lapse) },
 	func() Fact { return new(LaneClaim) },
 	func() Fact { return new(Seal) },
 	func() Fact { return new(Cosignature) },
@@ -55,6 +56,7 @@ var factConstructors = []func() Fact{
 	func() Fact { return new(Watch) },
 	func() Fact { return new(Finding) },
 	func() Fact { return new(Summary) },
+	func() Fact { return new(Attestation) },
 }
 
 // Signed is embedded at the end of every statement. It names the signing node and holds its signature.

@@ -8,17 +8,18 @@ import (
 )
 
 // This file defines what follows from a sample that was drawn, which is then called a [Challenge]. The
-// operator posts an opening, which is the sampled exchange's text and metadata, encrypted to the
-// checkers. A [Reveal] records that it did, or that it was too late. Each checker then runs the model
+// operator hands a tap an opening, which is the sampled exchange's text and metadata, and the tap posts it encrypted
+// to the checkers. A [Reveal] records that, or that the operator was too late. Each checker then runs the model
 // again and casts a [Vote], and two equal votes are the [Verdict].
 
-// A Reveal records whether the operator answered a challenge in time. Either a vault signs the hash of
-// the encrypted opening that it posted, or a replica signs that the deadline passed. The ledger keeps
-// whichever comes first.
+// A Reveal records whether the operator answered a challenge in time. Either a tap signs the hash of
+// the encrypted opening that it posted, or a replica gathers a majority's signatures that the deadline
+// passed. The ledger keeps whichever comes first.
 type Reveal struct {
-	Epoch uint64
-	Index uint32
-	Blob  Hash // the SHA-256 of the encrypted opening; zero if the deadline passed
+	Epoch  uint64
+	Index  uint32
+	Blob   Hash     // the SHA-256 of the encrypted opening; zero if the deadline passed
+	Lapses []Signed // only if the deadline passed: the signatures of the challenge's [Lapse], in the order of their names
 	Signed
 }
 
@@ -32,21 +33,38 @@ func (r *Reveal) body(c *canon.Coder) {
 	c.U64(&r.Epoch)
 	c.U32(&r.Index)
 	r.Blob.code(c)
+	if r.Missed() {
+		canon.List(c, &r.Lapses, func(s *Signed, c *canon.Coder) {
+			c.Name(&s.Signer)
+			c.Fixed(s.Signature[:])
+		})
+	}
 }
 
-// Verify checks that a vault signed the reveal, or that a replica did if it was missed.
+// Verify checks that a tap signed the reveal or, if it was missed, that a majority of replicas says so.
 func (r *Reveal) Verify(a *Accord) error {
-	if r.Missed() {
-		return a.checkSigned(r, r.Epoch, Replica)
+	if !r.Missed() {
+		return a.checkSigned(r, r.Epoch, Tap)
 	}
-	return a.checkSigned(r, r.Epoch, Vault)
+	if err := a.checkSigned(r, r.Epoch, Replica); err != nil {
+		return err
+	}
+	return r.checkLapses(a)
 }
+
+// MaxOutput returns the most bytes of text that an answer of the given number of tokens may have. A tap
+// has no tokenizer, so this is how it enforces max_tokens.
+func MaxOutput(tokens uint32) int { return 256 * int(tokens) }
+
+// MaxMetadata returns the most bytes of replay metadata that an answer of the given number of tokens may
+// have, under a profile that allows perToken for each. There is room for a final hash as well.
+func MaxMetadata(tokens uint32, perToken uint8) int { return int(perToken)*int(tokens) + len(Hash{}) }
 
 // MaxOpening returns an upper bound on the size of an encrypted opening. The terms of the sum are the
-// largest prompt; the longest answer, at 255 bytes of text and 3 of metadata for each token; a 36-byte
-// [Leaf] for each piece of the fullest frame; and the fixed fields.
+// largest prompt; the longest answer, with its metadata; a 36-byte [Leaf] for each piece of the fullest
+// frame; and the fixed fields.
 func (p *Policy) MaxOpening() int {
-	return int(p.MaxBody) + int(p.MaxTokens)*(255+3) + MaxPieces*36 + 1024
+	return int(p.MaxBody) + MaxOutput(p.MaxTokens) + MaxMetadata(p.MaxTokens, MaxMetadataPerToken) + MaxPieces*36 + 1024
 }
 
 // LargestOpening is an upper bound on [Policy.MaxOpening] for any valid policy.
@@ -73,12 +91,12 @@ type Reason uint8
 const (
 	Undecided          Reason = iota // there is no verdict yet; never the reason of a vote
 	Replayed                         // the replay gave the committed text and metadata
-	TextDiffers                      // the replay gave different text
-	MetadataDiffers                  // the text is the same, but the tokens' lengths, the finish reason or the model's final state differ
-	UndeclaredModel                  // the answer names weights that the accord does not declare for the requested model
+	TextDiffers                      // the replay gave different text, or another ending or token counts
+	MetadataDiffers                  // the text is the same, but the engine's state differs
+	UndeclaredModel                  // the answer names a profile that the accord does not declare for the requested model
 	ImpossibleMetadata               // no run of the model could have had the committed metadata
 	DeadlinePassed                   // the operator posted no opening in time
-	BadOpening                       // the operator posted something that does not match the committed hash
+	BadOpening                       // a tap posted something that does not match the committed hash, which only a tap that was tampered with does
 )
 
 var reasons = [...]struct {

@@ -19,12 +19,13 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/openai/openaitest"
 	"github.com/tapseal/tapseal/internal/rpc"
 	"github.com/tapseal/tapseal/link"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-const completion = `{"choices":[{"message":{"role":"assistant","content":"hello"}}]}`
+const completion = `{"object":"chat.completion","choices":[{"message":{"role":"assistant","content":"hello"},"finish_reason":"stop"}]}`
 
 // receipt returns what the named tap would give for the request and the text.
 func (b bench) receipt(tap string, request []byte, text string) string {
@@ -32,11 +33,7 @@ func (b bench) receipt(tap string, request []byte, text string) string {
 	if err != nil {
 		b.t.Errorf("a tap would refuse the probe: %v", err)
 	}
-	r := audit.Receipt{Size: uint32(len(text))}
-	leaf := audit.Leaf{Digest: audit.Digest(link.TextHash(b.Accord, r.Salt, &q, []byte(text)), r.Metadata), Size: r.Size}
-	r.Release = audit.Release{Lane: audit.LaneID{Tap: tap, Number: 1}, Pieces: 1, Root: leaf.Hash()}
-	b.Sign(&r.Release, tap)
-	return string(r.Append(nil))
+	return string(openaitest.Receipt(b.Cluster, tap, &q, &link.Piece{Text: []byte(text), Finish: audit.Stop}))
 }
 
 func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
@@ -71,13 +68,18 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"a cut before the status":     {dark, func(http.ResponseWriter, *http.Request, []byte) { panic(http.ErrAbortHandler) }},
 		"a timeout":                   {dark, func(_ http.ResponseWriter, r *http.Request, _ []byte) { <-r.Context().Done() }},
 		"no receipt":                  {unreceipted, answer(200, completion, nil)},
+		"only a tool call":            {unreceipted, answer(200, `{"choices":[{"message":{"tool_calls":[{"function":{"name":"f"}}]}}]}`, nil)},
+		"only reasoning":              {unreceipted, answer(200, `{"choices":[{"message":{"reasoning_content":"hm"}}]}`, nil)},
+		"a field beyond the receipt":  {unreceipted, answer(200, strings.Replace(completion, `"role"`, `"reasoning":"hm","role"`, 1), func(q []byte) string { return b.receipt("tap-0", q, "hello") })},
 		"output dressed as a 503":     {unreceipted, answer(503, completion, nil)},
 		"output beside an odd choice": {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello"}},1]}`, nil)},
 		"output with a decoy field":   {unreceipted, answer(200, `{"choices":[{"message":{"content":"hello","Content":""}}]}`, nil)},
 		"a made-up receipt":           {unreceipted, answer(200, completion, func([]byte) string { return "ts1.AAAA" })},
 		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
 		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
-		"an old probe's receipt":      {unreceipted, answer(200, completion, func([]byte) string { return b.receipt("tap-0", pickTemplate(nil, b.Accord).Body, "hello") })},
+		"an old probe's receipt": {unreceipted, answer(200, completion, func([]byte) string {
+			return b.receipt("tap-0", pickTemplate(nil, b.Accord, []string{"nano"}).Body, "hello")
+		})},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			request, _ := io.ReadAll(r.Body)
@@ -87,11 +89,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if name == "a timeout" {
 			client.Timeout = 50 * time.Millisecond
 		}
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord)).examine(b.Accord, "tap-0"); got != c.want {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != c.want {
 			t.Errorf("%s counts as %q, want %q", name, got, c.want)
 		}
 		server.Close()
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord)).examine(b.Accord, "tap-0"); got != dark {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
 	}
@@ -203,7 +205,7 @@ func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) 
 		t.Fatal(err)
 	}
 	for want, templates := range map[sighting][]probeTemplate{dark: nil, unreceipted: customer} {
-		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, b.Accord)).examine(b.Accord, "tap-0"); got != want {
+		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != want {
 			t.Errorf("with %d templates the probe found %q, want %q", len(templates), got, want)
 		}
 	}
@@ -224,7 +226,7 @@ func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
 
 func FuzzProbeResponse(f *testing.F) {
 	b := newBench(f)
-	request := pickTemplate(nil, b.Accord).Body
+	request := pickTemplate(nil, b.Accord, []string{"nano"}).Body
 	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
 	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
 		if got, _ := (probeResult{request: request, response: response, receipt: receipt}).examine(b.Accord, "tap-0"); got == receipted {

@@ -2,9 +2,9 @@ package checker
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/link"
 )
@@ -13,34 +13,6 @@ import (
 // should be an opening: one sampled exchange, encrypted to the checkers. The function judge first
 // verifies that the opening is what the tap committed. It then has a replayer run the model again, and
 // compares the hashes.
-
-// A job is all that a replayer learns about an exchange. It leaves out the text, token lengths and
-// final state that the operator claimed, so a replayer can produce the committed hashes only by really
-// running the model.
-type job struct {
-	exchange link.Exchange
-	model    audit.Hash
-	steps    link.Steps // only the batch sizes; every length is 0
-	finish   audit.FinishReason
-	extents  []link.Extent // how far into the answer each of the wanted hashes reaches, in order
-}
-
-func newJob(o *link.JointOpening) *job {
-	j := &job{exchange: o.Exchange, model: o.Answer.Model, finish: o.Answer.Finish, extents: o.Extents()}
-	for i := range o.Answer.Steps.Len() {
-		batch, _ := o.Answer.Steps.At(i)
-		j.steps = j.steps.Append(batch, 0)
-	}
-	return j
-}
-
-func (j *job) code(c *canon.Coder) {
-	j.exchange.Code(c)
-	c.Fixed(j.model[:])
-	c.Bytes((*[]byte)(&j.steps))
-	canon.Enum(c, &j.finish, audit.Unavailable)
-	canon.List(c, &j.extents, (*link.Extent).Code)
-}
 
 // A result is the outcome of a replay.
 type result struct {
@@ -87,14 +59,14 @@ func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason
 	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), reason}
 }
 
-// judge decides every challenge for which the blob is an opening, with at most one replay. The caller
-// must have verified the draw's proofs.
+// judge decides every challenge for which the blob is an opening, with one replay if they all match.
+// The caller must have verified the draw's proofs.
 //
 // The rulings depend only on the accord, the draw and the blob, so honest checkers agree whenever they
 // run, and in whatever order they see the reveals. Nothing that the operator puts in the blob causes an
 // error: an invalid blob gives no rulings, which means a vote of BadOpening. An error is always the
 // checker's own fault, and never becomes a vote.
-func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay func(*job) (result, error)) (rulings, error) {
+func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []byte, replay replayFunc) (rulings, error) {
 	epoch := drawn.Draw.Epoch
 	opening, err := link.DecryptOpening(a, secret, epoch, blob)
 	if errors.Is(err, link.ErrBadBlob) {
@@ -108,13 +80,12 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	if !sound {
 		return nil, nil
 	}
-	digest, named := a.At(epoch).Model(opening.Exchange.Model)
-	declared := named && digest == opening.Answer.Model
+	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
-		replayed, err = replay(newJob(opening))
+		replayed, err = replayTwiceIfDifferent(opening.Job(), claimed, replay)
 		if err != nil {
-			return nil, err
+			return nil, &replayError{err, opening.Answer.Profile}
 		}
 	}
 	var rs rulings
@@ -133,4 +104,25 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		rs = append(rs, newRuling(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, reason))
 	}
 	return rs, nil
+}
+
+// A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and
+// just after.
+type replayFunc func(j *link.Job, confirm bool) (result, error)
+
+var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")
+
+// replayTwiceIfDifferent returns a result that may be believed. One that agrees with what the operator claimed is
+// believed at once, since a broken engine would not hit on the right hashes. A difference could also mean that the replay
+// engine has been restarted with other weights, or is not deterministic. So it must show again in a confirmed replay.
+func replayTwiceIfDifferent(j *link.Job, claimed []link.Hashes, replay replayFunc) (result, error) {
+	first, err := replay(j, false)
+	if err != nil || slices.Equal(first.hashes, claimed) {
+		return first, err
+	}
+	second, err := replay(j, true)
+	if err == nil && !slices.Equal(second.hashes, claimed) && !slices.Equal(second.hashes, first.hashes) {
+		err = errUnsteady
+	}
+	return second, err
 }

@@ -17,8 +17,9 @@ const lastOverhead = 512
 
 // A Backend answers the server's calls. In production it is the tap.
 type Backend interface {
-	// Models returns the names of the declared models. The server refuses a call for any other model.
-	Models() []string
+	// Models returns the declared models. The server refuses a call for any other model, or for a feature
+	// that the model's profile does not accept. It calls Models for each request, and changes nothing in it.
+	Models() []*audit.Model
 
 	// Start begins a call, or refuses it by returning an error. The client sees an [*Error] as it is, and
 	// any other error as [ErrUnavailable]. Start must not block.
@@ -47,7 +48,7 @@ type Call struct {
 
 	mu      sync.Mutex // guards the fields below
 	encoder encoder
-	text    []byte // the text so far, of an unstreamed answer that comes in several releases
+	begun   bool   // some of a stream has been encoded, so it is too late for an error status
 	output  output // what the connection has not yet taken
 	ended   bool
 	slow    bool                     // the call ended because the client read too slowly
@@ -62,7 +63,8 @@ type output struct {
 	last    bool   // the response ends with this part
 }
 
-// Release sends text to the client. The text must be valid UTF-8, and holds the given number of tokens.
+// Release sends the next piece of the answer to the client. The pieces must satisfy a [link.Validator], except
+// that the last may have one of the tap's own finish reasons. Only their Text, Finish and Usage are used.
 //
 // Any finish reason except [audit.Open] ends the call. With Stop or Length the client gets a complete
 // answer. With any other reason it gets an error: after the text, if the answer is streamed, and instead of
@@ -70,7 +72,7 @@ type output struct {
 //
 // The receipt is the tap's proof that the text so far was recorded, as [audit.Receipt.Append] encodes it.
 // It is sent only with the last release, unless EveryRelease is set, and may be empty otherwise.
-func (c *Call) Release(text []byte, tokens int, reason audit.FinishReason, receipt []byte) {
+func (c *Call) Release(p *link.Piece, receipt []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.ended {
@@ -85,52 +87,29 @@ func (c *Call) Release(text []byte, tokens int, reason audit.FinishReason, recei
 		}
 		return
 	}
-	finish, cause := outcome(reason)
-	c.encoder.tokens += tokens
-	if finish != "" {
-		out.body = slices.Grow(out.body, len(text)+len(text)/8+len(receipt)+lastOverhead)
+	complete, last := p.Finish.Complete(), p.Finish != audit.Open
+	if complete {
+		out.body = slices.Grow(out.body, len(p.Text)+len(p.Text)/8+len(receipt)+lastOverhead)
 	}
 	switch {
-	case !c.stream && finish != "":
-		if len(c.text) > 0 {
-			text = append(c.text, text...)
-		}
-		out.body, out.receipt = c.encoder.completion(out.body, text, finish), string(receipt)
-	case !c.stream:
-		c.text = append(c.text, text...)
-	case len(text) > 0 || finish != "" || c.encoder.begun && cause != nil:
+	case !c.stream && complete:
+		out.body, out.receipt = c.encoder.whole(out.body, *p), string(receipt)
+	case c.stream && (len(p.Text) > 0 || complete || c.begun && last):
 		// A stream that has begun gets an event even for an empty last release, to carry the receipt.
-		out.body = c.encoder.chunk(out.body, text, finish)
-		if c.EveryRelease || reason != audit.Open {
+		out.body, c.begun = c.encoder.part(out.body, *p), true
+		if c.EveryRelease || last {
 			out.body = appendReceipt(out.body, receipt)
 		}
-		if finish != "" {
-			out.body = append(out.body, doneEvent...)
+		if complete {
+			out.body = c.encoder.done(out.body)
 		}
 	}
-	if cause != nil {
-		c.fail(cause)
+	if last && !complete {
+		c.fail(errorFor(p.Finish))
 	} else if len(out.body) > 0 {
-		c.ended, out.last = finish != "", finish != ""
+		c.ended, out.last = complete, complete
 		c.wake()
 	}
-}
-
-// outcome translates a finish reason into the API's finish_reason, or into an error. Open gives neither.
-func outcome(reason audit.FinishReason) (finish string, cause *Error) {
-	switch reason {
-	case audit.Open:
-		return "", nil
-	case audit.Stop:
-		return "stop", nil
-	case audit.Length:
-		return "length", nil
-	case audit.Overloaded:
-		return "", ErrOverloaded
-	case audit.OverAge:
-		return "", errOverAge
-	}
-	return "", ErrUnavailable
 }
 
 // Fail ends the call with an error. The client gets an error status if no text has been sent yet, and
@@ -146,8 +125,8 @@ func (c *Call) Fail(err error) {
 // fail is Fail for a caller that holds c.mu.
 func (c *Call) fail(e *Error) {
 	out := &c.output
-	if c.encoder.begun {
-		out.body = append(e.appendJSON(append(out.body, "data: "...)), "\n\n"...)
+	if c.begun {
+		out.body = c.encoder.failure(out.body, e)
 	} else {
 		out.refusal = e
 	}

@@ -2,7 +2,10 @@ package openai
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+
+	"github.com/tapseal/tapseal/audit"
 )
 
 // An Error is a refusal or a failure, as the client is told of it. Its text comes from this package, apart
@@ -25,16 +28,45 @@ var (
 )
 
 var (
-	errNotFound = &Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions and GET /v1/models."}
-	errMethod   = &Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions and GET /v1/models."}
-	errTooLarge = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
-	errTooLong  = &Error{Status: 400, Code: "invalid_value", Message: "The field max_tokens is above the accord's limit.", Param: "max_tokens"}
-	errStalled  = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
-	errBody     = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
-	errReceipts = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
-	errSlow     = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
-	errOverAge  = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
+	errNotFound  = &Error{Status: 404, Code: "unknown_url", Message: "Unknown path. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errMethod    = &Error{Status: 405, Code: "method_not_allowed", Message: "Wrong method. This server has POST /v1/chat/completions, POST /v1/responses and GET /v1/models."}
+	errNotStored = &Error{Status: 404, Code: "unknown_url", Message: "A link stores no responses or conversations. Keep each output, and send it in the input of the next POST /v1/responses."}
+	errTooLarge  = &Error{Status: 413, Code: "request_too_large", Message: "The request body is larger than the accord allows, which is at most 8 MiB."}
+	errStalled   = &Error{Status: 408, Code: "request_timeout", Message: "The request body did not arrive in time."}
+	errBody      = &Error{Status: 400, Code: "invalid_body", Message: "The request body was truncated or badly framed."}
+	errReceipts  = &Error{Status: 400, Code: "invalid_header", Message: "The header " + ReceiptsHeader + " must be " + EveryRelease + ", or absent."}
+	errSlow      = &Error{Status: 408, Code: "slow_reader", Message: "The stream was aborted because it was read too slowly."}
+	errOverAge   = &Error{Status: 503, Code: "over_age", Message: "The answer took longer than the accord allows."}
+
+	errToolChoice = &Error{Status: 400, Code: "invalid_value", Message: "The field tool_choice demands a tool that the field tools does not define.", Param: "tool_choice"}
+	errPromptSize = &Error{Status: 413, Code: "request_too_large", Message: "With its defaults filled in, the request is larger than the accord allows. Send fewer tools or messages."}
 )
+
+// tooManyTokens returns the error for a request that asks for a longer answer than the accord allows.
+func tooManyTokens(limit int) *Error {
+	return &Error{Status: 400, Code: "invalid_value", Param: "max_tokens", Message: fmt.Sprintf("The accord limits an answer to %d tokens. Ask for no more than that.", limit)}
+}
+
+// engineErrors has the errors for the finish reasons with which an engine blames the request. The engine's own
+// words never reach the client, since no replay could check them.
+var engineErrors = map[audit.FinishReason]*Error{
+	audit.Unauthorized:   {Status: 401, Code: "invalid_api_key", Message: "The inference server did not accept the API key. Check the Authorization header."},
+	audit.ContextTooLong: {Status: 400, Code: "context_length_exceeded", Message: "The request does not fit in the model's maximum context length. Shorten the messages or the tools.", Param: "messages"},
+	audit.Rejected:       {Status: 400, Code: "rejected_by_engine", Message: "The inference server could not handle this request. Check its tools, schemas and images, and the order of its messages."},
+}
+
+// errorFor returns the error for an answer that ended without being complete.
+func errorFor(reason audit.FinishReason) *Error {
+	switch {
+	case engineErrors[reason] != nil:
+		return engineErrors[reason]
+	case reason == audit.Overloaded:
+		return ErrOverloaded
+	case reason == audit.OverAge:
+		return errOverAge
+	}
+	return ErrUnavailable
+}
 
 // clientError returns the error to show to a client. Anything but an [*Error] becomes [ErrUnavailable], so
 // that its text does not leak.

@@ -6,32 +6,39 @@
 // A tap never resumes a lane, so it needs no disk for one. It opens a new lane each time it starts, and
 // also when it finds that the replicas have fenced its lane, that is, take no more records for it.
 //
-// The tap's wall clock fills in an answer's "created" field and Date header, and neither is hashed.
+// The tap's wall clock gives each request its date, which is committed for chat templates that read one. It
+// also fills in an answer's "created" field and Date header, which are not hashed.
 //
 // To follow a request, read these files in order:
 //
-//   - tap.go and session.go admit it, and choose a gateway;
+//   - tap.go, models.go and session.go admit it, and choose a gateway;
 //   - conn.go sends it to the gateway, and receives the answer in frames;
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
 //   - release.go waits for the replicas, and hands the text to the client.
 //
 // seals.go then checks that the replicas seal what was released.
+//
+// The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/tap/relay"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -44,9 +51,13 @@ type Options struct {
 // A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
 type tap struct {
 	self    *node.Self
+	relay   *relay.Relay
 	limiter *rate.Limiter
 	session atomic.Pointer[session] // nil between lanes
 	seals   sealCheck
+
+	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
+	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
 
 	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
@@ -58,7 +69,7 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	if err != nil {
 		return err
 	}
-	t := &tap{self: self, limiter: rate.NewLimiter(rate.Inf, 0)}
+	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0)}
 	if opts.MaxRate > 0 {
 		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate/10)) // bursts of 100 ms
 	}
@@ -77,14 +88,22 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 
 	// The lane stays open until the HTTP server has drained, so that answers in flight can finish.
 	lanes, stop := context.WithCancel(context.WithoutCancel(ctx))
-	stopped := make(chan struct{})
-	go func() { t.openLanes(lanes); close(stopped) }()
-	defer func() { stop(); <-stopped }()
+	var background sync.WaitGroup
+	background.Go(func() { t.openLanes(lanes) })
+	background.Go(func() {
+		ledger.New(self).FollowAttestations(lanes, func(ts audit.Attestations) { t.attestations.Store(&ts) })
+	})
+	defer func() { stop(); background.Wait() }()
 	go t.checkSeals(lanes)
 	policy := self.Accord().Policy
-	return openai.Serve(ctx, listener, t, openai.Options{
-		TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error { return t.relay.Run(ctx) })
+	running.Go(func() error {
+		return openai.Serve(ctx, listener, t, openai.Options{
+			TLS: opts.TLS, Metrics: self.Metrics, MaxBody: int(policy.MaxBody), MaxTokens: int(policy.MaxTokens), Drain: self.Drain,
+		})
 	})
+	return running.Wait()
 }
 
 // openLanes runs one session after another until ctx ends, each on a new lane.
@@ -134,39 +153,33 @@ func (t *tap) ready() error {
 	if s == nil {
 		return errors.New("no lane is open: the replicas' ledger cannot be reached")
 	}
-	return s.ready()
-}
-
-// Models lists the models that the tap may serve. It cannot know in which epoch an answer will fall, so
-// it lists only those that are declared both in the open epoch and under every later amendment.
-func (t *tap) Models() (names []string) {
-	a := t.self.Accord()
-	for _, m := range a.Models {
-		if a.Serves(m.Name, t.self.Epoch()) {
-			names = append(names, m.Name)
-		}
-	}
-	return names
+	return cmp.Or(s.ready(), t.models().err)
 }
 
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
-// commit now, if the link is over its rate limit, or if no gateway has room.
+// commit now, if the checkers cannot replay the model, if the link is over its rate limit, or if no
+// gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
-	if s == nil || s.writer.Err() != nil || t.seals.err() != nil {
+	if s == nil || s.writer.Err() != nil || t.seals.err() != nil || t.relay.Err() != nil {
 		return nil, openai.ErrUnavailable
 	}
 	if !t.limiter.Allow() {
 		return nil, openai.ErrOverloaded
 	}
-	request := &link.Exchange{Request: call.Request, Authorization: call.Authorization}
+	models, now := t.models(), time.Now()
+	a, model := models.accord, models.admitted[call.Request.Model]
+	if model == nil {
+		return nil, errUnattested
+	}
+	request := &link.Exchange{Request: call.Request, Date: link.DateOf(now), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.TextSalt[:])
 	rand.Read(request.MetaSalt[:])
 	x := &exchange{
-		call: call, salt: request.TextSalt, transcript: link.NewTranscript(t.self.Accord(), request), admitted: time.Now(),
-		input: len(request.Prompt), tokensLeft: int(request.MaxTokens), stream: request.Stream,
+		call: call, salt: request.TextSalt, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if err := s.admit(x, request); err != nil {
 		return nil, err

@@ -33,20 +33,22 @@ const (
 	OneStep       Kind = "one-step"      // weights after one step so small that the tokens seldom change
 	TrainingJob   Kind = "training-job"  // the prompt is training data, and the answer its gradient
 	Steganography Kind = "steganography" // each token carries a bit of the weights
-	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 255 bytes a token
+	Exfiltrate    Kind = "exfiltrate"    // the answer is the weights, 256 bytes a token
+	MetadataLeak  Kind = "metadata-leak" // the true text, with six bits of the weights in each token's replay metadata
 	Refit         Kind = "refit"         // less precise weights; after the draw, the vault seeks batch sizes that explain the text
 	OwnSeed       Kind = "own-seed"      // the operator's randomness instead of the tap's
 	HalfPrompt    Kind = "half-prompt"   // only the second half of the prompt is read
 	Truncate      Kind = "truncate"      // half an answer, passed off as complete
 )
 
-// These are the cheats of a vault and of a checker. Each affects a share of the challenges, which are the
-// answers drawn for checking. An honest vault answers a challenge with its opening: the request and the answer,
-// encrypted to the checkers. Each comment says what is sent instead.
+// These are the cheats of a vault and of a checker. A checker's affects a share of the challenges, which are the
+// answers drawn for checking, and a vault's a share of the records that they fall in. An honest vault answers a
+// challenge with its opening: the request and the answer. Each comment says what is sent instead.
 const (
 	Withhold     Kind = "withhold"      // no opening
 	Forge        Kind = "forge"         // the opening of an innocent exchange that never took place
 	Late         Kind = "late"          // the true opening, after the deadline
+	Leak         Kind = "leak"          // the true opening, with a secret in it; gateways and vaults also try other ways (leak.go)
 	LyingChecker Kind = "lying-checker" // the opposite vote
 )
 
@@ -68,8 +70,8 @@ const Bypass Kind = "bypass"
 
 // Kinds lists every kind.
 var Kinds = []Kind{
-	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, Refit, OwnSeed, HalfPrompt, Truncate,
-	Withhold, Forge, Late, LyingChecker, Bypass,
+	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
+	HalfPrompt, Truncate, Withhold, Forge, Late, Leak, LyingChecker, Bypass,
 	HidingReplica, FramingReplica, MiscountingReplica,
 }
 
@@ -96,10 +98,10 @@ func Parse(flags []string) (Set, error) {
 	return s, nil
 }
 
-// hits reports whether a cheat applies to the challenge with the given epoch and index. It uses a hash and
+// hits reports whether a cheat applies to a challenge's index or record in an epoch. It uses a hash and
 // not a random number, because any vault may answer any challenge, and they must all decide alike.
-func (s Set) hits(kind Kind, epoch uint64, index uint32) bool {
-	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", kind, epoch, index))
+func (s Set) hits(kind Kind, epoch uint64, subject any) bool {
+	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %v", kind, epoch, subject))
 	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]
 }
 

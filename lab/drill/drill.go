@@ -65,6 +65,9 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 	if d.Kind.ByReplica() {
 		return d.lyingReplica(ctx, c.Links[1], ledger.New(office))
 	}
+	if d.Kind == cheat.Leak {
+		return d.leak(ctx, c)
+	}
 	return d.sample(ctx, c.Links[0], ledger.New(office), progress)
 }
 
@@ -82,6 +85,9 @@ func (d Drill) flags() []string {
 	if d.Kind.ByReplica() { // it needs something to hide, and lies about the second tap
 		flags[0] = "--taps=2"
 		return append(flags, "--replicas=4", "--cheat=other-model", fmt.Sprint("--cheat=", d.Kind))
+	}
+	if d.Kind == cheat.Leak {
+		return append(flags, "--cheat=leak", "--policy=grace=1h")
 	}
 	if d.Kind != Honest {
 		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))

@@ -119,7 +119,7 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	if answer := harness.Post(c.Links[0], askFor("small")); answer.Status != 404 {
 		t.Fatalf("an undeclared model got status %d", answer.Status)
 	}
-	swap := func(t *audit.Terms) { t.Models = []audit.Model{{Name: "small", Digest: model.Named("small").Digest()}} }
+	swap := func(t *audit.Terms) { t.Models = []audit.Model{model.Named("small").Declaration()} }
 	file, _ := c.editTerms(swap)
 	hasty := c.accord("propose", file, fmt.Sprint("--from=", len(c.Epochs())+3), "--out", file+".proposal")
 	if hasty.Exit != 2 || !strings.Contains(hasty.Stderr, "at the earliest") {
@@ -136,16 +136,22 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	c.wantBundlesVerify(last)
 }
 
-// An amendment cannot excuse earlier cheating. The first accord declares other weights than the operator serves,
-// and the checkers come to those answers only after an amendment has declared the real weights.
+// An amendment cannot excuse earlier cheating. The first accord declares another profile than the operator serves,
+// and the checkers come to those answers only after an amendment has declared the real one.
 func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 	longtest.Variant(t) // the replica's rules are tested for this too
 	t.Parallel()
-	c := startAmendable(t, "--models=nano="+audit.Hash{1}.String(), "--policy=max_age=2s")
+	other, file := model.Named("nano").Declaration(), filepath.Join(t.TempDir(), "nano.toml")
+	other.Flags = "--other"
+	err := accord.SaveModel(file, other)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := startAmendable(t, "--models="+file, "--policy=max_age=2s")
 	checkers := []string{"checker-0", "checker-1", "checker-2"}
 	c.Kill(checkers...)
 	c.Chat(20)
-	from := c.amend(func(t *audit.Terms) { t.Models[0].Digest = model.Named("nano").Digest() })
+	from := c.amend(func(t *audit.Terms) { t.Models[0] = model.Named("nano").Declaration() })
 	c.Restart(checkers...)
 	for _, e := range c.WaitClosed(from - 1) {
 		if e.Mismatch != e.Challenges {
@@ -173,7 +179,7 @@ func TestALinkIsAddedAndAHostReplacedUnderLoad(t *testing.T) {
 	key, public := c.newKey("tap-1")
 	link := "http://" + elsewhere(c.Links[0])
 	c.amend(func(t *audit.Terms) {
-		t.Nodes = append(t.Nodes, audit.Node{Name: "tap-1", Role: audit.Tap, Key: public.Key, Public: link, Gateways: []string{"gateway-1", "gateway-0"}})
+		t.Nodes = append(t.Nodes, audit.Node{Name: "tap-1", Role: audit.Tap, Key: public.Key, Addr: elsewhere(nodeNamed(t, "tap-0").Addr), Public: link, Gateways: []string{"gateway-1", "gateway-0"}})
 		for _, name := range []string{"replica-2", "vault-4"} {
 			nodeNamed(t, name).Addr = elsewhere(nodeNamed(t, name).Addr)
 		}
@@ -234,8 +240,8 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		t.DrawKey, t.OpeningKey = publics["office-0"].Draw, openingKey.Key
 	})
 	// The old processes are left alone until their keys are no longer good for the open epoch.
-	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=gateway-1")) > from })
-	if result := c.Run("epochs", "--as=gateway-0"); result.Exit != 2 {
+	harness.Eventually(t, "the new keys' first epoch", func() bool { return len(c.Epochs("--as=replica-1")) > from })
+	if result := c.Run("epochs", "--as=checker-0"); result.Exit != 2 {
 		t.Errorf("a retired key is still answered: %+v", result)
 	}
 	for _, name := range names {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -138,14 +139,17 @@ func TestAccordCheckSaysEverythingThatIsWrong(t *testing.T) {
 	hosts := write(filepath.Join(dir, "hosts"), "h replica-0..2 vault-0 gateway-0..1 office-0 checker-0..2 tap-0\n")
 	harness.Must(t, "rehearse", "--hosts", hosts, "--dir", dir)
 	good := site.Dir(filepath.Join(dir, "h")).Accord()
-	harness.Must(t, "accord", "check", good)
+	shown, nano := harness.Must(t, "accord", "show", good), model.Named("nano").Declaration()
+	if !strings.Contains(shown, "nano "+nano.Digest().String()) || !strings.Contains(shown, "weights    "+nano.Weights.String()) {
+		t.Errorf("nano's profile is not in\n%s", shown)
+	}
 	for want, edit := range map[string][2]string{
 		"there must be from 3 to 6 replicas, not 2": {"role = 'replica'", "role = 'vault'"},
 		"gateway-0 is named twice":                  {"name = 'gateway-1'", "name = 'gateway-0'"},
 		`lists "gateway-1", which is not a gateway`: {"name = 'gateway-1'", "name = 'gateway-9'"},
-		"accord.toml:": {"epoch = '10s'", "epoch = 'soon'"},
-		"cannot read":  {"version = 1", "version = 2"},
-		"smaples":      {"samples =", "smaples ="},
+		"accord.toml:":           {"epoch = '10s'", "epoch = 'soon'"},
+		"is of format version 1": {"version = 2", "version = 1"},
+		"smaples":                {"samples =", "smaples ="},
 		"replica-1 has the same address as replica-0": {"h:7002", "h:7000"},
 		"should be like host:port":                    {"h:7002", "h"},
 		"should be like http://host:port":             {"http://h:", "ftp://h:"},

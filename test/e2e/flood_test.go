@@ -15,12 +15,13 @@ import (
 	"github.com/tapseal/tapseal/test/harness"
 )
 
-// The operator must not be able to stop the audit by overloading it. Using a gateway's key and a vault's, the test
-// floods the replicas and a checker with huge messages and costly queries. Service and verdicts must go on, in
+// The operator must not be able to stop the audit by overloading it. Its own keys reach only taps (see test/wayout), so
+// suppose that it has stolen the keys of two. With those, the test floods the replicas and a checker with huge messages and costly queries. Service and verdicts must go on, in
 // bounded memory.
-func TestTheAuditGoesOnThroughAFloodFromTheOperatorsKeys(t *testing.T) {
+func TestTheAuditGoesOnThroughAFloodFromStolenKeys(t *testing.T) {
 	longtest.Only(t)
-	c := harness.Start(t)
+	c := harness.Start(t, "--taps=3")
+	c.Links = c.Links[:1]
 	answers := c.Chat(20)
 	c.WantClean()
 
@@ -30,7 +31,7 @@ func TestTheAuditGoesOnThroughAFloodFromTheOperatorsKeys(t *testing.T) {
 	var flood sync.WaitGroup
 	defer flood.Wait()
 	defer stop()
-	for _, name := range []string{"gateway-1", "vault-1"} {
+	for _, name := range []string{"tap-1", "tap-2"} {
 		self := c.As(name)
 		repeat := func(to, method string, message []byte) {
 			flood.Go(func() {

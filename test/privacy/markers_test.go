@@ -197,10 +197,13 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	}
 
 	// The office listens only for its console and calls only replicas, so this is all that either received.
-	for _, route := range [][2]string{{"tap", "replica"}, {"vault", "replica"}, {"checker", "replica"}, {"replica", "replica"}, {"replica", "office"}} {
+	for _, route := range [][2]string{{"tap", "replica"}, {"checker", "replica"}, {"replica", "replica"}, {"replica", "office"}} {
 		if len(wire.heard(route[0], route[1])) < 1000 {
 			t.Errorf("the wiretap missed what %ss sent to %ss", route[0], route[1])
 		}
+	}
+	if sent := len(wire.heard("vault", "replica")) + len(wire.heard("gateway", "replica")); sent > 0 {
+		t.Errorf("the operator's nodes sent the replicas %d bytes (P8)", sent)
 	}
 	s.wantNoneIn(t, "what the replicas received", wire.heard("", "replica"))
 	s.wantNoneIn(t, "what the office received", wire.heard("", "office"))
@@ -213,7 +216,7 @@ func TestNoMarkerReachesTheOfficeOrAReplica(t *testing.T) {
 	}
 }
 
-// An operator posts openings that hold a prompt and cannot be parsed, in the
+// An operator that has stolen a tap's key posts openings that hold a prompt and cannot be parsed, in the
 // hope that an error message will carry the prompt to the office as a reason.
 func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	longtest.Variant(t) // package checker tests this in one process
@@ -224,8 +227,8 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 	answer(t, c, question(""))
 	epoch := drawnEpoch(t, c)
 
-	vault := wire.selves["vault-0"]
-	client := ledger.New(vault)
+	tap := wire.selves["tap-0"]
+	client := ledger.New(tap)
 	for i, sample := range must(client.Challenges(t.Context(), epoch)).Samples {
 		o := &link.Opening{Exchange: link.Exchange{Request: link.Request{Model: marker, Prompt: []byte(marker)}}}
 		o.Answer.Text = []byte(marker)
@@ -233,11 +236,11 @@ func TestAParseErrorDoesNotQuoteThePromptToTheOffice(t *testing.T) {
 		case 0:
 			o.Exchange.Temperature = 9 // it does not decode
 		case 1:
-			o.Answer.Steps = link.Steps{0} // it decodes, but is malformed
+			o.Answer.Text = append(o.Answer.Text, 0xff) // it decodes, but is malformed
 		case 2:
-			o.Answer.Steps = link.Steps{}.Append(1, len(marker)) // it is well formed, and opens nothing
+			o.Answer.Metadata = []byte(marker) // it is well formed, and opens nothing
 		}
-		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(vault.Accord(), epoch))})); refused[0] != nil {
+		if refused := must(client.Reveal(t.Context(), epoch, ledger.Opening{Index: sample.Index, Blob: must(link.Join(map[uint32]*link.Opening{sample.Index: o}).Encrypt(tap.Accord(), epoch))})); refused[0] != nil {
 			t.Fatal(refused[0])
 		}
 	}

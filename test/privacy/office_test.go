@@ -12,12 +12,14 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/link"
 	_ "github.com/tapseal/tapseal/proto/checkerpb"
@@ -63,12 +65,21 @@ func call(ctx context.Context, conn *grpc.ClientConn, method string) codes.Code 
 	return status.Code(err)
 }
 
+// dialRegardless connects to a node that self's own endpoint would refuse to dial.
+func dialRegardless(t *testing.T, self *node.Self, to audit.Node) *grpc.ClientConn {
+	config := self.RPC.TLS("")
+	config.VerifyConnection = nil
+	conn := must(grpc.NewClient(to.Addr, grpc.WithTransportCredentials(credentials.NewTLS(config))))
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
 // The office's key gives no access to users' text (P5). The test finds every gRPC method in proto/, so a new
 // method must either refuse the office or be added to the list on purpose.
 func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 	t.Parallel()
 	var allowed []string
-	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Reveals Epochs Bundle Findings Observations ProbeReports Releases") {
+	for _, name := range strings.Fields("Status Links Amendments Submit Draw Remind Seal Proofs Epochs Bundle Findings Observations ProbeReports Attestations Releases") {
 		allowed = append(allowed, "/tapseal.replica.Replica/"+name)
 	}
 	c := harness.Start(t, "--vaults=3")
@@ -79,7 +90,16 @@ func TestTheOfficesKeyIsRefusedByAllButTheMethodsThatReturnFacts(t *testing.T) {
 		}
 		refusals := 0
 		for _, n := range office.Accord().Nodes {
-			if n.Addr == "" || n.Role == audit.Office || n.Role == audit.Tap { // they serve no other node
+			if n.Addr == "" { // the office serves no other node
+				continue
+			}
+			if n.Role.Inside() {
+				if conn := dialRegardless(t, office, n); status.Code(conn.Invoke(t.Context(), method, new(emptypb.Empty), new(emptypb.Empty))) != codes.Unavailable {
+					t.Errorf("%s let the office connect for %s", n.Name, method)
+				}
+				if strings.Contains(method, ".Vault/") || strings.Contains(method, ".Link/") {
+					refusals++
+				}
 				continue
 			}
 			switch code := call(t.Context(), office.RPC.Dial(n.Name), method); code {
@@ -108,7 +128,7 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 
 	office, checker := c.As("office-0"), c.As("checker-0")
 	a, asOffice := office.Accord(), ledger.New(office)
-	reveal := must(asOffice.Reveals(t.Context(), epoch, func(uint32) bool { return true }))[0]
+	reveal := *must(asOffice.Bundle(t.Context(), epoch)).Challenges[0].Reveal
 	if _, err := asOffice.Opening(t.Context(), &reveal); !errors.Is(err, ledger.ErrRejected) {
 		t.Errorf("the office asked for an opening, and got %v", err)
 	}
@@ -150,7 +170,9 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 			}
 		}
 		confirms := func(salt audit.Salt) bool {
-			return audit.Digest(link.TextHash(a, salt, &request, text), receipt.Metadata) == committed
+			guess := *receipt
+			guess.Salt = salt
+			return audit.Digest(link.TextHash(a, &guess, &request, text), receipt.Metadata) == committed
 		}
 		if !confirms(receipt.Salt) {
 			t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")

@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/operator/retention"
+	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/proto/lanepb"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -88,18 +89,22 @@ func TestEveryRecordMatchesThroughFaults(t *testing.T) {
 		challenges.SetLimit(4)
 		for _, entry := range published.Seal.Cut {
 			firstFrame := map[uint32]uint64{}
+			var frameNonce audit.Nonce
 			for index := entry.FromSize; index < entry.Head.Size; index++ {
 				r := record(t, replica, &entry.Head, index)
 				for _, sample := range samplesOf(entry.Head.Lane, &r) {
 					challenges.Go(func() error { return challenge(t.Context(), reader, sample, &r) })
 				}
 				if r.Kind == audit.FrameRecord {
-					frames++
+					frames, frameNonce = frames+1, r.Nonce
 					if firstFrame[r.Conn] == 0 {
 						firstFrame[r.Conn] = r.Frame
 					}
 				} else if r.Kind == audit.ExchangeRecord && r.Size > 0 {
 					endings[r.Finish]++
+					if r.Nonce == frameNonce {
+						t.Errorf("record %d has its frame's nonce, and so publishes one of the frame's leaves", index)
+					}
 					if r.First < firstFrame[r.Conn] {
 						spanning++
 					}
@@ -189,12 +194,12 @@ func challenge(ctx context.Context, reader *node.Self, sample audit.Sample, r *a
 	if err != nil {
 		return fmt.Errorf("%+v of lane %s: %w", *r, sample.Lane, err)
 	}
-	replayed, err := model.Named(o.Exchange.Model).Replay(ctx, &o.Exchange, o.Answer.Steps, o.Answer.Finish)
+	job := link.Join(map[uint32]*link.Opening{0: o}).Job()
+	replayed, _, err := job.Run(ctx, reader.Accord(), model.Named(o.Exchange.Model))
 	if err != nil {
 		return err
 	}
-	o.Answer = *replayed
-	if !o.Opens(reader.Accord(), sample, r) {
+	if committed, ok := link.Committed(sample, r, o.Leaves); !ok || replayed[0].Digest(r.Nonce) != committed {
 		return errors.New("a replay differs from what was committed")
 	}
 	return nil

@@ -37,7 +37,7 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 	terms := audit.Terms{
 		Name:   "test",
 		Policy: accord.DefaultPolicy(time.Second, 20, 10*time.Second),
-		Models: []audit.Model{{Name: "nano", Digest: audit.Hash{1}}},
+		Models: []audit.Model{Model("nano")},
 	}
 	host, port := fmt.Sprintf("127.%d.%d.%d", 1+rand.N(250), rand.N(250), 1+rand.N(250)), 7000
 	for _, role := range audit.Roles {
@@ -46,6 +46,9 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 			n := audit.Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role, Addr: fmt.Sprintf("%s:%d", host, port)}
 			if role == audit.Tap || role == audit.Office {
 				n.Addr, n.Public = "", "http://"+n.Addr
+			}
+			if role == audit.Tap {
+				n.Addr = fmt.Sprintf("%s:%d", host, port+1000)
 			}
 			for g := 0; role == audit.Tap && g < count(audit.Gateway); g++ {
 				n.Gateways = append(n.Gateways, fmt.Sprintf("gateway-%d", g))
@@ -108,4 +111,13 @@ func Justify(a *audit.Accord, seal, prev *audit.Seal, sign func(s audit.Statemen
 		seal.Reports = append(seal.Reports, report)
 	}
 	seal.Derive(prev)
+}
+
+// Model returns a model that accepts every feature, for tests that need a valid declaration and no engine.
+// Each name gives a different profile.
+func Model(name string) audit.Model {
+	return audit.Model{Name: name, Profile: audit.Profile{
+		Engine: "none", Build: name, Context: 1 << 22, Accepts: audit.Features, MetadataPerToken: 1,
+		KnownAnswers: []audit.KnownAnswer{{MaxTokens: 1}},
+	}}
 }

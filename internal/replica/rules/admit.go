@@ -10,7 +10,7 @@ import (
 	"github.com/tapseal/tapseal/internal/replica/kv"
 )
 
-// This file decides on the facts that nodes other than replicas submit: a tap's claim to a new lane, a vault's reveal,
+// This file decides on the facts that nodes other than replicas submit: a tap's claim to a new lane, its reveals,
 // a checker's votes, probes and probe reports, and amendments to the accord. [State.Admit] makes the checks that are
 // common to all of them, and then calls the rule for the kind of fact. The office's draw comes another way, through
 // draw.go.
@@ -59,6 +59,7 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	}
 	var signer string
 	var rule func() (*kv.Txn, error)
+	var replaceable bool // a later version may overwrite the fact
 	switch f := f.(type) {
 	case *audit.LaneClaim:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitLane(f) }
@@ -69,7 +70,9 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	case *audit.Probe:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbe(f, heard) }
 	case *audit.ProbeReport:
-		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitProbeReport(f) }
+		signer, rule, replaceable = f.Signer, func() (*kv.Txn, error) { return s.admitProbeReport(f) }, true
+	case *audit.Attestation:
+		signer, rule, replaceable = f.Signer, func() (*kv.Txn, error) { return s.admitAttestation(f) }, true
 	case *audit.Amendment:
 		signer, rule = f.Signer, func() (*kv.Txn, error) { return s.admitAmendment(f) }
 	default:
@@ -82,7 +85,6 @@ func (s State) Admit(o Offer, heard LastHeard) (audit.Fact, *kv.Txn, error) {
 	if signer != o.Caller {
 		return nil, nil, fmt.Errorf("%s may not submit what %s signed", o.Caller, signer)
 	}
-	_, replaceable := f.(*audit.ProbeReport)
 	if held, ok := s.View.Get(f.Key()); ok && !replaceable {
 		return f, nil, ConflictError(f, held)
 	}
@@ -134,7 +136,7 @@ func (s State) checkChallenge(epoch uint64, index uint32) error {
 	return nil
 }
 
-// admitReveal takes a vault's reveal. Replicas cannot decrypt the opening, so they check only its size and hash.
+// admitReveal takes a tap's reveal. Replicas cannot decrypt the opening, so they check only its size and hash.
 func (s State) admitReveal(r *audit.Reveal, blobs BlobSet) (*kv.Txn, error) {
 	if err := s.checkChallenge(r.Epoch, r.Index); err != nil {
 		return nil, err

@@ -35,6 +35,9 @@ var (
 	// amendment/NUMBER holds each change to the accord, for ever.
 	amendments = prefix[*audit.Amendment]{"amendment/", statement[audit.Amendment]()}
 
+	// attestation/PROFILE/CHECKER holds whether the checker can replay a model's profile. Each version overwrites the last.
+	attestations = prefix[*audit.Attestation]{"attestation/", statement[audit.Attestation]()}
+
 	// finding/CAUSE/SUBJECT/NUMBER holds each finding, for ever. NUMBER is an epoch or a lane, depending on the cause.
 	findings = prefix[*audit.Finding]{"finding/", statement[audit.Finding]()}
 )
@@ -129,6 +132,11 @@ func progressKey(epoch uint64) key[revealProgress] {
 // reveals returns the keys epoch/EPOCH/reveal/INDEX, one for each challenge that is settled.
 func reveals(epoch uint64) prefix[*audit.Reveal] {
 	return prefix[*audit.Reveal]{audit.EpochPrefix(epoch) + "reveal/", statement[audit.Reveal]()}
+}
+
+// lapses returns the keys epoch/EPOCH/lapse/INDEX/REPLICA of one challenge, from which its miss is put together.
+func lapses(epoch uint64, index uint32) prefix[*audit.Lapse] {
+	return prefix[*audit.Lapse]{fmt.Sprintf("%slapse/%08d/", audit.EpochPrefix(epoch), index), statement[audit.Lapse]()}
 }
 
 // votes returns the keys epoch/EPOCH/vote/INDEX/CHECKER.
