@@ -19,6 +19,7 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/site"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -303,4 +304,19 @@ func TestAnAmendmentNeedsBothPartiesAndAFutureEpoch(t *testing.T) {
 	if fetched := c.accord("fetch"); fetched.Exit != 0 || strings.Contains(fetched.Stdout, "amended") {
 		t.Errorf("after all that, fetch gives %+v", fetched)
 	}
+}
+
+// The operator could declare a model that the checkers have no engine for, and then serve anything under its name.
+func TestAModelThatTheCheckersLackIsNeverServed(t *testing.T) {
+	t.Parallel()
+	c := startAmendable(t, "--models=nano", "--vaults=3")
+	c.amend(func(t *audit.Terms) {
+		t.Models = append(t.Models, nodetest.Model("ghost"), model.Named("small").Declaration())
+	})
+	harness.WaitAnswer(t, c.Links[0], askFor("small"))
+	if answer := harness.Post(c.Links[0], askFor("ghost")); answer.Status != 503 || !strings.Contains(string(answer.Response), "model_not_attested") {
+		t.Errorf("a model that nobody can replay got status %d: %s", answer.Status, answer.Response)
+	}
+	c.WaitReady("tap-0")
+	c.WantClean()
 }

@@ -1,0 +1,110 @@
+package checkers
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/checker"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// These tests are about models that the checkers cannot replay, at all or for some inputs. Such a model must neither
+// stop the verdicts on others, nor go on being served unchecked.
+
+// A faultyEngine replays a stand-in, but fails on the exchanges that a test chooses.
+type faultyEngine struct {
+	link.Replayer
+	fails func(*link.Exchange) bool
+}
+
+func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []byte, emit func(*link.Piece) bool) (audit.Hash, error) {
+	if e.fails(x) {
+		return audit.Hash{}, errors.New("the engine crashed")
+	}
+	return e.Replayer.Replay(ctx, x, metadata, emit)
+}
+
+// replaceReplayer stops a checker's replayer, and runs one with a faulty engine in this process instead.
+func (c *testCluster) replaceReplayer(n int, fails func(*link.Exchange) bool) {
+	c.Kill(fmt.Sprint("replayer-", n))
+	self := c.As(fmt.Sprint("checker-", n))
+	var running sync.WaitGroup
+	c.t.Cleanup(running.Wait)
+	running.Go(func() {
+		_ = checker.RunReplayer(c.t.Context(), self, func(m *audit.Model) link.Replayer { return faultyEngine{model.Replayer(m), fails} })
+	})
+}
+
+func askFor(name string) string {
+	return strings.Replace(harness.Request("Hello", 20, false), "nano", name, 1)
+}
+
+// The poisoned epochs have more challenges than a checker takes on at once, so if it retried them in place, it would never
+// reach the later ones.
+func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--no-restart", "--vaults=3", "--samples=1100", "--policy=probe=1000h", "--policy=overdue=10s")
+	var mended atomic.Bool
+	for n := range audit.Checkers {
+		c.replaceReplayer(n, func(x *link.Exchange) bool { return !mended.Load() && bytes.Contains(x.Prompt, []byte("poison")) })
+	}
+	harness.Eventually(t, "more challenges to be set aside than fit in a checker's window", func() bool {
+		harness.WaitAnswer(t, c.Links[0], harness.Request("poison", 20, false))
+		return c.Metric("checker-0", "tapseal_checker_challenges_set_aside") > 2048
+	})
+
+	poisoned := int(c.status().Sealed) + 1
+	harness.Eventually(t, "a later epoch to get all its verdicts", func() bool {
+		harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 20, false))
+		return slices.ContainsFunc(c.Epochs(), func(e harness.Epoch) bool { return e.Epoch > poisoned && e.Match > 0 && e.Match == e.Challenges })
+	})
+	if standing := c.Standing(); standing.Standing == "compliant" {
+		t.Errorf("with challenges set aside, the standing is %+v", standing)
+	}
+
+	mended.Store(true)
+	c.WantClean()
+}
+
+func TestAModelIsStoppedOnlyWhileTwoCheckersCannotReplayIt(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--no-restart", "--vaults=3", "--policy=overdue=10s")
+	var broken [2]atomic.Bool
+	for n := range broken {
+		c.replaceReplayer(n, func(x *link.Exchange) bool { return broken[n].Load() && x.Model == "small" })
+	}
+	status := func(name string) int { return harness.Post(c.Links[0], askFor(name)).Status }
+
+	var known atomic.Pointer[audit.Attestations]
+	go c.ledger.FollowAttestations(t.Context(), func(ts audit.Attestations) { known.Store(&ts) })
+	_, small := c.As("office-0").Accord().Model("small")
+	broken[0].Store(true)
+	harness.Eventually(t, "checker-0 to say that it cannot replay small", func() bool {
+		status("small")
+		return known.Load() != nil && known.Load().Latest(small, "checker-0").Version > 1
+	})
+	for range 20 {
+		harness.WaitAnswer(t, c.Links[0], askFor("small"))
+	}
+
+	broken[1].Store(true)
+	harness.Eventually(t, "small to be refused", func() bool {
+		return strings.Contains(string(harness.Post(c.Links[0], askFor("small")).Response), "model_not_attested")
+	})
+	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
+	c.WaitReady("tap-0")
+
+	broken[1].Store(false)
+	harness.WaitAnswer(t, c.Links[0], askFor("small"))
+	c.WantClean()
+}
