@@ -139,6 +139,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has had a backlog of challenges for 15 minutes"
           runbook: docs/runbook.md#a-checker-is-down-or-behind
+      - alert: TapsealReplaysSetAside
+        expr: tapseal_checker_challenges_set_aside > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} challenges whose replays keep failing"
+          runbook: docs/runbook.md#a-model-cannot-be-replayed
       - alert: TapsealAmendmentNotHeard
         expr: tapseal_amendments < scalar(max(tapseal_amendments))
         for: 5m

@@ -11,6 +11,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [load](load.md) | How is it measured without flattery? | An open loop that checks every answer |
 | **Serving** | | |
 | [commitments](commitments.md) | What does a tap commit? | Two salted running hashes, records of one size, one signature a frame |
+| [format](format.md) | What must change so that any engine can be audited? | Typed events in one string of bytes, opaque metadata, padding, and a nonce from the tap |
 | [streaming](streaming.md) | How can a stream release only committed bytes? | A record for each frame |
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
 | [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
@@ -44,6 +45,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
 | [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time |
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
+| [attestation](attestation.md) | What if the checkers cannot replay a model, or one input to it? | Taps wait for three attestations; a failed replay is set aside |
 | [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |

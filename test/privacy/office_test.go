@@ -146,13 +146,14 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 		var committed audit.Hash
 		for _, e := range c.Epochs()[:settled.Epoch] {
 			if e.Exchanges > 0 { // the last such epoch holds only this exchange
-				committed = must(ledger.New(office).Bundle(t.Context(), uint64(e.Epoch))).Challenges[0].Proof.Record.Digest
+				committed = must(ledger.New(office).Bundle(t.Context(), uint64(e.Epoch))).Challenges[1].Proof.Record.Digest // by byte, so a frame's root
 			}
 		}
 		confirms := func(salt audit.Salt) bool {
 			guess := *receipt
 			guess.Salt = salt
-			return audit.Digest(link.TextHash(a, &guess, &request, text), receipt.Metadata) == committed
+			guess.Release.Root = committed
+			return guess.Covers(link.TextHash(a, &guess, &request, text)) == nil
 		}
 		if !confirms(receipt.Salt) {
 			t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
