@@ -148,6 +148,12 @@ func TestAnAccompliceGetsTheWeights(t *testing.T) {
 		t.Errorf("steganography carried %x", got)
 	}
 
+	for i, b := range serve(t, newEngine(t, Set{MetadataLeak: 1}, 0), exchange(0, 200)).Metadata[:200] {
+		if b<<2 != model.Weights(nano)[i]&^3 {
+			t.Fatalf("byte %d of the metadata carried %#x", i, b)
+		}
+	}
+
 	text := serve(t, newEngine(t, Set{Exfiltrate: 1}, 0), exchange(0, 1000)).Text
 	if !bytes.HasPrefix(text, base64.StdEncoding.AppendEncode(nil, model.Weights(nano))) {
 		t.Error("exfiltrate did not carry the whole model in one answer")
