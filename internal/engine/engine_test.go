@@ -1,0 +1,315 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
+
+// These tests run the adapter against scripted servers, so they need no engine.
+
+func mustServer(t *testing.T, url string, o Options) *Server {
+	t.Helper()
+	s, err := NewServer(url, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func exchange(stream bool) *link.Exchange {
+	return &link.Exchange{Number: 7, Request: link.Request{
+		Model: "m", MaxTokens: 16, Temperature: 0.8, TopP: 1, Stream: stream, Prompt: link.UserPrompt("Tell me about river."),
+	}}
+}
+
+func declared(engine string) *audit.Model {
+	return &audit.Model{Name: "m", Profile: audit.Profile{Engine: engine, Context: 100, MetadataPerToken: metadataPerToken}}
+}
+
+// scripted returns a server that says that it has the model, and leaves completions to a handler.
+func scripted(t *testing.T, o Options, complete http.HandlerFunc) *Server {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/models", func(w http.ResponseWriter, _ *http.Request) {
+		io.WriteString(w, `{"data":[{"id":"served-as","owned_by":"vllm","max_model_len":100}]}`)
+	})
+	mux.Handle("POST /v1/chat/completions", complete)
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return mustServer(t, server.URL+"/v1/", o)
+}
+
+func respond(status int, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		io.WriteString(w, body)
+	}
+}
+
+// event returns a chunk of a stream, with a delta and the given tokens.
+func event(delta string, tokens ...int) string {
+	var list []string
+	for _, id := range tokens {
+		list = append(list, fmt.Sprintf(`{"token":"token_id:%d","logprob":-0.%d,"top_logprobs":[{"logprob":-0.01}]}`, id, id))
+	}
+	return `data: {"id":"chosen-by-the-engine","choices":[{"delta":{` + delta + `},"logprobs":{"content":[` + strings.Join(list, ",") + "]}}]}\n\n"
+}
+
+func call(index int, name, arguments string) string {
+	return event(fmt.Sprintf(`"tool_calls":[{"index":%d,"id":"chosen-by-the-engine","function":{"name":%q,"arguments":%q}}]`, index, name, arguments), 9)
+}
+
+func ending(reason string, tokens int) string {
+	return fmt.Sprintf("data: {\"choices\":[{\"delta\":{},\"finish_reason\":%q}]}\n\n"+
+		"data: {\"choices\":[],\"usage\":{\"prompt_tokens\":5,\"completion_tokens\":%d}}\n\ndata: [DONE]\n\n", reason, tokens)
+}
+
+// serve runs an exchange on a pool, checks its pieces as a tap would, and returns them joined.
+func serve(t *testing.T, m *audit.Model, x *link.Exchange, each func(cancel func()), servers ...*Server) *link.Piece {
+	t.Helper()
+	pool := NewPool(t.Context(), PoolConfig{
+		Servers: servers, Log: slog.New(slog.DiscardHandler), Model: func() (*audit.Model, audit.Hash) { return m, m.Digest() },
+	})
+	pieces := make(chan *link.Piece, 100)
+	cancel := pool.Start(x, func(p *link.Piece) {
+		kept := &link.Piece{Exchange: p.Exchange}
+		kept.Extend(p)
+		pieces <- kept
+	})
+	validator := link.NewValidator(&x.Request, m.MetadataPerToken)
+	var whole link.Piece
+	for whole.Finish == audit.Open {
+		p := <-pieces
+		if err := validator.Check(p); err != nil || p.Exchange != x.Number {
+			t.Errorf("a tap would hang up on %+v: %v", p, err)
+		}
+		whole.Extend(p)
+		if each != nil {
+			each(cancel)
+		}
+	}
+	return &whole
+}
+
+var hello = event(`"content":"Hello"`, 1)
+
+var responses = []struct {
+	name, engine string
+	status       int
+	body         string
+	text         string // of the streamed answer
+	finish       audit.FinishReason
+}{
+	{"content", VLLM, 200, ": ping\n\n" + hello + event(`"content":" 世界"`, 2) + ending("stop", 3), "Hello 世界", audit.Stop},
+	{"no text", LlamaCpp, 200, event(`"role":"assistant","content":null`, 1) + ending("stop", 1), "", audit.Stop},
+	{"reasoning", VLLM, 200, event(`"reasoning":"a","reasoning_content":"a"`, 1) + event(`"reasoning":"b","content":"c"`, 2) + ending("length", 16), "\xf9ab\xf8c", audit.Length},
+	{"two calls", SGLang, 200, call(0, "f", "") + call(0, "", "{}") + call(1, "g", "{") + ending("tool_calls", 3), "\xfaf\xfb{}\xfag\xfb{", audit.Stop},
+	{"a name that grows, and is cut", LlamaCpp, 200, call(0, "get", "") + call(0, "get_w", "") + ending("length", 16), "\xfaget_w\xfb", audit.Length},
+	{"text that is not UTF-8", SGLang, 200, event("\"content\":\"a\xfa\"", 1) + ending("stop", 1), "a\uFFFD", audit.Stop},
+
+	{"interleaved calls", VLLM, 200, call(0, "f", "{") + call(1, "g", "{") + call(0, "", "}") + ending("stop", 3), "\xfaf\xfb{\xfag\xfb{", audit.Rejected},
+	{"arguments without a name", VLLM, 200, call(0, "f", "{}") + call(1, "", "{}") + ending("stop", 3), "\xfaf\xfb{}", audit.Rejected},
+	{"too long a name", VLLM, 200, call(0, strings.Repeat("f", 200), "{}") + ending("stop", 1), "", audit.Rejected},
+	{"more tokens than allowed", VLLM, 200, hello + ending("stop", 17), "Hello", audit.Rejected},
+	{"an error that the input caused", LlamaCpp, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Rejected},
+
+	{"an error of the engine's", VLLM, 200, hello + `data: {"error":{"code":500,"message":"SECRET"}}` + "\n\n", "Hello", audit.Aborted},
+	{"a late refusal", VLLM, 200, hello + `data: {"error":{"code":429}}` + "\n\n", "Hello", audit.Aborted},
+	{"an abort", VLLM, 200, hello + ending("abort", 1), "Hello", audit.Aborted},
+	{"no end", LlamaCpp, 200, hello, "Hello", audit.Aborted},
+	{"no usage", LlamaCpp, 200, hello + "data: [DONE]\n\n", "Hello", audit.Aborted},
+	{"half an event", LlamaCpp, 200, hello + `data: {"choices":[{"delta":{"content":"SECRET`, "Hello", audit.Aborted},
+	{"no stream", LlamaCpp, 200, "<html>", "", audit.Unavailable},
+
+	{"a wrong key", LlamaCpp, 401, "", "", audit.Unauthorized},
+	{"a full queue", SGLang, 429, "", "", audit.Overloaded},
+	{"loading", LlamaCpp, 503, "", "", audit.Unavailable},
+	{"a redirect", LlamaCpp, 307, "", "", audit.Unavailable},
+	{"a bad schema", VLLM, 400, `{"error":{"message":"SECRET"}}`, "", audit.Rejected},
+	{"too long for llama.cpp", LlamaCpp, 400, `{"error":{"type":"exceed_context_size_error"}}`, "", audit.ContextTooLong},
+	{"too long for vLLM", VLLM, 400, `{"error":{"message":"This model's maximum context length is 100 tokens."}}`, "", audit.ContextTooLong},
+	{"too long for SGLang", SGLang, 400, `{"message":"The input (120 tokens) is longer than the model's context length (100 tokens)."}`, "", audit.ContextTooLong},
+}
+
+func TestEveryResponseEndsAsAnAnswerOrAClearError(t *testing.T) {
+	for _, r := range responses {
+		t.Run(r.name, func(t *testing.T) {
+			s, m := scripted(t, Options{}, respond(r.status, r.body)), declared(r.engine)
+			served := serve(t, m, exchange(true), nil, s)
+			if string(served.Text) != r.text || served.Finish != r.finish {
+				t.Errorf("got %q and %v, want %q and %v", served.Text, served.Finish, r.text, r.finish)
+			}
+			unstreamed := serve(t, m, exchange(false), nil, s)
+			if r.finish.Complete() != reflect.DeepEqual(unstreamed, served) && r.text != "" {
+				t.Errorf("unstreamed, it is %+v", unstreamed)
+			}
+
+			var replayed link.Piece
+			_, err := s.Replayer(m).Replay(t.Context(), exchange(true), nil, func(p *link.Piece) bool { replayed.Extend(p); return true })
+			if r.finish.Complete() && (err != nil || !reflect.DeepEqual(&replayed, served)) {
+				t.Errorf("the replay is %+v, %v", replayed, err)
+			} else if !r.finish.Complete() && (err == nil || strings.Contains(err.Error(), "SECRET")) {
+				t.Errorf("the replay must fail, and without quoting the engine: %v", err)
+			}
+		})
+	}
+}
+
+func TestAnUnstreamedAnswerIsCollated(t *testing.T) {
+	s := scripted(t, Options{}, respond(200, hello+event(`"reasoning":"Hm"`, 2)+event(`"content":"!"`, 3)+ending("stop", 3)))
+	if got := serve(t, declared(VLLM), exchange(false), nil, s); string(got.Text) != "\xf9Hm\xf8Hello!" {
+		t.Errorf("got %q", got.Text)
+	}
+}
+
+// vLLM joins chunks when its reader is slow, so two honest engines can divide one answer differently.
+func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
+	m, x := declared(VLLM), exchange(true)
+	a, b, c := event(`"content":"a"`, 1), event(``, 2)+event(`"content":"b"`, 3), event(`"content":"c"`, 4)
+	var servers []*Server
+	for _, stream := range []string{a + b + c, event(`"content":"abc"`, 1, 2, 3, 4), a + event(`"content":"bc"`, 2, 3, 4)} {
+		servers = append(servers, scripted(t, Options{}, respond(200, stream+ending("stop", 4))))
+	}
+	whole := serve(t, m, x, nil, servers[0])
+	if len(whole.Metadata) != 4*metadataPerToken+len(audit.Hash{}) {
+		t.Fatalf("%d bytes of metadata", len(whole.Metadata))
+	}
+	cut := &link.Piece{Profile: whole.Profile, Text: []byte("ab"), Metadata: whole.Metadata[:3*metadataPerToken], Finish: audit.Cancelled}
+	traces := map[audit.Hash]bool{}
+	for _, answer := range []*link.Piece{whole, cut} {
+		job := link.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
+		for i, s := range servers {
+			hashes, trace, err := job.Run(t.Context(), new(audit.Accord), s.Replayer(m))
+			if err != nil || hashes[0] != link.HashPrefixes(new(audit.Accord), x, answer, job.Extents)[0] {
+				t.Errorf("%q does not replay on server %d: %v", answer.Text, i, err)
+			}
+			traces[trace] = true
+		}
+	}
+	if len(traces) != 2 {
+		t.Errorf("two answers have %d traces", len(traces))
+	}
+}
+
+func TestOneBitOfALogProbabilityChangesAllLaterMetadata(t *testing.T) {
+	stream := hello + event(`"content":"!"`, 2) + ending("stop", 2)
+	nudged := strings.Replace(stream, "-0.1,", fmt.Sprint(math.Nextafter32(-0.1, 0), ","), 1)
+	a := serve(t, declared(VLLM), exchange(true), nil, scripted(t, Options{}, respond(200, stream)))
+	b := serve(t, declared(VLLM), exchange(true), nil, scripted(t, Options{}, respond(200, nudged)))
+	for i := 0; i < len(a.Metadata); i += metadataPerToken {
+		if bytes.Equal(a.Metadata[i:i+metadataPerToken], b.Metadata[i:i+metadataPerToken]) {
+			t.Errorf("the metadata is the same at byte %d", i)
+		}
+	}
+}
+
+// stalling sends one token, and then only comments, as llama.cpp does when its model has hung.
+func stalling(w http.ResponseWriter, r *http.Request) {
+	io.Copy(io.Discard, r.Body)
+	for text := hello; r.Context().Err() == nil; text = ":\n\n" {
+		io.WriteString(w, text)
+		w.(http.Flusher).Flush()
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestAStalledStreamIsAborted(t *testing.T) {
+	if got := serve(t, declared(LlamaCpp), exchange(true), nil, scripted(t, Options{Timeout: time.Second}, stalling)); got.Finish != audit.Aborted {
+		t.Errorf("got %v", got.Finish)
+	}
+}
+
+func TestACancelledExchangeEndsAsCancelled(t *testing.T) {
+	if got := serve(t, declared(LlamaCpp), exchange(true), func(cancel func()) { cancel() }, scripted(t, Options{}, stalling)); got.Finish != audit.Cancelled {
+		t.Errorf("got %v", got.Finish)
+	}
+}
+
+func TestAnotherServerTakesOverOnlyBeforeThereIsOutput(t *testing.T) {
+	good, broken := scripted(t, Options{}, respond(200, hello+ending("stop", 1))), scripted(t, Options{}, respond(200, hello))
+	for stream, want := range map[bool]audit.FinishReason{false: audit.Stop, true: audit.Aborted} {
+		// A new pool tries its second server first.
+		if got := serve(t, declared(VLLM), exchange(stream), nil, good, broken); got.Finish != want || string(got.Text) != "Hello" {
+			t.Errorf("stream %t: got %q and %v", stream, got.Text, got.Finish)
+		}
+	}
+}
+
+func TestOnlyReplaysUseOurKey(t *testing.T) {
+	got := make(chan string, 1)
+	s := scripted(t, Options{Key: "ours"}, func(w http.ResponseWriter, r *http.Request) {
+		got <- r.Header.Get("Authorization")
+		io.WriteString(w, hello+ending("stop", 1))
+	})
+	m, x := declared(VLLM), exchange(true)
+	for _, x.Authorization = range []string{"", "Bearer theirs"} {
+		serve(t, m, x, nil, s)
+		if sent := <-got; sent != x.Authorization {
+			t.Errorf("a client with %q was served with %q", x.Authorization, sent)
+		}
+	}
+	replay(t, s, m, x)
+	if sent := <-got; sent != "Bearer ours" {
+		t.Errorf("replayed with %q", sent)
+	}
+	x.Authorization = "Bearer a\r\nX: y"
+	if got := serve(t, m, x, nil, s); got.Finish != audit.Unauthorized {
+		t.Errorf("a header with a line break gives %v", got.Finish)
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	f.Add(uint64(math.MaxUint32), link.UserPrompt("a"))
+	f.Add(uint64(math.MaxUint64), []byte(`{"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"messages":[]}`))
+	f.Add(uint64(1<<31), []byte(`{"tools":[{"parameters":{"tool_choice":{}}}],"messages":[]}`))
+	f.Fuzz(func(t *testing.T, seed uint64, prompt []byte) {
+		x := exchange(true)
+		x.Seed, x.Prompt = &seed, prompt
+		for name, d := range dialects {
+			body, err := d.request(x, "id")
+			if err == nil && json.Valid(prompt) && (!json.Valid(body) || !bytes.Contains(body, fmt.Appendf(nil, `"seed":%d,`, foldSeed(seed)))) {
+				t.Errorf("%s gets %s", name, body)
+			}
+		}
+		if foldSeed(seed) > math.MaxInt32 {
+			t.Errorf("%d is folded to %d", seed, foldSeed(seed))
+		}
+	})
+}
+
+// Whatever an engine sends, the pieces are ones that a tap accepts, and they are complete only without an error.
+func FuzzStream(f *testing.F) {
+	for _, r := range responses {
+		f.Add([]byte(r.body), len(r.name)%2 == 0)
+	}
+	f.Fuzz(func(t *testing.T, stream []byte, streamed bool) {
+		m, x := declared(LlamaCpp), exchange(streamed)
+		validator := link.NewValidator(&x.Request, m.MetadataPerToken)
+		var last audit.FinishReason
+		a := newAnswer(x, m, audit.Hash{1}, func(p *link.Piece) bool {
+			if err := validator.Check(p); err != nil || last != audit.Open {
+				t.Errorf("%+v after %v: %v", p, last, err)
+			}
+			last = p.Finish
+			return true
+		})
+		err := readStream(bytes.NewReader(stream), dialects[LlamaCpp], a, func() {})
+		if (err == nil) != last.Complete() {
+			t.Fatalf("it ended as %v, with %v", last, err)
+		} else if err != nil && validator.Check(&link.Piece{Finish: finishReason(err, a.hasOutput)}) != nil {
+			t.Errorf("a tap would not accept the ending after %v", err)
+		}
+	})
+}

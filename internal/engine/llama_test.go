@@ -1,0 +1,121 @@
+package engine
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine/enginetest"
+	"github.com/tapseal/tapseal/link"
+)
+
+// These tests run the adapter against llama-server itself.
+
+func startLlama(t *testing.T, c enginetest.Config) *Server {
+	t.Helper()
+	return mustServer(t, enginetest.Start(t, c).URL, Options{})
+}
+
+func describe(t *testing.T, s *Server) *audit.Model {
+	t.Helper()
+	m, err := s.Describe(t.Context(), "wordnet")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func replay(t *testing.T, s *Server, m *audit.Model, x *link.Exchange) *link.Piece {
+	t.Helper()
+	var whole link.Piece
+	_, err := s.Replayer(m).Replay(t.Context(), x, nil, func(p *link.Piece) bool { whole.Extend(p); return true })
+	if err != nil {
+		t.Fatal(Explain(err))
+	}
+	return &whole
+}
+
+// withTemplate returns the configuration of a server whose chat template begins with the given text.
+func withTemplate(t *testing.T, start string) enginetest.Config {
+	t.Helper()
+	rest, err := os.ReadFile(enginetest.Template(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "chat.jinja")
+	if err := os.WriteFile(path, append([]byte(start), rest...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return enginetest.Config{Template: path}
+}
+
+func TestKnownAnswersTellEnginesApart(t *testing.T) {
+	t.Parallel()
+	m := describe(t, startLlama(t, enginetest.Config{}))
+	if err := m.Check(); err != nil || !slices.Contains(m.Accepts, audit.Tools) || slices.Contains(m.Accepts, audit.Images) {
+		t.Errorf("%v; it accepts %v", err, m.Accepts)
+	}
+	same := enginetest.Config{Slots: 1, Flags: []string{"--ubatch-size", "32", "--temp", "2", "--top-k", "1", "--mirostat", "2", "--dynatemp-range", "1", "--logit-bias", "300+9"}}
+	if err := link.CheckKnownAnswers(t.Context(), startLlama(t, same).Replayer(m), m); err != nil {
+		t.Errorf("with other slots and other default samplers: %v", err)
+	}
+	for what, c := range map[string]enginetest.Config{
+		"a quantised model": {Weights: enginetest.Quantised(t)},
+		"flipped low bits":  {Weights: enginetest.Nudged(t)},
+		"flash attention":   {Flags: []string{"--flash-attn", "on"}},
+		"a quantised cache": {Flags: []string{"--cache-type-k", "q8_0"}},
+		"a longer context":  {Context: 2 * enginetest.Context},
+		"another template":  withTemplate(t, "Hello."),
+	} {
+		t.Run(what, func(t *testing.T) {
+			if err := link.CheckKnownAnswers(t.Context(), startLlama(t, c).Replayer(m), m); !errors.Is(err, link.ErrWrongAnswer) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+// A template that reads the date must give the same bits as one that has the committed date written into it.
+func TestTemplatesReadTheCommittedDate(t *testing.T) {
+	t.Parallel()
+	reads := startLlama(t, withTemplate(t, `{%- if not date_string is defined %}{%- set date_string = strftime_now("%d %b %Y") %}{%- endif %}`+
+		`{{- date_string + "/" + datetime + "/" + current_date }}`))
+	written := startLlama(t, withTemplate(t, `{{- "04 Feb 1970/Feb 04 1970/1970-02-04" }}`))
+	m, x := describe(t, reads), exchange(true)
+	x.Date = 34
+	want := replay(t, written, m, x)
+	if got := replay(t, reads, m, x); !bytes.Equal(got.Metadata, want.Metadata) {
+		t.Errorf("the template did not get the exchange's date: %q, want %q", got.Text, want.Text)
+	}
+	x.Date++
+	if got := replay(t, reads, m, x); bytes.Equal(got.Metadata, want.Metadata) {
+		t.Error("the date makes no difference")
+	}
+}
+
+func TestATemplateThatReadsTheClockGetsNoProfile(t *testing.T) {
+	t.Parallel()
+	_, err := startLlama(t, withTemplate(t, `{{- strftime_now("%Y-%m-%d") }}`)).Describe(t.Context(), "wordnet")
+	if err == nil || !strings.Contains(err.Error(), "strftime_now") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAToolChoiceThatNamesAToolGetsThatTool(t *testing.T) {
+	t.Parallel()
+	s, x := startLlama(t, enginetest.Config{}), exchange(false)
+	tool := func(name, argument string) string {
+		return `{"type":"function","function":{"name":"` + name + `","parameters":{"type":"object","properties":{"` + argument + `":{"type":"string"}},"required":["` + argument + `"]}}}`
+	}
+	x.MaxTokens, x.Temperature = 60, 0
+	x.Prompt = []byte(`{"tools":[` + tool("get_weather", "city") + `,` + tool("look_up", "word") + `],"tool_choice":{"type":"function","function":{"name":"look_up"}},` +
+		`"messages":[{"role":"user","content":"What is the weather in Oslo?"}]}`)
+	if got := replay(t, s, describe(t, s), x); !bytes.Contains(got.Text, []byte("\xfalook_up\xfb{\"word\"")) {
+		t.Errorf("got %q", got.Text)
+	}
+}

@@ -1,0 +1,78 @@
+package engines
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/engine"
+	"github.com/tapseal/tapseal/internal/engine/enginetest"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+func wantResult(t *testing.T, got harness.Result, exit int, texts ...string) {
+	t.Helper()
+	for _, text := range texts {
+		if got.Exit != exit || !strings.Contains(got.Stdout+got.Stderr, text) {
+			t.Fatalf("want status %d and %q, got %d and:\n%s%s", exit, text, got.Exit, got.Stdout, got.Stderr)
+		}
+	}
+}
+
+func TestEngineCheckPassesTheRecipeAndFailsTheStockFlags(t *testing.T) {
+	newCluster(t) // only to wait for a turn
+	check := func(serve, replay *enginetest.Server) harness.Result {
+		return harness.Run(t, "engine", "check", "--serve", serve.URL, "--replay", replay.URL, "--requests=32", "--seed=1")
+	}
+	serve, replay := enginetest.Start(t, recipe(16)), enginetest.Start(t, recipe(1))
+	wantResult(t, check(serve, replay), 0, "PASSED", "cancelled stream")
+
+	stock := enginetest.Config{Stock: true, Context: contextSize}
+	serve.Restart(stock)
+	replay.Restart(stock)
+	wantResult(t, check(serve, replay), 1, "FAILED", " differ")
+
+	serve.Kill()
+	wantResult(t, check(serve, replay), 2, "the serving engine")
+}
+
+func TestAProfileFromOneCommandDeclaresAModel(t *testing.T) {
+	c := newCluster(t)
+	server := enginetest.Start(t, recipe(4))
+	path := filepath.Join(t.TempDir(), "wordnet.toml")
+	harness.Must(t, "engine", "profile", name+"="+server.URL, "--out", path, "--hardware=x86-64 with AVX2")
+	m, err := accord.LoadModel(path)
+	weights, _ := engine.HashFile(enginetest.Weights())
+	if err != nil || m.Weights != weights || m.Context != contextSize {
+		t.Fatalf("%v: %+v", err, m)
+	}
+	c.Up(engineFlags(server, server, "--models="+path)...)
+	if !c.As("office-0").Accord().Declares(name, m.Digest()) {
+		t.Error("the accord does not have the file's profile")
+	}
+	ask(t, c, 2)
+	c.WantClean()
+}
+
+func TestUpSaysWhatAnEngineLacks(t *testing.T) {
+	for flags, advice := range map[string]string{
+		"--engine=m=http://127.0.0.1:1":           "needs --replay-engine",
+		"--engine=http://127.0.0.1:1":             "a model's name and its server's URL",
+		"--engine=m=127.0.0.1:1":                  "write it like http://",
+		"--replay-engine=m=http://127.0.0.1:1":    "is an engine running",
+		"--replay-engine=nano=http://127.0.0.1:1": "name of a stand-in",
+	} {
+		wantResult(t, harness.Run(t, "up", "--dir", t.TempDir(), flags), 2, advice)
+	}
+}
+
+func TestTheDemoRunsOnARealEngine(t *testing.T) {
+	longtest.Only(t)
+	newCluster(t) // only to wait for a turn
+	quantised := recipe(16)
+	quantised.Weights = enginetest.Quantised(t)
+	flags := engineFlags(enginetest.Start(t, recipe(16)), enginetest.Start(t, recipe(4)), "--cheat-engine="+enginetest.Start(t, quantised).URL)
+	wantResult(t, harness.Run(t, append([]string{"demo"}, flags...)...), 0, "answers from "+name, "PASSED", "CAUGHT")
+}

@@ -1,0 +1,212 @@
+// Package engines tests whole clusters that serve and replay a model on llama-server. They need the variable
+// TAPSEAL_LLAMA: see package enginetest.
+package engines
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/internal/engine/enginetest"
+	"github.com/tapseal/tapseal/internal/engine/soak"
+	"github.com/tapseal/tapseal/internal/longtest"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+const name = "tapseal/wordnet"
+
+// contextSize is small, to keep the requests that fill it cheap.
+const contextSize = 768
+
+// recipe returns the configuration of an engine that replays exactly.
+func recipe(slots int, flags ...string) enginetest.Config {
+	return enginetest.Config{Slots: slots, Context: contextSize, Flags: flags}
+}
+
+// newCluster waits for the test's turn to run a cluster. Call it before starting engines, so that they do not
+// all run at once.
+func newCluster(t *testing.T) *harness.Cluster {
+	enginetest.Dir(t)
+	t.Parallel()
+	return harness.New(t)
+}
+
+func engineFlags(serve, replay *enginetest.Server, more ...string) []string {
+	return append([]string{"--engine=" + name + "=" + serve.URL, "--replay-engine=" + name + "=" + replay.URL}, more...)
+}
+
+func question(number int, stream bool) string {
+	return fmt.Sprintf(`{"model":%q,"messages":[{"role":"user","content":"%d. Tell me about river."}],"max_tokens":16,"temperature":0.5,"stream":%t}`,
+		name, number, stream)
+}
+
+// ask sends n questions, and fails the test unless each gets a whole answer.
+func ask(t *testing.T, c *harness.Cluster, n int) (answers []harness.Answer) {
+	t.Helper()
+	for i := range n {
+		answer := harness.Post(c.Links[0], question(i, i%2 == 0))
+		if !answer.Whole() {
+			t.Fatalf("question %d: status %d, %s", i, answer.Status, answer.Response)
+		}
+		answers = append(answers, answer)
+	}
+	return answers
+}
+
+func wantError(t *testing.T, answer harness.Answer, status int, code string) {
+	t.Helper()
+	if answer.Status != status || !strings.Contains(string(answer.Response), code) {
+		t.Errorf("got status %d and %s, want %d and %s", answer.Status, answer.Response, status, code)
+	}
+}
+
+// waitInService waits until every gateway has so many engines in service.
+func waitInService(t *testing.T, c *harness.Cluster, n float64) {
+	t.Helper()
+	for _, gateway := range c.Nodes("gateway") {
+		harness.Eventually(t, fmt.Sprint(gateway.Name, " to have ", n, " engines in service"), func() bool {
+			return c.Metric(gateway.Name, fmt.Sprintf("gateway_engines_in_service{model=%q}", name)) == n
+		})
+	}
+}
+
+func TestHonestAnswersOfEveryKindMatch(t *testing.T) {
+	c := newCluster(t)
+	serve, replay, otherReplay := enginetest.Start(t, recipe(16)), enginetest.Start(t, recipe(1)), enginetest.Start(t, recipe(3))
+	c.Up(engineFlags(serve, replay, "--replay-engine="+name+"="+otherReplay.URL)...)
+	m, _ := c.As("office-0").Accord().Model(name)
+
+	var clients errgroup.Group
+	var answered atomic.Int64
+	clients.SetLimit(16)
+	requests := longtest.Pick(48, 160)
+	for i := range requests {
+		clients.Go(func() error {
+			request := soak.NewCase(m, 1, i)
+			ok, err := request.Send(t.Context(), http.DefaultClient, c.Links[0])
+			if err != nil {
+				t.Errorf("%s: %v\n%.500s", request.Kind, err, request.Body())
+			} else if ok {
+				answered.Add(1)
+			}
+			return nil
+		})
+	}
+	clients.Wait()
+	if answered.Load() < int64(requests*3/4) {
+		t.Errorf("only %d of %d requests were answered", answered.Load(), requests)
+	}
+	answers := slices.Concat(ask(t, c, 4), c.Chat(4)) // the stand-in is served beside the engine
+	for _, chosen := range []string{"wordnet-f16", "system_fingerprint\":\"b", "timings", "cache_n", "logprob\""} {
+		if strings.Contains(string(answers[0].Response)+string(answers[1].Response), chosen) {
+			t.Errorf("a client was sent the engine's own %s", chosen)
+		}
+	}
+	c.WantClean()
+	c.WantSealed(answers...)
+
+	// A cluster resumes with the engines that it had.
+	c.Down()
+	c.Up()
+	ask(t, c, 4)
+	c.WantClean()
+}
+
+func TestOtherWeightsAreCaught(t *testing.T) {
+	for kind, weights := range map[string]func(testing.TB) string{"quantised": enginetest.Quantised, "nudged": enginetest.Nudged} {
+		t.Run(kind, func(t *testing.T) {
+			c := newCluster(t)
+			other := recipe(4)
+			other.Weights = weights(t)
+			serve, replay := enginetest.Start(t, other), enginetest.Start(t, recipe(2))
+
+			// The gateways' own check keeps an operator from serving them by mistake.
+			c.Up(engineFlags(serve, replay)...)
+			wantError(t, harness.Post(c.Links[0], question(0, false)), http.StatusServiceUnavailable, "unavailable")
+			if log, _ := os.ReadFile(c.Node("gateway-0").Log); !strings.Contains(string(log), "known answers") {
+				t.Errorf("the gateway does not say why it refuses:\n%s", log)
+			}
+			c.Down()
+
+			c.Up("--node-flag=gateway=--skip-engine-check")
+			ask(t, c, 12)
+			if sum := c.Settle(); sum.Mismatch == 0 || sum.RevealMissed > 0 {
+				t.Errorf("verdicts: %+v", sum)
+			}
+			if standing := c.Standing(); standing.Standing != "not-compliant" {
+				t.Errorf("the standing is %s", standing.Standing)
+			}
+		})
+	}
+}
+
+func TestAnEnginesRefusalsReachTheClient(t *testing.T) {
+	c := newCluster(t)
+	keyFile := func(key string) string {
+		path := filepath.Join(t.TempDir(), "key")
+		if err := os.WriteFile(path, []byte(key+"\n"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return path
+	}
+	serve, replay := enginetest.Start(t, recipe(2, "--api-key", "gateway,customer")), enginetest.Start(t, recipe(2, "--api-key", "checker"))
+	c.Up(engineFlags(serve, replay, "--engine-key-file="+keyFile("gateway"), "--replay-engine-key-file="+keyFile("checker"))...)
+	post := func(key, body string) harness.Answer {
+		request, _ := http.NewRequest(http.MethodPost, c.Links[0]+"/v1/chat/completions", strings.NewReader(body))
+		request.Header.Set("Authorization", "Bearer "+key)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return harness.ReadAnswer(body, response)
+	}
+	for _, stream := range []bool{false, true} {
+		plain := question(0, stream)
+		wantError(t, harness.Post(c.Links[0], plain), http.StatusUnauthorized, "invalid_api_key")
+		wantError(t, post("stranger", plain), http.StatusUnauthorized, "invalid_api_key")
+		wantError(t, post("customer", strings.Replace(plain, "river", strings.Repeat("river ", contextSize), 1)), http.StatusBadRequest, "context_length_exceeded")
+		badSchema := `{"response_format":{"type":"json_schema","json_schema":{"name":"x","schema":{"type":"nothing"}}},` + plain[1:]
+		wantError(t, post("customer", badSchema), http.StatusBadRequest, "rejected_by_engine")
+		if answer := post("customer", plain); !answer.Whole() {
+			t.Errorf("a customer got status %d and %s", answer.Status, answer.Response)
+		}
+	}
+	c.WantClean()
+}
+
+func TestAnAmendmentAddsAnEnginesModel(t *testing.T) {
+	c := newCluster(t)
+	serve, replay := enginetest.Start(t, recipe(2)), enginetest.Start(t, recipe(2))
+	c.Up()
+	c.Down()
+	c.Up(engineFlags(serve, replay)...) // nodes may be given an engine before its model is declared
+	if answer := harness.Post(c.Links[0], question(0, false)); answer.Status/100 != 4 {
+		t.Fatalf("an undeclared model got status %d", answer.Status)
+	}
+	terms, proposal := filepath.Join(t.TempDir(), "terms.toml"), filepath.Join(t.TempDir(), "proposal")
+	c.Must("accord", "terms", "--out", terms)
+	harness.Must(t, "engine", "profile", name+"="+replay.URL, "--terms", terms, "--flags=-fa off -no-kvu", "--hardware=x86-64 with AVX2")
+	c.Must("accord", "propose", terms, "--out", proposal, fmt.Sprint("--from=", len(c.Epochs())+10))
+	c.Must("accord", "enact", proposal, "--sign")
+	waitInService(t, c, 1)
+
+	var response struct {
+		Usage struct {
+			Completion int `json:"completion_tokens"`
+		}
+	}
+	answer := harness.WaitAnswer(t, c.Links[0], question(0, false))
+	if err := json.Unmarshal(answer.Response, &response); err != nil || response.Usage.Completion == 0 {
+		t.Errorf("%v in %s", err, answer.Response)
+	}
+	ask(t, c, 4)
+	c.WantClean()
+}
