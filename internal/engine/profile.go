@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -69,7 +68,7 @@ func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error
 			continue
 		}
 		err := s.addKnownAnswer(ctx, m, featurePrompts[f])
-		if r, ok := errors.AsType[*refusal](err); ok && r.reason == audit.Rejected {
+		if IsRejection(err) {
 			m.Accepts = slices.DeleteFunc(m.Accepts, func(other audit.Feature) bool { return other == f })
 		} else if err != nil {
 			return nil, fmt.Errorf("trying %s on the engine at %s: %w", f, s, Explain(err))
@@ -117,11 +116,18 @@ func HashFile(path string) (audit.Hash, error) {
 	return audit.Hash(h.Sum(nil)), nil
 }
 
-// addKnownAnswer has the server answer a prompt, and adds that to the model's known answers.
+// addKnownAnswer has the server answer a prompt, and adds that to the model's known answers. It tries a few
+// seeds, because an engine may reject what its own model happens to sample.
 func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, prompt string) (err error) {
-	k := audit.KnownAnswer{Prompt: prompt, MaxTokens: knownAnswerTokens, Temperature: 0.8, Seed: uint32(len(m.KnownAnswers) + 1)}
-	counter := &metadataCounter{Replayer: s.Replayer(m)}
-	k.Answer, err = link.HashKnownAnswer(ctx, counter, m.Name, &k)
+	k := audit.KnownAnswer{Prompt: prompt, MaxTokens: knownAnswerTokens, Temperature: 0.8}
+	var counter metadataCounter
+	for k.Seed = range uint32(4) {
+		counter = metadataCounter{Replayer: s.Replayer(m)}
+		k.Answer, err = link.HashKnownAnswer(ctx, &counter, m.Name, &k)
+		if !IsRejection(err) {
+			break
+		}
+	}
 	if err != nil {
 		return err
 	}

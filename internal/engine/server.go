@@ -96,6 +96,12 @@ type refusal struct {
 
 func (r *refusal) Error() string { return r.what }
 
+// IsRejection reports whether err says that the server works, but cannot handle that one input.
+func IsRejection(err error) bool {
+	r, ok := errors.AsType[*refusal](err)
+	return ok && r.reason == audit.Rejected
+}
+
 // Explain adds the server's own words to an error of this package. They can quote the request, so use it only
 // for requests that hold nobody's text.
 func Explain(err error) error {

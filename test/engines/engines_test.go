@@ -194,8 +194,16 @@ func TestAnAmendmentAddsAnEnginesModel(t *testing.T) {
 	terms, proposal := filepath.Join(t.TempDir(), "terms.toml"), filepath.Join(t.TempDir(), "proposal")
 	c.Must("accord", "terms", "--out", terms)
 	harness.Must(t, "engine", "profile", name+"="+replay.URL, "--terms", terms, "--flags=-fa off -no-kvu", "--hardware=x86-64 with AVX2")
-	c.Must("accord", "propose", terms, "--out", proposal, fmt.Sprint("--from=", len(c.Epochs())+10))
-	c.Must("accord", "enact", proposal, "--sign")
+	harness.Eventually(t, "the amendment to come before its epoch", func() bool {
+		result := c.Run("accord", "propose", terms, "--out", proposal, fmt.Sprint("--from=", len(c.Epochs())+5))
+		if result.Exit == 0 {
+			result = c.Run("accord", "enact", proposal, "--sign")
+		}
+		if result.Exit != 0 && !strings.Contains(result.Stderr, "these terms can") {
+			t.Fatalf("%+v", result)
+		}
+		return result.Exit == 0
+	})
 	waitInService(t, c, 1)
 
 	var response struct {

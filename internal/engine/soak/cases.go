@@ -20,8 +20,8 @@ type Case struct {
 	link.Request
 	// CutAfter is after how many pieces the client hangs up, or 0 if it reads the whole answer.
 	CutAfter int
-	// MayBeRefused says that an engine is right to decline the request, as too long or as rejected.
-	MayBeRefused bool
+	// MayNotFit says that the prompt may be longer than the context.
+	MayNotFit bool
 }
 
 // Body returns the request as a chat completion, for sending to a tap.
@@ -90,12 +90,10 @@ var kinds = []kind{
 		b.options = `"stop":` + pick(b, `["."]`, `[" the"," of"]`, `["e"]`, `[" a z","n t","\n"]`, `["é","世"]`, `[" ","A","T"]`, `["<|im_end|>","\u0000"]`) + ","
 	}},
 	{"non-ASCII", nil, func(b *builder) {
-		b.MayBeRefused = true // a model can answer with bytes that are not UTF-8
 		b.question = "Tell me about " + pick(b, "Ørsted og smørrebrød", "世界と東京", "река", "🌍👩‍🔬", "نهر", "e\u0301\u200b\ufeff\u2028", "\x00\x1b\\\"") + "."
 	}},
 	{"long context", nil, func(b *builder) { b.before = message("system", b.words(b.context/16+b.IntN(b.context/8+1))) + "," }},
 	{"sampling", needs(audit.TopP, audit.Penalties), func(b *builder) {
-		b.MayBeRefused = true
 		b.Temperature = pick(b, float32(0), math.SmallestNonzeroFloat32, 0.01, 1, 1.5)
 		b.TopP = pick(b, float32(0), math.SmallestNonzeroFloat32, 0.5, 0.95, 1)
 		b.FrequencyPenalty, b.PresencePenalty = pick(b, float32(-2), 0, 0.3, 2), pick(b, float32(-2), 0, 0.3, 2)
@@ -115,14 +113,14 @@ var kinds = []kind{
 		}
 	}},
 	{"noise", needs(audit.IgnoreEOS), func(b *builder) { // special tokens, and bytes that are not UTF-8
-		b.Temperature, b.IgnoreEOS, b.MayBeRefused = 2, true, true
+		b.Temperature, b.IgnoreEOS = 2, true
 	}},
 	{"odd input", needs(audit.Tools, audit.ResponseFormat, audit.IgnoreEOS), (*builder).oddInput},
 	{"end of the context", needs(audit.IgnoreEOS), func(b *builder) {
 		// Most tokenizers make one token of each " the". So some of these prompts leave room for a few tokens,
 		// and some leave none.
 		b.before = message("system", strings.Repeat(" the", max(b.context-b.IntN(120), 0))) + ","
-		b.MaxTokens, b.IgnoreEOS, b.MayBeRefused = 128, true, true
+		b.MaxTokens, b.IgnoreEOS, b.MayNotFit = 128, true, true
 	}},
 }
 
@@ -131,14 +129,12 @@ const tools = `"tools":[` +
 	`{"type":"function","function":{"name":"look_up","description":"Look up a word.","parameters":{"required":["word"],"properties":{"word":{"type":"string"}},"type":"object"}}}],`
 
 func (b *builder) toolCall() {
-	b.MayBeRefused = true // an engine may fail to parse its model's call
 	b.options = tools + pick(b, "", "", `"tool_choice":"required",`, `"tool_choice":"none",`, `"parallel_tool_calls":false,`,
 		`"tool_choice":{"type":"function","function":{"name":"look_up"}},`)
 	b.question = cmp.Or(pick(b, "", "Look up "+b.word()+"."), "What is the weather in "+pick(b, "Oslo", "Lima", "Kraków", "Cairo")+"?")
 }
 
 func (b *builder) schema() {
-	b.MayBeRefused = true // a free string can have bytes that are not UTF-8
 	b.options = pick(b, `"response_format":{"type":"json_object"},`,
 		withSchema(`{"type":"object","properties":{"word":{"type":"string"},"meaning":{"type":"string"}},"required":["word","meaning"]}`),
 		withSchema(`{"required":["meaning","word"],"properties":{"meaning":{"type":"string"},"word":{"type":"string"}},"type":"object"}`),
@@ -147,7 +143,6 @@ func (b *builder) schema() {
 
 // oddInput makes a request that a tap lets through, but that an engine may well choke on.
 func (b *builder) oddInput() {
-	b.MayBeRefused = true
 	switch b.IntN(6) {
 	case 0:
 		b.options = withSchema(pick(b, `{"type":"nothing"}`, `{"$ref":"#/nowhere"}`, `{"$ref":"#"}`, `{"type":"string","pattern":"^(["}`, `{"enum":[]}`))

@@ -9,7 +9,7 @@ import (
 	"net/http"
 )
 
-// Send posts the case to the chat completions at a URL, such as a tap's. It reads the answer to its end, or hangs
+// Send posts the case to the tap at a URL. It reads the answer to its end, or hangs
 // up where the case says so. It reports whether there was an answer, and returns an error for any ending that the
 // case does not explain.
 func (c *Case) Send(ctx context.Context, client *http.Client, url string) (answered bool, err error) {
@@ -25,7 +25,7 @@ func (c *Case) Send(ctx context.Context, client *http.Client, url string) (answe
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK || !c.Stream {
 		body, err := io.ReadAll(response.Body)
-		if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusBadRequest && c.MayBeRefused {
+		if response.StatusCode == http.StatusOK || c.explains(body) {
 			return response.StatusCode == http.StatusOK, err
 		}
 		return false, fmt.Errorf("status %d: %s", response.StatusCode, body)
@@ -39,11 +39,16 @@ func (c *Case) Send(ctx context.Context, client *http.Client, url string) (answe
 		}
 		events++
 		switch failed := bytes.HasPrefix(data, []byte(`{"error"`)); {
-		case failed && !(c.MayBeRefused && bytes.Contains(data, []byte("invalid_request_error"))):
+		case failed && !c.explains(data):
 			return true, fmt.Errorf("the stream was cut: %s", data)
 		case failed, events == c.CutAfter, string(data) == "[DONE]":
 			return true, nil
 		}
 	}
 	return true, fmt.Errorf("the stream broke off: %v", lines.Err())
+}
+
+// explains reports whether the request itself can be the cause of a tap's error.
+func (c *Case) explains(message []byte) bool {
+	return bytes.Contains(message, []byte(`"rejected_by_engine"`)) || c.MayNotFit && bytes.Contains(message, []byte(`"context_length_exceeded"`))
 }

@@ -36,7 +36,7 @@ type Outcome uint8
 
 const (
 	Replayed Outcome = iota // the replay gave the same bits
-	Refused                 // the serving engine declined a request that it may decline, and gave no output
+	Refused                 // there was no output, since the prompt is too long or both engines reject it
 	Differed                // the replay gave something else, so an honest operator would have been accused
 	Failed                  // an engine gave an error that the case does not explain
 	outcomes
@@ -154,8 +154,12 @@ func serve(ctx context.Context, e link.Engine, x *link.Exchange, cutAfter int) (
 // judge replays an answer, and compares every hash of it that a sample could fall on.
 func judge(ctx context.Context, r link.Replayer, c *Case, x *link.Exchange, answer *link.Piece, extents []link.Extent) (Outcome, string) {
 	switch f := answer.Finish; {
-	case f.Complete() || f == audit.Cancelled:
-	case !c.MayBeRefused || f != audit.Rejected && f != audit.ContextTooLong:
+	case f.Complete(), f == audit.Cancelled, f == audit.ContextTooLong && c.MayNotFit:
+	case f == audit.Rejected: // a model can sample text that its engine cannot parse, whatever the prompt
+		if _, err := r.Replay(ctx, x, nil, func(*link.Piece) bool { return true }); !engine.IsRejection(err) {
+			return Failed, "the serving engine rejected it, and the replay engine did not"
+		}
+	default:
 		return Failed, fmt.Sprintf("the serving engine ended it as %q", f)
 	}
 	if answer.Size() == 0 {
