@@ -56,7 +56,7 @@ var dialects = map[string]*dialect{
 		pinned: `"logprobs":true,"top_logprobs":1,"return_tokens_as_token_ids":true,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
 	},
 	SGLang: {
-		owner: "sglang", aboutPath: "/get_server_info",
+		owner: "sglang", aboutPath: "/server_info",
 		pinned: `"logprobs":true,"top_logprobs":1,"top_k":-1,"min_p":0,"repetition_penalty":1,"min_tokens":0`,
 	},
 }

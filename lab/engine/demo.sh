@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Runs "tapseal demo" on three llama-servers: the operator's, the checkers', and one with quantised weights that
+# the operator later cheats with. It stops them all when it ends.
+#
+#   lab/engine/demo.sh DIR [more flags of tapseal demo]
+#
+# DIR is where install.sh built the server. The servers listen on $PORT (default 8081) and the two ports after it.
+set -euo pipefail
+dir=$(cd "${1:?usage: demo.sh DIR}" && pwd)
+shift
+cd "$(dirname "$0")/../.."
+operator=${PORT:-8081}
+checkers=$((operator + 1)) cheat=$((operator + 2))
+work=$(mktemp -d)
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
+
+# serve takes a port, a number of slots and any more flags, and returns once the server has loaded its model.
+serve() {
+  lab/engine/serve.sh "$dir" "$@" >"$work/$1.log" 2>&1 &
+  until grep -qs 'listening on' "$work/$1.log" && curl -sf --noproxy '*' "http://127.0.0.1:$1/health" >/dev/null; do
+    kill -0 $! 2>/dev/null || { cat "$work/$1.log"; exit 2; }
+    sleep 0.1
+  done
+}
+
+go build -o "$work/tapseal" ./cmd/tapseal
+"$dir/build/bin/llama-quantize" lab/engine/wordnet-f16.gguf "$work/quantised.gguf" Q8_0 >/dev/null 2>&1
+serve "$operator" 16
+serve "$checkers" 4
+serve "$cheat" 16 --model "$work/quantised.gguf"
+
+"$work/tapseal" demo --engine "wordnet=http://127.0.0.1:$operator" --replay-engine "wordnet=http://127.0.0.1:$checkers" \
+  --cheat-engine "http://127.0.0.1:$cheat" "$@"
