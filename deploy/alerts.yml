@@ -132,6 +132,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reveal samples that were drawn, and their deadline is running"
           runbook: docs/runbook.md#reveals-are-failing
+      - alert: TapsealEngineOutOfService
+        expr: tapseal_gateway_engines_out_of_service > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use one of its inference servers; its log says why"
+          runbook: docs/runbook.md#an-engine-is-out-of-service
       - alert: TapsealCheckerBehind
         expr: tapseal_checker_challenges > 0
         for: 15m

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/engine"
 	"github.com/tapseal/tapseal/internal/model"
@@ -27,31 +25,33 @@ type EngineFlags struct {
 // Route returns an engine that sends the models of --engine to their servers, and all others to the stand-in.
 // It watches the servers until ctx ends.
 func (f EngineFlags) Route(ctx context.Context, self *node.Self, standIn link.Engine) (link.Engine, error) {
-	if len(f.Engine) == 0 {
-		return standIn, nil
-	}
 	servers, err := engine.Connect(f.Engine, f.EngineKeyFile, f.EngineTimeout)
 	if err != nil {
 		return nil, err
 	}
 	r := router{pools: map[string]*engine.Pool{}, standIn: standIn}
 	for name := range servers {
-		pool := engine.NewPool(ctx, engine.PoolConfig{
+		r.pools[name] = engine.NewPool(ctx, engine.PoolConfig{
 			Servers: servers[name], Unchecked: f.SkipEngineCheck, Log: self.Log.With("model", name),
 			Model: func() (*audit.Model, audit.Hash) { return self.Accord().Model(name) },
 		})
-		r.pools[name] = pool
-		self.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "tapseal_gateway_engines_in_service", Help: "Inference servers that are taking a model's exchanges.",
-			ConstLabels: prometheus.Labels{"model": name},
-		}, func() float64 { return float64(pool.InService()) }))
 	}
+	self.Gauge("gateway_engines_in_service", "Outside inference servers that are taking exchanges.", func() float64 { return float64(r.inService()) })
+	self.Gauge("gateway_engines_out_of_service", "Outside inference servers that are down, or differ from their profile.",
+		func() float64 { return float64(len(f.Engine) - r.inService()) })
 	return r, nil
 }
 
 type router struct {
 	pools   map[string]*engine.Pool // by model name
 	standIn link.Engine             // it refuses the models that it does not have
+}
+
+func (r router) inService() (n int) {
+	for _, pool := range r.pools {
+		n += pool.InService()
+	}
+	return n
 }
 
 func (r router) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {

@@ -38,8 +38,8 @@ func TestTheReadmesCommandsWork(t *testing.T) {
 	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(read(t, root+"/README.md"), -1) {
 		blocks = append(blocks, here.Replace(block[1]))
 	}
-	// The demo has a test of its own, and Binary has done the build.
-	if len(blocks) != 4 || blocks[0] != "go run ./cmd/tapseal demo\ngo test ./...\n" {
+	// Each demo has a test of its own, and Binary has done the build.
+	if len(blocks) != 5 || !strings.Contains(blocks[4], "lab/engine/demo.sh") || blocks[0] != "go run ./cmd/tapseal demo\ngo test ./...\n" {
 		t.Fatalf("the README has commands that this test does not know: %q", blocks)
 	}
 	c.StartByHand("up", strings.Fields(strings.TrimPrefix(blocks[1], "go build ./cmd/tapseal\n")))

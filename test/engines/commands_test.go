@@ -1,6 +1,10 @@
 package engines
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -71,8 +75,11 @@ func TestUpSaysWhatAnEngineLacks(t *testing.T) {
 func TestTheDemoRunsOnARealEngine(t *testing.T) {
 	longtest.Only(t)
 	newCluster(t) // only to wait for a turn
-	quantised := recipe(16)
-	quantised.Weights = enginetest.Quantised(t)
-	flags := engineFlags(enginetest.Start(t, recipe(16)), enginetest.Start(t, recipe(4)), "--cheat-engine="+enginetest.Start(t, quantised).URL)
-	wantResult(t, harness.Run(t, append([]string{"demo"}, flags...)...), 0, "answers from "+name, "PASSED", "CAUGHT")
+	demo := exec.Command("../../lab/engine/demo.sh", enginetest.Dir(t))
+	demo.Env = append(os.Environ(), fmt.Sprint("PORT=", 9100+3*rand.IntN(250))) // above those of enginetest
+	out, err := demo.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v:\n%s", err, out)
+	}
+	wantResult(t, harness.Result{Stdout: string(out)}, 0, "answers from wordnet", "PASSED", "CAUGHT")
 }

@@ -73,7 +73,7 @@ func waitInService(t *testing.T, c *harness.Cluster, n float64) {
 	t.Helper()
 	for _, gateway := range c.Nodes("gateway") {
 		harness.Eventually(t, fmt.Sprint(gateway.Name, " to have ", n, " engines in service"), func() bool {
-			return c.Metric(gateway.Name, fmt.Sprintf("gateway_engines_in_service{model=%q}", name)) == n
+			return c.Metric(gateway.Name, "gateway_engines_in_service") == n
 		})
 	}
 }
