@@ -16,7 +16,7 @@ import (
 // This file has what the demo does differently when it audits an outside inference server.
 
 // demoEngineRequests is how many requests each half of the demo sends to a real engine.
-const demoEngineRequests = 96
+const demoEngineRequests = 48
 
 // sendToEngine sends the model of --engine the requests of "tapseal engine check".
 func (d *demo) sendToEngine(ctx context.Context) error {

@@ -121,6 +121,7 @@ func TestHonestAnswersOfEveryKindMatch(t *testing.T) {
 }
 
 func TestOtherWeightsAreCaught(t *testing.T) {
+	t.Parallel()
 	for kind, weights := range map[string]func(testing.TB) string{"quantised": enginetest.Quantised, "nudged": enginetest.Nudged} {
 		t.Run(kind, func(t *testing.T) {
 			c := newCluster(t)

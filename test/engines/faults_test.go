@@ -119,6 +119,7 @@ func TestAGatewaySpreadsOverTheEnginesThatAreAlive(t *testing.T) {
 
 // All three checkers share one replay engine here, so they would all be wrong together.
 func TestAReplayEngineThatChangesAccusesNobody(t *testing.T) {
+	t.Parallel()
 	changes := map[string]func(*testing.T, *enginetest.Config){
 		"weights": func(t *testing.T, c *enginetest.Config) { c.Weights = enginetest.Nudged(t) },
 		"context": func(_ *testing.T, c *enginetest.Config) { c.Context = 2 * contextSize },

@@ -57,7 +57,7 @@ func Quantised(t testing.TB) string {
 }
 
 // Nudged returns the path of a copy of the test model in which the lowest bit of 1,000 weights is flipped. That
-// is too little to change its text.
+// seldom changes its text.
 func Nudged(t testing.TB) string {
 	t.Helper()
 	weights, err := os.ReadFile(Weights())
