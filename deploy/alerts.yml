@@ -146,6 +146,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reveal samples that were drawn, and their deadline is running"
           runbook: docs/runbook.md#reveals-are-failing
+      - alert: TapsealEngineOutOfService
+        expr: tapseal_gateway_engines_out_of_service > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use one of its inference servers; its log says why"
+          runbook: docs/runbook.md#an-engine-is-out-of-service
       - alert: TapsealCheckerBehind
         expr: tapseal_checker_challenges > 0
         for: 15m
@@ -153,6 +160,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has had a backlog of challenges for 15 minutes"
           runbook: docs/runbook.md#a-checker-is-down-or-behind
+      - alert: TapsealReplaysSetAside
+        expr: tapseal_checker_challenges_set_aside > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} challenges whose replays keep failing"
+          runbook: docs/runbook.md#a-model-cannot-be-replayed
       - alert: TapsealAmendmentNotHeard
         expr: tapseal_amendments < scalar(max(tapseal_amendments))
         for: 5m
