@@ -1,11 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -15,51 +13,27 @@ import (
 // This file has the calls by which the operator's nodes take part in the audit through the taps: first the one that a
 // tap makes for them, and then those that a vault makes to a tap. Package tap/relay answers those.
 
-// PrunableSeals fetches and verifies the seals that the vaults need to prune all that a settled epoch allows: that
-// epoch's, and any earlier ones that closed a lane for which it does not speak. It returns the replicas' replies, by
-// epoch, for a tap to pass on. It fetches none that is in held.
-func (c *Client) PrunableSeals(ctx context.Context, settled uint64, held map[uint64]*replicapb.Facts) (map[uint64]*replicapb.Facts, error) {
-	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (map[uint64]*replicapb.Facts, error) {
-		closings, err := r.Closings(ctx, &replicapb.Epoch{Epoch: settled})
-		if err != nil {
-			return nil, err
+// SealReply fetches and verifies a published seal, and returns the replica's reply for a tap to pass on.
+func (c *Client) SealReply(ctx context.Context, epoch uint64) (*replicapb.Facts, error) {
+	return call(ctx, c, func(ctx context.Context, r replicapb.ReplicaClient) (*replicapb.Facts, error) {
+		reply, err := r.Seal(ctx, &replicapb.Epoch{Epoch: epoch})
+		if err == nil {
+			_, _, err = c.parseSeal(ctx, r, epoch, reply)
 		}
-		seals := map[uint64]*replicapb.Facts{}
-		for _, epoch := range append(closings.Epochs, settled) {
-			if epoch > settled {
-				return nil, errors.New("the answer names an epoch that is not settled")
-			}
-			seals[epoch] = held[epoch]
-			if seals[epoch] != nil {
-				continue
-			}
-			if seals[epoch], err = r.Seal(ctx, &replicapb.Epoch{Epoch: epoch}); err != nil {
-				return nil, err
-			}
-			if _, _, err := c.parseSeal(ctx, r, epoch, seals[epoch]); err != nil {
-				return nil, err
-			}
-		}
-		return seals, nil
+		return reply, err
 	})
 }
 
-// Prunable returns verified seals, oldest first, of epochs that a majority of the replicas has told a tap are settled.
-// The last is of the given epoch or a later one, and together they speak for every lane that was closed by then.
-func (c *Client) Prunable(ctx context.Context, atLeast uint64) ([]*audit.Seal, error) {
-	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (seals []*audit.Seal, _ error) {
+// Prunable returns the verified seal of an epoch that a majority of the replicas has told a tap is settled. It is the
+// given epoch or a later one.
+func (c *Client) Prunable(ctx context.Context, atLeast uint64) (*audit.Published, error) {
+	return call(ctx, c, func(ctx context.Context, tap replicapb.ReplicaClient) (*audit.Published, error) {
 		reply, err := tap.(server).relay.Prunable(ctx, &replicapb.Epoch{Epoch: atLeast})
 		if err != nil {
 			return nil, err
 		}
-		for _, epoch := range slices.Sorted(maps.Keys(reply.Seals)) {
-			p, _, err := c.parseSeal(ctx, tap, epoch, reply.Seals[epoch])
-			if err != nil {
-				return nil, err
-			}
-			seals = append(seals, &p.Seal)
-		}
-		return seals, nil
+		p, _, err := c.parseSeal(ctx, tap, reply.Epoch, cmp.Or(reply.Seal, new(replicapb.Facts)))
+		return p, err
 	})
 }
 

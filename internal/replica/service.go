@@ -30,7 +30,6 @@ var access = rpc.Access{
 	pb.Replica_Amendments_FullMethodName: outside,
 	pb.Replica_Seal_FullMethodName:       outside,
 	pb.Replica_Proofs_FullMethodName:     outside,
-	pb.Replica_Closings_FullMethodName:   {audit.Tap},
 	pb.Replica_StandBy_FullMethodName:    {audit.Tap},
 	pb.Replica_Epochs_FullMethodName:     outside,
 	pb.Replica_Bundle_FullMethodName:     outside,

@@ -8,12 +8,9 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/rpc"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
-
-// This file has the calls that taps make on behalf of the operator's nodes, which cannot reach a replica.
 
 // StandBy runs this replica's stopwatch for the reveal deadlines (see rules/lapse.go), and tells the tap what this
 // replica holds. The tap believes only what a majority tells it.
@@ -33,14 +30,4 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	reply := &pb.StandByReply{Progress: s.progress(state).Message(), Nonce: nonce[:]}
 	reply.Prompt, reply.Revealed = s.stopwatch.StandBy(state, time.Since(s.started), tap, standby, nonce)
 	return reply, nil
-}
-
-func (s service) Closings(ctx context.Context, req *pb.Epoch) (*pb.EpochList, error) {
-	return answerQueued(ctx, s, func(state rules.State) (*pb.EpochList, error) {
-		p, _, err := s.published(ctx, state, req.Epoch)
-		if err != nil {
-			return nil, err
-		}
-		return &pb.EpochList{Epochs: state.Closings(&p.Seal)}, nil
-	})
 }

@@ -21,27 +21,28 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Seals struct {
+type SettledSeal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Seals         map[uint64]*Facts      `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by epoch, the replicas' answer to Seal
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seal          *Facts                 `protobuf:"bytes,2,opt,name=seal,proto3" json:"seal,omitempty"` // a replica's answer to Seal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Seals) Reset() {
-	*x = Seals{}
+func (x *SettledSeal) Reset() {
+	*x = SettledSeal{}
 	mi := &file_proto_replicapb_relay_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Seals) String() string {
+func (x *SettledSeal) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Seals) ProtoMessage() {}
+func (*SettledSeal) ProtoMessage() {}
 
-func (x *Seals) ProtoReflect() protoreflect.Message {
+func (x *SettledSeal) ProtoReflect() protoreflect.Message {
 	mi := &file_proto_replicapb_relay_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -53,14 +54,21 @@ func (x *Seals) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Seals.ProtoReflect.Descriptor instead.
-func (*Seals) Descriptor() ([]byte, []int) {
+// Deprecated: Use SettledSeal.ProtoReflect.Descriptor instead.
+func (*SettledSeal) Descriptor() ([]byte, []int) {
 	return file_proto_replicapb_relay_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Seals) GetSeals() map[uint64]*Facts {
+func (x *SettledSeal) GetEpoch() uint64 {
 	if x != nil {
-		return x.Seals
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SettledSeal) GetSeal() *Facts {
+	if x != nil {
+		return x.Seal
 	}
 	return nil
 }
@@ -121,18 +129,15 @@ var File_proto_replicapb_relay_proto protoreflect.FileDescriptor
 
 const file_proto_replicapb_relay_proto_rawDesc = "" +
 	"\n" +
-	"\x1bproto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\x1dproto/replicapb/replica.proto\"\x92\x01\n" +
-	"\x05Seals\x127\n" +
-	"\x05seals\x18\x01 \x03(\v2!.tapseal.replica.Seals.SealsEntryR\x05seals\x1aP\n" +
-	"\n" +
-	"SealsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x05value:\x028\x01\"<\n" +
+	"\x1bproto/replicapb/relay.proto\x12\x0ftapseal.replica\x1a\x1dproto/replicapb/replica.proto\"O\n" +
+	"\vSettledSeal\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
+	"\x04seal\x18\x02 \x01(\v2\x16.tapseal.replica.FactsR\x04seal\"<\n" +
 	"\bOpenings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\bopenings\x18\x02 \x03(\fR\bopenings2\xb9\x01\n" +
-	"\x05Relay\x12:\n" +
-	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Seals\x129\n" +
+	"\bopenings\x18\x02 \x03(\fR\bopenings2\xbf\x01\n" +
+	"\x05Relay\x12@\n" +
+	"\bPrunable\x12\x16.tapseal.replica.Epoch\x1a\x1c.tapseal.replica.SettledSeal\x129\n" +
 	"\bRevealed\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data\x129\n" +
 	"\x04Open\x12\x19.tapseal.replica.Openings\x1a\x16.tapseal.replica.EmptyB,Z*github.com/tapseal/tapseal/proto/replicapbb\x06proto3"
 
@@ -148,30 +153,28 @@ func file_proto_replicapb_relay_proto_rawDescGZIP() []byte {
 	return file_proto_replicapb_relay_proto_rawDescData
 }
 
-var file_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_proto_replicapb_relay_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_proto_replicapb_relay_proto_goTypes = []any{
-	(*Seals)(nil),    // 0: tapseal.replica.Seals
-	(*Openings)(nil), // 1: tapseal.replica.Openings
-	nil,              // 2: tapseal.replica.Seals.SealsEntry
-	(*Facts)(nil),    // 3: tapseal.replica.Facts
-	(*Epoch)(nil),    // 4: tapseal.replica.Epoch
-	(*Data)(nil),     // 5: tapseal.replica.Data
-	(*Empty)(nil),    // 6: tapseal.replica.Empty
+	(*SettledSeal)(nil), // 0: tapseal.replica.SettledSeal
+	(*Openings)(nil),    // 1: tapseal.replica.Openings
+	(*Facts)(nil),       // 2: tapseal.replica.Facts
+	(*Epoch)(nil),       // 3: tapseal.replica.Epoch
+	(*Data)(nil),        // 4: tapseal.replica.Data
+	(*Empty)(nil),       // 5: tapseal.replica.Empty
 }
 var file_proto_replicapb_relay_proto_depIdxs = []int32{
-	2, // 0: tapseal.replica.Seals.seals:type_name -> tapseal.replica.Seals.SealsEntry
-	3, // 1: tapseal.replica.Seals.SealsEntry.value:type_name -> tapseal.replica.Facts
-	4, // 2: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
-	4, // 3: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.Epoch
-	1, // 4: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
-	0, // 5: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.Seals
-	5, // 6: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.Data
-	6, // 7: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: tapseal.replica.SettledSeal.seal:type_name -> tapseal.replica.Facts
+	3, // 1: tapseal.replica.Relay.Prunable:input_type -> tapseal.replica.Epoch
+	3, // 2: tapseal.replica.Relay.Revealed:input_type -> tapseal.replica.Epoch
+	1, // 3: tapseal.replica.Relay.Open:input_type -> tapseal.replica.Openings
+	0, // 4: tapseal.replica.Relay.Prunable:output_type -> tapseal.replica.SettledSeal
+	4, // 5: tapseal.replica.Relay.Revealed:output_type -> tapseal.replica.Data
+	5, // 6: tapseal.replica.Relay.Open:output_type -> tapseal.replica.Empty
+	4, // [4:7] is the sub-list for method output_type
+	1, // [1:4] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_proto_replicapb_relay_proto_init() }
@@ -186,7 +189,7 @@ func file_proto_replicapb_relay_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_relay_proto_rawDesc), len(file_proto_replicapb_relay_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,8 +31,8 @@ const (
 // Relay is served by taps, and called by vaults. No replica or office serves or calls it.
 // A tap answers from its own memory, so no call is passed on outside the operator's site.
 type RelayClient interface {
-	// Prunable returns the seals up to which the vaults may prune, if the last is of the given epoch or a later one.
-	Prunable(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Seals, error)
+	// Prunable returns the seal of the last settled epoch, if that is the given epoch or a later one.
+	Prunable(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*SettledSeal, error)
 	// Revealed returns an audit.ChallengeSet of an epoch's challenges that need no opening any more.
 	Revealed(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Data, error)
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
@@ -48,9 +48,9 @@ func NewRelayClient(cc grpc.ClientConnInterface) RelayClient {
 	return &relayClient{cc}
 }
 
-func (c *relayClient) Prunable(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Seals, error) {
+func (c *relayClient) Prunable(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*SettledSeal, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Seals)
+	out := new(SettledSeal)
 	err := c.cc.Invoke(ctx, Relay_Prunable_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -85,8 +85,8 @@ func (c *relayClient) Open(ctx context.Context, in *Openings, opts ...grpc.CallO
 // Relay is served by taps, and called by vaults. No replica or office serves or calls it.
 // A tap answers from its own memory, so no call is passed on outside the operator's site.
 type RelayServer interface {
-	// Prunable returns the seals up to which the vaults may prune, if the last is of the given epoch or a later one.
-	Prunable(context.Context, *Epoch) (*Seals, error)
+	// Prunable returns the seal of the last settled epoch, if that is the given epoch or a later one.
+	Prunable(context.Context, *Epoch) (*SettledSeal, error)
 	// Revealed returns an audit.ChallengeSet of an epoch's challenges that need no opening any more.
 	Revealed(context.Context, *Epoch) (*Data, error)
 	// Open takes openings for the tap to check, encrypt and post. They are safe only once Revealed says
@@ -102,7 +102,7 @@ type RelayServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRelayServer struct{}
 
-func (UnimplementedRelayServer) Prunable(context.Context, *Epoch) (*Seals, error) {
+func (UnimplementedRelayServer) Prunable(context.Context, *Epoch) (*SettledSeal, error) {
 	return nil, status.Error(codes.Unimplemented, "method Prunable not implemented")
 }
 func (UnimplementedRelayServer) Revealed(context.Context, *Epoch) (*Data, error) {

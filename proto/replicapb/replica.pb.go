@@ -73,7 +73,7 @@ func (x Result_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Code.Descriptor instead.
 func (Result_Code) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type ReleaseStatus_State int32
@@ -128,7 +128,7 @@ func (x ReleaseStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReleaseStatus_State.Descriptor instead.
 func (ReleaseStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type Empty struct {
@@ -255,50 +255,6 @@ func (x *Epoch) GetEpoch() uint64 {
 	return 0
 }
 
-type EpochList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epochs        []uint64               `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EpochList) Reset() {
-	*x = EpochList{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EpochList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EpochList) ProtoMessage() {}
-
-func (x *EpochList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EpochList.ProtoReflect.Descriptor instead.
-func (*EpochList) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *EpochList) GetEpochs() []uint64 {
-	if x != nil {
-		return x.Epochs
-	}
-	return nil
-}
-
 type StandByReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -311,7 +267,7 @@ type StandByReply struct {
 
 func (x *StandByReply) Reset() {
 	*x = StandByReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -323,7 +279,7 @@ func (x *StandByReply) String() string {
 func (*StandByReply) ProtoMessage() {}
 
 func (x *StandByReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -336,7 +292,7 @@ func (x *StandByReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandByReply.ProtoReflect.Descriptor instead.
 func (*StandByReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StandByReply) GetProgress() *Progress {
@@ -377,7 +333,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +345,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +358,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cursor) GetAfter() uint64 {
@@ -430,7 +386,7 @@ type Facts struct {
 
 func (x *Facts) Reset() {
 	*x = Facts{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +398,7 @@ func (x *Facts) String() string {
 func (*Facts) ProtoMessage() {}
 
 func (x *Facts) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +411,7 @@ func (x *Facts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Facts.ProtoReflect.Descriptor instead.
 func (*Facts) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Facts) GetFacts() [][]byte {
@@ -496,7 +452,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +464,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +477,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetTime() int64 {
@@ -589,7 +545,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +557,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +570,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StatusRequest) GetKnown() *Progress {
@@ -636,7 +592,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -648,7 +604,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -661,7 +617,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Link) GetTap() string {
@@ -701,7 +657,7 @@ type LinkList struct {
 
 func (x *LinkList) Reset() {
 	*x = LinkList{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +669,7 @@ func (x *LinkList) String() string {
 func (*LinkList) ProtoMessage() {}
 
 func (x *LinkList) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +682,7 @@ func (x *LinkList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkList.ProtoReflect.Descriptor instead.
 func (*LinkList) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LinkList) GetLinks() []*Link {
@@ -746,7 +702,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +714,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +727,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Submission) GetFacts() [][]byte {
@@ -798,7 +754,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +766,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +779,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetCode() Result_Code {
@@ -849,7 +805,7 @@ type Results struct {
 
 func (x *Results) Reset() {
 	*x = Results{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +817,7 @@ func (x *Results) String() string {
 func (*Results) ProtoMessage() {}
 
 func (x *Results) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +830,7 @@ func (x *Results) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Results.ProtoReflect.Descriptor instead.
 func (*Results) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Results) GetResults() []*Result {
@@ -896,7 +852,7 @@ type OpeningRequest struct {
 
 func (x *OpeningRequest) Reset() {
 	*x = OpeningRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +864,7 @@ func (x *OpeningRequest) String() string {
 func (*OpeningRequest) ProtoMessage() {}
 
 func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +877,7 @@ func (x *OpeningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningRequest.ProtoReflect.Descriptor instead.
 func (*OpeningRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *OpeningRequest) GetEpoch() uint64 {
@@ -962,7 +918,7 @@ type OpeningReply struct {
 
 func (x *OpeningReply) Reset() {
 	*x = OpeningReply{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +930,7 @@ func (x *OpeningReply) String() string {
 func (*OpeningReply) ProtoMessage() {}
 
 func (x *OpeningReply) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +943,7 @@ func (x *OpeningReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpeningReply.ProtoReflect.Descriptor instead.
 func (*OpeningReply) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpeningReply) GetBlob() []byte {
@@ -1014,7 +970,7 @@ type ReleasesRequest struct {
 
 func (x *ReleasesRequest) Reset() {
 	*x = ReleasesRequest{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +982,7 @@ func (x *ReleasesRequest) String() string {
 func (*ReleasesRequest) ProtoMessage() {}
 
 func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +995,7 @@ func (x *ReleasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleasesRequest.ProtoReflect.Descriptor instead.
 func (*ReleasesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleasesRequest) GetReleases() [][]byte {
@@ -1066,7 +1022,7 @@ type ReleaseStatus struct {
 
 func (x *ReleaseStatus) Reset() {
 	*x = ReleaseStatus{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1034,7 @@ func (x *ReleaseStatus) String() string {
 func (*ReleaseStatus) ProtoMessage() {}
 
 func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1047,7 @@ func (x *ReleaseStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatus.ProtoReflect.Descriptor instead.
 func (*ReleaseStatus) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseStatus) GetState() ReleaseStatus_State {
@@ -1117,7 +1073,7 @@ type ReleaseStatuses struct {
 
 func (x *ReleaseStatuses) Reset() {
 	*x = ReleaseStatuses{}
-	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1085,7 @@ func (x *ReleaseStatuses) String() string {
 func (*ReleaseStatuses) ProtoMessage() {}
 
 func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_replicapb_replica_proto_msgTypes[18]
+	mi := &file_proto_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1098,7 @@ func (x *ReleaseStatuses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseStatuses.ProtoReflect.Descriptor instead.
 func (*ReleaseStatuses) Descriptor() ([]byte, []int) {
-	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_proto_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReleaseStatuses) GetStatuses() []*ReleaseStatus {
@@ -1161,9 +1117,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04Data\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x1d\n" +
 	"\x05Epoch\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"#\n" +
-	"\tEpochList\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\"\xf9\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xf9\x01\n" +
 	"\fStandByReply\x125\n" +
 	"\bprogress\x18\x01 \x01(\v2\x19.tapseal.replica.ProgressR\bprogress\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\fR\x05nonce\x12\x16\n" +
@@ -1240,7 +1194,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x06SEALED\x10\x04\"M\n" +
 	"\x0fReleaseStatuses\x12:\n" +
-	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xb9\t\n" +
+	"\bstatuses\x18\x01 \x03(\v2\x1e.tapseal.replica.ReleaseStatusR\bstatuses2\xf9\b\n" +
 	"\aReplica\x12C\n" +
 	"\x06Status\x12\x1e.tapseal.replica.StatusRequest\x1a\x19.tapseal.replica.Progress\x12:\n" +
 	"\x05Links\x12\x16.tapseal.replica.Empty\x1a\x19.tapseal.replica.LinkList\x12<\n" +
@@ -1250,8 +1204,7 @@ const file_proto_replicapb_replica_proto_rawDesc = "" +
 	"\x04Draw\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Facts\x127\n" +
 	"\x06Remind\x12\x15.tapseal.replica.Data\x1a\x16.tapseal.replica.Empty\x126\n" +
 	"\x04Seal\x12\x16.tapseal.replica.Epoch\x1a\x16.tapseal.replica.Facts\x129\n" +
-	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12>\n" +
-	"\bClosings\x12\x16.tapseal.replica.Epoch\x1a\x1a.tapseal.replica.EpochList\x12?\n" +
+	"\x06Proofs\x12\x16.tapseal.replica.Epoch\x1a\x15.tapseal.replica.Data0\x01\x12?\n" +
 	"\aStandBy\x12\x15.tapseal.replica.Data\x1a\x1d.tapseal.replica.StandByReply\x12:\n" +
 	"\aUnvoted\x12\x17.tapseal.replica.Cursor\x1a\x16.tapseal.replica.Facts\x12I\n" +
 	"\aOpening\x12\x1f.tapseal.replica.OpeningRequest\x1a\x1d.tapseal.replica.OpeningReply\x129\n" +
@@ -1276,80 +1229,77 @@ func file_proto_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_proto_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_proto_replicapb_replica_proto_goTypes = []any{
 	(Result_Code)(0),         // 0: tapseal.replica.Result.Code
 	(ReleaseStatus_State)(0), // 1: tapseal.replica.ReleaseStatus.State
 	(*Empty)(nil),            // 2: tapseal.replica.Empty
 	(*Data)(nil),             // 3: tapseal.replica.Data
 	(*Epoch)(nil),            // 4: tapseal.replica.Epoch
-	(*EpochList)(nil),        // 5: tapseal.replica.EpochList
-	(*StandByReply)(nil),     // 6: tapseal.replica.StandByReply
-	(*Cursor)(nil),           // 7: tapseal.replica.Cursor
-	(*Facts)(nil),            // 8: tapseal.replica.Facts
-	(*Progress)(nil),         // 9: tapseal.replica.Progress
-	(*StatusRequest)(nil),    // 10: tapseal.replica.StatusRequest
-	(*Link)(nil),             // 11: tapseal.replica.Link
-	(*LinkList)(nil),         // 12: tapseal.replica.LinkList
-	(*Submission)(nil),       // 13: tapseal.replica.Submission
-	(*Result)(nil),           // 14: tapseal.replica.Result
-	(*Results)(nil),          // 15: tapseal.replica.Results
-	(*OpeningRequest)(nil),   // 16: tapseal.replica.OpeningRequest
-	(*OpeningReply)(nil),     // 17: tapseal.replica.OpeningReply
-	(*ReleasesRequest)(nil),  // 18: tapseal.replica.ReleasesRequest
-	(*ReleaseStatus)(nil),    // 19: tapseal.replica.ReleaseStatus
-	(*ReleaseStatuses)(nil),  // 20: tapseal.replica.ReleaseStatuses
-	nil,                      // 21: tapseal.replica.StandByReply.RevealedEntry
+	(*StandByReply)(nil),     // 5: tapseal.replica.StandByReply
+	(*Cursor)(nil),           // 6: tapseal.replica.Cursor
+	(*Facts)(nil),            // 7: tapseal.replica.Facts
+	(*Progress)(nil),         // 8: tapseal.replica.Progress
+	(*StatusRequest)(nil),    // 9: tapseal.replica.StatusRequest
+	(*Link)(nil),             // 10: tapseal.replica.Link
+	(*LinkList)(nil),         // 11: tapseal.replica.LinkList
+	(*Submission)(nil),       // 12: tapseal.replica.Submission
+	(*Result)(nil),           // 13: tapseal.replica.Result
+	(*Results)(nil),          // 14: tapseal.replica.Results
+	(*OpeningRequest)(nil),   // 15: tapseal.replica.OpeningRequest
+	(*OpeningReply)(nil),     // 16: tapseal.replica.OpeningReply
+	(*ReleasesRequest)(nil),  // 17: tapseal.replica.ReleasesRequest
+	(*ReleaseStatus)(nil),    // 18: tapseal.replica.ReleaseStatus
+	(*ReleaseStatuses)(nil),  // 19: tapseal.replica.ReleaseStatuses
+	nil,                      // 20: tapseal.replica.StandByReply.RevealedEntry
 }
 var file_proto_replicapb_replica_proto_depIdxs = []int32{
-	9,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
-	21, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
-	9,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
-	11, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
+	8,  // 0: tapseal.replica.StandByReply.progress:type_name -> tapseal.replica.Progress
+	20, // 1: tapseal.replica.StandByReply.revealed:type_name -> tapseal.replica.StandByReply.RevealedEntry
+	8,  // 2: tapseal.replica.StatusRequest.known:type_name -> tapseal.replica.Progress
+	10, // 3: tapseal.replica.LinkList.links:type_name -> tapseal.replica.Link
 	0,  // 4: tapseal.replica.Result.code:type_name -> tapseal.replica.Result.Code
-	14, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
+	13, // 5: tapseal.replica.Results.results:type_name -> tapseal.replica.Result
 	1,  // 6: tapseal.replica.ReleaseStatus.state:type_name -> tapseal.replica.ReleaseStatus.State
-	19, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
-	10, // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
+	18, // 7: tapseal.replica.ReleaseStatuses.statuses:type_name -> tapseal.replica.ReleaseStatus
+	9,  // 8: tapseal.replica.Replica.Status:input_type -> tapseal.replica.StatusRequest
 	2,  // 9: tapseal.replica.Replica.Links:input_type -> tapseal.replica.Empty
 	2,  // 10: tapseal.replica.Replica.Amendments:input_type -> tapseal.replica.Empty
-	13, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
+	12, // 11: tapseal.replica.Replica.Submit:input_type -> tapseal.replica.Submission
 	3,  // 12: tapseal.replica.Replica.Draw:input_type -> tapseal.replica.Data
 	3,  // 13: tapseal.replica.Replica.Remind:input_type -> tapseal.replica.Data
 	4,  // 14: tapseal.replica.Replica.Seal:input_type -> tapseal.replica.Epoch
 	4,  // 15: tapseal.replica.Replica.Proofs:input_type -> tapseal.replica.Epoch
-	4,  // 16: tapseal.replica.Replica.Closings:input_type -> tapseal.replica.Epoch
-	3,  // 17: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
-	7,  // 18: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
-	16, // 19: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
-	7,  // 20: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
-	4,  // 21: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
-	7,  // 22: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
-	7,  // 23: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
-	2,  // 24: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
-	7,  // 25: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
-	18, // 26: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
-	9,  // 27: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
-	12, // 28: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
-	8,  // 29: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
-	15, // 30: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
-	8,  // 31: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
-	2,  // 32: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
-	8,  // 33: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
-	3,  // 34: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
-	5,  // 35: tapseal.replica.Replica.Closings:output_type -> tapseal.replica.EpochList
-	6,  // 36: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
-	8,  // 37: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
-	17, // 38: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
-	8,  // 39: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
-	3,  // 40: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
-	8,  // 41: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
-	8,  // 42: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
-	8,  // 43: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
-	8,  // 44: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
-	20, // 45: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
-	27, // [27:46] is the sub-list for method output_type
-	8,  // [8:27] is the sub-list for method input_type
+	3,  // 16: tapseal.replica.Replica.StandBy:input_type -> tapseal.replica.Data
+	6,  // 17: tapseal.replica.Replica.Unvoted:input_type -> tapseal.replica.Cursor
+	15, // 18: tapseal.replica.Replica.Opening:input_type -> tapseal.replica.OpeningRequest
+	6,  // 19: tapseal.replica.Replica.Epochs:input_type -> tapseal.replica.Cursor
+	4,  // 20: tapseal.replica.Replica.Bundle:input_type -> tapseal.replica.Epoch
+	6,  // 21: tapseal.replica.Replica.Findings:input_type -> tapseal.replica.Cursor
+	6,  // 22: tapseal.replica.Replica.Observations:input_type -> tapseal.replica.Cursor
+	2,  // 23: tapseal.replica.Replica.ProbeReports:input_type -> tapseal.replica.Empty
+	6,  // 24: tapseal.replica.Replica.Attestations:input_type -> tapseal.replica.Cursor
+	17, // 25: tapseal.replica.Replica.Releases:input_type -> tapseal.replica.ReleasesRequest
+	8,  // 26: tapseal.replica.Replica.Status:output_type -> tapseal.replica.Progress
+	11, // 27: tapseal.replica.Replica.Links:output_type -> tapseal.replica.LinkList
+	7,  // 28: tapseal.replica.Replica.Amendments:output_type -> tapseal.replica.Facts
+	14, // 29: tapseal.replica.Replica.Submit:output_type -> tapseal.replica.Results
+	7,  // 30: tapseal.replica.Replica.Draw:output_type -> tapseal.replica.Facts
+	2,  // 31: tapseal.replica.Replica.Remind:output_type -> tapseal.replica.Empty
+	7,  // 32: tapseal.replica.Replica.Seal:output_type -> tapseal.replica.Facts
+	3,  // 33: tapseal.replica.Replica.Proofs:output_type -> tapseal.replica.Data
+	5,  // 34: tapseal.replica.Replica.StandBy:output_type -> tapseal.replica.StandByReply
+	7,  // 35: tapseal.replica.Replica.Unvoted:output_type -> tapseal.replica.Facts
+	16, // 36: tapseal.replica.Replica.Opening:output_type -> tapseal.replica.OpeningReply
+	7,  // 37: tapseal.replica.Replica.Epochs:output_type -> tapseal.replica.Facts
+	3,  // 38: tapseal.replica.Replica.Bundle:output_type -> tapseal.replica.Data
+	7,  // 39: tapseal.replica.Replica.Findings:output_type -> tapseal.replica.Facts
+	7,  // 40: tapseal.replica.Replica.Observations:output_type -> tapseal.replica.Facts
+	7,  // 41: tapseal.replica.Replica.ProbeReports:output_type -> tapseal.replica.Facts
+	7,  // 42: tapseal.replica.Replica.Attestations:output_type -> tapseal.replica.Facts
+	19, // 43: tapseal.replica.Replica.Releases:output_type -> tapseal.replica.ReleaseStatuses
+	26, // [26:44] is the sub-list for method output_type
+	8,  // [8:26] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1366,7 +1316,7 @@ func file_proto_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_replicapb_replica_proto_rawDesc), len(file_proto_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,7 +27,6 @@ const (
 	Replica_Remind_FullMethodName       = "/tapseal.replica.Replica/Remind"
 	Replica_Seal_FullMethodName         = "/tapseal.replica.Replica/Seal"
 	Replica_Proofs_FullMethodName       = "/tapseal.replica.Replica/Proofs"
-	Replica_Closings_FullMethodName     = "/tapseal.replica.Replica/Closings"
 	Replica_StandBy_FullMethodName      = "/tapseal.replica.Replica/StandBy"
 	Replica_Unvoted_FullMethodName      = "/tapseal.replica.Replica/Unvoted"
 	Replica_Opening_FullMethodName      = "/tapseal.replica.Replica/Opening"
@@ -67,8 +66,6 @@ type ReplicaClient interface {
 	Seal(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
 	Proofs(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Data], error)
-	// Closings names the earlier seals that a vault needs, beside the given epoch's, to know every lane that is closed.
-	Closings(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*EpochList, error)
 	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error)
@@ -189,16 +186,6 @@ func (c *replicaClient) Proofs(ctx context.Context, in *Epoch, opts ...grpc.Call
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_ProofsClient = grpc.ServerStreamingClient[Data]
-
-func (c *replicaClient) Closings(ctx context.Context, in *Epoch, opts ...grpc.CallOption) (*EpochList, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(EpochList)
-	err := c.cc.Invoke(ctx, Replica_Closings_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
 
 func (c *replicaClient) StandBy(ctx context.Context, in *Data, opts ...grpc.CallOption) (*StandByReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -336,8 +323,6 @@ type ReplicaServer interface {
 	Seal(context.Context, *Epoch) (*Facts, error)
 	// Proofs returns the audit.Proof of each sample, each with its length in front.
 	Proofs(*Epoch, grpc.ServerStreamingServer[Data]) error
-	// Closings names the earlier seals that a vault needs, beside the given epoch's, to know every lane that is closed.
-	Closings(context.Context, *Epoch) (*EpochList, error)
 	// StandBy takes a tap's audit.Standby, or nothing if the tap offers no draw. It is answered
 	// from this replica's own state, without a quorum, because the tap asks every replica.
 	StandBy(context.Context, *Data) (*StandByReply, error)
@@ -393,9 +378,6 @@ func (UnimplementedReplicaServer) Seal(context.Context, *Epoch) (*Facts, error) 
 }
 func (UnimplementedReplicaServer) Proofs(*Epoch, grpc.ServerStreamingServer[Data]) error {
 	return status.Error(codes.Unimplemented, "method Proofs not implemented")
-}
-func (UnimplementedReplicaServer) Closings(context.Context, *Epoch) (*EpochList, error) {
-	return nil, status.Error(codes.Unimplemented, "method Closings not implemented")
 }
 func (UnimplementedReplicaServer) StandBy(context.Context, *Data) (*StandByReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method StandBy not implemented")
@@ -584,24 +566,6 @@ func _Replica_Proofs_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Replica_ProofsServer = grpc.ServerStreamingServer[Data]
-
-func _Replica_Closings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Epoch)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ReplicaServer).Closings(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Replica_Closings_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ReplicaServer).Closings(ctx, req.(*Epoch))
-	}
-	return interceptor(ctx, in, info, handler)
-}
 
 func _Replica_StandBy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Data)
@@ -810,10 +774,6 @@ var Replica_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Seal",
 			Handler:    _Replica_Seal_Handler,
-		},
-		{
-			MethodName: "Closings",
-			Handler:    _Replica_Closings_Handler,
 		},
 		{
 			MethodName: "StandBy",

@@ -148,8 +148,8 @@ func TestCheatingCannotBeMisreadAsAPass(t *testing.T) {
 				t.Errorf("the findings have no %s: %v", kind, findings)
 			}
 
-			// With the taps gone there is no more traffic, so the page and the API describe the same verdicts.
-			c.Kill("tap-0")
+			// With the gateways gone there is no more traffic, so the page and the API describe the same verdicts.
+			c.Kill("gateway-0", "gateway-1")
 			o := overviewThrough(t, c, c.Settle().Epoch)
 			worse := 0.0
 			for _, bound := range o.Assurance.Curve {

@@ -58,7 +58,8 @@ func Run(ctx context.Context, self *node.Self, options Options) error {
 // may prune what the seal's cut covers.
 func (v *Vault) Settled(seal *audit.Seal) { v.watermarks.advance(seal) }
 
-// followSeals applies the seals that the taps say are settled, each time that there is a later one.
+// followSeals applies the latest seal that the taps say is settled, each time that there is a later one. It may skip
+// some, since a seal also says which lanes the earlier ones closed.
 func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 	if status, ok := await(ctx, client, func(ledger.Status) bool { return true }); ok && status.Settled == 0 {
 		v.uninformed.Store(false) // With no settled epoch, nothing can have been pruned.
@@ -68,14 +69,12 @@ func (v *Vault) followSeals(ctx context.Context, client *ledger.Client) {
 		if !ok {
 			return
 		}
-		seals, err := client.Prunable(ctx, status.Settled)
+		published, err := client.Prunable(ctx, status.Settled)
 		if err != nil {
 			sleep.For(ctx, ledgerRetry)
 			continue
 		}
-		for _, seal := range seals {
-			v.Settled(seal)
-		}
+		v.Settled(&published.Seal)
 		v.uninformed.Store(false)
 	}
 }

@@ -15,9 +15,10 @@ import (
 // Watermarks are kept only in memory. The watermark of an unknown lane is 0, so a vault that has just started prunes
 // nothing. The zero value is ready to use, and it is safe for concurrent use.
 type watermarks struct {
-	mu    sync.Mutex
-	lanes map[audit.LaneID]uint64
-	epoch atomic.Uint64 // the latest epoch whose seal has been applied
+	mu     sync.Mutex
+	lanes  map[audit.LaneID]uint64
+	latest *audit.Seal   // which also knows the lanes that were closed by seals that the vault never saw
+	epoch  atomic.Uint64 // the latest epoch whose seal has been applied
 }
 
 // advance applies the seal of an epoch whose reveals, and those of all earlier epochs, are settled. Seals may be
@@ -27,9 +28,6 @@ type watermarks struct {
 // example, if exchange 7 was open at the cut and has ended since, the next epoch's draw may pick it, so it must stay.
 // Whatever the lane recorded after the cut has numbers at or above the watermark too. Those exchanges stay until a
 // later seal covers them or closes the lane.
-//
-// A tap opens its lanes in order, and a seal has every lane that is open. So a lane that the seal lacks, although it has
-// a later lane of the same tap, was closed by an earlier seal, which this vault may never have seen.
 func (w *watermarks) advance(seal *audit.Seal) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -43,16 +41,8 @@ func (w *watermarks) advance(seal *audit.Seal) {
 		}
 		w.lanes[e.Head.Lane] = max(w.lanes[e.Head.Lane], oldest)
 	}
-	highest := map[string]uint64{}
-	for _, e := range seal.Cut {
-		highest[e.Head.Lane.Tap] = max(highest[e.Head.Lane.Tap], e.Head.Lane.Number)
-	}
-	for tap, number := range highest {
-		for earlier := (audit.LaneID{Tap: tap, Number: 1}); earlier.Number < number; earlier.Number++ {
-			if w.lanes[earlier] != math.MaxUint64 && seal.Entry(earlier) == nil {
-				w.lanes[earlier] = math.MaxUint64
-			}
-		}
+	if w.latest == nil || seal.Epoch >= w.latest.Epoch {
+		w.latest = seal
 	}
 	w.epoch.Store(max(w.epoch.Load(), seal.Epoch))
 }
@@ -61,5 +51,8 @@ func (w *watermarks) advance(seal *audit.Seal) {
 func (w *watermarks) oldest(lane audit.LaneID) uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.latest != nil && w.latest.ClosedEarlier(lane) {
+		return math.MaxUint64
+	}
 	return w.lanes[lane]
 }

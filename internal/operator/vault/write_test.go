@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -196,8 +197,8 @@ func TestNoPlaintextReachesADisk(t *testing.T) {
 func TestOnlyVaultsMayRead(t *testing.T) {
 	ring := vaulttest.Start(t, 1)
 	ring.Client()
-	for _, name := range []string{"checker-0", "office-0", "replica-0", "tap-0", "gateway-0"} {
-		stream, err := vaultpb.NewVaultClient(ring.Self(name).RPC.Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{})
+	for _, name := range []string{"tap-0", "gateway-0"} { // Other roles cannot even connect: see package rpc.
+		stream, err := vaultpb.NewVaultClient(ring.Self(name).RPC.Dial("vault-0")).Read(t.Context(), &vaultpb.ReadRequest{}, grpc.WaitForReady(true))
 		if err == nil {
 			_, err = stream.Recv()
 		}

@@ -153,24 +153,3 @@ func (s State) ExpiredHeads(after, through uint64) (heads []audit.Head) {
 	}
 	return heads
 }
-
-// Closings returns the earlier epochs whose seals a vault needs, beside the given seal, to know every lane that had
-// been closed by then. There are usually none, because a seal also speaks for the lanes that it leaves out: if it has a
-// tap's lane 7 and not its lane 5, then lane 5 was closed before.
-func (s State) Closings(seal *audit.Seal) (epochs []uint64) {
-	covered := map[string]uint64{} // by tap, the latest of the seals that has a higher lane of that tap
-	for _, id := range slices.Backward(laneClaims.lanes(s)) {
-		if seal.Entry(id) != nil {
-			covered[id.Tap] = seal.Epoch
-		}
-		if covered[id.Tap] == seal.Epoch {
-			continue
-		}
-		if closed, ok := s.Closed(id); ok && covered[id.Tap] < closed.Epoch && closed.Epoch < seal.Epoch {
-			covered[id.Tap] = closed.Epoch
-			epochs = append(epochs, closed.Epoch)
-		}
-	}
-	slices.Sort(epochs)
-	return slices.Compact(epochs)
-}

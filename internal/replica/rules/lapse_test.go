@@ -149,6 +149,7 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 		t.Fatal("an honest coordinator recorded a miss on the liar's word")
 	}
 
+	w.Skip(window)
 	w.standBy(window)
 	w.Commit(w.watch.Lapses(w.As("replica-1"), "replica-1")...)
 	w.Commit(w.State().EnforceDeadlines()...)
@@ -172,26 +173,5 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 		if forged.Verify(w.Accord) == nil {
 			t.Errorf("a reveal with %s verifies", name)
 		}
-	}
-}
-
-func TestClosingsNameTheSealsThatALaterOneDoesNotSpeakFor(t *testing.T) {
-	w := rulestest.New(t, 2)
-	closeLane := func(id audit.LaneID) uint64 {
-		w.Kill(id)
-		w.Pass(w.Accord.Policy.Silence.Duration + time.Second)
-		return w.Publish()
-	}
-	first, dead := w.Open("tap-0"), w.Open("tap-1")
-	closeLane(first)
-	w.Open("tap-0")
-	closing := closeLane(dead)
-	closings := func() []uint64 { return w.State().Closings(w.State().Seal(w.Publish())) }
-	if got := closings(); !slices.Equal(got, []uint64{closing}) {
-		t.Errorf("while tap-1 has no lane, the closings are %v, want only %d", got, closing)
-	}
-	w.Open("tap-1")
-	if got := closings(); len(got) > 0 {
-		t.Errorf("with a lane of each tap in the seal, the closings are %v", got)
 	}
 }

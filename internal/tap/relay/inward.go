@@ -118,9 +118,9 @@ func (s service) Proofs(req *pb.Epoch, out grpc.ServerStreamingServer[pb.Data]) 
 	return nil
 }
 
-func (s service) Prunable(ctx context.Context, req *pb.Epoch) (*pb.Seals, error) {
-	reply := new(pb.Seals)
-	if !s.poll(ctx, func() bool { reply.Seals = s.prunable; return s.lastPrunable() >= req.Epoch }) {
+func (s service) Prunable(ctx context.Context, req *pb.Epoch) (*pb.SettledSeal, error) {
+	var reply *pb.SettledSeal
+	if !s.poll(ctx, func() bool { reply = s.prunable; return reply != nil && reply.Epoch >= req.Epoch }) {
 		return nil, errAskAnother
 	}
 	return reply, nil

@@ -90,7 +90,8 @@ func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32)
 			seen.Add(index)
 		}
 		lowest := same[0]
-		if same = slices.DeleteFunc(same, answered); len(same) > 0 {
+		same = slices.DeleteFunc(same, answered)
+		if len(same) > 0 {
 			openings[lowest] = &link.Opening{Exchange: given.Exchange, Answer: given.Answer.Prefix(p.Extent), Leaves: p.Leaves}
 			indexes = append(indexes, same...)
 		}

@@ -15,7 +15,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,11 +35,11 @@ type Relay struct {
 	failing  atomic.Bool   // see Err
 
 	mu       sync.Mutex
-	changed  chan struct{}        // closed and replaced whenever the fields below may have changed
-	replies  map[string]reply     // each replica's latest
-	status   ledger.Status        // what a majority has reported; no field ever decreases
-	draws    map[uint64]*draw     // of the epochs after status.Settled, as far as they have been fetched
-	prunable map[uint64]*pb.Facts // see ledger.Client.PrunableSeals
+	changed  chan struct{}    // closed and replaced whenever the fields below may have changed
+	replies  map[string]reply // each replica's latest
+	status   ledger.Status    // what a majority has reported; no field ever decreases
+	draws    map[uint64]*draw // of the epochs after status.Settled, as far as they have been fetched
+	prunable *pb.SettledSeal  // nil until an epoch is settled
 }
 
 // A reply is a replica's answer to a standby, and when the call began.
@@ -187,23 +186,18 @@ func (r *Relay) fetchDraws(ctx context.Context) {
 	}
 }
 
-// fetchPrunable fetches and verifies the seals that let the vaults prune, each time that another epoch is settled.
+// fetchPrunable fetches and verifies the seal that lets the vaults prune, each time that another epoch is settled.
 func (r *Relay) fetchPrunable(ctx context.Context) {
 	var settled uint64
-	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.lastPrunable() }) {
-		seals, err := r.ledger.PrunableSeals(ctx, settled, r.prunable) // Only this goroutine writes r.prunable.
+	for r.await(ctx, func() bool { settled = r.status.Settled; return settled > r.prunable.GetEpoch() }) {
+		seal, err := r.ledger.SealReply(ctx, settled)
 		if err != nil {
 			r.ledger.AskAnother()
 			sleep.For(ctx, audit.StandbyEvery)
 			continue
 		}
-		r.update(func() { r.prunable = seals })
+		r.update(func() { r.prunable = &pb.SettledSeal{Epoch: settled, Seal: seal} })
 	}
-}
-
-// lastPrunable returns the epoch of the latest seal in r.prunable, or 0. The caller holds r.mu.
-func (r *Relay) lastPrunable() uint64 {
-	return slices.Max(slices.AppendSeq([]uint64{0}, maps.Keys(r.prunable)))
 }
 
 var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")

@@ -134,9 +134,13 @@ func (r *Ring) Folder(i int) string { return vault.Folder(r.nodes[i].self.Dir) }
 
 // Settled gives every running vault a seal whose reveals are settled.
 func (r *Ring) Settled(cut ...audit.Entry) {
+	seal := &audit.Seal{Cut: cut}
+	for _, e := range slices.Backward(cut) {
+		seal.Latest = append(seal.Latest, e.Head.Lane)
+	}
 	for _, n := range r.nodes {
 		if n.vault != nil {
-			n.vault.Settled(&audit.Seal{Cut: cut})
+			n.vault.Settled(seal)
 		}
 	}
 }
