@@ -52,7 +52,7 @@ func scripted(script string) []link.Piece {
 }
 
 var scripts = []string{
-	"", "0plain", "0a|4b|4c|4", "1think|5 more|0 so|2f|3{|7}|6g|0after|1again|4\"é\"\n\x00\\u", "0a|6f|7{|7}|4b|4c|5d|5e|4", "2f", "1only", "2f|3{}|2f|3{}",
+	"", "0plain", "0a|4b|4\"|4\\|4\n|4é|4c|4", "1think|5 more|0 so|2f|3{|7}|6g|0after|1again|4\"é\"\n\x00\\u", "0a|6f|7{|7}|4b|4c|5d|5e|4", "2f", "1only", "2f|3{}|2f|3{}",
 }
 
 // FuzzEventsSurviveAResponse holds that a client rebuilds exactly the bytes that the tap committed.

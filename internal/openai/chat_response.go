@@ -90,9 +90,9 @@ func appendNewCall(b, name, arguments []byte) []byte {
 
 func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 	const moreToCome = `},"finish_reason":null}]}` + "\n\n"
-	if e.inContent && len(p.Text) > 0 && !p.Finish.Complete() && utf8.Valid(p.Text) { // only more content, as in most pieces
+	if e.inContent && p.Finish == audit.Open && isPlainToken(p.Text) { // as for nearly every piece of a stream
 		b = append(append(b, e.head...), `{"index":0,"delta":{"content":"`...)
-		return append(appendEscaped(b, p.Text), `"`+moreToCome...)
+		return append(append(b, p.Text...), `"`+moreToCome...)
 	}
 	open := false // whether the last event's delta is still open
 	for event := range e.events.Events(p.Text) {
@@ -119,6 +119,19 @@ func (e *chatEncoder) part(b []byte, p link.Piece) []byte {
 		b = append(appendChatUsage(b, p.Usage), "\n\n"...)
 	}
 	return b
+}
+
+// isPlainToken reports whether text is short, and has neither a marker nor anything that JSON escapes.
+func isPlainToken(text []byte) bool {
+	if len(text) > 16 {
+		return false
+	}
+	for _, c := range text {
+		if c < ' ' || c >= utf8.RuneSelf || c == '"' || c == '\\' {
+			return false
+		}
+	}
+	return true
 }
 
 // openDelta begins a chunk, and stops inside its delta.
