@@ -40,8 +40,11 @@ type Drill struct {
 }
 
 const (
-	answerTokens = 64
-	clients      = 128
+	// answerTokens is chosen so that an honest answer is nearly always padded to 256 bytes, and half of one to
+	// 128. The predictions for samples by byte depend on that.
+	answerTokens = 52
+
+	clients = 128
 
 	// auditTimeout is how long the audit may take over an epoch, once that has ended.
 	auditTimeout = 3 * time.Minute

@@ -105,13 +105,16 @@ func byGateway(kind cheat.Kind) bool {
 	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.LyingChecker}, kind)
 }
 
-// relativeSize returns the size of a cheated answer divided by the size of an honest one.
+// relativeSize returns the padded size of a cheated answer divided by that of an honest one. It assumes that
+// each has a frame to itself. If a frame holds several they share its padding, which changes the ratio a little.
 func relativeSize(kind cheat.Kind) float64 {
+	const honest = 4 * answerTokens // bytes of text, on average
+	padded := func(text int) float64 { return float64(audit.Padded(uint32(text) + audit.UsageSize)) }
 	switch kind {
 	case cheat.Exfiltrate:
-		return 255.0 / 4 // bytes in each token
+		return padded(audit.MaxOutput(answerTokens)) / padded(honest)
 	case cheat.Truncate:
-		return 0.5
+		return padded(honest/2) / padded(honest)
 	}
 	return 1
 }

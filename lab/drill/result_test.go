@@ -17,7 +17,7 @@ func TestPredictions(t *testing.T) {
 		{cheat.OtherModel, 0.001, 5000, 0.9503},
 		{cheat.OtherModel, 0.001, 100, 0.1}, // one epoch in ten has a bad answer, which 3,000 samples cannot miss
 		{cheat.OtherModel, 1, 7, 1},
-		{cheat.Exfiltrate, 1e-5, 1e6, 0.6212}, // 1 - exp(-1500·(1 + 63.7)/100,000)
+		{cheat.Exfiltrate, 1e-5, 1e6, 0.5551}, // 1 - exp(-1500·(1 + 53)/100,000)
 	} {
 		r := Result{Kind: c.kind, Share: c.share}
 		r.predict(c.exchanges, [2]uint64{1500, 1500})
