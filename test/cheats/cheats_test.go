@@ -55,7 +55,7 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.Refit:         {"bad-opening", text, state},
 		cheat.OwnSeed:       {text},
 		cheat.HalfPrompt:    {text},
-		cheat.Truncate:      {text}, // the ending is hashed with the text
+		cheat.Truncate:      {text, "impossible-metadata"}, // the replay goes on, and reads the final hash as metadata
 		cheat.Withhold:      {"deadline-passed"},
 		cheat.Forge:         {"bad-opening"},
 		cheat.Late:          {"deadline-passed"},
