@@ -127,7 +127,7 @@ Receipts and roots were unharmed, so only the last check of the run, which expor
 short to rebuild, which is harmless, since they were never confirmed. They are forgotten once a seal closes their lane. But a vault
 that started after that seal went looking for it only if it *held* shards of the lane, not if it *lacked* them. The runbook says to wait
 for an empty backlog before stopping another vault, so an operator would have waited for ever. No data was at risk.
-`TestAVaultLooksForTheSealOfALaneThatItCannotRepair` fails without the fix.
+The test that is now `TestALaterSealEndsTheRepairOfALaneThatItLacks` failed without the fix.
 
 **The formats document was enough, but not exact.** The second verifier passed every vector at its first run. It had to guess at
 eight things, which the document now states: the names of the accord's tables; two limits on tokens in one request; spare bits in a

@@ -4,6 +4,8 @@
 at will can put off a verdict, and blame the neutral parties. It also works the other way: a checker or the office could exhaust the vaults
 with health checks of 64 MiB, and silent vaults end as reveal-missed.
 
+Since [the one way out](one-way-out.md), the operator's keys reach only taps, and the quotas that this page gives them at the replicas apply there.
+
 ## Bounding memory under gRPC
 
 gRPC has one limit on message size for a whole server, and reads a message before any handler or interceptor sees it.

@@ -77,7 +77,7 @@ they all used to begin with the same ones. And when the ledger does not answer, 
 
 Ledger time slows when ticks do, but a tick is not an opening. It waits for no turn among the vaults' calls, and overwrites a journal where an opening makes
 a file under a lock. So replicas could tick briskly, and pass the client's checks, while an opening waited in every one of them. With the vaults' turns
-held on all three, an opening that was posted at once was missed (`TestNoRevealIsMissedWhileTheReplicasKeepAVaultWaiting`). We do not know whether this was behind the 34 misses above.
+held on all three, an opening that was posted at once was missed (the test is now `TestNoRevealIsMissedWhileNoTapCanOfferTheDraw`, and [the rule has changed](one-way-out.md)). We do not know whether this was behind the 34 misses above.
 
 | Option, on paper | What goes wrong |
 |---|---|
