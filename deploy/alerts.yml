@@ -146,6 +146,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reveal samples that were drawn, and their deadline is running"
           runbook: docs/runbook.md#reveals-are-failing
+      - alert: TapsealVaultHearsNoTap
+        expr: tapseal_ledger_silence_seconds > 30 and tapseal_vault_bytes
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} hears of no draw, because no tap answers it; if a tap is running, the deadline is too"
+          runbook: docs/runbook.md#reveals-are-failing
       - alert: TapsealEngineOutOfService
         expr: tapseal_gateway_engines_out_of_service > 0
         for: 5m

@@ -133,3 +133,16 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
         eval_time: 35m
         exp_samples: [{labels: '{alertname="TapsealRepairLagging",instance="lagging"}', value: 1}]
+
+  - name: a vault that hears no tap is named, and a node of another role is not
+    interval: 1m
+    input_series:
+      - {series: 'tapseal_ledger_silence_seconds{instance="cut-off"}', values: 0+60x3}
+      - {series: 'tapseal_vault_bytes{instance="cut-off"}', values: 0x3}
+      - {series: 'tapseal_ledger_silence_seconds{instance="well"}', values: 1x3}
+      - {series: 'tapseal_vault_bytes{instance="well"}', values: 0x3}
+      - {series: 'tapseal_ledger_silence_seconds{instance="checker"}', values: 0+60x3}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate='firing'})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="TapsealVaultHearsNoTap",instance="cut-off"}', value: 1}]

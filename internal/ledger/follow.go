@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/node"
@@ -66,10 +68,16 @@ func Follow(ctx context.Context, self *node.Self) error {
 
 	var answered atomic.Pointer[time.Time]
 	answered.Store(new(time.Now()))
+	self.Gauge("ledger_silence_seconds", "Time since this node last heard from the ledger; for a gateway or a vault, through a tap.",
+		func() float64 { return time.Since(*answered.Load()).Seconds() })
+	warning := rate.Sometimes{Interval: time.Minute}
 	var gossip sync.WaitGroup
 	gossip.Go(func() {
 		for sleep.For(ctx, PollHold) {
 			if time.Since(*answered.Load()) >= gossipAfter {
+				if self.Node().Role == audit.Vault {
+					warning.Do(func() { self.Log.Warn("no tap answers; if one is running, reveals will be missed") })
+				}
 				self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
 			} else if self.Node().Role == audit.Replica {
 				self.RPC.OfferAmendments(ctx)

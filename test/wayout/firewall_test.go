@@ -13,6 +13,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/health"
 	"github.com/tapseal/tapseal/internal/site"
@@ -55,21 +56,21 @@ for host in site taps world; do
 	nsenter --net=/run/netns/$host sh -ec "ip link set lo up; ip link set eth0 up; ip address add 10.214.$n.2/24 dev eth0; ip route add default via 10.214.$n.1"
 done`
 
-	// With ports from 7000, the taps' addresses for the operator's nodes are at ports 7002 and 7005.
 	hosts = `
 10.214.1.2 gateway-0..1 vault-0..2 -- nsenter --net=/run/netns/site
 10.214.2.2 tap-0..1 -- nsenter --net=/run/netns/taps
 10.214.3.2 replica-0..2 office-0 checker-0..2 replayer-0..2 -- nsenter --net=/run/netns/world`
 
-	// This is the rule of docs/deployment.md, with a counter on each way.
+	// This is the rule of docs/deployment.md, with a counter on each way. The taps' ports are not known until the cluster is made.
 	firewall = `nft -f - <<END
 table inet wayout {
+	set inner { type inet_service; flags interval; elements = { 1-65535 } }
 	counter to_taps {}
 	counter stopped {}
 	counter left {}
 	chain forward {
 		type filter hook forward priority 0
-		iifname site oifname taps tcp dport { 7002, 7005 } counter name to_taps accept
+		iifname site oifname taps tcp dport @inner counter name to_taps accept
 		iifname site oifname taps ct direction reply accept
 		iifname site counter name stopped drop
 		iifname world oifname site counter name stopped drop
@@ -97,6 +98,13 @@ func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := harness.Start(t, "--hosts="+file, "--policy=probe=1000h")
+	var ports []string
+	for _, n := range c.As("office-0").Accord().Nodes {
+		if _, port, _ := strings.Cut(n.Addr, ":"); n.Role == audit.Tap {
+			ports = append(ports, port)
+		}
+	}
+	shell(t, fmt.Sprintf("nft 'flush set inet wayout inner; add element inet wayout inner { %s }'", strings.Join(ports, ", ")))
 	operator := []string{"gateway-0", "gateway-1", "vault-0", "vault-1", "vault-2"}
 
 	// vault-2 is away while tap-1 dies for good and the accord is amended, and must catch up through tap-0.

@@ -33,21 +33,24 @@ const longestStep = 2 * audit.StandbyEvery
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
-// It never forgets a reveal that it has seen, nor that an epoch was settled. So a lying replica that deletes reveals
-// from the ledger, after the vaults have pruned, gets no lapse from this process.
+// It is also what the taps hear of which challenges are revealed, and the vaults prune on that. Any replica can write
+// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has.
 type Stopwatch struct {
-	mu       sync.Mutex
-	revision uint64 // the ledger's reveals have been read up to here
-	settled  uint64
-	epochs   map[uint64]*silence // after settled
-	taps     map[string]standbyCall
+	revision uint64 // the ledger's reveals have been read up to here; owned by the caller of Follow
+
+	mu      sync.Mutex
+	settled uint64              // every challenge up to this epoch has had a valid reveal
+	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
+	taps    map[string]standbyCall
 }
 
 // A silence is the count for one epoch.
 type silence struct {
 	length       time.Duration // since the last opening of this epoch or an earlier one
 	countedUntil time.Duration
-	revealed     audit.ChallengeSet
+
+	challenges, unrevealed int
+	revealed               audit.ChallengeSet
 }
 
 // A standbyCall is a tap's latest call.
@@ -57,45 +60,74 @@ type standbyCall struct {
 	nonce   audit.Hash // of the reply
 }
 
-// follow reads the reveals that are new in s. The caller holds w.mu.
-func (w *Stopwatch) follow(s State) {
-	if w.epochs == nil {
-		w.epochs, w.taps = map[uint64]*silence{}, map[string]standbyCall{}
+// Follow reads the draws and reveals that are new in s. proved is the last epoch whose archived bundle this replica has
+// verified, or 0. One goroutine must make all the calls of Follow and Lapses, with ever later states.
+func (w *Stopwatch) Follow(s State, proved uint64) error {
+	if proved == 0 && w.revision == 0 && s.LastArchived() > 0 {
+		return nil // The replica has just started, and is about to prove where to begin.
 	}
-	if s.View.Revision() <= w.revision {
-		return
-	}
-	w.settled = s.LastSettled(w.settled)
-	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.settled })
-	for epoch, drawn := w.settled+1, s.LastDrawn(); epoch <= drawn; epoch++ {
-		if w.epochs[epoch] == nil {
-			w.epochs[epoch] = new(silence)
-		}
-	}
-	for e := range s.View.Since(w.revision) {
-		if !drawnEpochs.contains(e.Key) || !reveals(drawnEpochs.numberIn(e.Key)).contains(e.Key) {
+	// The signatures are checked before the lock is taken, so that no tap's call waits for that.
+	drawn := map[uint64]*silence{}
+	for epoch, last := max(w.settled, proved)+1, s.LastDrawn(); epoch <= last; epoch++ {
+		if w.epochs[epoch] != nil {
 			continue
 		}
-		r := reveals(0).parse(e)
-		for epoch, silence := range w.epochs {
-			if epoch == r.Epoch && r.Index < s.ChallengeCount(epoch) {
-				silence.revealed.Add(r.Index)
-			}
-			if epoch >= r.Epoch && !r.Missed() {
-				silence.length = 0
+		seal, err := s.VerifiedSeal(epoch)
+		if err != nil {
+			return err
+		}
+		n := seal.SampleCount(s.Accord)
+		drawn[epoch] = &silence{challenges: n, unrevealed: n}
+	}
+	var valid []*audit.Reveal
+	for e := range s.View.Since(w.revision) {
+		if drawnEpochs.contains(e.Key) && reveals(drawnEpochs.numberIn(e.Key)).contains(e.Key) {
+			if r := reveals(0).parse(e); r.Verify(s.Accord) == nil {
+				valid = append(valid, r)
 			}
 		}
 	}
 	w.revision = s.View.Revision()
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	maps.Copy(drawn, w.epochs)
+	w.epochs = drawn
+	for _, r := range valid {
+		w.noteReveal(r)
+	}
+	w.settled = max(w.settled, proved)
+	for w.epochs[w.settled+1] != nil && w.epochs[w.settled+1].unrevealed == 0 {
+		w.settled++
+	}
+	maps.DeleteFunc(w.epochs, func(epoch uint64, _ *silence) bool { return epoch <= w.settled })
+	return nil
+}
+
+// noteReveal takes a valid reveal. An opening ends the silence of its epoch and of all later ones. The caller holds w.mu.
+func (w *Stopwatch) noteReveal(r *audit.Reveal) {
+	own := w.epochs[r.Epoch]
+	if own == nil || int(r.Index) >= own.challenges || own.revealed.Has(r.Index) {
+		return
+	}
+	own.revealed.Add(r.Index)
+	own.unrevealed--
+	for epoch, silence := range w.epochs {
+		if epoch >= r.Epoch && !r.Missed() {
+			silence.length = 0
+		}
+	}
 }
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
-// random, and goes into the reply. So do the results: whether the call was prompt, and each unsettled epoch's
-// challenges that have a reveal.
-func (w *Stopwatch) StandBy(s State, now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool, revealed map[uint64][]byte) {
+// random, and goes into the reply. So do the results: whether the call was prompt, the last settled epoch, and each
+// later epoch's challenges that have a reveal.
+func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool, settled uint64, revealed map[uint64][]byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.follow(s)
+	if w.taps == nil {
+		w.taps = map[string]standbyCall{}
+	}
 	last, called := w.taps[tap]
 	w.taps[tap] = standbyCall{now, st, nonce}
 	prompt = called && now-last.at <= audit.StandbyWithin && (st.Nonce == last.nonce || st == audit.Standby{})
@@ -108,7 +140,7 @@ func (w *Stopwatch) StandBy(s State, now time.Duration, tap string, st audit.Sta
 			silence.countedUntil = max(now, silence.countedUntil)
 		}
 	}
-	return prompt, revealed
+	return prompt, w.settled, revealed
 }
 
 // openingWaits reports whether some tap has lately held an unrecorded opening of an epoch or an earlier one.
@@ -123,17 +155,17 @@ func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 
 // Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. It signs
 // an epoch's once the deadline has passed both in ledger time and by its own count, for that epoch and every earlier one.
+// s must be the state that was last given to Follow.
 func (w *Stopwatch) Lapses(s State, replica string) (txns []kv.Txn) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.follow(s)
-	for epoch, drawn := w.settled+1, s.LastDrawn(); epoch <= drawn && s.View.Revision() == w.revision; epoch++ {
-		if s.Unrevealed(epoch) == 0 {
+	for epoch := w.settled + 1; w.epochs[epoch] != nil; epoch++ {
+		w.mu.Lock()
+		silence := *w.epochs[epoch]
+		w.mu.Unlock()
+		if silence.unrevealed == 0 {
 			continue
 		}
-		// The window comes from the accord, because the draw's own times are one replica's word.
-		silence, window := w.epochs[epoch], s.policy(epoch).Window(int(s.ChallengeCount(epoch)))
-		if silence.length < window || s.Now() <= s.Deadline(epoch) {
+		// The window comes from the accord and the seal, because the draw's own times are one replica's word.
+		if silence.length < s.policy(epoch).Window(silence.challenges) || s.Unrevealed(epoch) == 0 || s.Now() <= s.Deadline(epoch) {
 			break
 		}
 		txns = append(txns, s.SignLapses(epoch, replica, silence.revealed)...)

@@ -39,7 +39,8 @@ func (w *timed) call(tap string, st audit.Standby) {
 		st.Nonce = w.nonces[tap]
 	}
 	w.nonces[tap] = audit.Hash(accord.NewSecret())
-	w.watch.StandBy(w.As("replica-1"), w.now, tap, st, w.nonces[tap])
+	must(w.T, w.watch.Follow(w.State(), 0))
+	w.watch.StandBy(w.now, tap, st, w.nonces[tap])
 }
 
 // pass lets time go by on the replica's own clock, and calls round at the start and after each step.
@@ -54,7 +55,10 @@ func (w *timed) standBy(d time.Duration) {
 	w.pass(d, audit.StandbyEvery, func() { w.call("tap-0", offering) })
 }
 
-func (w *timed) lapses() int { return len(w.watch.Lapses(w.As("replica-1"), "replica-1")) }
+func (w *timed) lapses() int {
+	must(w.T, w.watch.Follow(w.State(), 0))
+	return len(w.watch.Lapses(w.As("replica-1"), "replica-1"))
+}
 
 func TestAReplicaSignsALapseOnlyAfterAWholeWindowOfStandingBy(t *testing.T) {
 	w := newTimed(t)
@@ -173,5 +177,41 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 		if forged.Verify(w.Accord) == nil {
 			t.Errorf("a reveal with %s verifies", name)
 		}
+	}
+}
+
+// The vaults prune what a majority's stopwatches call settled.
+func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
+	settled := func(w *timed) uint64 {
+		must(t, w.watch.Follow(w.State(), 0))
+		_, settled, _ := w.watch.StandBy(0, "tap-0", audit.Standby{}, audit.Hash{})
+		return settled
+	}
+	for name, lie := range map[string]func(*timed){
+		"openings that it signs itself": func(w *timed) {
+			for index := range uint32(4) {
+				r := &audit.Reveal{Epoch: 1, Index: index, Blob: audit.Hash{1}}
+				w.SignAs(r, "replica-0")
+				w.Commit(kv.Txn{Create: []kv.Entry{{Key: r.Key(), Value: audit.Marshal(r)}}})
+			}
+		},
+		"one true opening under every key": func(w *timed) {
+			must(t, w.Reveal(1, 0, "opening"))
+			for index := range uint32(4) {
+				w.Commit(kv.Txn{Put: []kv.Entry{{Key: (&audit.Reveal{Epoch: 1, Index: index}).Key(), Value: audit.Marshal(w.State().Reveal(1, 0))}}})
+			}
+		},
+		"freezing it": func(w *timed) { w.Commit(rules.Freeze(1)) },
+	} {
+		w := newTimed(t)
+		lie(w)
+		if w.State().LastSettled(0) != 1 || settled(w) != 0 {
+			t.Errorf("by %s, the ledger has %d settled, and the stopwatch %d", name, w.State().LastSettled(0), settled(w))
+		}
+	}
+	honest := newTimed(t)
+	honest.RevealAll(1)
+	if settled(honest) != 1 {
+		t.Error("true openings do not settle an epoch")
 	}
 }
