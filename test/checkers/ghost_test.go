@@ -60,7 +60,7 @@ func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
 	}
 	harness.Eventually(t, "more challenges to be set aside than fit in a checker's window", func() bool {
 		harness.WaitAnswer(t, c.Links[0], harness.Request("poison", 20, false))
-		return c.Metric("checker-0", "tapseal_checker_challenges_set_aside") > 2048
+		return c.Metric("checker-0", "checker_challenges_set_aside") > 2048
 	})
 
 	poisoned := int(c.status().Sealed) + 1
@@ -68,9 +68,10 @@ func TestReplaysThatKeepFailingHoldUpNoOthersAndStopNoModel(t *testing.T) {
 		harness.WaitAnswer(t, c.Links[0], harness.Request("Hello", 20, false))
 		return slices.ContainsFunc(c.Epochs(), func(e harness.Epoch) bool { return e.Epoch > poisoned && e.Match > 0 && e.Match == e.Challenges })
 	})
-	if standing := c.Standing(); standing.Standing == "compliant" {
-		t.Errorf("with challenges set aside, the standing is %+v", standing)
-	}
+	harness.Eventually(t, "the challenges that are set aside to count as bad", func() bool {
+		answers := c.Standing().Claims.Answers
+		return answers.State == "unconfirmed" && answers.BadShare > 0.05
+	})
 
 	mended.Store(true)
 	c.WantClean()
