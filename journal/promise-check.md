@@ -60,6 +60,12 @@ Three of the last four are of that kind too, and the first version of the soak h
 So the soak reads blob packs off the replicas' disks every 30 ms, and names each blob by its own hash, so that a damaged pack can only hide one.
 We expected to lose many to the archive, which deletes them. In the first run it saw all 3,018.
 
+## A lost record that stopped the bundles
+
+`ack-before-sync` was once reported only as a false accusation and a lack of progress, and not as the breach of P1 that it is. The blackout came just after a seal,
+so the bug lost records of an epoch that was sealed and not yet drawn. That epoch could never be drawn, no later bundle appeared, and the check of P1 read only bundles.
+Each calm now also asks the replicas about the last receipt of every lane, which needs no bundle.
+
 ## A planted bug that got away
 
 `verdict-from-one-vote` had been caught in every run, until one in CI lasted its ten minutes: 134 faults, 6,404 challenges, no violation.

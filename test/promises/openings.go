@@ -28,6 +28,8 @@ type answers struct {
 	mu       sync.Mutex
 	bySalt   map[verify.Hash]answer
 	receipts []string // the latest, and one in a hundred of the earlier ones
+
+	furthest map[verify.Lane]*exchange // whose receipt is for the highest record, since takeFurthest
 }
 
 type answer struct {
@@ -46,6 +48,20 @@ func (a *answers) add(x *exchange) {
 		a.receipts = append(a.receipts, "")
 	}
 	a.bySalt[x.salt], a.receipts[len(a.receipts)-1] = answer{sha256.Sum256(x.request), x.got.Bytes, x.ending}, x.receipt
+	if a.furthest == nil {
+		a.furthest = map[verify.Lane]*exchange{}
+	}
+	if was := a.furthest[x.release.Lane]; was == nil || was.release.Index < x.release.Index {
+		a.furthest[x.release.Lane] = x
+	}
+}
+
+// takeFurthest returns, for each lane that has released anything since the last call, the exchange with its last receipt.
+func (a *answers) takeFurthest() (furthest map[verify.Lane]*exchange) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	furthest, a.furthest = a.furthest, nil
+	return furthest
 }
 
 func (a *answers) get(salt verify.Hash) (got answer, ok bool) {

@@ -220,6 +220,9 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	ok := r.await(ctx, "every node is ready", func() error { return unready(r.rig.Nodes) })
 	ok = ok && (!loaded || r.awaitService(ctx))
 	r.longest("longest wait for service, ms", time.Since(began))
+	if ok && !r.majorityLost.Load() {
+		r.checkLaneEnds(ctx)
+	}
 	ok = ok && r.awaitAudit(ctx)
 	for _, vault := range r.locks.repairing() {
 		from := vault.Gauge("tapseal_vault_repair_rounds")

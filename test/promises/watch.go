@@ -199,6 +199,21 @@ func (r *run) complain(ctx context.Context) {
 	}
 }
 
+// checkLaneEnds asks, in a calm, whether each lane still has the last record that a client has a receipt for.
+// The bundles show that too, but there are no more of them once a record that was sealed has been lost.
+func (r *run) checkLaneEnds(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for lane, x := range r.answers.takeFurthest() {
+		stdout, _, exit := r.rig.Ask(ctx, nil, "receipt", "complain", "--console", r.rig.Console, x.receipt)
+		if exit == 0 {
+			r.count("lanes that still had their last released record", 1)
+		} else if exit == 1 {
+			r.violate("P1", "a client has a receipt for record %d of lane %v, and the replicas say: %s", x.release.Index, lane, stdout)
+		}
+	}
+}
+
 // checkFindings checks, in a calm, the signed evidence of every finding, and that none has changed.
 func (r *run) checkFindings(ctx context.Context) {
 	folder := r.rig.Scratch("findings")
