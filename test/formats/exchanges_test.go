@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -81,6 +82,19 @@ var exampleExchanges = []struct {
 		`{"model":"nano","max_tokens":2,"ignore_eos":true,"temperature":0,"messages":[{"role":"user","content":[{"type":"text","text":"a"},{"type":"text","text":"b"}]}]}`,
 		[2]*step{1: {[]link.Event{event(link.Reasoning, "Hm"), event(link.Content, " c")}, audit.Length, audit.Usage{Prompt: 9, Completion: 2, Reasoning: 1}}},
 	},
+	{ // a request of the Responses API, with every kind of item
+		`{"model":"nano","instructions":"Be brief.","max_output_tokens":20,"reasoning":{"effort":"high"},"parallel_tool_calls":false,` +
+			`"tools":[{"type":"function","name":"get_time","strict":true}],"tool_choice":{"type":"function","name":"get_time"},` +
+			`"text":{"format":{"type":"json_schema","name":"n","schema":{"type":"object"}}},"input":[` +
+			`{"role":"user","content":[{"type":"input_text","text":"When?"},{"type":"input_image","image_url":"data:image/png;base64,AAAA","detail":"low"}]},` +
+			`{"type":"reasoning","summary":[{"type":"summary_text","text":"a"},{"type":"summary_text","text":"b"}]},` +
+			`{"role":"assistant","content":[{"type":"output_text","text":"Wait."}]},{"type":"function_call","call_id":"c1","name":"get_time","arguments":"{}"},` +
+			`{"type":"function_call_output","call_id":"c1","output":"Noon"},` +
+			`{"type":"item_reference","id":"rs_1"},{"type":"item_reference","id":"rs_memo.rs_1.SG0"},` +
+			`{"type":"item_reference","id":"msg_2"},{"type":"item_reference","id":"rs_memo.msg_2.Tm9vbg"},` +
+			`{"type":"reasoning","summary":[]},{"role":"assistant","content":"More?"},{"role":"user","content":"Yes"}]}`,
+		[2]*step{1: {[]link.Event{event(link.ToolCall, "get_time"), event(link.Arguments, "{}")}, audit.Stop, audit.Usage{Prompt: 80, Completion: 5}}},
+	},
 	{ // a refusal, of a request with a schema and the result of an earlier call
 		`{"model":"nano","response_format":{"type":"json_schema","json_schema":{"schema":{"z":1.0,"2":null,"\u0061":[1e2]},"name":"n","strict":false}},"tools":[],"messages":[` +
 			`{"role":"assistant","content":null,"reasoning":"Hm","tool_calls":[{"id":"c1","function":{"name":"get_time"}}]},{"role":"tool","tool_call_id":"c1","content":"Noon"}]}`,
@@ -131,6 +145,9 @@ func (e *epoch) serve() []audit.Record {
 	for i := range e.served {
 		exchanges = append(exchanges, e.describe(i))
 	}
+	attestation := &audit.Attestation{Profile: e.accord.Models[0].Digest(), Version: 1, Able: true}
+	e.sign(attestation, "checker-0")
+	e.vectors["attestation"] = hex.EncodeToString(audit.Marshal(attestation))
 	e.vectors["exchanges"], e.vectors["frames"], e.vectors["records"] = exchanges, frames, encoded
 	return records
 }
@@ -221,8 +238,12 @@ func (e *epoch) describe(i int) object {
 		events = append(events, object{"kind": kindNames[event.Kind], "text": string(event.Text)})
 	}
 	u, hashes := o.Answer.Usage, o.Hashes(e.accord)
+	path := "/v1/chat/completions"
+	if strings.Contains(exampleExchanges[i].body, `"input":`) {
+		path = "/v1/responses"
+	}
 	return object{
-		"path": "/v1/chat/completions", "request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": audit.Hex(canon.Encode(o.Exchange.Code)),
+		"path": path, "request": exampleExchanges[i].body, "prompt": string(o.Exchange.Prompt), "exchange": audit.Hex(canon.Encode(o.Exchange.Code)),
 		"events": events, "text": audit.Hex(o.Answer.Text), "metadata": audit.Hex(o.Answer.Metadata),
 		"finish": o.Answer.Finish.String(), "usage": []uint32{u.Prompt, u.Completion, u.Reasoning},
 		"text_hash": hashes.Text, "metadata_hash": hashes.Metadata, "receipt": string(e.receipts[i].Append(nil)),

@@ -174,7 +174,7 @@ func (r *run) receiveStream(x *exchange, body *bufio.Reader) string {
 	for {
 		line, err := body.ReadString('\n')
 		if err == io.EOF {
-			r.violate("answers", "%v got a stream that ended with neither [DONE] nor an error", x)
+			r.violate("answers", "%v got a stream that ended with neither its final event nor an error", x)
 		}
 		if err != nil {
 			return "broken"
@@ -190,6 +190,10 @@ func (r *run) receiveStream(x *exchange, body *bufio.Reader) string {
 		done := data == "[DONE]"
 		if !done {
 			r.gotData(x, []byte(data))
+		}
+		if x.path == verify.ResponsesPath { // whose streams end with the event that shows the status
+			finished, _ := x.got.Shown()
+			done = finished && !x.got.Failed
 		}
 		if (done || x.got.Failed && x.everyRelease) && x.receipted < len(x.got.Bytes) || done && x.receipt == "" {
 			r.violate("receipts", "%v got %d bytes, and receipts for %d", x, len(x.got.Bytes), x.receipted)
@@ -207,7 +211,11 @@ func (r *run) receiveStream(x *exchange, body *bufio.Reader) string {
 // gotData takes a whole answer, one event of a stream, or an error. It reports whether a tap could have written it.
 func (r *run) gotData(x *exchange, data []byte) bool {
 	first := len(x.got.Bytes) == 0
-	err := x.got.Chat(data)
+	read := x.got.Chat
+	if x.path == verify.ResponsesPath {
+		read = x.got.Responses
+	}
+	err := read(data)
 	if err != nil {
 		r.violate("answers", "%v got %.200q: %v", x, data, err)
 	}
@@ -249,6 +257,7 @@ func (r *run) checkWhole(x *exchange) {
 	if u.Prompt == 0 || u.Reasoning > u.Completion || int(u.Completion) > x.maxTokens || x.ending.Finish == verify.Length && !reachedLimit {
 		r.violate("receipts", "%v asked for %d tokens, and has the ending %v", x, x.maxTokens, x.ending)
 	}
+	r.count("whole answers from "+x.path, 1)
 	for kind, marker := range map[string]byte{"reasoning": 0xf9, "a tool call": 0xfa} {
 		if bytes.IndexByte(x.got.Bytes, marker) >= 0 {
 			r.count("whole answers with "+kind, 1)

@@ -57,7 +57,7 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 	}
 	for _, total := range []string{"faults", "challenges", "padded bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
 		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed", "standings that were checked",
-		"whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got"} {
+		"whole answers from /v1/responses", "whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got"} {
 		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {
 			t.Errorf("the run shows nothing, since it had no %s", total)
 		}

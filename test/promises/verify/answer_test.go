@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -16,9 +17,9 @@ type exchangeVector struct {
 }
 
 type answerVectors struct {
-	Profile string
-	Padding []struct{ Size, Padded uint32 }
-	Frames  []struct {
+	Profile, Attestation string
+	Padding              []struct{ Size, Padded uint32 }
+	Frames               []struct {
 		Frame, Nonce, Root string
 		Size               uint32
 		Leaves             []struct {
@@ -152,4 +153,46 @@ func TestEachInvalidVectorFailsTheCheckThatItNames(t *testing.T) {
 	}
 	_, err = ParseAccord([]byte(strings.Replace(v.AccordTOML, "version = 2", "version = 1", 1)))
 	want(invalidVector{Why: "an accord of version 1", Fails: "format version 1"}, err)
+}
+
+func TestTheDocumentIsEnoughToCheckAnAttestation(t *testing.T) {
+	v, a := load(t)
+	data := unhex(v.Attestation)
+	if profile, able, err := a.Attestation(data); err != nil || !able || profile != Hash(unhex(v.Profile)) {
+		t.Errorf("profile %x, able %t, %v", profile, able, err)
+	}
+	for at := range data {
+		changed := slices.Clone(data)
+		changed[at] ^= 1
+		if _, _, err := a.Attestation(changed); err == nil {
+			t.Errorf("it is good with byte %d changed", at)
+		}
+	}
+}
+
+func TestAResponseMustAgreeWithItsReceipt(t *testing.T) {
+	const usage = `"usage":{"prompt_tokens":2,"completion_tokens":3,"total_tokens":5}`
+	stop := Ending{Stop, Usage{2, 3, 0}}
+	for body, good := range map[string]bool{
+		`{"choices":[{"message":{"content":"a"},"finish_reason":"stop"}],` + usage + `}`:                             true,
+		`{"choices":[{"message":{"content":"a"},"finish_reason":"length"}]}`:                                         false,
+		`{"choices":[{"message":{"content":"a"},"finish_reason":"tool_calls"}]}`:                                     false,
+		`{"choices":[{"message":{"content":"a","refusal":"b"}}]}`:                                                    false,
+		`{"choices":[{"delta":{"tool_calls":[{"index":1,"function":{"name":"f"}}]}}]}`:                               false,
+		`{"usage":{"prompt_tokens":3,"completion_tokens":2,"total_tokens":5}}`:                                       false,
+		`{"error":{"code":"rejected_by_engine"}}`:                                                                    false,
+		`{"status":"completed","usage":{"input_tokens":2,"output_tokens":3,"total_tokens":5}}`:                       true,
+		`{"status":"completed","usage":{"input_tokens":2,"output_tokens":4,"total_tokens":6}}`:                       false,
+		`{"type":"response.created","sequence_number":1}`:                                                            false,
+		`{"type":"response.completed","response":{"status":"completed","output":[{"content":[{"text":"unsent"}]}]}}`: false,
+	} {
+		var r Response
+		read := r.Chat
+		if strings.HasPrefix(body, `{"status"`) || strings.HasPrefix(body, `{"type"`) {
+			read = r.Responses
+		}
+		if err := errors.Join(read([]byte(body)), r.Agrees(stop)); (err == nil) != good {
+			t.Errorf("%s: %v", body, err)
+		}
+	}
 }

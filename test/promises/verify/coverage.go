@@ -42,3 +42,20 @@ func (a *Accord) ProbeReport(data []byte) (sent, receipted int, _ error) {
 	a.signed(r, body, epoch, "probe-report", "checker")
 	return sent, receipted, r.end()
 }
+
+// Attestation checks a checker's attestation, and returns its profile and whether the checker can replay that.
+func (a *Accord) Attestation(data []byte) (profile Hash, able bool, _ error) {
+	r := &reader{data: data}
+	r.require(r.name() == "attestation", "not an attestation")
+	body := r.at
+	profile, version, able := r.hash(), r.u64(), r.bool()
+	declared := false
+	for _, t := range a.since(0) {
+		for _, digest := range t.models {
+			declared = declared || digest == profile
+		}
+	}
+	r.require(declared && (version > 1 || version == 1 && able), "the profile was never declared, or the attestation cannot be the first")
+	a.signed(r, body, anyEpoch, "attestation", "checker")
+	return profile, able, r.end()
+}

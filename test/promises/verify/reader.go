@@ -1,5 +1,5 @@
-// Package verify checks receipts, checkpoints, bundles, amendments, openings, findings, watches and probe
-// reports as a stranger would: it is written from docs/formats.md and docs/findings.md, and shares no code with the product.
+// Package verify checks receipts, checkpoints, bundles, amendments, attestations, openings, findings, watches and
+// probe reports as a stranger would: it is written from docs/formats.md and docs/findings.md, and shares no code with the product.
 package verify
 
 import (

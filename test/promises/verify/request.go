@@ -13,6 +13,9 @@ const ChatPath = "/v1/chat/completions"
 // Request returns the canonical form of a request that a tap accepted at the given path.
 func (a *Accord) Request(path string, body []byte) ([]byte, error) {
 	q, err := parseJSON(body)
+	if err == nil && path == ResponsesPath {
+		q, err = parseJSON([]byte(asChat(q)))
+	}
 	if err != nil {
 		return nil, err
 	}

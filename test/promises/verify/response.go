@@ -12,7 +12,8 @@ type Response struct {
 	Text
 	Failed bool // whether it has had an error
 
-	calls  int
+	calls  int    // in a chat completion
+	events uint32 // in a stream of the Responses API
 	finish uint8  // 0 until it is shown
 	usage  *Usage // nil until it is shown
 }
