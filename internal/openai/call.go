@@ -10,6 +10,9 @@ import (
 
 // maxUnread is how many bytes of a stream may wait for the client, beyond what the kernel has buffered. A
 // client that falls further behind is cancelled as a slow reader.
+//
+// The largest release does not count. When an item of a Responses stream ends, one release repeats all its text
+// several times, and that says nothing about the client.
 const maxUnread = 256 << 10
 
 // lastOverhead estimates the bytes of JSON around an answer's last text. It only sizes a buffer.
@@ -58,6 +61,7 @@ type Call struct {
 // An output is the next part of a response.
 type output struct {
 	body    []byte
+	largest int    // the most bytes that one release has added to body
 	receipt string // for the header of an unstreamed answer
 	refusal *Error // if set, the whole response is this error, and no text was sent
 	last    bool   // the response ends with this part
@@ -79,7 +83,7 @@ func (c *Call) Release(p *link.Piece, receipt []byte) {
 		return
 	}
 	out := &c.output
-	if len(out.body) > maxUnread {
+	if len(out.body)-out.largest > maxUnread {
 		c.fail(errSlow)
 		c.slow = true
 		if c.cancel != nil {
@@ -96,7 +100,9 @@ func (c *Call) Release(p *link.Piece, receipt []byte) {
 		out.body, out.receipt = c.encoder.whole(out.body, *p), string(receipt)
 	case c.stream && (len(p.Text) > 0 || complete || c.begun && last):
 		// A stream that has begun gets an event even for an empty last release, to carry the receipt.
+		before := len(out.body)
 		out.body, c.begun = c.encoder.part(out.body, *p), true
+		out.largest = max(out.largest, len(out.body)-before)
 		if c.EveryRelease || last {
 			out.body = appendReceipt(out.body, receipt)
 		}

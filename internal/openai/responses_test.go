@@ -300,3 +300,14 @@ func TestNoByteOfAResponseCanChangeUnseen(t *testing.T) {
 		}
 	}
 }
+
+func TestTheEndOfLongReasoningDoesNotMakeAClientSlow(t *testing.T) {
+	call := newCall(responses{}, true)
+	call.Release(&link.Piece{Text: []byte("\xf9" + strings.Repeat("hm", maxUnread/4))}, nil)
+	call.take(nil)
+	call.Release(&link.Piece{Text: []byte("\xf8so")}, nil)
+	call.Release(&link.Piece{Finish: audit.Stop}, nil) // before the connection has had its turn
+	if call.slow {
+		t.Error("the stream was aborted")
+	}
+}

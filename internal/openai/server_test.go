@@ -2,6 +2,7 @@ package openai_test
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -279,6 +281,8 @@ func TestBadInputNeverReachesTheBackend(t *testing.T) {
 		undeclared := io.MultiReader(strings.NewReader(streamed + strings.Repeat(" ", 1000)))
 		s.wantError(must(s.client.Post(s.url+path, "", undeclared)), 413, "request_too_large")
 		s.wantError(must(s.client.Get(s.url+"/Secret")), 404, "unknown_url")
+		s.wantError(must(s.client.Get(s.url+"/v1/responses/Secret")), 404, "unknown_url")
+		s.wantError(must(s.client.Get(s.url+"/v1/responses")), 405, "method_not_allowed")
 		s.wantError(must(s.client.Get(s.url+path)), 405, "method_not_allowed")
 		if len(s.calls) > 0 {
 			s.Error("the backend was called")
@@ -357,6 +361,48 @@ func TestASlowReaderIsCancelledAndBlocksNobody(t *testing.T) {
 			s.Error(why)
 		}
 	})
+}
+
+// A deafConn stops reading once deaf is set, as a client does when its machine hangs.
+type deafConn struct {
+	net.Conn
+	deaf *atomic.Bool
+	done <-chan struct{}
+}
+
+func (c deafConn) Read(b []byte) (int, error) {
+	if c.deaf.Load() {
+		<-c.done
+	}
+	return c.Conn.Read(b)
+}
+
+func TestAnHTTP2ConnectionThatIsNotReadGivesUpItsRoom(t *testing.T) {
+	s := newStage(t, openai.Options{MaxCalls: 1, ClientTimeout: time.Second})
+	var deaf atomic.Bool
+	var protocols http.Protocols
+	protocols.SetUnencryptedHTTP2(true)
+	s.client.Transport = &http.Transport{Protocols: &protocols, DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := net.Dial(network, address)
+		return deafConn{conn, &deaf, t.Context().Done()}, err
+	}, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1 << 30}} // so that TCP holds the server back, and not HTTP/2
+	s.post(streamed)
+	call := await(t, s.calls)
+	deaf.Store(true)
+	call.Release(&link.Piece{Text: []byte(strings.Repeat("x", 32<<20))}, nil)
+
+	s.client = &http.Client{Transport: new(http.Transport)}
+	for limit := time.After(30 * time.Second); ; {
+		select {
+		case r := <-s.post(unstreamed):
+			s.wantError(r, 429, "overloaded")
+			time.Sleep(50 * time.Millisecond)
+		case <-s.calls:
+			return
+		case <-limit:
+			t.Fatal("there was never room")
+		}
+	}
 }
 
 func TestExcessIsRefusedAtOnceAndRoomComesBack(t *testing.T) {

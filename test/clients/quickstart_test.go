@@ -46,6 +46,9 @@ var (
 	}, toolLoops...)
 )
 
+// realModel is the name of the small trained model that a real engine serves.
+const realModel = "lab/wordnet"
+
 // paths has the path of each API.
 var paths = map[string]string{"chat": "/v1/chat/completions", "responses": "/v1/responses"}
 
@@ -64,7 +67,7 @@ func TestTheQuickStartsOfTheJavaScriptLibrariesWork(t *testing.T) {
 }
 
 func testLibraries(t *testing.T, libraries map[string]library) {
-	// Afterwards every sample must match, and every receipt must hold for the very bytes that the library got.
+	// Afterwards every sample must match, and every receipt must hold for the very bytes that the library received.
 	onCluster := func(t *testing.T, c *harness.Cluster, model string, cases []quickStart) {
 		answers := runQuickStarts(t, c.Links[0], model, cases, libraries)
 		c.WantClean()
@@ -72,13 +75,14 @@ func testLibraries(t *testing.T, libraries map[string]library) {
 	}
 	t.Run("stand-in", func(t *testing.T) {
 		t.Parallel()
-		onCluster(t, harness.Start(t), "nano", quickStarts)
+		c := harness.Start(t)
+		onCluster(t, c, "nano", quickStarts)
 	})
 	t.Run("real engine", func(t *testing.T) {
 		t.Parallel()
 		serving, replaying := enginetest.Start(t, enginetest.Config{}), enginetest.Start(t, enginetest.Config{})
-		const model = "lab/wordnet"
-		onCluster(t, harness.Start(t, "--engine", model+"="+serving.URL, "--replay-engine", model+"="+replaying.URL), model, toolLoops)
+		c := harness.Start(t, "--engine", realModel+"="+serving.URL, "--replay-engine", realModel+"="+replaying.URL)
+		onCluster(t, c, realModel, toolLoops)
 	})
 
 	// Large models also give answers that neither of those does.
@@ -173,7 +177,8 @@ func describe(answers []harness.Answer) string {
 	return b.String()
 }
 
-// A recorder is a proxy in front of a link. It passes everything on at once, and keeps a copy.
+// A recorder is a proxy in front of a link. It passes everything on at once, and keeps a copy. Its one change
+// is to set the temperature to 0 for the real model.
 type recorder struct {
 	url string
 
@@ -195,7 +200,10 @@ func newRecorder(t *testing.T, link, path string) *recorder {
 			t.Errorf("a request went to %s, not %s", request.URL.Path, path)
 		}
 		body, _ := io.ReadAll(request.Body)
-		request.Body = io.NopCloser(bytes.NewReader(body))
+		if bytes.Contains(body, []byte(realModel)) { // left to chance, so small a model might not call the tool
+			body = append([]byte(`{"temperature":0,`), body[1:]...)
+		}
+		request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
 		copied := httptest.NewRecorder()
 		// A client may hang up as soon as it has the last event, and the proxy then panics on purpose.
 		defer func() { r.answers = append(r.answers, harness.ReadAnswer(string(body), copied.Result())) }()
