@@ -43,8 +43,8 @@ func TestTapsThatDieOrHangCauseNoMissedReveal(t *testing.T) {
 // The only tap has one thread, and its clients ask for far more than it can do.
 func TestATapThatItsClientsSaturateCausesNoMissedReveal(t *testing.T) {
 	longtest.Only(t)
-	c := harness.Start(t, "--vaults=3", "--epoch=2s", "--samples=200", "--deadline=3s", "--node-flag=tap=--threads=1", "--pace=100")
-	result := c.Load("--rate=6000", "--duration=10s").Groups[load.Ordinary]
+	c := harness.Start(t, "--epoch=2s", "--deadline=3s", "--node-flag=tap=--threads=1")
+	result := c.Load("--rate=20000", "--duration=10s").Groups[load.Ordinary]
 	t.Logf("%+v", result.Counts)
 	if result.Refused+result.Failed == 0 {
 		t.Error("the tap was not saturated")
