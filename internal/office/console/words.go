@@ -77,8 +77,8 @@ var reasons = map[string]string{
 	"state-differs":       "The text was the same, but the model's inner state, or the reason why the answer ended, was not.",
 	"undeclared-model":    "The answer came from a model that was not declared.",
 	"impossible-metadata": "The operator's account of how it made the answer is impossible.",
-	"deadline-passed":     "The operator showed nothing before the deadline.",
-	"bad-opening":         "What the operator showed is not what it had served.",
+	"deadline-passed":     "Before the deadline, the operator showed nothing that matched what it had served.",
+	"bad-opening":         "A tap passed on something that is not what was served, so it may have been tampered with.",
 }
 
 type integer interface{ int | uint32 | uint64 }

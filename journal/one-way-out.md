@@ -1,0 +1,61 @@
+# One way out
+
+**The problem.** Vaults and gateways held TLS connections to the replicas. A reviewer padded a vault's calls with a field that the replicas ignore, and read 256 MiB off the wire in 4.6 s,
+with no finding and no log line. Encryption does not help, since the operator can give its session keys to whoever watches. Nor does any check at the replica, since the bytes have left by then.
+So the operator's nodes must reach only taps, and the question is what a tap then does for them.
+
+## What a tap passes on
+
+These were weighed on paper.
+
+| Option | What goes wrong |
+|---|---|
+| A tap proxies the operator's calls, with unknown fields stripped | Which epoch is asked for, and when, is still the operator's choice, hundreds of times a second |
+| Vaults go on encrypting, and a tap forwards blobs of a fixed size | Nobody at the site can tell a blob from 21 MB of weights |
+| **A tap follows the audit on its own schedule, answers from memory, and takes openings in plaintext** | Every tap fetches and verifies every draw, and the tap grows by about 560 lines of code |
+
+A tap answers the same calls as a replica, so the vault kept its client, with its failover and all its verification.
+
+**An opening that verifies is not yet harmless.** The exchange's number is in it twice, and no hash covers it: 128 free bits. A prefix names any one of the samples that share its commitment,
+and a vault could repeat prefixes, or post the blob for only some of those samples. So the tap rebuilds the opening, and decides itself which challenges it answers.
+Reading the format found these, but the format was changing at the time. So `TestNoChangeToAnOpeningSurvivesRebuilding` flips every bit of an opening, and requires that the tap refuse it or post the same bytes.
+What a vault can still choose is [counted in the threat model](../docs/threat-model.md#through-the-audits-own-traffic): about 130 bits a second.
+
+We left it the choice of which samples share a blob. A tap cannot tell which exchange a sample by byte falls in until it has the frame's leaves, and a long answer may need several blobs.
+
+## When the deadline runs
+
+A vault that can reach no tap is not late. But an operator can hinder its own taps, so each rule that stops the clock must cost it something.
+
+| Option, on paper | What goes wrong |
+|---|---|
+| A replica extends the deadline while it keeps a caller waiting, as before | It cannot see a tap that is dead or overloaded |
+| The clock runs while any one tap says that it is idle | One tap holds the opening, and the replicas are slow to take it, or a lying replica has closed the epoch. The other 63 taps are idle, and run the clock out |
+| **It runs while some tap stands by, and no tap holds an unrecorded opening** | An operator can throttle one tap that holds an opening. That tap soon stops serving, and once the epoch is overdue the replicas stop every link |
+
+Junk never counts as an opening that waits, and a tap takes each challenge once, so no flood stops the clock. One hole nearly got through: an opening within 48 bytes of the largest size
+is sound, but too large for the replicas once it is encrypted, and would have waited for ever. The tap now refuses it.
+
+A tap that fails to stand by runs up a debt, which it pays off only by standing by for as long again. With a plain timeout, one good statement every few seconds would have kept it serving while the clock crawled.
+
+**The price** is that with every tap down, an epoch's challenges stay pending until one is back. The finding that follows names the vaults, although the fault is not theirs.
+
+## What we got wrong
+
+- Taps first believed a majority's word that an epoch was settled. But honest replicas only counted the reveals in the ledger, to which a liar can write anything, so one replica could have had the vaults prune.
+  Each replica now verifies the reveals that it reports.
+- Vaults used to read back through old seals, to find lanes that were closed while they were down. A tap cannot fetch those on request, so we built a call that named the few seals that mattered.
+  It was deleted within the hour, when seals came to list each tap's latest lane.
+- The first run of the firewall test had the wrong ports, and so cut the vaults off from running taps. They missed every reveal, rightly, and logged nothing. They now warn, and there is an alert.
+- The first test of a saturated tap used paced streams and three vaults. No reveal was missed, but the audit took minutes: with thousands of streams in each frame, it was the vaults that were overloaded, rebuilding the frames' leaves.
+- One opening now answers all the samples of its commitment, so a vault cannot withhold one of them alone. The cheats `withhold`, `forge` and `late` choose by record, and their drills predict accordingly.
+
+## Measured
+
+Each ran once, on a 32-core machine that other work kept very busy, with a load average above 200. All are run with `TAPSEAL_LONG=1 go test -v ./test/wayout`, as root, unless a row says otherwise.
+
+| What | Result |
+|---|---|
+| Bytes a second from the site into the taps, and from the taps to the world, with an honest and idle operator | 8,540 and 11,066 |
+| The same, while it tries to leak | 567,781 and 11,291 |
+| Three vaults and a gateway flood the only tap, and withhold | All 263 challenges were missed with no overdue finding, 1,376 requests were answered, and the tap peaked at 209 MiB |
