@@ -3,7 +3,9 @@ package wayout
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,7 +13,6 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/drill"
-	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -40,16 +41,35 @@ func TestTapsThatDieOrHangCauseNoMissedReveal(t *testing.T) {
 	c.Resume("tap-0", "tap-1", "tap-2")
 }
 
-// The only tap has one thread, and its clients ask for far more than it can do.
+// The only tap has one thread, and hundreds of clients keep it parsing long requests for a model that does not exist.
+// They go on for several deadlines after an epoch is drawn.
 func TestATapThatItsClientsSaturateCausesNoMissedReveal(t *testing.T) {
 	longtest.Only(t)
-	c := harness.Start(t, "--epoch=2s", "--deadline=3s", "--node-flag=tap=--threads=1")
-	result := c.Load("--rate=20000", "--duration=10s").Groups[load.Ordinary]
-	t.Logf("%+v", result.Counts)
-	if result.Refused+result.Failed == 0 {
+	const deadline = 3 * time.Second
+	c := harness.Start(t, "--vaults=3", fmt.Sprint("--deadline=", deadline), "--node-flag=tap=--threads=1", "--policy=probe=1000h")
+	c.Stop("office-0")
+	c.Chat(40)
+
+	costly := `{"messages":[` + strings.Repeat(`{"role":"user","content":"a"},`, 20_000) + `{"role":"user","content":"a"}],"model":"none"}`
+	var sent, waited atomic.Int64
+	var clients sync.WaitGroup
+	end := time.Now().Add(4 * deadline)
+	for range 200 {
+		clients.Go(func() {
+			for began := time.Now(); began.Before(end); began = time.Now() {
+				harness.Post(c.Links[0], costly)
+				sent.Add(1)
+				waited.Add(int64(time.Since(began)))
+			}
+		})
+	}
+	c.Restart("office-0")
+	clients.Wait()
+	mean := time.Duration(waited.Load() / sent.Load())
+	t.Logf("%d requests waited %v each; %+v", sent.Load(), mean, c.WantClean())
+	if mean < 100*time.Millisecond {
 		t.Error("the tap was not saturated")
 	}
-	t.Logf("%+v", c.WantClean())
 }
 
 // The operator withholds its openings, and floods the only tap with large unsound ones and with every other call that
