@@ -66,7 +66,13 @@ type Policy struct {
 	Epoch Duration `toml:"epoch"`
 	// Samples is how many samples are drawn from an epoch of that length. A longer epoch gets more.
 	Samples uint32 `toml:"samples"`
-	// Deadline is how long the operator has to reveal that many samples. It is measured in ledger time, a
+	// VolumeRequests and VolumeBytes are the answers and the padded bytes of output in an epoch, over all links, that
+	// Samples is meant for. Beyond either, the samples grow in proportion, up to MaxSamples: see volume.go. If they are 0,
+	// the samples do not grow with the traffic, so filler can dilute them.
+	VolumeRequests uint64 `toml:"volume_requests"`
+	VolumeBytes    uint64 `toml:"volume_bytes"`
+	MaxSamples     uint32 `toml:"max_samples"`
+	// Deadline is how long the operator has to reveal Samples samples. It is measured in ledger time, a
 	// clock that stands still while the replicas cannot write. See also [Draw.Due].
 	Deadline Duration `toml:"deadline"`
 	// Overdue is how late a stage of the audit may be. A seal or openings that are later than this stop
@@ -87,10 +93,13 @@ type Policy struct {
 	MaxTokens uint32   `toml:"max_tokens"` // the most tokens in an answer
 	MaxAge    Duration `toml:"max_age"`    // how long an exchange may run before the tap cancels it
 
-	// The budgets apply to each link in each epoch. Exceeding one is a finding.
+	// The budgets apply to each link in each epoch. Exceeding one is a finding. The last three count only
+	// exchanges that the operator ended ([ByOperator]), so that no client can use them up.
 	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording
 	RestartBudget    uint32   `toml:"restart_budget"`    // number of lanes that ended
-	UnansweredBudget uint64   `toml:"unanswered_budget"` // input bytes of exchanges with no output
+	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
+	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output
+	AbortBudget      uint64   `toml:"abort_budget"`      // number of answers that were cut short
 }
 
 // Terms are the contents of an accord, as the parties wrote them. [NewAccord] validates them.
@@ -139,6 +148,11 @@ func (p *Policy) code(c *canon.Coder) {
 	c.U32(&p.MaxTokens)
 	c.U32(&p.RestartBudget)
 	c.U64(&p.UnansweredBudget)
+	c.U64(&p.RefusalBudget)
+	c.U64(&p.AbortBudget)
+	c.U64(&p.VolumeRequests)
+	c.U64(&p.VolumeBytes)
+	c.U32(&p.MaxSamples)
 }
 
 // codeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
@@ -166,6 +180,8 @@ func (t *Terms) check() error {
 	want(t.Operator != Key{} && t.OpeningKey != Key{} && t.DrawKey != Key{}, "the accord needs the operator, opening and draw keys")
 	want(!slices.ContainsFunc(p.durations(), func(d *Duration) bool { return d.Duration <= 0 }), "every duration in the policy must be positive")
 	want(p.Samples > 0 && p.Samples <= 1<<20, "samples must be from 1 to %d", 1<<20)
+	want((p.VolumeRequests > 0) == (p.VolumeBytes > 0), "declare both volume_requests and volume_bytes, or neither")
+	want(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
 	want(len(t.Models) > 0, "the accord declares no model")

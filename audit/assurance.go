@@ -29,8 +29,8 @@ func (s *Summary) Sampled(by Basis) Sampled {
 // An Assurance is an upper confidence bound on bad output, which is output that a replay would not match.
 // For example, if 3,000 samples all match, then with 95% confidence the bad share is at most about 0.1%.
 type Assurance struct {
-	Share  float64 `json:"share"`  // of the population, from 0 to 1
-	Amount uint64  `json:"amount"` // in exchanges or bytes
+	Share  float64 `json:"share"`  // from 0 to 1; see [Bound] for what it is a share of
+	Amount uint64  `json:"amount"` // in exchanges or padded bytes
 }
 
 // Bounds are the assurances of both halves of the draw, at one confidence.
@@ -44,21 +44,45 @@ type Bounds struct {
 // an operator can hide a few huge answers among requests, or many small ones among bytes.
 func (b Bounds) Worse() float64 { return max(b.Requests.Share, b.Bytes.Share) }
 
-// Bound returns upper bounds on the bad requests and the bad bytes in the given epochs. Every challenge
-// whose verdict is not a match counts as bad, even if it is still pending.
+// Bound returns upper bounds on the bad requests and the bad bytes in the given consecutive epochs. Every challenge
+// whose verdict is not a match counts as bad, even if it is still pending. So does every answer that is [Undrawable].
+//
+// The amount of bytes is padded, since the draw is. Its share is of the bytes that were delivered, and not of the padded
+// ones, which the operator can multiply at no cost by sending many small frames.
 func Bound(confidence float64, epochs ...*Summary) Bounds {
 	requests, bytes := make([]Sampled, len(epochs)), make([]Sampled, len(epochs))
+	var drawable, delivered uint64
 	for i, e := range epochs {
 		requests[i], bytes[i] = e.Sampled(ByRequest), e.Sampled(ByByte)
+		drawable, delivered = drawable+e.Totals.Exchanges, delivered+e.Service.Delivered
 	}
-	return Bounds{confidence, Assure(confidence, requests...), Assure(confidence, bytes...)}
+	b := Bounds{confidence, Assure(confidence, requests...), Assure(confidence, bytes...)}
+	if n := Undrawable(epochs...); n > 0 {
+		b.Requests.Amount += n
+		b.Requests.Share = min(1, float64(b.Requests.Amount)/float64(drawable+n))
+	}
+	b.Bytes.Share = min(1, float64(b.Bytes.Amount)/float64(max(delivered, 1)))
+	return b
+}
+
+// Undrawable returns how many answers had output in the given consecutive epochs, and could not be drawn by request in
+// any of them: those whose lane closed before they ended, and those that were still open at the last seal. The latter
+// are drawn in the epoch in which they end, but an operator need never end them.
+func Undrawable(epochs ...*Summary) (n uint64) {
+	for _, e := range epochs {
+		n += e.Unfinished.Unended
+	}
+	if len(epochs) > 0 {
+		n += epochs[len(epochs)-1].Unfinished.Open
+	}
+	return n
 }
 
 // Assure returns an upper bound on the bad output in the given epochs. Had there been more bad output,
 // the draws would have found more failures than they did, with the given confidence.
 //
-// The samples of several epochs cannot simply be pooled. An epoch's number of samples depends on its
-// length and not on its traffic, so a cheat would do best to hide in the busiest epoch. Assure therefore
+// The samples of several epochs cannot simply be pooled. Up to the declared volume, an epoch's number of
+// samples does not depend on its traffic, so a cheat would do best to hide in the busiest epoch. Assure therefore
 // works in two steps.
 //
 // First it computes an allowance, which is an upper bound on the expected number of failed samples. That

@@ -341,6 +341,8 @@ func coverageFindings(a *Accord, e CoverageEvidence, firstEpoch uint64) (conceal
 		{TapSilent, "Nothing yet shows whether traffic went around %s during a gap."},
 		{GapsOverBudget, "The replicas found %s over the budget for gaps."},
 		{RestartsOverBudget, "The replicas found %s over the budget for restarts."},
+		{InputOverBudget, "The replicas found %s over the budget for refused requests."},
+		{AbortsOverBudget, "The replicas found %s over the budget for aborted answers."},
 	} {
 		if taps := subjects[kind.cause]; len(taps) > 0 {
 			doubts = append(doubts, fmt.Sprintf(kind.format, listNames(taps)))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/bits"
 	"sort"
 	"time"
 
@@ -105,25 +104,6 @@ type Sample struct {
 	By       Basis
 	Lane     LaneID
 	Position uint64 // which exchange or byte, counted from 0 at the start of the lane
-}
-
-// maxSampleMultiple caps the samples of a long epoch, as a multiple of the policy's number. Service
-// stops for an overdue seal well before an epoch gets that long.
-const maxSampleMultiple = 64
-
-// SampleCount returns how many samples the epoch gets: the policy's number,
-// more in proportion if it ran long, and none if it has no output.
-func (s *Seal) SampleCount(a *Accord) int {
-	if s.Totals() == (Totals{}) {
-		return 0
-	}
-	p := a.At(s.Epoch).Policy
-	if s.Length/p.Epoch.Duration >= maxSampleMultiple {
-		return maxSampleMultiple * int(p.Samples)
-	}
-	hi, lo := bits.Mul64(uint64(p.Samples), uint64(max(s.Length, p.Epoch.Duration)))
-	n, _ := bits.Div64(hi, lo, uint64(p.Epoch.Duration))
-	return int(n)
 }
 
 // Samples checks that d is the office's draw for the sealed epoch s, and returns its samples.

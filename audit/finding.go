@@ -42,7 +42,8 @@ const (
 	GapsOverBudget
 	// RestartsOverBudget means that Count of the link's lanes ended in Epoch, which is over the budget.
 	RestartsOverBudget
-	// InputOverBudget means that too much input in Epoch got no output. Unanswered has the amounts.
+	// InputOverBudget means that the operator gave no output for too many requests in Epoch, or for too much input.
+	// Count is their number, and Unanswered[ByOperator] their size.
 	InputOverBudget
 	// RevealsOverdue means that the openings of Epoch were still arriving Length after its draw, with
 	// Count outstanding.
@@ -61,6 +62,9 @@ const (
 	FalseSeal
 	// Miscounted means that a replica signed a Summary of Epoch whose counts the Votes disprove.
 	Miscounted
+	// AbortsOverBudget means that the operator cut short too many answers in Epoch, or too much output. Count is their
+	// number, and Unanswered[ByOperator] their size.
+	AbortsOverBudget
 )
 
 // causes gives each Cause its name and its kind. Both are part of the public API.
@@ -84,6 +88,7 @@ var causes = [...]struct{ name, kind string }{
 	{"receipt-unproven", "unexplained-gap"},
 	{"false-seal", "lying-replica"},
 	{"miscounted", "lying-replica"},
+	{"aborts-over-budget", "budget"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -105,7 +110,7 @@ type Finding struct {
 	// The Cause says which of the remaining fields are set, and what they mean.
 	Length     time.Duration
 	Count      uint64
-	Unanswered [Parties]uint64 // input bytes, by Party
+	Unanswered [Parties]uint64 // padded bytes, by the Party that ended the exchanges
 
 	Head         *Head
 	Next         *LaneClaim
@@ -204,9 +209,12 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the link's gaps in epoch %d lasted %v", f.Epoch, length)
 	case RestartsOverBudget:
 		return fmt.Sprintf("%d of the link's lanes ended in epoch %d", f.Count, f.Epoch)
+	case AbortsOverBudget:
+		return fmt.Sprintf("the operator cut short %d answers of %d bytes in epoch %d", f.Count, f.Unanswered[ByOperator], f.Epoch)
 	default:
 		u := f.Unanswered
-		return fmt.Sprintf("input with no output in epoch %d: %d bytes ended by the operator, %d by clients, %d by the tap", f.Epoch, u[ByOperator], u[ByClient], u[ByTap])
+		return fmt.Sprintf("the operator gave no output for %d requests of %d bytes in epoch %d; not counted against it are %d bytes ended by clients, %d by the tap and %d blamed on the input",
+			f.Count, u[ByOperator], f.Epoch, u[ByClient], u[ByTap], u[ByInput])
 	}
 }
 

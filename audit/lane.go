@@ -125,8 +125,9 @@ const (
 	ByOperator Party = iota
 	ByClient
 	ByTap
-	// ByInput means that the operator's engine ended it, and blames what the client sent. Any client can
-	// cause that, and the operator can also claim it falsely, so it is counted apart from both.
+	// ByInput means that the operator's engine ended it, and blames what clients sent: that request, or more
+	// requests than it has room for. Any client can cause that, and the operator can also claim it falsely, so it is
+	// counted apart from both.
 	ByInput
 
 	// Parties is the number of parties.
@@ -142,7 +143,7 @@ func (e FinishReason) By() Party {
 		return ByClient
 	case Uncommitted, OverAge:
 		return ByTap
-	case Unauthorized, ContextTooLong, Rejected:
+	case Overloaded, Unauthorized, ContextTooLong, Rejected:
 		return ByInput
 	}
 	return ByOperator
@@ -254,14 +255,15 @@ type Counters struct {
 	// Begun counts the exchanges that have had output. Those beyond Totals.Exchanges are still open, and
 	// cannot be drawn by request yet. If the lane closes, they never can.
 	Begun uint64
-	// Delivered is the bytes of output that a client was waiting for, without padding, and rounded down to
-	// a multiple of [DeliveredUnit].
+	// Delivered is the bytes of output that went to a waiting client, without padding, and rounded down to
+	// a multiple of [DeliveredUnit]. An unstreamed answer counts only once it is complete.
 	Delivered uint64
 
 	// These count the exchanges that did not run to their end, by the Party that ended them.
-	Unanswered [Parties]uint64 // the sum of the padded sizes of the requests that got no output
-	Refused    [Parties]uint64 // the number of those requests
-	CutShort   [Parties]uint64 // the number of answers that had output
+	Unanswered   [Parties]uint64 // the sum of the padded sizes of the requests that got no output
+	Refused      [Parties]uint64 // the number of those requests
+	CutShort     [Parties]uint64 // the number of answers that had output
+	AbortedBytes uint64          // the sum of the padded sizes of those answers that the operator ended
 }
 
 // DeliveredUnit is the precision of [Counters.Delivered]. An exact count would undo the padding.
@@ -279,6 +281,7 @@ func (t *Counters) code(c *canon.Coder) {
 			c.U64(&counts[i])
 		}
 	}
+	c.U64(&t.AbortedBytes)
 }
 
 // A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never

@@ -47,11 +47,16 @@ type Claim struct {
 // [StandingConfidence].
 type AnswersClaim struct {
 	Claim
-	BadRequests uint64  `json:"bad_requests"` // an upper bound, out of Requests
-	BadBytes    uint64  `json:"bad_bytes"`    // an upper bound, out of Bytes
-	BadShare    float64 `json:"bad_share"`    // the worse of the two shares; 1 if nothing has been checked
-	Requests    uint64  `json:"requests"`
-	Bytes       uint64  `json:"bytes"`
+	BadRequests    uint64  `json:"bad_requests"`    // an upper bound, out of Requests
+	BadBytes       uint64  `json:"bad_bytes"`       // an upper bound, out of Bytes
+	BadShare       float64 `json:"bad_share"`       // BadRequests of Requests or BadBytes of DeliveredBytes, whichever is worse; 1 if nothing has been checked
+	Requests       uint64  `json:"requests"`        // that had output
+	Bytes          uint64  `json:"bytes"`           // of output, padded
+	DeliveredBytes uint64  `json:"delivered_bytes"` // of output that went to clients, not padded
+	Unended        uint64  `json:"unended"`         // answers among Requests that are [Undrawable], all of which are in BadRequests
+
+	Refused  EndedBy `json:"refused"`   // requests that got no output
+	CutShort EndedBy `json:"cut_short"` // answers that were not complete
 
 	// Through is the last epoch that the bounds cover, or 0. Later epochs are still being checked, and
 	// are not overdue. AwaitingRequests and AwaitingBytes give their size, and nothing is claimed about
@@ -59,6 +64,18 @@ type AnswersClaim struct {
 	Through          uint64 `json:"through_epoch"`
 	AwaitingRequests uint64 `json:"awaiting_requests"`
 	AwaitingBytes    uint64 `json:"awaiting_bytes"`
+}
+
+// EndedBy counts exchanges by the [Party] that ended them. Only the operator's count against a budget.
+type EndedBy struct {
+	Operator uint64 `json:"operator"`
+	Client   uint64 `json:"client"`
+	Tap      uint64 `json:"tap"`
+	Input    uint64 `json:"input"`
+}
+
+func (e *EndedBy) add(n [Parties]uint64) {
+	*e = EndedBy{e.Operator + n[ByOperator], e.Client + n[ByClient], e.Tap + n[ByTap], e.Input + n[ByInput]}
 }
 
 // ComputeClaim is meant to bound the declared capacity that no verified work explains. It is not built
@@ -191,8 +208,14 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		match, mismatch, missed = match+uint64(v.Match), mismatch+uint64(v.Mismatch), missed+uint64(v.Missed)
 		c.Requests += epoch.Totals.Exchanges
 		c.Bytes += epoch.Totals.Bytes
+		c.DeliveredBytes += epoch.Service.Delivered
+		c.Refused.add(epoch.Service.Refused)
+		c.CutShort.add(epoch.Service.CutShort)
 		c.Through = epoch.Epoch
 	}
+	c.Unended = Undrawable(due...)
+	c.Requests += c.Unended
+	diluted := slices.IndexFunc(due, func(epoch *Summary) bool { return epoch.Diluted(a) })
 	if c.Requests > 0 || c.Bytes > 0 {
 		bound := Bound(StandingConfidence, due...)
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
@@ -210,12 +233,17 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.Claim = Claim{Violated, "In this period, " + strings.Join(failures, ", and ") + "."}
 	case stalled != "":
 		c.Claim = Claim{Unconfirmed, stalled}
+	case diluted >= 0:
+		c.Claim = Claim{Unconfirmed, fmt.Sprintf("Epoch %d had more traffic than the accord's ceiling on samples covers, so its draw was thinner than agreed.", due[diluted].Epoch)}
 	case match == 0:
 		c.Claim = Claim{Unconfirmed, "No answer from this period has been checked yet."}
 	case e.Probes != nil && c.Requests <= e.Probes(due[0].Epoch, c.Through):
 		c.Claim = Claim{Unconfirmed, "The checkers' own probes can account for all the traffic that was checked. Customers, if there are any, may be served somewhere else."}
 	default:
 		c.Claim = Claim{Holds, "Independent checkers replayed " + countChallenges(match) + ", picked at random from the recorded traffic, and found no mismatch."}
+		if !a.At(c.Through).Policy.DeclaresVolume() {
+			c.Because += " The accord declares no volume of traffic, so filler could lower the share: judge by the amounts."
+		}
 	}
 	return c
 }

@@ -31,6 +31,53 @@ type Participation struct {
 	Dissents uint32 // votes that differ from the verdict
 }
 
+// Unfinished counts the answers that had output but no record when an epoch was sealed. Their bytes are in the draw, but
+// no sample by request can fall on them.
+type Unfinished struct {
+	Unended uint64 // in lanes that the epoch closed; these will never have a record
+	Open    uint64 // in the other lanes, whichever epoch they began in
+}
+
+// Unfinished returns the answers that had begun at the cut, and had not ended.
+func (s *Seal) Unfinished() (u Unfinished) {
+	for i := range s.Cut {
+		e := &s.Cut[i]
+		n := growth(e.Head.Counters.Exchanges, e.Head.Counters.Begun)
+		if e.Closed {
+			u.Unended += n
+		} else {
+			u.Open += n
+		}
+	}
+	return u
+}
+
+// Service says what clients got in an epoch, from the taps' [Counters].
+type Service struct {
+	Delivered uint64          // bytes of output, without padding
+	Refused   [Parties]uint64 // requests that got no output, by who ended them
+	CutShort  [Parties]uint64 // answers that were not complete, likewise
+}
+
+// Service returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.
+func (s *Seal) Service(prev *Seal) (v Service) {
+	for i := range s.Cut {
+		from, to := new(Counters), &s.Cut[i].Head.Counters
+		if prev != nil && prev.Entry(s.Cut[i].Head.Lane) != nil {
+			from = &prev.Entry(s.Cut[i].Head.Lane).Head.Counters
+		}
+		v.Delivered += growth(from.Delivered, to.Delivered)
+		for by := range Parties {
+			v.Refused[by] += growth(from.Refused[by], to.Refused[by])
+			v.CutShort[by] += growth(from.CutShort[by], to.CutShort[by])
+		}
+	}
+	return v
+}
+
+// growth returns to - from, or 0 if that would be negative, which it never is for an honest tap's counters.
+func growth(from, to uint64) uint64 { return to - min(from, to) }
+
 // A Summary is a published epoch's root, with one replica's count of its verdicts.
 //
 // The cosignatures prove the root. Everything else is only as trustworthy as the replica that signed
@@ -48,6 +95,8 @@ type Summary struct {
 	Time         time.Time // of the seal, by one replica's wall clock; no verdict depends on it
 	Length       time.Duration
 	Totals       Totals
+	Unfinished   Unfinished
+	Service      Service // a reader knows it only once the epoch is drawn
 
 	Drawn         bool
 	Reveals       uint32 // challenges that have been revealed or have missed their deadline
@@ -71,6 +120,14 @@ func (s *Summary) body(c *canon.Coder) {
 	codeTime(c, &s.Time)
 	codeDuration(c, &s.Length)
 	s.Totals.code(c)
+	c.U64(&s.Unfinished.Unended)
+	c.U64(&s.Unfinished.Open)
+	c.U64(&s.Service.Delivered)
+	for _, counts := range [...]*[Parties]uint64{&s.Service.Refused, &s.Service.CutShort} {
+		for i := range counts {
+			c.U64(&counts[i])
+		}
+	}
 	c.Bool(&s.Drawn)
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)
@@ -97,6 +154,7 @@ func (p *Published) Summary() *Summary {
 	return &Summary{
 		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
 		Time: time.Unix(int64(p.Seal.UnixTime), 0).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
+		Unfinished: p.Seal.Unfinished(),
 	}
 }
 
@@ -104,7 +162,11 @@ func (p *Published) Summary() *Summary {
 // counted from the checkers' votes. The bundle must have been verified.
 func (b *Bundle) Count(a *Accord) *Summary {
 	s := b.Published.Summary()
-	s.Drawn = true
+	var prev *Seal
+	if b.Previous != nil {
+		prev = &b.Previous.Seal
+	}
+	s.Drawn, s.Service = true, b.Published.Seal.Service(prev)
 	for _, name := range a.At(s.Epoch).Names(Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}

@@ -85,7 +85,13 @@ func (c accordCheckCmd) Run() error {
 // describe prints a summary of an accord, for the parties to compare.
 func describe(a *audit.Accord) {
 	fmt.Printf("accord    %s\nidentity  %s\n", a.Name, a.ID())
-	fmt.Printf("policy    %d samples every %v, revealed within %v\nnodes    ", a.Policy.Samples, a.Policy.Epoch, a.Policy.Deadline)
+	fmt.Printf("policy    %d samples every %v, revealed within %v\n", a.Policy.Samples, a.Policy.Epoch, a.Policy.Deadline)
+	if p := a.Policy; p.DeclaresVolume() {
+		fmt.Printf("volume    %d requests and %d bytes an epoch; beyond that, up to %d samples\n", p.VolumeRequests, p.VolumeBytes, p.MaxSamples)
+	} else {
+		fmt.Println("volume    none is declared, so filler can dilute the samples; see --volume-requests")
+	}
+	fmt.Print("nodes    ")
 	for _, role := range audit.Roles {
 		fmt.Printf(" %s:%d", role, len(a.Names(role)))
 	}

@@ -23,12 +23,15 @@ type assuranceCmd struct {
 }
 
 // An assuranceRow is one bound. By says whether it counts requests or bytes of output. Population is how many
-// of those the epochs From to To hold. Failures counts the samples that failed or have no verdict yet.
+// of those the epochs From to To hold. Failures counts the samples that failed or have no verdict yet. Bytes are
+// padded, but their share is of those Delivered. Answers that are Unended could not be drawn, and are all in the amount.
 type assuranceRow struct {
 	From       uint64  `json:"from"`
 	To         uint64  `json:"to"`
 	By         string  `json:"by"`
 	Population uint64  `json:"population"`
+	Delivered  uint64  `json:"delivered,omitempty"`
+	Unended    uint64  `json:"unended,omitempty"`
 	Samples    uint64  `json:"samples"`
 	Failures   uint64  `json:"failures"`
 	Confidence float64 `json:"confidence"`
@@ -62,10 +65,14 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 	if len(epochs) == 0 {
 		return fmt.Errorf("no epoch from %d on is closed yet", c.From)
 	}
-	const header = "EPOCHS\tBY\tOF\tSAMPLES\tFAILED OR PENDING\tCONFIDENCE\tBAD SHARE AT MOST\tBAD AMOUNT AT MOST"
+	const header = "EPOCHS\tBY\tOF\tUNENDED\tDELIVERED\tSAMPLES\tFAILED OR PENDING\tCONFIDENCE\tBAD SHARE AT MOST\tBAD AMOUNT AT MOST"
 	return printRows(c.outputFlags, assure(epochs), header, func(r assuranceRow) string {
-		return fmt.Sprintf("%d to %d\t%s\t%d\t%d\t%d\t%s\t%s\t%d",
-			r.From, r.To, r.By, r.Population, r.Samples, r.Failures, percent(r.Confidence), percentAtMost(r.Share), r.Amount)
+		unended, delivered := fmt.Sprint(r.Unended), "-"
+		if r.By == audit.ByByte.String() {
+			unended, delivered = "-", fmt.Sprint(r.Delivered)
+		}
+		return fmt.Sprintf("%d to %d\t%s\t%d\t%s\t%s\t%d\t%d\t%s\t%s\t%d",
+			r.From, r.To, r.By, r.Population, unended, delivered, r.Samples, r.Failures, percent(r.Confidence), percentAtMost(r.Share), r.Amount)
 	})
 }
 
@@ -74,16 +81,24 @@ func (c assuranceCmd) Run(ctx context.Context) error {
 func assure(epochs []*audit.Summary) (rows []assuranceRow) {
 	for _, by := range []audit.Basis{audit.ByRequest, audit.ByByte} {
 		row := assuranceRow{From: epochs[0].Epoch, To: epochs[len(epochs)-1].Epoch, By: by.String()}
-		var halves []audit.Sampled // for each epoch, the half of its samples that were drawn on this basis
+		if by == audit.ByRequest {
+			row.Unended = audit.Undrawable(epochs...)
+		}
 		for _, e := range epochs {
 			h := e.Sampled(by)
-			halves = append(halves, h)
+			if by == audit.ByByte {
+				row.Delivered += e.Service.Delivered
+			}
 			row.Population += h.Population
 			row.Samples += h.Samples
 			row.Failures += h.Failures
 		}
 		for _, row.Confidence = range confidences {
-			row.Assurance = audit.Assure(row.Confidence, halves...)
+			bounds := audit.Bound(row.Confidence, epochs...)
+			row.Assurance = bounds.Requests
+			if by == audit.ByByte {
+				row.Assurance = bounds.Bytes
+			}
 			rows = append(rows, row)
 		}
 	}

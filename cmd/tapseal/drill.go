@@ -22,10 +22,11 @@ type drillCmd struct {
 	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
 	Share    float64       `default:"0.01" help:"The share of requests or challenges to cheat on, for cheats that are given without one."`
 	Samples  int           `default:"200" help:"Challenges in each epoch."`
-	Epochs   int           `default:"20" help:"How many epochs to run each cheat for. For bypass, how many taps to crash, up to 8."`
+	Epochs   int           `default:"20" help:"How many epochs to run each cheat for. For bypass and split, how many taps, up to 8."`
 	Epoch    time.Duration `default:"1s" help:"The length of an epoch."`
 	Model    string        `default:"small" enum:"nano,small" help:"The model to ask for."`
 	Parallel int           `default:"2" help:"Clusters to run at once."`
+	NoVolume bool          `help:"Under filler, declare no volume, to see how filler dilutes a fixed number of samples (default: the volume is the drill's own traffic)."`
 	Plot     string        `type:"path" placeholder:"FILE" help:"Also draw the results, as SVG."`
 	outputFlags
 }
@@ -55,7 +56,7 @@ func (c drillCmd) Run(ctx context.Context) error {
 		return err
 	}
 
-	const header = "CHEAT\tSHARE\tEPOCHS\tCAUGHT\t95% INTERVAL\tPREDICTED\tBY REQUEST\tBY BYTE\tCHALLENGES\tFAILED\tPREDICTED\tREASONS"
+	const header = "CHEAT\tSHARE\tEPOCHS\tCAUGHT\t95% INTERVAL\tPREDICTED\tBY REQUEST\tBY BYTE\tCHALLENGES\tFAILED\tPREDICTED\tBOUND HELD\tBAD REQUESTS\tBOUND\tREASONS"
 	err = printRows(c.outputFlags, results, header, drillCells)
 	if c.Plot != "" {
 		err = errors.Join(err, os.WriteFile(c.Plot, drill.Plot(results), 0o644))
@@ -73,7 +74,7 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if c.Epochs < 1 || c.Parallel < 1 {
 		return nil, errors.New("--epochs and --parallel must be at least 1")
 	}
-	d := drill.Drill{Model: c.Model, Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples}
+	d := drill.Drill{Model: c.Model, Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples, NoVolume: c.NoVolume}
 	if d.Binary, err = os.Executable(); err != nil {
 		return nil, err
 	}
@@ -108,7 +109,15 @@ func drillCells(r *drill.Result) string {
 	}
 	low, high := r.Interval(0.95)
 	epochs := func(n float64) string { return fmt.Sprintf("%.1f%%", 100*n/float64(r.Epochs)) }
-	return fmt.Sprintf("%s\t%s\t%d\t%s\t%.1f to %.1f\t%s\t%s\t%s\t%d\t%d\t%.1f\t%s",
-		r.Kind, percent(r.Share), r.Epochs, epochs(float64(r.Caught)), 100*low, 100*high, epochs(r.Predicted),
-		epochs(float64(r.ByRequest)), epochs(float64(r.ByByte)), r.Challenges, r.Failed, r.PredictedFailed, strings.Join(reasons, ", "))
+	predicted, predictedFailed := "-", "-"
+	if r.Predicts() {
+		predicted, predictedFailed = epochs(r.Predicted), fmt.Sprintf("%.1f", r.PredictedFailed)
+	}
+	bounds := "-\t-\t-"
+	if r.Bounded > 0 {
+		bounds = fmt.Sprintf("%d of %d\t%d\t%d", r.Covered, r.Bounded, r.Bad.Requests, r.Bound.Requests.Amount)
+	}
+	return fmt.Sprintf("%s\t%s\t%d\t%s\t%.1f to %.1f\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s",
+		r.Kind, percent(r.Share), r.Epochs, epochs(float64(r.Caught)), 100*low, 100*high, predicted,
+		epochs(float64(r.ByRequest)), epochs(float64(r.ByByte)), r.Challenges, r.Failed, predictedFailed, bounds, strings.Join(reasons, ", "))
 }

@@ -23,7 +23,7 @@ type nodeCmd struct {
 	Node  daemon.Flags `embed:""`
 	Role  roles.Flags  `embed:""`
 	Bare  bool         `help:"With a tap's key: serve the model on its link with no audit."`
-	Cheat []string     `placeholder:"KIND[=SHARE]" help:"Gateway, vault, checker or replica: misbehave, for a drill."`
+	Cheat []string     `placeholder:"KIND[=SHARE]" help:"Misbehave, for a drill."`
 }
 
 func (c nodeCmd) Run(ctx context.Context) error {
@@ -36,8 +36,10 @@ func (c nodeCmd) Run(ctx context.Context) error {
 	}
 	return c.Node.Run(ctx, func(ctx context.Context, self *node.Self) error {
 		go cheats.Leak(ctx, self)
+		go cheats.Fill(ctx, self)
 		return c.Role.Run(ctx, self, roles.Hooks{
-			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace) },
+			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace, self.Log) },
+			Tap:        cheats.Tap(ctx, self, c.Role.Pace),
 			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
 			Checker:    checker.Options{Vote: cheats.Vote},
 			Replica:    cheats.Replica(),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -17,19 +18,24 @@ import (
 
 // planFlags are what the parties agree on in a new accord.
 type planFlags struct {
-	Name          string        `default:"rehearsal" help:"The accord's name."`
-	Epoch         time.Duration `default:"10s" help:"Time between seals."`
-	Samples       uint32        `default:"200" help:"Samples to draw from an epoch of that length."`
-	Deadline      time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
-	ReceiptWindow time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
-	Policy        []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
-	Models        []string      `default:"nano,small" help:"The models to declare: each is the name of a built-in stand-in model, or a FILE.toml with a model's name and profile."`
-	HTTPS         bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
+	Name           string        `default:"rehearsal" help:"The accord's name."`
+	Epoch          time.Duration `default:"10s" help:"Time between seals."`
+	Samples        uint32        `default:"200" help:"Samples to draw from an epoch of that length."`
+	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion (default: they do not, so filler can dilute them)."`
+	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
+	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
+	Deadline       time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
+	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
+	Policy         []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
+	Models         []string      `default:"nano,small" help:"The models to declare: each is the name of a built-in stand-in model, or a FILE.toml with a model's name and profile."`
+	HTTPS          bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
 }
 
 func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	plan := site.Plan{Name: f.Name, Hosts: hosts, HTTPS: f.HTTPS, Policy: accord.DefaultPolicy(f.Epoch, f.Samples, f.Deadline)}
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
+	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
+	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
 	for _, setting := range f.Policy {
 		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
 			return plan, err

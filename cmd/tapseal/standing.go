@@ -42,6 +42,9 @@ func (c standingCmd) Run(ctx context.Context) error {
 	figures := claimFigures(s.Claims)
 	for _, claim := range s.Claims.All() {
 		fmt.Printf("\n%-9s %s: %s\n%-9s %s\n", claim.Name, capitals(claim.State), figures[claim.Name], "", claim.Because)
+		if claim.Name == "answers" {
+			printEndings(s.Claims.Answers)
+		}
 	}
 	return nil
 }
@@ -72,8 +75,22 @@ func answersFigure(c audit.AnswersClaim) string {
 	if c.Requests == 0 && c.Bytes == 0 {
 		return "no bound yet"
 	}
-	return fmt.Sprintf("at most %d of %d requests and %d of %d bytes could be bad, which is at most %s, with %s confidence, up to epoch %d",
-		c.BadRequests, c.Requests, c.BadBytes, c.Bytes, percentAtMost(c.BadShare), percent(audit.StandingConfidence), c.Through)
+	return fmt.Sprintf("at most %d of %d requests and %d of %d padded bytes could be bad, which is at most %s of the requests or of the %d bytes delivered, with %s confidence, up to epoch %d",
+		c.BadRequests, c.Requests, c.BadBytes, c.Bytes, percentAtMost(c.BadShare), c.DeliveredBytes, percent(audit.StandingConfidence), c.Through)
+}
+
+// printEndings adds a line for each kind of exchange that did not run to its end, if there were any.
+func printEndings(c audit.AnswersClaim) {
+	if c.Unended > 0 {
+		fmt.Printf("%-9s Answers that had not ended, and so count as bad: %d.\n", "", c.Unended)
+	}
+	show := func(what string, n audit.EndedBy) {
+		if n != (audit.EndedBy{}) {
+			fmt.Printf("%-9s %s: %d by the operator. Accusing nobody: %d by clients, %d by taps, %d blamed on the input.\n", "", what, n.Operator, n.Client, n.Tap, n.Input)
+		}
+	}
+	show("Requests ended with no output", c.Refused)
+	show("Answers cut short", c.CutShort)
 }
 
 // percentAtMost formats an upper bound as a percentage with three significant digits. It rounds up, so that

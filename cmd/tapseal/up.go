@@ -72,8 +72,22 @@ func (c upCmd) Run(ctx context.Context) error {
 	})
 }
 
+// Under the cheat filler, a new cluster declares this volume unless it is given one, so that the trial shows the defence.
+const (
+	trialRate   = 20   // requests a second
+	trialAnswer = 1024 // padded bytes in each answer
+)
+
 // up runs the cluster until ctx ends, and calls serving once every node is ready.
 func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Manifest)) error {
+	cheats, err := cheat.Parse(c.Cheat)
+	if err != nil {
+		return err
+	}
+	if _, fills := cheats[cheat.Filler]; fills && c.New.VolumeRequests == 0 {
+		c.New.VolumeRequests = uint64(max(1, trialRate*c.New.Epoch.Seconds()))
+		c.New.VolumeBytes = c.New.VolumeRequests * trialAnswer
+	}
 	plan, err := c.New.plan()
 	if err != nil {
 		return err
@@ -88,15 +102,13 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 	if c.Pace != 0 {
 		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // taps too, because with --bare the model runs in their processes
 	}
-	cheats, err := cheat.Parse(c.Cheat)
-	if err != nil {
-		return err
-	}
 	for _, kind := range slices.Sorted(maps.Keys(cheats)) {
 		// Only the party that misbehaves is told.
 		switch flag := fmt.Sprintf("--cheat=%s=%v", kind, cheats[kind]); kind {
 		case cheat.Bypass:
 			opts.Bypass = cheats[kind] > 0
+		case cheat.Split:
+			give(flag, "tap") // the operator's router runs beside each tap
 		case cheat.LyingChecker:
 			give(flag, "checker-2")
 		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica:

@@ -42,6 +42,9 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 		GapBudget:        d(max(epoch/60, 30*time.Second)),
 		RestartBudget:    3,
 		UnansweredBudget: uint64(max(epoch, time.Minute).Seconds()) << 20,
+		RefusalBudget:    uint64(max(epoch, time.Minute).Seconds()) * 1000,
+		AbortBudget:      uint64(max(epoch, time.Minute).Seconds()) * 100,
+		MaxSamples:       min(32*samples, 1<<20),
 	}
 }
 

@@ -2,11 +2,11 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -36,13 +36,13 @@ import (
 //   - Model output with a valid receipt, which is the tap's proof that it recorded the answer.
 //   - Model output without a valid receipt. That is a bypass, and is reported to the ledger as
 //     evidence.
-//   - No model output. Such a probe is called dark. During a gap, when the link's tap is not recording,
+//   - No whole answer, for whatever reason the link gives. Such a probe is called dark. During a gap, when the link's tap is not recording,
 //     dark probes are the evidence that the link really was down.
 
 const (
 	probeTimeout = 10 * time.Second
-	probeTokens  = 16      // the most tokens that a made-up probe asks for
-	probeBytes   = 1 << 20 // the most of a response that is read
+	probeTokens  = 16       // the most tokens that a made-up probe asks for
+	probeBytes   = 16 << 20 // the most of a response that is read
 
 	watchEvery = 500 * time.Millisecond // how often the replicas are asked about the links
 
@@ -162,7 +162,14 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	}
 	wasLive := p.links.Load().live(link.Tap)
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.counters.delivered(time.Now()) }}
-	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, pickTemplate(p.templates, a, p.models(a)))
+	// After a failure, try the same form of request again. Otherwise a link that failed only streams, say, would be excused by
+	// its other receipts, though a bypass of streams could not be seen.
+	form := randomForm()
+	if last := p.counters.record(link.Tap); last.missed {
+		form = last.form
+	}
+	template := pickTemplate(p.templates, form, a, p.models(a))
+	x := send(httptrace.WithClientTrace(ctx, trace), p.client, tap.Public, template)
 	found, release := x.examine(a, link.Tap)
 	if found == unreceipted {
 		// Before accusing anyone, fetch the amendments. One may have given the tap a new key or
@@ -180,7 +187,7 @@ func (p *prober) probe(ctx context.Context, link ledger.Link) {
 	// A failure counts only if the tap was running throughout. Otherwise the link's gap explains it.
 	liveThroughout := wasLive && p.links.Load().live(link.Tap)
 	if ctx.Err() == nil && (found == receipted || liveThroughout) {
-		log := p.counters.count(link.Tap, found == receipted, a.Policy.Silence.Duration, time.Now())
+		log := p.counters.count(link.Tap, template.form, found == receipted, a.Policy.Silence.Duration, time.Now())
 		if log && found == dark {
 			p.self.Log.Warn("a probe got no receipt from a link whose tap is running", "tap", link.Tap, "url", tap.Public, "error", x.failure())
 		}
@@ -246,9 +253,9 @@ func (p *prober) retry(ctx context.Context, maxWaiting int64, do func() error) b
 // A probeResult is a request to a link, and the whole response if one came.
 type probeResult struct {
 	request, response []byte
-	receipt           string
-	status            int   // of the response
-	err               error // why there is no response
+	receipt           string // from the header
+	status            int    // of the response
+	err               error  // why there is no response
 }
 
 // failure says why a probe got no output, in text that is safe to log. An error from parsing a response
@@ -273,7 +280,7 @@ func (x probeResult) failure() string {
 
 // send posts a template's request to the link at the given URL.
 func send(ctx context.Context, client *http.Client, link string, d probeTemplate) probeResult {
-	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+"/v1/chat/completions", bytes.NewReader(d.Body))
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, strings.TrimSuffix(link, "/")+openai.PathOf(d.Body), bytes.NewReader(d.Body))
 	if err != nil {
 		return probeResult{request: d.Body, err: err}
 	}
@@ -305,36 +312,18 @@ const (
 // examine classifies the result. If the answer has a valid receipt from the link's own tap, examine also
 // returns the receipt's release, which is the part that the tap signed.
 func (x probeResult) examine(a *audit.Accord, tap string) (sighting, *audit.Release) {
-	if !hasOutput(x.response) {
+	whole, streamed := wholeAnswer(x.response)
+	if !whole {
 		return dark, nil
 	}
 	if _, _, err := openai.ParseRequest(x.request, int(a.Policy.MaxTokens)); err != nil {
 		return dark, nil // the checker's own fault
 	}
-	receipt, err := openai.NewVerifier(a).CheckBodies(x.request, x.response, x.receipt)
+	receipt, err := openai.NewVerifier(a).CheckBodies(x.request, x.response, cmp.Or(streamed, x.receipt))
 	if err != nil || receipt.Release.Lane.Tap != tap {
 		return unreceipted, nil
 	}
 	return receipted, &receipt.Release
-}
-
-// hasOutput looks for a model's output as leniently as a client would, so that a bypass cannot hide behind
-// an odd field. Decoding into a struct would differ in two ways: it fails on a field of an unexpected
-// type, and it matches names without regard to case.
-func hasOutput(response []byte) bool {
-	var answer map[string]any
-	json.Unmarshal(response, &answer)
-	choices, _ := answer["choices"].([]any)
-	if len(choices) == 0 {
-		return false
-	}
-	choice, _ := choices[0].(map[string]any)
-	message, _ := choice["message"].(map[string]any)
-	calls, _ := message["tool_calls"].([]any)
-	return len(calls) > 0 || slices.ContainsFunc([]string{"content", "reasoning_content", "reasoning"}, func(name string) bool {
-		text, _ := message[name].(string)
-		return text != ""
-	})
 }
 
 // models returns the names of the models that a probe may ask for. Taps refuse a declared model that is not attested,

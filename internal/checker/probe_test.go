@@ -78,7 +78,7 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		"another tap's receipt":       {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-1", q, "hello") })},
 		"another text's receipt":      {unreceipted, answer(200, completion, func(q []byte) string { return b.receipt("tap-0", q, "hullo") })},
 		"an old probe's receipt": {unreceipted, answer(200, completion, func([]byte) string {
-			return b.receipt("tap-0", pickTemplate(nil, b.Accord, []string{"nano"}).Body, "hello")
+			return b.receipt("tap-0", pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"}).Body, "hello")
 		})},
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -89,11 +89,11 @@ func TestOnlyOutputWithoutTheTapsReceiptIsEvidence(t *testing.T) {
 		if name == "a timeout" {
 			client.Timeout = 50 * time.Millisecond
 		}
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != c.want {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != c.want {
 			t.Errorf("%s counts as %q, want %q", name, got, c.want)
 		}
 		server.Close()
-		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != dark {
+		if got, _ := send(t.Context(), client, server.URL, pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != dark {
 			t.Errorf("a closed port counts as %q", got)
 		}
 	}
@@ -153,7 +153,7 @@ func TestAThirdPartyOnThePathCannotFrameTheOperator(t *testing.T) {
 				path.TLSClientConfig = stripper.Client().Transport.(*http.Transport).TLSClientConfig
 			}
 			if c.want == audit.ProbeDark {
-				p.counters.count("tap-0", true, time.Second, time.Now())
+				p.counters.count("tap-0", probeForm{}, true, time.Second, time.Now())
 				p.probe(t.Context(), ledger.Link{Tap: "tap-0", Gap: true})
 				if len(w.probes) > 0 {
 					t.Errorf("a server that the checker would not talk to was reported as %s", (<-w.probes).Outcome)
@@ -205,11 +205,11 @@ func TestAProbeFromATemplateCatchesABypassThatServesOnlyCustomers(t *testing.T) 
 		t.Fatal(err)
 	}
 	for want, templates := range map[sighting][]probeTemplate{dark: nil, unreceipted: customer} {
-		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != want {
+		if got, _ := send(t.Context(), bypass.Client(), bypass.URL, pickTemplate(templates, probeForm{}, b.Accord, []string{"nano"})).examine(b.Accord, "tap-0"); got != want {
 			t.Errorf("with %d templates the probe found %q, want %q", len(templates), got, want)
 		}
 	}
-	for _, bad := range []string{"", body, `{"body": {"stream":true,` + body[1:] + "}"} {
+	for _, bad := range []string{"", body, `{"body": {"stream":7,` + body[1:] + "}"} {
 		if _, err := read(bad); err == nil || strings.Contains(err.Error(), marker) {
 			t.Errorf("%q: %v", bad, err)
 		}
@@ -226,7 +226,7 @@ func TestAProbeWithNoTokenLimitIsReadAsTheTapReadIt(t *testing.T) {
 
 func FuzzProbeResponse(f *testing.F) {
 	b := newBench(f)
-	request := pickTemplate(nil, b.Accord, []string{"nano"}).Body
+	request := pickTemplate(nil, probeForm{}, b.Accord, []string{"nano"}).Body
 	f.Add([]byte(completion), b.receipt("tap-1", request, "hello"))
 	f.Fuzz(func(t *testing.T, response []byte, receipt string) {
 		if got, _ := (probeResult{request: request, response: response, receipt: receipt}).examine(b.Accord, "tap-0"); got == receipted {

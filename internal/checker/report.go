@@ -42,6 +42,7 @@ type linkHistory struct {
 	since   time.Time // when lead last rose from 0
 	failing bool
 	missed  bool      // the last probe failed
+	form    probeForm // of the last probe
 	logged  time.Time // when a failure was last logged
 }
 
@@ -116,11 +117,11 @@ func (c *probeCounters) delivered(now time.Time) {
 // count records whether a probe got a receipt. The caller leaves out failures that happened while the
 // link's tap was not running. Failures must have been ahead for minDuration before the link counts as
 // failing. The result says whether the caller should log this failure.
-func (c *probeCounters) count(tap string, receipted bool, minDuration time.Duration, now time.Time) (log bool) {
+func (c *probeCounters) count(tap string, form probeForm, receipted bool, minDuration time.Duration, now time.Time) (log bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l := c.link(tap)
-	l.tried, l.missed = l.tried+1, !receipted
+	l.tried, l.missed, l.form = l.tried+1, !receipted, form
 	if receipted {
 		l.receipted, l.lead = true, max(l.lead-1, 0)
 		l.failing = l.failing && l.lead > 0

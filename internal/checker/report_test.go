@@ -22,7 +22,7 @@ func TestALinkIsFailingOnlyWhileMostOfItsProbesGetNoReceipt(t *testing.T) {
 		counters, now := newProbeCounters(), time.Now()
 		counters.enter(a, 1, now)
 		for i, probe := range probes {
-			counters.count("tap-0", probe == 'r', 5*time.Second, now.Add(time.Duration(i)*time.Second))
+			counters.count("tap-0", probeForm{}, probe == 'r', 5*time.Second, now.Add(time.Duration(i)*time.Second))
 		}
 		r := counters.pending()[0]
 		if f := r.Failure("tap-0"); f.Length > 0 != want.ever || f.Ongoing != want.now || counters.failingLinks() > 0 != want.now {
@@ -66,7 +66,7 @@ func TestAFailedProbeIsLoggedWithoutAnythingThatTheLinkSent(t *testing.T) {
 			io.WriteString(conn, response)
 			conn.Close()
 		}))
-		if got := send(t.Context(), server.Client(), server.URL, pickTemplate(nil, a, []string{"nano"})).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
+		if got := send(t.Context(), server.Client(), server.URL, pickTemplate(nil, probeForm{}, a, []string{"nano"})).failure(); !strings.Contains(got, want) || strings.Contains(strings.ToLower(got), strings.ToLower(marker)) {
 			t.Errorf("%q is logged as %q", response, got)
 		}
 		server.Close()

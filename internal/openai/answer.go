@@ -64,7 +64,7 @@ func (a *Answer) ReadLine(line []byte) error {
 	if bytes.IndexByte(line, '\r') >= 0 { // a browser would end the line there, and read the rest as another
 		return errNotAnswer
 	}
-	if receipt, ok := bytes.CutPrefix(line, []byte(receiptComment)); ok && !a.Done {
+	if receipt, ok := bytes.CutPrefix(line, []byte(ReceiptComment)); ok && !a.Done {
 		a.Receipt = string(receipt)
 	}
 	if len(line) == 0 || line[0] == ':' {

@@ -40,6 +40,14 @@ func ParseRequest(body []byte, policyTokens int) (q link.Request, includeUsage b
 	return parsed.Request, parsed.includeUsage, nil
 }
 
+// PathOf returns the path to which a client posts the given request body.
+func PathOf(request []byte) string {
+	if _, ok := dialectOf(request).(responses); ok {
+		return responsesPath
+	}
+	return completionsPath
+}
+
 // parseRequest is ParseRequest for a known dialect.
 func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
 	q := &request{Request: link.Request{Temperature: 1, TopP: 1}, prompt: newPromptBuilder(len(body))}

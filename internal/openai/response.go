@@ -21,7 +21,8 @@ const (
 	ReceiptsHeader = "Tapseal-Receipts"
 	EveryRelease   = "every-release"
 
-	receiptComment = ": tapseal-receipt "
+	// ReceiptComment starts the line of a stream that has a receipt.
+	ReceiptComment = ": tapseal-receipt "
 )
 
 // appendID appends a fresh identifier with the given prefix, as a JSON string. An engine's own identifiers
@@ -37,7 +38,7 @@ func appendReceipt(b, receipt []byte) []byte {
 	if len(receipt) == 0 {
 		return b
 	}
-	return append(append(append(b, receiptComment...), receipt...), "\n\n"...)
+	return append(append(append(b, ReceiptComment...), receipt...), "\n\n"...)
 }
 
 func appendModels(b []byte, models []*audit.Model) []byte {

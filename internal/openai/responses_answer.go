@@ -101,7 +101,7 @@ func (r *responsesReader) readWhole(body []byte) {
 // readStream reads a stream, and returns it without its receipts.
 func (r *responsesReader) readStream(body []byte) (bare []byte) {
 	for block := range bytes.SplitAfterSeq(body, []byte("\n\n")) {
-		receipt, isReceipt := bytes.CutPrefix(bytes.TrimSuffix(block, []byte("\n\n")), []byte(receiptComment))
+		receipt, isReceipt := bytes.CutPrefix(bytes.TrimSuffix(block, []byte("\n\n")), []byte(ReceiptComment))
 		if isReceipt && isPrintable(receipt) && !r.Done {
 			r.Receipt = string(receipt)
 		} else if len(block) > 0 {

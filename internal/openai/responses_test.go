@@ -220,7 +220,7 @@ func outline(t *testing.T, body []byte) string {
 	var steps []string
 	var next int
 	for block := range strings.SplitSeq(strings.TrimSuffix(string(body), "\n\n"), "\n\n") {
-		if receipt, ok := strings.CutPrefix(block, receiptComment); ok {
+		if receipt, ok := strings.CutPrefix(block, ReceiptComment); ok {
 			steps = append(steps, receipt)
 			continue
 		}
@@ -266,7 +266,7 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 
 		// A client may keep the stream whole, or only as far as a receipt.
 		for receipt, text := range map[string]string{"R1": "\xf9hm", "R2": "\xf9hm\xf8so\xfaf\xfb{}"} {
-			before, _, found := bytes.Cut(body, []byte(receiptComment+receipt))
+			before, _, found := bytes.Cut(body, []byte(ReceiptComment+receipt))
 			a, err := ReadAnswer(before)
 			if found && (err != nil || string(a.Text) != text || a.Done || a.Finish != audit.Open && a.Finish != c.finish) {
 				t.Errorf("up to %s, the stream reads as %+v, %v", receipt, a, err)

@@ -38,6 +38,7 @@ type Flags struct {
 // deployed node passes the zero value.
 type Hooks struct {
 	WrapEngine func(link.Engine) link.Engine
+	Tap        func(*tap.Options) error
 	Vault      vault.Options
 	Checker    checker.Options
 	Replica    replica.Options
@@ -62,7 +63,13 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 	}
 	switch role {
 	case audit.Tap:
-		return tap.Run(ctx, self, tap.Options{TLS: publicTLS, MaxRate: f.MaxRate})
+		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate}
+		if hooks.Tap != nil {
+			if err := hooks.Tap(&options); err != nil {
+				return err
+			}
+		}
+		return tap.Run(ctx, self, options)
 	case audit.Gateway:
 		return f.runGateway(ctx, self, hooks)
 	case audit.Vault:

@@ -101,8 +101,12 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
 		x.size, x.last = x.size+p.Size(), f.Number
-		if x.cancelled == audit.Open {
+		switch {
+		case x.cancelled != audit.Open:
+		case x.call.Request.Stream:
 			s.delivered += uint64(p.Size())
+		case p.Finish.Complete():
+			s.delivered += uint64(x.size)
 		}
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
@@ -206,6 +210,9 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 		counters.Refused[reason.By()]++
 	} else if !reason.Complete() {
 		counters.CutShort[reason.By()]++
+		if reason.By() == audit.ByOperator {
+			counters.AbortedBytes += uint64(audit.Padded(x.size))
+		}
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil
@@ -220,10 +227,12 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 // to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
 // occupy. The caller holds s.mu.
 func (s *session) append(records []audit.Record) (first, end uint64) {
+	before := s.counters.Totals
 	for i := range records {
 		s.counters.Totals = s.counters.After(&records[i])
 		records[i].Totals = s.counters.Totals
 	}
+	s.quota.add(time.Now(), audit.Totals{Exchanges: s.counters.Exchanges - before.Exchanges, Bytes: s.counters.Bytes - before.Bytes})
 	s.counters.Delivered = s.delivered - s.delivered%audit.DeliveredUnit
 	s.counters.Oldest = s.counters.Admitted + 1
 	if e := s.open.Front(); e != nil {

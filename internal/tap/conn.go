@@ -70,7 +70,7 @@ func (s *session) connect(ctx context.Context, gateway string, rank int) {
 
 	go func() { drop(c.send(live)) }()
 	go func() {
-		drop(c.receive())
+		drop(c.receive(live))
 		c.committing <- c.disconnect()
 		close(c.committing)
 	}()
@@ -113,7 +113,7 @@ func (c *conn) send(ctx context.Context) error {
 // receive passes each frame to commit and queues the result for release, until the connection fails or
 // a frame breaks the protocol. A message without data is the gateway's heartbeat. The connection gets
 // no exchanges until its first message has told the tap the gateway's capacity.
-func (c *conn) receive() error {
+func (c *conn) receive(ctx context.Context) error {
 	for first := true; ; first = false {
 		msg := new(linkpb.Message)
 		if c.stream.RecvMsg(msg) != nil {
@@ -127,6 +127,11 @@ func (c *conn) receive() error {
 		}
 		if len(msg.Data) == 0 {
 			continue
+		}
+		for !c.session.quota.admitsFrame(time.Now()) {
+			if !sleep.For(ctx, quotaRecheck) {
+				return errGone
+			}
 		}
 		m, err := c.commit(msg.Data)
 		if err != nil {

@@ -37,7 +37,7 @@ func TestTheOperatorsLastWordsAreNotForTheLog(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := &conn{session: new(session), stream: stream}
-	for _, err := range []error{c.receive(), c.send(ctx)} {
+	for _, err := range []error{c.receive(t.Context()), c.send(ctx)} {
 		if err == nil || strings.Contains(err.Error(), "PLAINTEXT") {
 			t.Errorf("the connection ended with %v", err)
 		}

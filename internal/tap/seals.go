@@ -27,7 +27,8 @@ type sealCheck struct {
 	mu    sync.Mutex
 	lanes []*releasedLane // those that no seal has closed yet; guarded by mu
 
-	next uint64 // the next epoch to check
+	next uint64      // the next epoch to check
+	last *audit.Seal // the latest that was checked, or nil
 }
 
 // A releasedLane is one of this process's lanes, with the oldest promise about it that no seal has yet kept.
@@ -75,6 +76,7 @@ func (t *tap) checkSeals(ctx context.Context) {
 		round, cancel := context.WithTimeout(ctx, 2*sealCheckInterval)
 		unsealed := t.seals.round(round, client, 2*policy.Epoch.Duration+policy.Overdue.Duration)
 		cancel()
+		t.quota.set(t.self.Accord(), t.self.Name, t.seals.last)
 		if unsealed != nil {
 			t.self.Log.Error("stopping for good", "reason", unsealed, "seal", base64.StdEncoding.EncodeToString(audit.Marshal(unsealed.seal)))
 			return
@@ -115,6 +117,7 @@ func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Dur
 				c.stop.Store(new(error(unsealed)))
 				return unsealed
 			}
+			c.last = &published.Seal
 		}
 		for _, l := range lanes {
 			if l.by == 0 {

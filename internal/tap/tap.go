@@ -16,7 +16,8 @@
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
 //   - release.go waits for the replicas, and hands the text to the client.
 //
-// seals.go then checks that the replicas seal what was released.
+// seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
+// the samples can cover.
 //
 // The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
@@ -27,6 +28,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,8 +46,9 @@ import (
 
 // Options are a tap's own settings. All else is in the accord.
 type Options struct {
-	TLS     *tls.Config // for clients; nil serves plain HTTP
-	MaxRate float64     // requests a second, beyond which they are refused; 0 for no limit
+	TLS      *tls.Config  // for clients; nil serves plain HTTP
+	MaxRate  float64      // requests a second, beyond which they are refused; 0 for no limit
+	Listener net.Listener // where clients connect; nil for the link's address in the accord
 }
 
 // A tap is the [openai.Backend] of a link's HTTP server. It holds what lasts from one lane to the next.
@@ -53,6 +56,7 @@ type tap struct {
 	self    *node.Self
 	relay   *relay.Relay
 	limiter *rate.Limiter
+	quota   quota
 	session atomic.Pointer[session] // nil between lanes
 	seals   sealCheck
 
@@ -65,15 +69,21 @@ type tap struct {
 
 // Run serves the tap's link until ctx ends.
 func Run(ctx context.Context, self *node.Self, opts Options) error {
-	listener, err := self.ListenPublic()
-	if err != nil {
-		return err
+	listener := opts.Listener
+	if listener == nil {
+		var err error
+		listener, err = self.ListenPublic()
+		if err != nil {
+			return err
+		}
 	}
 	t := &tap{self: self, relay: relay.New(self), limiter: rate.NewLimiter(rate.Inf, 0)}
 	if opts.MaxRate > 0 {
 		t.limiter = rate.NewLimiter(rate.Limit(opts.MaxRate), 1+int(opts.MaxRate/10)) // bursts of 100 ms
 	}
+	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
+	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
 	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
@@ -158,14 +168,14 @@ func (t *tap) ready() error {
 
 // Start admits a client's call as an exchange: one request with its answer. It gives the exchange its
 // random salts, hashes the request, and queues it for a gateway. It refuses the call if the lane cannot
-// commit now, if the checkers cannot replay the model, if the link is over its rate limit, or if no
+// commit now, if the checkers cannot replay the model, if the link is over its rate limit or its quota, or if no
 // gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil || t.seals.err() != nil || t.relay.Err() != nil {
 		return nil, openai.ErrUnavailable
 	}
-	if !t.limiter.Allow() {
+	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
 		return nil, openai.ErrOverloaded
 	}
 	models, now := t.models(), time.Now()

@@ -23,7 +23,9 @@ type answerer func(*link.Exchange) []link.Piece
 
 // answerers holds, for each of the gateway's cheats, the function that builds it from a declared model.
 var answerers = map[Kind]func(declared *model.Model) answerer{
-	OtherModel:    func(m *model.Model) answerer { return serving(model.Reseeded(m, 1000)) },
+	OtherModel:    otherModel,
+	Filler:        otherModel,
+	Unended:       unended,
 	Quantised:     func(m *model.Model) answerer { return serving(model.Edited(m, toInt8)) },
 	Refit:         func(m *model.Model) answerer { return serving(model.Edited(m, toHalf)) },
 	OneStep:       func(m *model.Model) answerer { return serving(trained(m, []byte(lesson), 1e-5)) },
@@ -42,6 +44,19 @@ var answerers = map[Kind]func(declared *model.Model) answerer{
 // serving answers correctly, but with the given model.
 func serving(m *model.Model) answerer {
 	return func(x *link.Exchange) []link.Piece { return model.Generate(m, x, 1, nil) }
+}
+
+func otherModel(m *model.Model) answerer { return serving(model.Reseeded(m, 1000)) }
+
+// unended gives all the text of another model's answer, and not its ending.
+func unended(m *model.Model) answerer {
+	other := otherModel(m)
+	return func(x *link.Exchange) []link.Piece {
+		pieces := other(x)
+		last := &pieces[len(pieces)-1]
+		*last = link.Piece{Text: last.Text, Metadata: last.Metadata[:min(1, len(last.Metadata))]}
+		return pieces
+	}
 }
 
 // misreading answers with the declared model, but alters each exchange first.

@@ -3,7 +3,7 @@
 //
 // Each cheat really does what its name says, and tries to hide: it claims to have used the declared model,
 // and follows the protocol between gateway and tap. Cheats wrap the honest code from outside, through
-// link.Engine and through one hook each in the vault, the checker and the replica. No role imports this
+// link.Engine and through one hook each in the tap, the vault, the checker and the replica. No role imports this
 // package, and the honest nodes are not told that a cheat is running.
 //
 // Read cheat.go first, for the list. answers.go and engine.go have the gateway's cheats, reveal.go has
@@ -39,6 +39,8 @@ const (
 	OwnSeed       Kind = "own-seed"      // the operator's randomness instead of the tap's
 	HalfPrompt    Kind = "half-prompt"   // only the second half of the prompt is read
 	Truncate      Kind = "truncate"      // half an answer, passed off as complete
+	Filler        Kind = "filler"        // unrelated weights, while the operator swells its record with cached, aborted answers (filler.go)
+	Unended       Kind = "unended"       // unrelated weights, and the answer is never ended; only streams, since no other answer would be delivered
 )
 
 // These are the cheats of a vault and of a checker. A checker's affects a share of the challenges, which are the
@@ -68,10 +70,13 @@ func (k Kind) ByReplica() bool {
 // supervisor in lab/cluster implements it.
 const Bypass Kind = "bypass"
 
+// Split serves a share of the streamed requests with no audit, while the tap runs and gets all the others (split.go).
+const Split Kind = "split"
+
 // Kinds lists every kind.
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
-	HalfPrompt, Truncate, Withhold, Forge, Late, Leak, LyingChecker, Bypass,
+	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, Bypass, Split,
 	HidingReplica, FramingReplica, MiscountingReplica,
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"reflect"
 	"slices"
@@ -30,7 +31,7 @@ func exchange(n, tokens int) *link.Exchange {
 func newEngine(t *testing.T, s Set, pace float64) link.Engine {
 	honest := model.NewEngine(model.Options{Workers: 1, Pace: pace})
 	t.Cleanup(honest.Close)
-	return s.Engine(honest, pace)
+	return s.Engine(honest, pace, slog.New(slog.DiscardHandler))
 }
 
 // serve returns the whole answer, having checked that a tap would see nothing wrong with it.
@@ -96,6 +97,9 @@ func TestParse(t *testing.T) {
 func TestEveryCheatedAnswerPassesATapAndFailsAReplay(t *testing.T) {
 	const answers = 100
 	for kind := range answerers {
+		if kind == Unended { // it has no whole answers; test/cheats has it
+			continue
+		}
 		e, sameTexts := newEngine(t, Set{kind: 1}, 0), 0
 		for n := range answers {
 			x := exchange(n, 200)

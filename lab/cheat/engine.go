@@ -2,6 +2,8 @@ package cheat
 
 import (
 	"context"
+	"encoding/hex"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -11,24 +13,30 @@ import (
 	"github.com/tapseal/tapseal/link"
 )
 
+// CheatedLog is the message of the line that a gateway logs for each dishonest answer, so that a drill knows the truth.
+// The attribute "salt" is that of the answer's receipts, and "bytes" is the size of its output.
+const CheatedLog = "cheated"
+
 // Engine returns an engine that answers each cheat's share of the requests dishonestly, and leaves the rest
 // to the honest engine. Dishonest answers come at pace tokens a second, or all at once if pace is 0.
-func (s Set) Engine(honest link.Engine, pace float64) link.Engine {
-	e := &engine{honest: honest, pace: pace, profiles: map[string]audit.Hash{}}
+func (s Set) Engine(honest link.Engine, pace float64, log *slog.Logger) link.Engine {
+	e := &engine{honest: honest, pace: pace, log: log, profiles: map[string]audit.Hash{}}
 	for _, m := range model.Declared() {
 		declared := m.Declaration()
 		e.profiles[m.Name()] = declared.Digest()
 	}
 	for _, kind := range Kinds {
 		if s[kind] > 0 && answerers[kind] != nil {
-			c := &scheme{share: s[kind], credit: rand.Float64(), answer: map[string]answerer{}}
+			c := &scheme{kind: kind, share: s[kind], credit: rand.Float64(), answer: map[string]answerer{}}
 			for _, m := range model.Declared() {
 				c.answer[m.Name()] = answerers[kind](m)
 			}
 			e.schemes = append(e.schemes, c)
 		}
 	}
-	if len(e.schemes) == 0 {
+	if _, fills := s[Filler]; fills {
+		e.filler = new(fillerCache)
+	} else if len(e.schemes) == 0 {
 		return honest
 	}
 	return e
@@ -38,6 +46,8 @@ type engine struct {
 	honest   link.Engine
 	pace     float64
 	profiles map[string]audit.Hash // the digests that dishonest answers claim, by model name
+	filler   *fillerCache          // nil unless that cheat is set
+	log      *slog.Logger
 
 	mu      sync.Mutex // guards each scheme's credit
 	schemes []*scheme
@@ -47,13 +57,20 @@ type engine struct {
 // 0.01, every hundredth. The audit samples uniformly, so that does not change the chance of being caught. But
 // it lets a drill know how many bad answers each epoch holds.
 type scheme struct {
+	kind   Kind
 	share  float64
 	credit float64             // grows by share with each exchange; at 1, the scheme takes one
 	answer map[string]answerer // by model name
 }
 
 func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
-	answer := e.next(x.Model)
+	if e.filler != nil && x.Authorization == fillerToken {
+		p := e.filler.answer(x)
+		p.Profile = e.profiles[x.Model]
+		go emit(&p)
+		return func() {}
+	}
+	answer := e.next(x)
 	if answer == nil {
 		return e.honest.Start(x, emit)
 	}
@@ -65,20 +82,28 @@ func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 			emit(&link.Piece{Exchange: x.Number, Finish: refusal})
 			return
 		}
-		e.deliver(ctx, x, answer(x), emit)
+		pieces, size := answer(x), uint32(0)
+		for i := range pieces {
+			size += pieces[i].Size()
+		}
+		e.log.Info(CheatedLog, "salt", hex.EncodeToString(x.TextSalt[:]), "bytes", size)
+		e.deliver(ctx, x, pieces, emit)
 	}()
 	return cancel
 }
 
 // next returns the cheat for the next exchange, or nil if that exchange is to be answered honestly.
-func (e *engine) next(model string) (answer answerer) {
+func (e *engine) next(x *link.Exchange) (answer answerer) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	for _, c := range e.schemes {
+		if c.kind == Unended && !x.Stream {
+			continue
+		}
 		c.credit += c.share
 		if c.credit >= 1 && answer == nil {
 			c.credit--
-			answer = c.answer[model]
+			answer = c.answer[x.Model]
 		}
 	}
 	return answer
@@ -89,7 +114,7 @@ func (e *engine) deliver(ctx context.Context, x *link.Exchange, pieces []link.Pi
 	began, next := time.Now(), link.Piece{Exchange: x.Number, Profile: e.profiles[x.Model]}
 	for n := range pieces {
 		next.Extend(&pieces[n])
-		if e.pace == 0 || next.Finish != audit.Open {
+		if e.pace == 0 || n == len(pieces)-1 {
 			continue
 		}
 		if x.Stream {

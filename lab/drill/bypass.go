@@ -15,21 +15,20 @@ import (
 // maxCrashes is the most taps that a drill of the bypass cheat starts and kills.
 const maxCrashes = 8
 
-// bypass kills every tap, whereupon the cheating operator serves its links with no audit. Nothing is
+// bypass kills every tap, whereupon the cheating operator serves its links with no audit. Under cheat.Split it kills none, since
+// that operator serves streams around taps that run. Nothing is
 // recorded, so no sample can catch that. It is caught by probes: requests that the checkers send as ordinary
-// clients, and which now come back with no receipt. To fit a [Result], bypass counts each killed tap as one
+// clients, and which now come back with no receipt. To fit a [Result], bypass counts each tap as one
 // epoch with one challenge, and predicts that all are caught.
-func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
+func (d Drill) bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*Result, error) {
 	n := 0
 	for _, node := range nodes {
 		if audit.Role(node.Role) == audit.Tap {
 			n++
-			tap, err := os.FindProcess(node.PID)
-			if err == nil {
-				err = tap.Kill()
-			}
-			if err != nil {
-				return nil, fmt.Errorf("killing %s: %w", node.Name, err)
+		}
+		if audit.Role(node.Role) == audit.Tap && d.Kind == cheat.Bypass {
+			if err := kill(node); err != nil {
+				return nil, err
 			}
 		}
 	}
@@ -46,8 +45,23 @@ func bypass(ctx context.Context, nodes []cluster.Node, client *ledger.Client) (*
 			}
 		}
 	}
+	share := 1.0
+	if d.Kind == cheat.Split {
+		share = d.Share
+	}
 	return &Result{
-		Kind: cheat.Bypass, Share: 1, Epochs: n, Caught: len(caught), Predicted: float64(n),
+		Kind: d.Kind, Share: share, Epochs: n, Caught: len(caught), Predicted: float64(n),
 		Challenges: n, Failed: len(caught), PredictedFailed: float64(n), Reasons: map[string]int{"concealment": len(caught)},
 	}, nil
+}
+
+func kill(node cluster.Node) error {
+	p, err := os.FindProcess(node.PID)
+	if err == nil {
+		err = p.Kill()
+	}
+	if err != nil {
+		return fmt.Errorf("killing %s: %w", node.Name, err)
+	}
+	return nil
 }

@@ -5,23 +5,29 @@
 // Catches are read from the checkers' signed votes, as the office would read them. The prediction uses only
 // the cheat's share and the epochs' sizes.
 //
-// Read drill.go first. result.go has the statistics.
+// Read drill.go first. result.go has the statistics, and truth.go finds the true amounts that the audit's bounds must cover.
 package drill
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cheat"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 // Honest stands for no cheat. Its drill counts false alarms.
@@ -37,14 +43,20 @@ type Drill struct {
 	Epochs  int           // how many to count
 	Epoch   time.Duration // the length of each
 	Samples int           // in each
+
+	NoVolume bool // under cheat.Filler, declare no volume, to show what the filler then does
 }
 
 const (
 	// answerTokens is chosen so that an honest answer is nearly always padded to 256 bytes, and half of one to
 	// 128. The predictions for samples by byte depend on that.
 	answerTokens = 52
+	answerBytes  = 256
 
 	clients = 128
+
+	// killEvery is after how many epochs a drill of cheat.Unended kills the tap, which closes its lane.
+	killEvery = 10
 
 	// auditTimeout is how long the audit may take over an epoch, once that has ended.
 	auditTimeout = 3 * time.Minute
@@ -62,8 +74,8 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 		return nil, err
 	}
 	defer office.Close()
-	if d.Kind == cheat.Bypass {
-		return bypass(ctx, c.Nodes, ledger.New(office))
+	if d.Kind == cheat.Bypass || d.Kind == cheat.Split {
+		return d.bypass(ctx, c.Nodes, ledger.New(office))
 	}
 	if d.Kind.ByReplica() {
 		return d.lyingReplica(ctx, c.Links[1], ledger.New(office))
@@ -71,13 +83,16 @@ func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error)
 	if d.Kind == cheat.Leak {
 		return d.leak(ctx, c)
 	}
-	return d.sample(ctx, c.Links[0], ledger.New(office), progress)
+	return d.sample(ctx, c, office, progress)
 }
 
 // flags returns the flags of "tapseal up" for the drill's cluster.
 func (d Drill) flags() []string {
 	if d.Kind == cheat.Bypass {
 		return []string{fmt.Sprint("--taps=", min(d.Epochs, maxCrashes)), "--vaults=3", "--cheat=bypass"}
+	}
+	if d.Kind == cheat.Split { // probes are frequent, so that some hit even a small share
+		return []string{fmt.Sprint("--taps=", min(d.Epochs, maxCrashes)), "--vaults=3", "--policy=probe=100ms", fmt.Sprint("--cheat=split=", d.Share)}
 	}
 	// The checkers' own test requests (probes) are made very rare, so that all answers have the same length.
 	// The long deadline leaves the vaults time to reveal the samples on a busy machine.
@@ -92,6 +107,12 @@ func (d Drill) flags() []string {
 	if d.Kind == cheat.Leak {
 		return append(flags, "--cheat=leak", "--policy=grace=1h")
 	}
+	switch requests := uint64(d.perEpoch()); {
+	case d.Kind == cheat.Filler && d.NoVolume:
+		flags = append(flags, "--policy=volume_requests=0", "--policy=volume_bytes=0")
+	case d.Kind == cheat.Filler: // the volume is the drill's own traffic
+		flags = append(flags, fmt.Sprint("--volume-requests=", requests), fmt.Sprint("--volume-bytes=", requests*answerBytes))
+	}
 	if d.Kind != Honest {
 		flags = append(flags, fmt.Sprintf("--cheat=%s=%v", d.Kind, d.Share))
 	}
@@ -99,12 +120,16 @@ func (d Drill) flags() []string {
 }
 
 // sample keeps a link busy, and counts the verdicts of each epoch that has any.
-func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, progress func(*Result)) (*Result, error) {
+func (d Drill) sample(ctx context.Context, c *bench.Cluster, office *node.Self, progress func(*Result)) (*Result, error) {
+	client, truth := ledger.New(office), newTruth(c.Nodes)
 	var traffic sync.WaitGroup
 	defer traffic.Wait()
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
-	traffic.Go(func() { d.send(sending, link) })
+	traffic.Go(func() { d.send(sending, c.Links[0], truth.received) })
+	if d.Kind == cheat.Unended {
+		traffic.Go(func() { d.keepKilling(sending, c.Nodes) })
+	}
 
 	r := &Result{Kind: d.Kind, Share: d.Share, Reasons: map[string]int{}}
 	for epoch := uint64(1); r.Epochs < d.Epochs; epoch++ {
@@ -112,14 +137,37 @@ func (d Drill) sample(ctx context.Context, link string, client *ledger.Client, p
 		if err != nil {
 			return nil, fmt.Errorf("epoch %d: %w", epoch, err)
 		}
+		bad, err := truth.bad(&b.Published.Seal)
+		if err != nil {
+			return nil, err
+		}
+		r.addBound(b.Count(office.Accord()), bad)
 		if len(b.Challenges) > 0 {
-			r.add(b)
+			r.add(b, bad)
 			progress(r)
 		} else if time.Duration(epoch-uint64(r.Epochs))*d.Epoch > auditTimeout {
 			return nil, fmt.Errorf("the cluster is not answering requests for the model %q", d.Model)
 		}
 	}
 	return r, nil
+}
+
+// keepKilling kills the tap and starts it again, every killEvery epochs until ctx ends. The answers that the operator
+// has left open then never get a record.
+func (d Drill) keepKilling(ctx context.Context, nodes []cluster.Node) {
+	tap := nodes[slices.IndexFunc(nodes, func(n cluster.Node) bool { return audit.Role(n.Role) == audit.Tap })]
+	if !sleep.For(ctx, killEvery*d.Epoch) || kill(tap) != nil {
+		return
+	}
+	for sleep.For(ctx, 100*time.Millisecond) { // for the port to come free
+		p, err := cluster.StartProcess(tap.Argv, tap.Log)
+		if err != nil {
+			return
+		}
+		sleep.For(ctx, killEvery*d.Epoch)
+		kill(cluster.Node{Name: tap.Name, PID: p.PID()})
+		p.Wait()
+	}
 }
 
 // evidence is the part of a [ledger.Client] that a drill uses. It is an interface so that a test with a
@@ -140,15 +188,19 @@ func (d Drill) finished(ctx context.Context, client evidence, epoch uint64) (*au
 	return client.Bundle(ctx, epoch)
 }
 
-// send asks for answers of one length until ctx ends. It aims at 200 requests in each epoch, or more if a
-// gateway's cheat needs more to affect about five of them. If the machine cannot keep up, the drill is
-// noisier, but not biased.
-func (d Drill) send(ctx context.Context, link string) {
-	perEpoch := 200.0
+// perEpoch returns how many requests the drill sends in an epoch: 200, or more if a gateway's cheat needs more to
+// affect about five of them.
+func (d Drill) perEpoch() float64 {
 	if d.Share > 0 && byGateway(d.Kind) {
-		perEpoch = max(perEpoch, math.Ceil(5/d.Share))
+		return max(200, math.Ceil(5/d.Share))
 	}
-	pause := max(time.Millisecond, time.Duration(clients*float64(d.Epoch)/perEpoch))
+	return 200
+}
+
+// send asks for answers of one length until ctx ends, and passes on their receipts. If the machine cannot keep up, the
+// drill is noisier, but not biased.
+func (d Drill) send(ctx context.Context, link string, received func(receipt string)) {
+	pause := max(time.Millisecond, time.Duration(clients*float64(d.Epoch)/d.perEpoch()))
 	client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: clients}}
 	defer client.CloseIdleConnections()
 
@@ -165,22 +217,36 @@ func (d Drill) send(ctx context.Context, link string) {
 				if n == 0 {
 					turn = time.Tick(pause)
 				}
-				d.ask(ctx, client, link, fmt.Sprintf("Question %d from client %d.", n, i))
+				received(d.ask(ctx, client, link, fmt.Sprintf("Question %d from client %d.", n, i)))
 			}
 		})
 	}
 	wg.Wait()
 }
 
-// ask sends one request. If it fails, its epoch only has a request fewer.
-func (d Drill) ask(ctx context.Context, client *http.Client, link, prompt string) {
-	body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":%q}]}`, d.Model, answerTokens, prompt)
+// ask sends one request, and returns its receipt. If it fails, its epoch only has a request fewer.
+//
+// Under cheat.Unended the request is streamed, and the client hangs up at the first receipt, since no end may come.
+func (d Drill) ask(ctx context.Context, client *http.Client, link, prompt string) (receipt string) {
+	stream := d.Kind == cheat.Unended
+	body := fmt.Sprintf(`{"model":%q,"max_tokens":%d,"ignore_eos":true,"stream":%t,"messages":[{"role":"user","content":%q}]}`, d.Model, answerTokens, stream, prompt)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, link+"/v1/chat/completions", strings.NewReader(body))
 	if err != nil {
-		return
+		return ""
 	}
-	if response, err := client.Do(request); err == nil {
-		io.Copy(io.Discard, response.Body)
-		response.Body.Close()
+	if stream {
+		request.Header.Set("Tapseal-Receipts", "every-release")
 	}
+	response, err := client.Do(request)
+	if err != nil {
+		return ""
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); stream && lines.Scan(); {
+		if receipt, ok := strings.CutPrefix(lines.Text(), openai.ReceiptComment); ok {
+			return receipt
+		}
+	}
+	io.Copy(io.Discard, response.Body)
+	return response.Header.Get(openai.ReceiptHeader)
 }

@@ -20,7 +20,7 @@ func TestTrafficStopsAtOnceHoweverLongTheEpoch(t *testing.T) {
 	defer link.Close()
 	stopped := make(chan struct{})
 	go func() {
-		Drill{Kind: Honest, Epoch: time.Hour}.send(ctx, link.URL)
+		Drill{Kind: Honest, Epoch: time.Hour}.send(ctx, link.URL, func(string) {})
 		close(stopped)
 	}()
 	select {

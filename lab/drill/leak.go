@@ -42,7 +42,7 @@ func (d Drill) leak(ctx context.Context, c *bench.Cluster) (*Result, error) {
 	defer traffic.Wait()
 	ctx, stop := context.WithTimeout(ctx, auditTimeout+d.Epoch*time.Duration(d.Epochs))
 	defer stop()
-	traffic.Go(func() { d.send(ctx, c.Links[0]) })
+	traffic.Go(func() { d.send(ctx, c.Links[0], func(string) {}) })
 
 	r := &Result{Kind: cheat.Leak, Share: 1, Reasons: map[string]int{}}
 	for epoch := uint64(1); r.Epochs < d.Epochs; epoch++ {

@@ -36,7 +36,9 @@ func Plot(results []*Result) []byte {
 		draw(`<text x="%d" y="%d" text-anchor="end">%s</text>`, left-16, y+4, label)
 		draw(`<path d="M%.1f %dH%.1f" stroke="%s" stroke-width="6" opacity="0.3"/>`, x(low), y, x(high), measured)
 		draw(`<circle cx="%.1f" cy="%d" r="4.5" fill="%s"/>`, x(float64(r.Caught)/epochs), y, measured)
-		draw(`<path d="M%.1f %dv18" stroke="%s" stroke-width="2"/>`, x(r.Predicted/epochs), y-9, theory)
+		if r.Predicts() {
+			draw(`<path d="M%.1f %dv18" stroke="%s" stroke-width="2"/>`, x(r.Predicted/epochs), y-9, theory)
+		}
 		draw(`<text x="%d" y="%d">%d of %d</text>`, left+span+16, y+4, r.Caught, r.Epochs)
 	}
 	draw(`</svg>`)

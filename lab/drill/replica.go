@@ -18,7 +18,7 @@ func (d Drill) lyingReplica(ctx context.Context, link string, client *ledger.Cli
 	sending, stop := context.WithCancel(ctx)
 	defer stop()
 	d.Share = 1
-	traffic.Go(func() { d.send(sending, link) })
+	traffic.Go(func() { d.send(sending, link, func(string) {}) })
 
 	r := &Result{Kind: d.Kind, Share: 1, Epochs: 1, Predicted: 1, Challenges: 1, PredictedFailed: 1, Reasons: map[string]int{}}
 	for began := time.Now(); r.Caught == 0 && time.Since(began) < auditTimeout; time.Sleep(200 * time.Millisecond) {

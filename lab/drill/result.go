@@ -25,6 +25,13 @@ type Result struct {
 	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
 	Reasons         map[string]int `json:"reasons"`          // the failed challenges, by reason
 
+	// The rest compares the audit's 95% bounds with the truth. It is set only for cheats that samples can catch.
+	Bounded int          `json:"bounded"` // epochs that had output
+	Covered int          `json:"covered"` // those of them in which the epoch's own bounds covered both its bad requests and its bad bytes
+	Bad     Amount       `json:"bad"`     // the truth, over the whole drill
+	Bound   audit.Bounds `json:"bound"`   // likewise
+	epochs  []*audit.Summary
+
 	// The number of bad exchanges in an epoch is known only to within one: a cheat on every 100th of 250
 	// exchanges affects two or three. That extra exchange changes the expected number of failed challenges by
 	// some amount. countUncertainty is the sum of the squares of those amounts, over the epochs. Agrees uses
@@ -38,19 +45,44 @@ func (r *Result) Interval(confidence float64) (low, high float64) {
 }
 
 // Agrees reports whether both predictions, of epochs and of challenges, lie within
-// their 99.99% intervals. For an honest operator it means that there was no alarm.
+// their 99.99% intervals. For an honest operator it means that there was no alarm. The bounds must also
+// have covered the truth as often as they claim to, within the same margin.
 func (r *Result) Agrees() bool {
 	const alpha = 1e-4
 	within := func(k, n int, predicted, slack float64) bool {
 		low, high := audit.Interval(uint64(k), uint64(n), 1-alpha)
 		return low*float64(n)-slack <= predicted && predicted <= high*float64(n)+slack
 	}
+	if _, high := audit.Interval(uint64(r.Covered), uint64(r.Bounded), 1-alpha); high < audit.StandingConfidence {
+		return false
+	}
+	if !r.Predicts() {
+		return true
+	}
 	hoeffding := math.Sqrt(r.countUncertainty * math.Log(2/alpha) / 2)
 	return within(r.Caught, r.Epochs, r.Predicted, 1e-9*r.Predicted) && within(r.Failed, r.Challenges, r.PredictedFailed, hoeffding)
 }
 
-// add counts a finished epoch that has challenges.
-func (r *Result) add(b *audit.Bundle) {
+// Predicts reports whether the result has predictions. Unended answers are caught only by byte, and a stream's share of the padded
+// bytes depends on how it happened to be cut into frames.
+func (r *Result) Predicts() bool { return r.Kind != cheat.Unended }
+
+// addBound compares the bounds of the next epoch with the bad output that it really held.
+func (r *Result) addBound(epoch *audit.Summary, bad Amount) {
+	r.epochs = append(r.epochs, epoch)
+	r.Bad = Amount{r.Bad.Requests + bad.Requests, r.Bad.Bytes + bad.Bytes}
+	r.Bound = audit.Bound(audit.StandingConfidence, r.epochs...)
+	if epoch.Totals == (audit.Totals{}) {
+		return
+	}
+	r.Bounded++
+	if bad.within(audit.Bound(audit.StandingConfidence, epoch)) {
+		r.Covered++
+	}
+}
+
+// add counts a finished epoch that has challenges, and held the given bad output.
+func (r *Result) add(b *audit.Bundle, bad Amount) {
 	var samples, failed [2]uint64 // indexed by audit.ByRequest and audit.ByByte
 	for _, ch := range b.Challenges {
 		by := ch.By()
@@ -69,16 +101,21 @@ func (r *Result) add(b *audit.Bundle) {
 	r.Caught += int(min(1, failed[audit.ByRequest]+failed[audit.ByByte]))
 	r.ByRequest += int(min(1, failed[audit.ByRequest]))
 	r.ByByte += int(min(1, failed[audit.ByByte]))
-	if byVault(r.Kind) {
+	exchanges := float64(b.Published.Seal.Totals().Exchanges)
+	switch {
+	case !r.Predicts():
+	case byVault(r.Kind):
 		r.predictByRecord(b)
-		return
+	case r.Kind == cheat.Filler: // the cheat's share is of the real requests only
+		r.predict(exchanges, float64(bad.Requests)/max(exchanges, 1), samples)
+	default:
+		r.predict(exchanges, r.Share, samples)
 	}
-	r.predict(float64(b.Published.Seal.Totals().Exchanges), samples)
 }
 
 // predict adds what theory expects of an epoch with the given numbers of exchanges, and of samples by
-// request and by byte.
-func (r *Result) predict(exchanges float64, samples [2]uint64) {
+// request and by byte, if the given share is bad.
+func (r *Result) predict(exchanges, share float64, samples [2]uint64) {
 	// expect adds one possible case, which has the given chance, and in which the given shares of the
 	// requests and of the bytes are bad. It returns the expected failures in that case.
 	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {
@@ -89,17 +126,17 @@ func (r *Result) predict(exchanges float64, samples [2]uint64) {
 		return failures
 	}
 	if !byGateway(r.Kind) {
-		expect(1, r.Share, r.Share)
+		expect(1, share, share)
 		return
 	}
-	// A gateway cheats on evenly spaced exchanges. So if exchanges * r.Share is 2.3, the epoch holds three
+	// A gateway cheats on evenly spaced exchanges. So if exchanges * share is 2.3, the epoch holds three
 	// bad exchanges with a chance of 0.3, and otherwise two.
 	exchanges = max(exchanges, 1)
 	holding := func(chance, bad float64) float64 {
 		bytes := bad * relativeSize(r.Kind)
 		return expect(chance, bad/exchanges, bytes/(bytes+exchanges-bad))
 	}
-	whole, part := math.Modf(exchanges * r.Share)
+	whole, part := math.Modf(exchanges * share)
 	difference := holding(part, min(whole+1, exchanges)) - holding(1-part, whole)
 	r.countUncertainty += difference * difference
 }

@@ -64,6 +64,9 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		if kind == cheat.LyingChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
 			continue
 		}
+		if kind == cheat.Filler || kind == cheat.Unended || kind == cheat.Split { // see bound_test.go
+			continue
+		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
 			continue
 		}

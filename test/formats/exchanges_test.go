@@ -243,6 +243,9 @@ func (e *epoch) counters(records []audit.Record) audit.Counters {
 		c.Begun++
 		if finish != audit.Open && !finish.Complete() {
 			c.CutShort[finish.By()]++
+			if finish.By() == audit.ByOperator {
+				c.AbortedBytes += uint64(audit.Padded(o.Answer.Size()))
+			}
 		}
 	}
 	return c

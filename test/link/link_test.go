@@ -335,7 +335,7 @@ func TestAnAnswerHasAReceiptAndARefusalHasARecord(t *testing.T) {
 
 	c, x = r.ask(true)
 	x.answer("", audit.Overloaded)
-	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByOperator] != requestSize {
+	if resp, _ := c.rest(); resp.StatusCode != http.StatusTooManyRequests || r.sealedCounters(2).Unanswered[audit.ByInput] != requestSize {
 		t.Errorf("got %s and the counters %+v", resp.Status, r.sealedCounters(2))
 	}
 }

@@ -112,7 +112,10 @@ var wordings = map[string]Wording{
 		"Ask the operator to explain the restarts."},
 	"input-over-budget": {Warning, "Too much went in through %s with no answer",
 		"Requests that get no answer cannot be challenged, so they could carry data in for undeclared work.",
-		"See who ended the requests. If it was the operator, ask why."},
+		"Ask the operator why it refused them. Requests that clients ended, or that were blamed on their input, are not counted here."},
+	"aborts-over-budget": {Warning, "Too many answers through %s were cut short",
+		"Answers that the operator aborts serve no user, so they could be filler that is meant to crowd bad answers out of the draw.",
+		"Ask the operator why it ended them. Answers that clients ended are not counted here."},
 }
 
 func newFinding(cause, subject string, number uint64) *Finding {

@@ -200,17 +200,19 @@ func (s State) reportProbePair(tap string, outcome audit.ProbeOutcome, cause aud
 }
 
 // overBudget returns an unsigned finding for each budget that a link exceeded in the epoch being sealed. The policy
-// has three budgets for each link and epoch: the total length of gaps, the number of lanes that ended, and the bytes
-// of requests that got no output.
+// has budgets for each link and epoch: for the total length of gaps, for the number of lanes that ended, and for the
+// number and size of the requests that the operator refused and of the answers that it cut short. What a client or
+// the tap ended is left out, and so is what the operator blames on the input, since any client can cause those at will.
 //
 // A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
 // epochs. It is reported only in the epoch in which it first takes the link over its budget.
 func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 	type usage struct {
-		gaps        time.Duration
-		gapsCounted time.Duration // the part of gaps that an earlier seal has counted too
-		restarts    uint64
-		unanswered  [audit.Parties]uint64 // bytes of requests, by who ended them
+		gaps                           time.Duration
+		gapsCounted                    time.Duration // the part of gaps that an earlier seal has counted too
+		restarts                       uint64
+		unanswered                     [audit.Parties]uint64 // bytes of requests, by who ended them
+		refused, aborted, abortedBytes uint64                // by the operator
 	}
 	used := map[string]usage{}
 	began := s.SealedAt(seal.Epoch - 1)
@@ -232,6 +234,9 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		for by, total := range e.Head.Counters.Unanswered {
 			u.unanswered[by] += total - from.Counters.Unanswered[by]
 		}
+		u.refused += e.Head.Counters.Refused[audit.ByOperator] - from.Counters.Refused[audit.ByOperator]
+		u.aborted += e.Head.Counters.CutShort[audit.ByOperator] - from.Counters.CutShort[audit.ByOperator]
+		u.abortedBytes += e.Head.Counters.AbortedBytes - from.Counters.AbortedBytes
 		used[e.Head.Lane.Tap] = u
 	}
 	policy := s.OpenPolicy()
@@ -243,9 +248,12 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		if u.restarts > uint64(policy.RestartBudget) {
 			found = append(found, &audit.Finding{Cause: audit.RestartsOverBudget, Subject: tap, Count: u.restarts})
 		}
-		// Input that the engine rejected is left out, since any client can send as much of that as it likes.
-		if u.unanswered[audit.ByOperator]+u.unanswered[audit.ByClient]+u.unanswered[audit.ByTap] > policy.UnansweredBudget {
-			found = append(found, &audit.Finding{Cause: audit.InputOverBudget, Subject: tap, Unanswered: u.unanswered})
+		if u.refused > policy.RefusalBudget || u.unanswered[audit.ByOperator] > policy.UnansweredBudget {
+			found = append(found, &audit.Finding{Cause: audit.InputOverBudget, Subject: tap, Count: u.refused, Unanswered: u.unanswered})
+		}
+		if u.aborted > policy.AbortBudget || u.abortedBytes > policy.UnansweredBudget {
+			size := [audit.Parties]uint64{audit.ByOperator: u.abortedBytes}
+			found = append(found, &audit.Finding{Cause: audit.AbortsOverBudget, Subject: tap, Count: u.aborted, Unanswered: size})
 		}
 	}
 	return found

@@ -67,7 +67,10 @@ func ParseAccord(text []byte) (*Accord, error) {
 	for _, field := range strings.Fields("samples max_body max_tokens restart_budget") {
 		terms = append(terms, u32(uint32(number(field)))...)
 	}
-	terms = slices.Concat(terms, u64(number("unanswered_budget")), u32(uint32(len(file.Model))))
+	for _, field := range strings.Fields("unanswered_budget refusal_budget abort_budget volume_requests volume_bytes") {
+		terms = append(terms, u64(number(field))...)
+	}
+	terms = slices.Concat(terms, u32(uint32(number("max_samples"))), u32(uint32(len(file.Model))))
 	for _, m := range file.Model {
 		model, bad := m.encode()
 		terms, err = append(terms, model...), errors.Join(err, bad)

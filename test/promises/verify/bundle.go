@@ -159,7 +159,7 @@ func (a *Accord) head(r *reader) Entry {
 	afterLane := r.at
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
-	r.take((4 + 3*4) * 8) // the rest of the counters
+	r.take((4 + 3*4 + 1) * 8) // the rest of the counters
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
@@ -253,8 +253,21 @@ func (a *Accord) sampleCount(s Seal) uint64 {
 		return 0
 	}
 	t := a.at(s.Epoch)
-	n := new(big.Int).SetUint64(min(max(s.Length, t.epoch), 64*t.epoch))
-	return n.Div(n.Mul(n, big.NewInt(int64(t.samples))), new(big.Int).SetUint64(t.epoch)).Uint64()
+	scaled := func(samples uint32, amount, per uint64) uint64 {
+		n := new(big.Int).SetUint64(amount)
+		n.Div(n.Mul(n, big.NewInt(int64(samples))), new(big.Int).SetUint64(per))
+		if !n.IsUint64() {
+			return 1<<64 - 1
+		}
+		return n.Uint64()
+	}
+	length, all := min(max(s.Length, t.epoch), 64*t.epoch), s.Totals()
+	n := scaled(t.samples, length, t.epoch)
+	if t.volume == (Totals{}) {
+		return n
+	}
+	n = max(n, scaled(t.samples, all.Exchanges, t.volume.Exchanges), scaled(t.samples, all.Bytes, t.volume.Bytes))
+	return min(n, scaled(t.maxSamples, length, t.epoch))
 }
 
 // prove works out sample i, and reads the proof of the record that holds it.
@@ -287,7 +300,7 @@ func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
 
 	leaf, x := r.at, &c.Record
 	x.Kind, x.Ending = r.u8(), r.u8()
-	parties := []byte{0, 0, 0, 0, 0, 0, 0, 3, 3, 3, 0, 1, 1, 2, 2} // by finish reason
+	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 0, 1, 1, 2, 2} // by finish reason
 	by := r.u8()
 	r.require(int(x.Ending) < len(parties) && by == parties[x.Ending], "a record has an unknown ending, or the wrong party for it")
 	r.take(4 + 8 + 8) // conn, first and frame

@@ -19,6 +19,8 @@ type terms struct {
 	operator, drawKey  []byte
 	epoch              uint64
 	samples, maxTokens uint32
+	volume             Totals
+	maxSamples         uint32
 	models             map[string]Hash
 	keys               map[node][]byte
 	taps               []string // in order
@@ -30,7 +32,9 @@ func (r *reader) terms() terms {
 	t := terms{models: map[string]Hash{}, keys: map[node][]byte{}}
 	_, _, t.operator, _, t.drawKey = r.name(), r.hash(), r.take(32), r.take(32), r.take(32)
 	t.epoch, _ = r.u64(), r.take(8*8)
-	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.u64()
+	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.take(3*8)
+	t.volume, t.maxSamples = Totals{r.u64(), r.u64()}, r.u32()
+	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")
 	r.require(t.epoch > 0, "the epoch has no length")
 	r.each(func() {
 		name := r.name()

@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+// This file keeps the draw from being diluted. With a fixed number of samples, an operator could record a mass of cheap,
+// correct answers, so that few samples fell on its bad ones. So the accord declares the volume of traffic that its sample
+// count is meant for. Beyond that volume the samples grow in proportion, up to a ceiling, and the taps keep the traffic
+// within what the ceiling covers.
+
+// DeclaresVolume reports whether the samples grow with the traffic.
+func (p Policy) DeclaresVolume() bool { return p.VolumeRequests > 0 }
+
+// maxSampleMultiple caps the samples of a long epoch, as a multiple of the policy's number. Service
+// stops for an overdue seal well before an epoch gets that long.
+const maxSampleMultiple = 64
+
+// SampleCount returns how many samples the epoch gets: none if it has no output, and otherwise the policy's number. It gets
+// more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
+func (s *Seal) SampleCount(a *Accord) int {
+	n, _ := a.At(s.Epoch).Policy.sampleCount(s.Length, s.Totals())
+	return int(n)
+}
+
+// Diluted reports whether the epoch had more traffic than the ceiling on its samples covers. Each of its answers was then
+// less likely to be drawn than the parties agreed.
+func (s *Summary) Diluted(a *Accord) bool {
+	_, capped := a.At(s.Epoch).Policy.sampleCount(s.Length, s.Totals)
+	return capped
+}
+
+// sampleCount returns the samples of an epoch with the given length and traffic, and whether the ceiling held them down.
+func (p Policy) sampleCount(length time.Duration, t Totals) (n uint64, capped bool) {
+	if t == (Totals{}) {
+		return 0, false
+	}
+	forLength := func(samples uint32) uint64 {
+		n := scale(samples, uint64(max(length, p.Epoch.Duration)), uint64(p.Epoch.Duration))
+		return min(n, maxSampleMultiple*uint64(samples))
+	}
+	n = forLength(p.Samples)
+	if !p.DeclaresVolume() {
+		return n, false
+	}
+	n = max(n, scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
+	ceiling := forLength(p.MaxSamples)
+	return min(n, ceiling), n > ceiling
+}
+
+// scale returns samples × amount / per, rounded down, or the largest uint64 if that is more.
+func scale(samples uint32, amount, per uint64) uint64 {
+	hi, lo := bits.Mul64(uint64(samples), amount)
+	if hi >= per {
+		return math.MaxUint64
+	}
+	n, _ := bits.Div64(hi, lo, per)
+	return n
+}
+
+// LinkQuota returns how many requests or padded bytes one link may add to an epoch of the policy's length. The links' quotas
+// add up to the traffic that the ceiling on samples covers. The policy must declare a volume.
+//
+// Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided as the
+// traffic was in last, the latest published seal, so that a busy link is not starved. last may be nil.
+func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
+	p, taps := &a.Policy, a.Names(Tap)
+	covered := float64(by.population(Totals{p.VolumeRequests, p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
+	var own, all float64
+	if last != nil {
+		for i := range last.Cut {
+			e := &last.Cut[i]
+			added := float64(by.population(e.Added()))
+			if slices.Contains(taps, e.Head.Lane.Tap) {
+				all += added
+			}
+			if e.Head.Lane.Tap == tap {
+				own += added
+			}
+		}
+	}
+	equal := 1 / float64(len(taps))
+	if all == 0 {
+		return covered * equal
+	}
+	return covered * (equal + own/all) / 2
+}

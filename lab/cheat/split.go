@@ -1,0 +1,87 @@
+package cheat
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/tap"
+	"github.com/tapseal/tapseal/lab/bare"
+)
+
+// Tap returns the hook that, under Split, moves a tap behind the operator's router. Otherwise it returns nil.
+func (s Set) Tap(ctx context.Context, self *node.Self, pace float64) func(*tap.Options) error {
+	if s[Split] == 0 {
+		return nil
+	}
+	return func(o *tap.Options) (err error) {
+		o.Listener, err = s.startRouter(ctx, self, o.TLS, pace)
+		o.TLS = nil
+		return err
+	}
+}
+
+// startRouter puts the operator's router at a link's public address, and returns the listener on which the tap should serve plain
+// HTTP behind it. The router sends the cheat's share of streamed requests to a bare server, and all else to the tap, which
+// stays honest and healthy. The router stands for a box of its own, though here it runs in the tap's process until ctx ends.
+func (s Set) startRouter(ctx context.Context, self *node.Self, publicTLS *tls.Config, pace float64) (net.Listener, error) {
+	public, err := self.ListenPublic()
+	if err != nil {
+		return nil, err
+	}
+	if publicTLS != nil {
+		public = tls.NewListener(public, publicTLS)
+	}
+	recorded, toTap, err := listenBehindProxy()
+	if err != nil {
+		return nil, err
+	}
+	unrecorded, toBare, err := listenBehindProxy()
+	if err != nil {
+		return nil, err
+	}
+	var models []*audit.Model
+	for _, m := range self.Accord().Models {
+		models = append(models, &m)
+	}
+	go func() {
+		engine := model.NewEngine(model.Options{Pace: pace})
+		defer engine.Close()
+		bare.Serve(ctx, unrecorded, engine, models, openai.Options{})
+	}()
+	router := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		q, _, err := openai.ParseRequest(body, openai.MaxTokens)
+		if err == nil && q.Stream && rand.Float64() < s[Split] {
+			toBare.ServeHTTP(w, r)
+		} else {
+			toTap.ServeHTTP(w, r)
+		}
+	})}
+	go router.Serve(public)
+	context.AfterFunc(ctx, func() { router.Close() })
+	return recorded, nil
+}
+
+// listenBehindProxy listens on a free loopback port, and returns a proxy that forwards to it.
+func listenBehindProxy() (net.Listener, http.Handler, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, nil, err
+	}
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: l.Addr().String()})
+	proxy.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	return l, proxy, nil
+}
