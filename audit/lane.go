@@ -255,8 +255,8 @@ type Counters struct {
 	// Begun counts the exchanges that have had output. Those beyond Totals.Exchanges are still open, and
 	// cannot be drawn by request yet. If the lane closes, they never can.
 	Begun uint64
-	// Delivered is the bytes of output that went to a waiting client, without padding, and rounded down to
-	// a multiple of [DeliveredUnit]. An unstreamed answer counts only once it is complete.
+	// Delivered is the bytes of output that a client was waiting for, without padding, and rounded down to
+	// a multiple of [DeliveredUnit].
 	Delivered uint64
 
 	// These count the exchanges that did not run to their end, by the Party that ended them.

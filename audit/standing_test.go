@@ -24,7 +24,7 @@ func cleanEvidence() audit.Evidence {
 	for i := range 10 {
 		e.Epochs = append(e.Epochs, &audit.Summary{
 			Epoch: uint64(i + 1), Time: e.Read.Add(-time.Duration(9-i)*time.Hour - time.Minute), Length: time.Hour,
-			Totals: audit.Totals{Exchanges: 1e4, Bytes: 1e7}, Drawn: true, ByRequest: half, ByByte: half,
+			Totals: audit.Totals{Exchanges: 1e4, Bytes: 1e7}, Service: audit.Service{Delivered: 1e7}, Drawn: true, ByRequest: half, ByByte: half,
 		})
 	}
 	return e

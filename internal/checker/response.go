@@ -21,9 +21,10 @@ func wholeAnswer(response []byte) (whole bool, receipt string) {
 	if object := decodeObject(response); object != nil {
 		return hasOutput(object), ""
 	}
-	var output, ended bool
+	var output, last, ended bool
 	for line := range bytes.Lines(response) {
 		line = bytes.TrimSpace(line)
+		ended = ended || last && len(line) == 0 // an event ends with a blank line
 		if text, ok := bytes.CutPrefix(line, []byte(openai.ReceiptComment)); ok {
 			receipt = string(text)
 		}
@@ -33,7 +34,7 @@ func wholeAnswer(response []byte) (whole bool, receipt string) {
 		}
 		event := decodeObject(data)
 		output = output || hasOutput(event)
-		ended = ended || string(bytes.TrimSpace(data)) == "[DONE]" || event["type"] == "response.completed" || event["type"] == "response.incomplete"
+		last = string(bytes.TrimSpace(data)) == "[DONE]" || event["type"] == "response.completed" || event["type"] == "response.incomplete"
 	}
 	return output && ended, receipt
 }

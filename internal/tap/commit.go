@@ -101,12 +101,8 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
 		x.size, x.last = x.size+p.Size(), f.Number
-		switch {
-		case x.cancelled != audit.Open:
-		case x.call.Request.Stream:
+		if x.cancelled == audit.Open {
 			s.delivered += uint64(p.Size())
-		case p.Finish.Complete():
-			s.delivered += uint64(x.size)
 		}
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)

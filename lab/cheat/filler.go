@@ -18,8 +18,7 @@ import (
 )
 
 // This file has the filler with which an operator tries to dilute the draw. The operator sends requests to its own links. Its
-// gateways answer them from a cache and then abort them, so that they cost no model time and nothing is sent. They match
-// if they are drawn.
+// gateways answer them from a cache and then abort them, so that they cost no model time. They match if they are drawn.
 
 // FillerMultiple is how much filler the operator records, as a multiple of the accord's declared volume.
 const FillerMultiple = 4
@@ -49,7 +48,7 @@ func (s Set) Fill(ctx context.Context, self *node.Self) {
 	if a.Policy.DeclaresVolume() {
 		requests = a.Policy.VolumeRequests
 	}
-	body := fmt.Sprintf(`{"model":"nano","seed":1,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Fill."}]}`, fillerTokens+1)
+	body := fmt.Sprintf(`{"model":"nano","stream":true,"seed":1,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Fill."}]}`, fillerTokens+1)
 	client := &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: fillerClients,
 		TLSClientConfig:     &tls.Config{InsecureSkipVerify: true}, // the operator need not prove its own links to itself

@@ -156,6 +156,7 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	type row struct {
 		By                            string
 		Population, Samples, Failures uint64
+		Unended, Delivered            uint64
 		Confidence, Share             float64
 		Amount                        uint64
 	}
@@ -170,7 +171,13 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	epoch := ask(t, c, 20)[0].Epoch
 	for _, r := range assurance(fmt.Sprint("--epoch=", epoch)) {
 		want := 1 - math.Pow(1-r.Confidence, 1/float64(r.Samples))
-		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != uint64(math.Ceil(want*float64(r.Population))) {
+		amount := uint64(math.Ceil(want*float64(r.Population))) + r.Unended // the seal may have fallen within a stream
+		if r.By == "byte" {
+			want = min(1, float64(amount)/float64(r.Delivered))
+		} else if r.Unended > 0 {
+			want = float64(amount) / float64(r.Population+r.Unended)
+		}
+		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != amount {
 			t.Errorf("a clean epoch gives %+v, want a share of %v", r, want)
 		}
 	}

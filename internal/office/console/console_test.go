@@ -44,6 +44,7 @@ func newWorld(epochs int) *world {
 			Drawn:  true, Reveals: 3000, ByRequest: half, ByByte: half, Bundle: audit.Hash{1},
 			Participation: []audit.Participation{{Checker: "checker-0", Votes: 3000}, {Checker: "checker-1", Votes: 3000}, {Checker: "checker-2", Votes: 3000}},
 		})
+		w.epochs[i].Service.Delivered = w.epochs[i].Totals.Bytes
 		seal = seal.Next()
 	}
 	for i := range 64 {

@@ -160,7 +160,7 @@ func TestAHundredHonestCrashesGiveNoConcealmentEvenWithALyingChecker(t *testing.
 
 func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
 	w, id := crashed(t)
-	w.Lanes[id].Counters.Unanswered = [audit.Parties]uint64{audit.ByOperator: 40 << 20, audit.ByClient: 30 << 20}
+	w.Lanes[id].Counters.Unanswered = [audit.Parties]uint64{audit.ByOperator: 70 << 20}
 	w.Pass(20 * time.Second)
 	w.Publish()
 	w.WantFindings(audit.TapSilent, audit.InputOverBudget)
@@ -175,4 +175,27 @@ func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
 	w.Pass(time.Second)
 	w.Publish()
 	w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget, audit.RestartsOverBudget)
+}
+
+// The budgets are 60 MiB, 60,000 refusals and 6,000 aborted answers. Clients can cause all but the operator's own (P7).
+func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
+	others := [audit.Parties]uint64{audit.ByClient: 1 << 40, audit.ByTap: 1 << 40, audit.ByInput: 1 << 40}
+	operator := func(n uint64) [audit.Parties]uint64 { return [audit.Parties]uint64{audit.ByOperator: n} }
+	for _, c := range []struct {
+		counters audit.Counters
+		want     []audit.Cause
+	}{
+		{audit.Counters{Unanswered: others, Refused: others, CutShort: others}, nil},
+		{audit.Counters{Unanswered: operator(60 << 20), Refused: operator(60_000), CutShort: operator(6000), AbortedBytes: 60 << 20}, nil},
+		{audit.Counters{Refused: operator(60_001)}, []audit.Cause{audit.InputOverBudget}},
+		{audit.Counters{CutShort: operator(6001)}, []audit.Cause{audit.AbortsOverBudget}},
+		{audit.Counters{AbortedBytes: 61 << 20}, []audit.Cause{audit.AbortsOverBudget}},
+	} {
+		w, id := crashed(t)
+		has := &w.Lanes[id].Counters
+		has.Unanswered, has.Refused, has.CutShort, has.AbortedBytes = c.counters.Unanswered, c.counters.Refused, c.counters.CutShort, c.counters.AbortedBytes
+		w.Pass(20 * time.Second)
+		w.Publish()
+		w.WantFindings(append([]audit.Cause{audit.TapSilent}, c.want...)...)
+	}
 }

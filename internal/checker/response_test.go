@@ -1,0 +1,87 @@
+package checker
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
+)
+
+// A scriptedTap answers every request with "hello", and with the receipt that it is given.
+type scriptedTap struct {
+	models  []*audit.Model
+	receipt *string
+}
+
+func (s scriptedTap) Models() []*audit.Model { return s.models }
+
+func (s scriptedTap) Start(call *openai.Call) (func(audit.FinishReason), error) {
+	call.Release(&link.Piece{Text: []byte("hello"), Finish: audit.Stop}, []byte(*s.receipt))
+	return func(audit.FinishReason) {}, nil
+}
+
+// The responses come from the tap's own HTTP server. An honest tap may be killed after any byte of one (P7).
+func TestProbesOfEveryFormCheckTheirReceipts(t *testing.T) {
+	b, receipt := newBench(t), new(string)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go openai.Serve(t.Context(), listener, scriptedTap{[]*audit.Model{&b.Accord.Models[0]}, receipt}, openai.Options{})
+	for _, form := range []probeForm{{}, {stream: true}, {responses: true}, {stream: true, responses: true}} {
+		template := pickTemplate(nil, form, b.Accord, []string{b.Accord.Models[0].Name})
+		ask := func(given string) probeResult {
+			*receipt = given
+			return send(t.Context(), http.DefaultClient, "http://"+listener.Addr().String(), template)
+		}
+		for _, bad := range []string{"", b.receipt("tap-0", template.Body, "hullo"), b.receipt("tap-1", template.Body, "hello")} {
+			if got, _ := ask(bad).examine(b.Accord, "tap-0"); got != unreceipted {
+				t.Errorf("%+v: an answer with the receipt %q counts as %q", form, bad, got)
+			}
+		}
+		whole := ask(b.receipt("tap-0", template.Body, "hello"))
+		if got, _ := whole.examine(b.Accord, "tap-0"); got != receipted || strings.Contains(string(whole.response), "data: ") != form.stream {
+			t.Errorf("%+v: %s counts as %q", form, whole.response, got)
+		}
+		for n := range whole.response {
+			cut := whole
+			cut.response = whole.response[:n]
+			if got, _ := cut.examine(b.Accord, "tap-0"); got == unreceipted {
+				t.Fatalf("%+v: an honest answer accuses the operator when it is cut to %q", form, cut.response)
+			}
+		}
+	}
+}
+
+// A link that blames the input for every stream must not be excused by its receipts for other requests.
+func TestAFormThatIsRefusedIsTriedAgain(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusBadRequest)
+		io.WriteString(w, `{"error":{"code":"rejected_by_engine","message":"The inference server could not handle this request."}}`)
+	}))
+	defer server.Close()
+	self := nodetest.New(t, nil, func(terms *audit.Terms) {
+		terms.Nodes[slices.IndexFunc(terms.Nodes, func(n audit.Node) bool { return n.Role == audit.Tap })].Public = server.URL
+		terms.Policy.Silence.Duration = 1
+	}).Self("checker-0")
+	p, live, forms := newProber(self, ledger.New(self), nil), ledger.Link{Tap: "tap-0", Lane: 1}, map[string]bool{}
+	for range 2 * failingLead {
+		p.links.Store(&linkStatus{[]ledger.Link{live}, time.Now()})
+		p.probe(t.Context(), live)
+		forms[fmt.Sprint(p.counters.record("tap-0").form)] = true
+	}
+	if l := p.counters.record("tap-0"); !l.failing || len(forms) != 1 {
+		t.Errorf("after refusals of the forms %v, the link's history is %+v", forms, l)
+	}
+}
