@@ -60,6 +60,12 @@ Three of the last four are of that kind too, and the first version of the soak h
 So the soak reads blob packs off the replicas' disks every 30 ms, and names each blob by its own hash, so that a damaged pack can only hide one.
 We expected to lose many to the archive, which deletes them. In the first run it saw all 3,018.
 
+## A lost record that stopped the bundles
+
+`ack-before-sync` was once reported only as a false accusation and a lack of progress, and not as the breach of P1 that it is. The blackout came just after a seal,
+so the bug lost records of an epoch that was sealed and not yet drawn. That epoch could never be drawn, no later bundle appeared, and the check of P1 read only bundles.
+Each calm now also asks the replicas about the last receipt of every lane, which needs no bundle.
+
 ## A planted bug that got away
 
 `verdict-from-one-vote` had been caught in every run, until one in CI lasted its ten minutes: 134 faults, 6,404 challenges, no violation.
@@ -127,7 +133,7 @@ Receipts and roots were unharmed, so only the last check of the run, which expor
 short to rebuild, which is harmless, since they were never confirmed. They are forgotten once a seal closes their lane. But a vault
 that started after that seal went looking for it only if it *held* shards of the lane, not if it *lacked* them. The runbook says to wait
 for an empty backlog before stopping another vault, so an operator would have waited for ever. No data was at risk.
-`TestAVaultLooksForTheSealOfALaneThatItCannotRepair` fails without the fix.
+The test that is now `TestALaterSealEndsTheRepairOfALaneThatItLacks` failed without the fix.
 
 **The formats document was enough, but not exact.** The second verifier passed every vector at its first run. It had to guess at
 eight things, which the document now states: the names of the accord's tables; two limits on tokens in one request; spare bits in a
