@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unicode/utf8"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/openai"
@@ -265,7 +266,7 @@ func (c *client) readEvents(data []byte) (used int, err error) {
 		if c.answer.ReadLine(line) != nil {
 			return 0, fault("a malformed event")
 		}
-		if owed && len(c.answer.Text) > before {
+		if owed && continuesEvent(c.answer.Text, before) {
 			return 0, fault("text without a receipt")
 		}
 		if receipt := c.answer.Receipt; receipt != "" {
@@ -286,6 +287,14 @@ func (c *client) readEvents(data []byte) (used int, err error) {
 		s.latest = now
 	}
 	return used, nil
+}
+
+// continuesEvent reports whether text[start:] is more of the event that comes before it. A tap writes one chunk
+// for each event of a release, so such text must have come with a later release.
+func continuesEvent(text []byte, start int) bool {
+	last, size := utf8.DecodeLastRune(text[:start])
+	afterMarker := last == utf8.RuneError && size == 1 // markers are the only bytes that are not UTF-8
+	return start < len(text) && !afterMarker && utf8.Valid(text[start:])
 }
 
 // checkReceipt checks a receipt for the text so far, which was read from body.

@@ -47,6 +47,9 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				if call.Request.Stream || finish != audit.Open {
 					r.Text = bytes.Repeat([]byte("é\n"), (int(call.Request.MaxTokens)+i)/2)
 				}
+				if finish != audit.Open && !call.Request.IgnoreEOS { // one release with several events
+					r.Text = append(r.Text, "\xfaf\xfb{}\xfag\xfb"...)
+				}
 				if finish != audit.Open {
 					r.Usage.Completion = call.Request.MaxTokens
 				}
