@@ -15,8 +15,9 @@ import (
 
 // This file has what the demo does differently when it audits an outside inference server.
 
-// demoEngineRequests is how many requests each half of the demo sends to a real engine.
-const demoEngineRequests = 48
+// demoEngineRequests is how many requests each half of the demo sends to a real engine. With few, the
+// standing would be unconfirmed, because the checkers' probes could account for all of them.
+const demoEngineRequests = 160
 
 // sendToEngine sends the model of --engine the requests of "tapseal engine check".
 func (d *demo) sendToEngine(ctx context.Context) error {

@@ -130,7 +130,7 @@ func (c engineCheckCmd) Run(ctx context.Context) (err error) {
 	if config.Replay, err = connect(c.Replay, c.ReplayKeyFile, c.Timeout); err != nil {
 		return err
 	}
-	if config.Model, err = config.Replay.Describe(ctx, "check"); err != nil {
+	if config.Model, err = config.Replay.Describe(ctx, "the replay engine's model"); err != nil {
 		return err
 	}
 	m := config.Model

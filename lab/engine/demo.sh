@@ -15,8 +15,9 @@ work=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 
 # serve takes a port, a number of slots and any more flags, and returns once the server has loaded its model.
+# The context is small, so that the requests which fill it are quick.
 serve() {
-  lab/engine/serve.sh "$dir" "$@" >"$work/$1.log" 2>&1 &
+  lab/engine/serve.sh "$dir" "$@" --ctx-size $(($2 * 768)) >"$work/$1.log" 2>&1 &
   until grep -qs 'listening on' "$work/$1.log" && curl -sf --noproxy '*' "http://127.0.0.1:$1/health" >/dev/null; do
     kill -0 $! 2>/dev/null || { cat "$work/$1.log"; exit 2; }
     sleep 0.1

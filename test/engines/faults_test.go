@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/engine/enginetest"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -41,9 +42,11 @@ func interrupt(t *testing.T, c *harness.Cluster, fault func()) {
 		t.Fatalf("status %d, %v: %s", response.StatusCode, err, first)
 	}
 	fault()
-	rest, _ := io.ReadAll(stream)
-	if !strings.Contains(string(rest), `data: {"error"`) || !strings.Contains(string(rest), "aborted") {
-		t.Errorf("the stream does not end as aborted: %s", rest[max(len(rest)-400, 0):])
+	response.Body = io.NopCloser(stream)
+	rest := harness.ReadAnswer(long, response)
+	receipt, err := audit.ParseReceipt(rest.Receipt)
+	if err != nil || receipt.Finish != audit.Aborted || !strings.Contains(string(rest.Response), `data: {"error"`) {
+		t.Errorf("the stream does not end as aborted (%v): %s", err, rest.Response[max(len(rest.Response)-400, 0):])
 	}
 }
 
