@@ -59,12 +59,12 @@ func TestFillerDoesNotHideBadOutput(t *testing.T) {
 // link, or count against the operator, whose budgets here are nothing (P7).
 func TestTapsRefuseTrafficThatTheCeilingDoesNotCover(t *testing.T) {
 	t.Parallel()
-	c := start(t, "--taps=2", "--epoch=1s", "--samples=10", "--max-samples=40", "--volume-requests=25", "--volume-bytes=1000000",
+	c := start(t, "--taps=2", "--epoch=1s", "--samples=10", "--max-samples=40", "--volume-requests=5", "--volume-bytes=1000000",
 		"--policy=abort_budget=0", "--policy=refusal_budget=0", "--policy=unanswered_budget=0")
 	c.Settle()
 	statuses, first := map[int]int{}, len(c.Epochs())
 	harness.Eventually(t, "three epochs of a flood", func() bool {
-		for range 100 {
+		for range 20 {
 			response := post(t, c.Links[0], 2000)
 			statuses[response.StatusCode]++
 			response.Body.Close()
