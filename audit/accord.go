@@ -21,7 +21,7 @@ import (
 // make.
 type Role string
 
-// The roles. A replayer has no role of its own, because it uses its checker's key.
+// The roles of an accord's nodes.
 const (
 	Tap     Role = "tap"
 	Gateway Role = "gateway"
@@ -31,7 +31,11 @@ const (
 	Checker Role = "checker"
 )
 
-// Roles lists every role.
+// Replayer is the role of a checker's worker. The accord lists no replayers, so nothing that they sign is valid, and only
+// their own checker knows their key.
+const Replayer Role = "replayer"
+
+// Roles lists every role that a node of an accord may have.
 var Roles = []Role{Tap, Gateway, Vault, Replica, Office, Checker}
 
 // Inside reports whether nodes of the role belong to the operator. They may talk only to taps and to each other, so

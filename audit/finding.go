@@ -61,6 +61,9 @@ const (
 	FalseSeal
 	// Miscounted means that a replica signed a Summary of Epoch whose counts the Votes disprove.
 	Miscounted
+	// SkippedReplay means that a checker voted for a match without the tag that a replay gives. Votes has
+	// all three votes on the first such challenge of Epoch.
+	SkippedReplay
 )
 
 // causes gives each Cause its name and its kind. Both are part of the public API.
@@ -84,6 +87,7 @@ var causes = [...]struct{ name, kind string }{
 	{"receipt-unproven", "unexplained-gap"},
 	{"false-seal", "lying-replica"},
 	{"miscounted", "lying-replica"},
+	{"skipped-replay", "lazy"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -92,7 +96,7 @@ func (c Cause) String() string { return causes[c].name }
 // replica that observed it signs it. A finding is never rewritten: an unexplained gap, for example, is
 // settled by a later finding about the same lane.
 //
-// Findings of concealment, of dissent and of a lying replica carry signed evidence, which a reader can
+// Findings of concealment, of dissent, of a lazy checker and of a lying replica carry signed evidence, which a reader can
 // check without trusting the replica that made the finding.
 // Durations and counts have no such evidence, so they depend on the replica's honesty.
 type Finding struct {
@@ -155,7 +159,7 @@ func (f *Finding) body(c *canon.Coder) {
 	canon.Optional(c, &f.Summary, codeSigned)
 }
 
-// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lying-replica", "overdue" or "budget".
+// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lazy", "lying-replica", "overdue" or "budget".
 func (f *Finding) Kind() string { return causes[f.Cause].kind }
 
 // Detail describes the finding in one sentence. Call it only on a finding that has been verified,
@@ -188,6 +192,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:
 		return fmt.Sprintf("voted against the other two checkers in epoch %d, first on challenge %d", f.Epoch, f.Votes[0].Index)
+	case SkippedReplay:
+		return fmt.Sprintf("voted for a match in epoch %d without the tag that the other two checkers got by replaying, first on challenge %d", f.Epoch, f.Votes[0].Index)
 	case HistoryLost:
 		return fmt.Sprintf("this accord succeeds one whose replicas lost a majority of their disks after its epoch %d, as the office and the operator both signed; what was not exported from it can no longer be checked, and that is not held against the operator", f.Count)
 	case SealOverdue:
@@ -259,6 +265,8 @@ func (f *Finding) checkEvidence(a *Accord) error {
 		return f.Fork.Verify(a)
 	case Dissented:
 		return checkDissent(a, f.Subject, f.Epoch, f.Votes)
+	case SkippedReplay:
+		return checkLazy(a, f.Subject, f.Epoch, f.Votes)
 	}
 	return nil
 }

@@ -124,6 +124,7 @@ type Vote struct {
 	Index  uint32
 	Blob   Hash // the same as the reveal's, to show which opening was judged
 	Reason Reason
+	Tags   Tags // show that the checker really replayed; see [LazyVoters]
 	Signed
 }
 
@@ -140,6 +141,7 @@ func (v *Vote) body(c *canon.Coder) {
 	v.Blob.code(c)
 	canon.Enum(c, &v.Reason, BadOpening)
 	c.Require(v.Reason != Undecided, "a vote needs a reason")
+	v.Tags.code(c)
 }
 
 // Verdict returns the reason on which two different checkers agree, or [Undecided] if there is none.

@@ -24,8 +24,10 @@ type Replayer interface {
 	// A streamed answer should come in the smallest pieces that the engine can make, ideally a token each. The
 	// pieces' Exchange and Profile fields are ignored.
 	//
-	// trace is a second hash of the engine's state, up to the last piece emitted. It must be impossible to
-	// compute from the pieces, so that whoever knows it must have run the model.
+	// trace is a second hash of the engine's state. It must be impossible to compute from the pieces, so that
+	// whoever knows it must have run the model. It covers the tokens that metadata covers, or all of them if
+	// that is empty. It must not depend on how the output was divided into pieces, since a checker whose trace
+	// differs from the others' is taken not to have replayed.
 	//
 	// An error never counts against the operator, except for [ErrImpossible]. So a replayer that is in any
 	// doubt, say because its engine fails or refuses the request, must return an error and not other output.

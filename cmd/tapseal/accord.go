@@ -77,6 +77,9 @@ func (c accordCheckCmd) Run() error {
 		if err != nil {
 			return verificationError{fmt.Errorf("%s: %w", path, err)}
 		}
+		if n.Role == audit.Replayer {
+			n.Name = "the replayers of " + n.Name
+		}
 		fmt.Printf("%s is the key of %s\n", path, n.Name)
 	}
 	return nil

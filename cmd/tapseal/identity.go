@@ -80,6 +80,8 @@ func (f clientFlags) selves() (outside, inside *node.Self, _ error) {
 		self, err = node.Identify(a, dir.Key(name), "", slog.New(slog.DiscardHandler))
 		switch {
 		case err != nil:
+		case self.Node().Role == audit.Replayer:
+			err = fmt.Errorf("%s is a replayer's key, which only its checker answers", dir.Key(name))
 		case self.Node().Role.Inside():
 			inside = cmp.Or(inside, self)
 		default:

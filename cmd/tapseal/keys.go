@@ -12,9 +12,10 @@ import (
 // encrypts each sampled request and answer to it, so that only the checkers can read them. docs/deployment.md
 // gives the order of the steps.
 type keysCmd struct {
-	New     keysNewCmd     `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`
-	Opening keysOpeningCmd `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`
-	Accept  keysAcceptCmd  `cmd:"" help:"As a checker, add the opening key to your own key file."`
+	New      keysNewCmd      `cmd:"" help:"Make NAME.key, to keep, and NAME.pub, to hand over, for each name."`
+	Opening  keysOpeningCmd  `cmd:"" help:"As one of the checkers, make their shared opening key and encrypt it to all three."`
+	Accept   keysAcceptCmd   `cmd:"" help:"As a checker, add the opening key to your own key file."`
+	Replayer keysReplayerCmd `cmd:"" help:"As a checker, write the key file for your replayers. It can neither vote nor decrypt."`
 }
 
 type keysNewCmd struct {
@@ -62,3 +63,16 @@ type keysAcceptCmd struct {
 }
 
 func (c keysAcceptCmd) Run() error { return accord.AcceptOpeningKey(c.Key, c.Sealed) }
+
+type keysReplayerCmd struct {
+	Key string `required:"" type:"existingfile" placeholder:"FILE" help:"Your checker's .key file."`
+	Out string `required:"" type:"path" placeholder:"FILE" help:"Where to write the replayers' key."`
+}
+
+func (c keysReplayerCmd) Run() error {
+	if err := accord.WriteReplayerKey(c.Key, c.Out); err != nil {
+		return err
+	}
+	fmt.Printf("Give %s to each of your replayers, and never the checker's own key file.\n", c.Out)
+	return nil
+}

@@ -39,7 +39,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		return c.Role.Run(ctx, self, roles.Hooks{
 			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace) },
 			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
-			Checker:    checker.Options{Vote: cheats.Vote},
+			Checker:    checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
 			Replica:    cheats.Replica(),
 		})
 	})

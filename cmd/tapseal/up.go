@@ -97,7 +97,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 		switch flag := fmt.Sprintf("--cheat=%s=%v", kind, cheats[kind]); kind {
 		case cheat.Bypass:
 			opts.Bypass = cheats[kind] > 0
-		case cheat.LyingChecker:
+		case cheat.LyingChecker, cheat.LazyChecker:
 			give(flag, "checker-2")
 		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica:
 			give(flag, "replica-0")

@@ -65,6 +65,8 @@ func Keygen(dir, name string, previous Secrets) error {
 		s.retire(s.Draw)
 		s.Draw, public.Draw = NewDrawKey()
 	case audit.Tap, audit.Replica, audit.Checker:
+	case audit.Replayer:
+		return errors.New(`a replayer's key is made from its checker's: run "tapseal keys replayer"`)
 	default:
 		return fmt.Errorf("%q is neither %s nor ROLE-N with one of the roles %v", name, OperatorName, audit.Roles)
 	}
@@ -154,8 +156,11 @@ func Assemble(t *audit.Terms, dir string) error {
 }
 
 // Identify returns the accord's node whose key is in s. It fails unless s has every secret that the
-// node's role needs.
+// node's role needs. A replayer goes by its checker's name.
 func (s Secrets) Identify(a *audit.Accord) (audit.Node, error) {
+	if s.IsReplayer() {
+		return s.identifyReplayer(a)
+	}
 	n, ok := a.NodeWithKey(s.Public())
 	if !ok {
 		return n, errors.New(`the accord names no node with this key; if an amendment brought it in, run "tapseal accord fetch"`)

@@ -17,6 +17,9 @@ type Secrets struct {
 	Opening   audit.Key `toml:"opening,omitempty"`   // X25519; decrypts revealed samples; shared by the checkers
 	Retention audit.Key `toml:"retention,omitempty"` // encrypts what the vaults store; shared by gateways and vaults
 
+	// ReplaysFor is set only in a replayer's file. It is no secret, but the public key of that replayer's checker.
+	ReplaysFor audit.Key `toml:"replays_for,omitzero"`
+
 	// Retired are earlier draw or opening keys, for the epochs before an amendment replaced them.
 	Retired []audit.Key `toml:"retired,omitempty"`
 }

@@ -65,14 +65,15 @@ func (l *asideList) add(reveal audit.Reveal, profile audit.Hash) {
 	l.blobs[id].reveals = append(l.blobs[id].reveals, reveal)
 }
 
-// takeDue returns one reveal for each blob that should be retried now. The caller must pass each to failed or remove. A
-// blob is not due while no replayer has its profile, since the attempt would be wasted.
+// takeDue returns one reveal for each blob that should be retried now. The caller must pass each to failed or remove. While no
+// replayer has a blob's profile, it is retried only once in latestRetry. That attempt cannot succeed, but it is how the
+// checker finds that the other two have decided the epoch, and forgets the blob.
 func (l *asideList) takeDue(offered func(profile audit.Hash) bool) (due []audit.Reveal) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	for _, b := range l.blobs {
-		if !b.retrying && !now.Before(b.due) && offered(b.profile) {
+		if !b.retrying && !now.Before(b.due) && (offered(b.profile) || now.Sub(b.due) >= latestRetry) {
 			b.retrying, due = true, append(due, b.reveals[0])
 		}
 	}
@@ -138,7 +139,7 @@ func (c *checker) endRetry(ctx context.Context, ch challenge, rs rulings, err er
 	switch {
 	case err == nil:
 		for _, reveal := range c.aside.remove(ch.reveal) {
-			c.cast(ctx, reveal, rs.reason(ch.drawn.Samples[reveal.Index]))
+			c.cast(ctx, reveal, rs.on(ch.drawn.Samples[reveal.Index]))
 		}
 	case errors.Is(err, ledger.ErrFrozen): // the other two checkers have decided the whole epoch
 		c.aside.remove(ch.reveal)

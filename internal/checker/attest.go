@@ -75,7 +75,7 @@ func (c *checker) servableModels() (names []string) {
 // checkReplayers returns an error unless the checker can replay every model that is declared now.
 func (c *checker) checkReplayers() error {
 	if !c.pool.connected() {
-		return errors.New("no replayer is connected: start one with this checker's key")
+		return errors.New("no replayer is connected: start one with the key from \"tapseal keys replayer\"")
 	}
 	a := c.self.Accord()
 	for _, m := range a.Models {

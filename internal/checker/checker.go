@@ -22,7 +22,10 @@
 //   - A blob is fetched and judged once, however many reveals name it.
 //   - Memory does not grow with the backlog or with the size of openings, and plaintext is never
 //     written or logged.
-//   - Replayers may come and go at any time, and never see the text that they must reproduce.
+//   - Replayers may come and go at any time, and never see the text that they must reproduce. Their key
+//     can neither vote nor decrypt.
+//   - A vote for a match has a tag that only a replay gives, by which the other checkers can tell that there
+//     was one (see [audit.LazyVoters]).
 //
 // Read vote.go first, for the rules of judging. checker.go is the pipeline around them. pool.go and
 // replayer.go are the two ends of a replay, and aside.go retries those that fail. attest.go tells the
@@ -70,6 +73,9 @@ const voteEvery = 200 * time.Millisecond
 type Options struct {
 	// Vote, if set, may alter each vote before it is signed. Drills use it to make a checker lie.
 	Vote func(audit.Vote) audit.Vote
+
+	// Skip, if set, picks the challenges on which the checker votes for a match without replaying. It too is for drills.
+	Skip func(epoch uint64, index uint32) bool
 
 	// Probes names a file of probe templates. Without one, the checker makes up its probes.
 	Probes string
@@ -213,20 +219,27 @@ func (c *checker) challenge(ctx context.Context, epochs *epochCache, reveal *aud
 // vote decides a challenge and casts its vote, or sets it aside if its replay failed.
 func (c *checker) vote(ctx context.Context, ch challenge) {
 	if ch.reveal.Missed() {
-		c.cast(ctx, ch.reveal, audit.DeadlinePassed)
+		c.cast(ctx, ch.reveal, decision{reason: audit.DeadlinePassed})
+		return
+	}
+	if c.Skip != nil && c.Skip(ch.reveal.Epoch, ch.reveal.Index) {
+		c.cast(ctx, ch.reveal, decision{reason: audit.Replayed})
 		return
 	}
 	j, ok := retry(ctx, c, func() (*judgment, error) { return c.decide(ctx, ch) })
 	if ok && j.failure != nil {
 		c.aside.add(ch.reveal, j.failure.profile)
 	} else if ok {
-		c.cast(ctx, ch.reveal, j.rulings.reason(ch.drawn.Samples[ch.reveal.Index]))
+		c.cast(ctx, ch.reveal, j.rulings.on(ch.drawn.Samples[ch.reveal.Index]))
 	}
 }
 
 // cast signs a vote on a reveal, and queues it for submit.
-func (c *checker) cast(ctx context.Context, reveal audit.Reveal, reason audit.Reason) {
-	vote := audit.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: reason}
+func (c *checker) cast(ctx context.Context, reveal audit.Reveal, d decision) {
+	vote := audit.Vote{Epoch: reveal.Epoch, Index: reveal.Index, Blob: reveal.Blob, Reason: d.reason}
+	if d.trace != nil {
+		vote.Tags = d.trace.Tags(c.self.Accord(), vote.Epoch, vote.Index, c.self.Name)
+	}
 	if c.Vote != nil {
 		vote = c.Vote(vote)
 	}

@@ -81,7 +81,7 @@ func (b bench) votes(d *streamDraw, o *link.JointOpening) (reasons []audit.Reaso
 		b.t.Fatal(err)
 	}
 	for _, s := range d.Samples {
-		reasons = append(reasons, rs.reason(s))
+		reasons = append(reasons, rs.on(s).reason)
 	}
 	return reasons, replays
 }

@@ -85,9 +85,9 @@ func (p *pool) connected() bool { return p.offers(noProfile) }
 // lacks reports whether there are replayers, and yet none has a slot for the profile.
 func (p *pool) lacks(profile audit.Hash) bool { return p.connected() && !p.offers(profile) }
 
-// server returns the server that replayers call. They hold their checker's key, so their role is audit.Checker.
+// server returns the server that replayers call. Only this checker's own have the role audit.Replayer here.
 func (p *pool) server() *rpc.Server {
-	srv := p.self.RPC.Server(rpc.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Checker}})
+	srv := p.self.RPC.Server(rpc.Access{checkerpb.Checker_Replay_FullMethodName: {audit.Replayer}})
 	checkerpb.RegisterCheckerServer(srv, p)
 	return srv
 }
@@ -130,9 +130,10 @@ func parseReport(report *checkerpb.Report, n int) (r result, err error) {
 		return r, errSlotLost
 	case report.State == checkerpb.Report_IMPOSSIBLE: // no run of the model could have the job's metadata
 		return result{impossible: true}, nil
-	case report.State != checkerpb.Report_REPLAYED || len(report.TextHash) != n*size || len(report.MetadataHash) != n*size:
+	case report.State != checkerpb.Report_REPLAYED || len(report.TextHash) != n*size || len(report.MetadataHash) != n*size || len(report.Trace) != size:
 		return r, errFailed
 	}
+	r.trace = audit.Hash(report.Trace)
 	for i := range n {
 		r.hashes = append(r.hashes, link.Hashes{Text: audit.Hash(report.TextHash[i*size:]), Metadata: audit.Hash(report.MetadataHash[i*size:])})
 	}
@@ -143,9 +144,6 @@ func parseReport(report *checkerpb.Report, n int) (r result, err error) {
 // silent.
 func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	ctx := stream.Context()
-	if rpc.Caller(ctx).Name != p.self.Name {
-		return status.Error(codes.PermissionDenied, "a replayer must hold its own checker's key")
-	}
 	hello, err := stream.Recv()
 	if err != nil {
 		return err

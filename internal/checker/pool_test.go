@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,7 +41,7 @@ func (b bench) pool() *pool {
 
 // replayer starts one that calls work, and then reports the job's number as its hash.
 func (b bench) replayer(slots int, work func(context.Context, *link.Job)) (stop func()) {
-	r := &replayer{self: b.Self("checker-0"), engines: model.Replayer, slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ link.Replayer, j *link.Job) (result, error) {
+	r := &replayer{self: b.Replayer("checker-0"), engines: model.Replayer, slots: slots, replay: func(ctx context.Context, _ *audit.Accord, _ link.Replayer, j *link.Job) (result, error) {
 		work(ctx, j)
 		return result{hashes: []link.Hashes{{Text: audit.Hash{byte(j.Exchange.Number)}}}}, ctx.Err()
 	}}
@@ -103,7 +104,7 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 	b, engine := newBench(t), new(swappable)
 	engine.Store(model.Named("nano"))
 	p, job := b.pool(), alone(byRequest, served(model.Named("nano"))).Job()
-	r := &replayer{self: b.Self("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
+	r := &replayer{self: b.Replayer("checker-0"), slots: 2, replay: replay, engines: func(m *audit.Model) link.Replayer {
 		return map[string]link.Replayer{"nano": engine}[m.Name]
 	}}
 	b.run(r)
@@ -183,7 +184,7 @@ func TestASilentReplayerGivesItsJobBack(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
 	p := b.pool()
-	stream, err := checkerpb.NewCheckerClient(b.Self("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
+	stream, err := checkerpb.NewCheckerClient(b.Replayer("checker-0").RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
 	if profile := nano.Digest(); err == nil {
 		err = stream.Send(&checkerpb.Report{Profile: profile[:]})
 	}
@@ -193,11 +194,11 @@ func TestASilentReplayerGivesItsJobBack(t *testing.T) {
 	b.await("the job", b.start(p, 1), errSlotLost)
 }
 
-func TestOnlyACheckersOwnKeyIsGivenJobs(t *testing.T) {
+func TestOnlyACheckersOwnReplayersAreGivenJobs(t *testing.T) {
 	b := newBench(t)
 	p := b.pool()
 	b.start(p, 1)
-	for _, name := range []string{"office-0", "checker-1", "replica-0", "tap-0"} { // The operator's keys cannot even connect.
+	for _, name := range []string{"office-0", "checker-0", "checker-1", "replica-0", "tap-0"} { // The operator's keys cannot even connect.
 		stream, err := checkerpb.NewCheckerClient(b.Self(name).RPC.Dial("checker-0")).Replay(t.Context(), grpc.WaitForReady(true))
 		if err == nil {
 			_, err = stream.Recv()
@@ -212,7 +213,7 @@ func TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker(t *testing.T) {
 	b := newBench(t)
 	self := b.Self("checker-0")
 	go self.RPC.Serve(t.Context(), newPool(self).server())
-	stream, err := b.Self("checker-0").RPC.Stream(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
+	stream, err := b.Replayer("checker-0").RPC.Stream(t.Context(), "checker-0", checkerpb.Checker_Replay_FullMethodName)
 	if err == nil {
 		err = stream.SendMsg(new(checkerpb.Report))
 	}
@@ -222,4 +223,18 @@ func TestAskingForASlotOverAFramedStreamDoesNotCrashTheChecker(t *testing.T) {
 	if err := stream.RecvMsg(new(checkerpb.Job)); status.Code(err) != codes.Unimplemented {
 		t.Fatal(err)
 	}
+}
+
+// Otherwise a checker that lacks a model for good would keep every challenge on it in memory.
+func TestWhatIsSetAsideIsLookedAtAgainEvenWithNoReplayerForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, never := asideList{blobs: map[blobID]*failedBlob{}}, func(audit.Hash) bool { return false }
+		l.add(audit.Reveal{}, huge.Digest())
+		for _, want := range []int{0, 1} {
+			time.Sleep(latestRetry)
+			if due := l.takeDue(never); len(due) != want {
+				t.Fatalf("%d are due, want %d", len(due), want)
+			}
+		}
+	})
 }

@@ -36,7 +36,7 @@ const (
 	recheckEvery = 500 * time.Millisecond
 )
 
-// RunReplayer runs jobs for the checker whose key self holds, until ctx ends. A replayer keeps no state
+// RunReplayer runs jobs for the checker that self is a replayer of, until ctx ends. A replayer keeps no state
 // and accepts no RPCs, so any number may be started or killed at any time. The checker's limit on the
 // openings in progress also bounds the size of the jobs that its replayers hold.
 //
@@ -90,7 +90,7 @@ func (r *replayer) ready() error {
 		}
 	}
 	if r.connected.Load() == 0 {
-		return fmt.Errorf("not connected to %s, or has no engine for any declared model", r.self.Name)
+		return fmt.Errorf("not connected to %s, or has no engine for any declared model; if an amendment changed that checker's key or address, bring this replayer's key and accord up to date", r.self.Name)
 	}
 	return nil
 }
@@ -220,7 +220,7 @@ func (r *replayer) report(ctx context.Context, engine *trustedEngine, job *check
 	case res.impossible:
 		return &checkerpb.Report{State: checkerpb.Report_IMPOSSIBLE}
 	}
-	report := &checkerpb.Report{State: checkerpb.Report_REPLAYED}
+	report := &checkerpb.Report{State: checkerpb.Report_REPLAYED, Trace: res.trace[:]}
 	for _, h := range res.hashes {
 		report.TextHash, report.MetadataHash = append(report.TextHash, h.Text[:]...), append(report.MetadataHash, h.Metadata[:]...)
 	}
@@ -246,11 +246,12 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 	return res, err
 }
 
-// replay runs a job on an engine. It returns the hashes of each prefix of the answer that the job's extents ask for.
+// replay runs a job on an engine. It returns the hashes of each prefix of the answer that the job's extents ask for, and the
+// engine's trace.
 func replay(ctx context.Context, a *audit.Accord, engine link.Replayer, j *link.Job) (result, error) {
-	hashes, _, err := j.Run(ctx, a, engine)
+	hashes, trace, err := j.Run(ctx, a, engine)
 	if errors.Is(err, link.ErrImpossible) {
 		return result{impossible: true}, nil
 	}
-	return result{hashes: hashes}, err
+	return result{hashes: hashes, trace: trace}, err
 }

@@ -18,6 +18,7 @@ import (
 type result struct {
 	impossible bool          // no run of the model could have the job's metadata
 	hashes     []link.Hashes // otherwise, the hashes of an honest answer at each of the job's extents
+	trace      audit.Hash    // as link.Replayer returned it
 }
 
 // A ruling is the vote for all the samples that have the same committed digest. For samples by byte,
@@ -27,36 +28,42 @@ type ruling struct {
 	lane     audit.LaneID
 	by       audit.Basis
 	from, to uint64 // it covers the positions in [from, to)
-	reason   audit.Reason
+	decision
+}
+
+// A decision is what a checker needs to cast a vote.
+type decision struct {
+	reason audit.Reason
+	trace  *audit.Trace // for the vote's tags; nil if it gets none
 }
 
 // rulings are everything that one blob decides. They hold no plaintext, so they can be cached.
 type rulings []ruling
 
-// reason returns the vote on a sample whose reveal names the blob. If no ruling covers the sample, then
+// on returns the decision on a sample whose reveal names the blob. If no ruling covers the sample, then
 // the blob is not an opening of that sample, and the vote is BadOpening. In particular, an invalid blob
 // has no rulings at all.
-func (rs rulings) reason(s audit.Sample) audit.Reason {
+func (rs rulings) on(s audit.Sample) decision {
 	for _, r := range rs {
 		if r.from <= s.Position && s.Position < r.to && r.by == s.By && r.lane == s.Lane {
-			return r.reason
+			return r.decision
 		}
 	}
-	return audit.BadOpening
+	return decision{reason: audit.BadOpening}
 }
 
 // newRuling returns a ruling that covers s and every other sample with the same committed digest. The
 // record is the one that holds s. For a sample by byte, leaves are those of the record's frame, and must
 // have been verified.
-func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, reason audit.Reason) ruling {
+func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d decision) ruling {
 	if s.By == audit.ByRequest {
-		return ruling{s.Lane, s.By, s.Position, s.Position + 1, reason}
+		return ruling{s.Lane, s.By, s.Position, s.Position + 1, d}
 	}
 	piece, from := s.Piece(record, leaves), record.Totals.Bytes-uint64(record.Size)
 	for _, leaf := range leaves[:piece] {
 		from += uint64(leaf.Size)
 	}
-	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), reason}
+	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), d}
 }
 
 // judge decides every challenge for which the blob is an opening, with one replay if they all match.
@@ -89,6 +96,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		}
 	}
 	var rs rulings
+	trace := agreedTrace(opening, claimed, replayed)
 	for i, p := range opening.Prefixes {
 		reason := audit.Replayed
 		switch {
@@ -101,9 +109,25 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		case replayed.hashes[i].Metadata != claimed[i].Metadata:
 			reason = audit.MetadataDiffers
 		}
-		rs = append(rs, newRuling(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, reason))
+		rs = append(rs, newRuling(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, decision{reason, trace}))
 	}
 	return rs, nil
+}
+
+// minTracedMetadata is the least metadata that an answer needs for its votes to get tags. It is at least one token's.
+const minTracedMetadata = 2 * audit.MaxMetadataPerToken
+
+// agreedTrace returns a replay's trace if every honest checker is sure to get the same one, and otherwise nil. A checker
+// whose trace differed from the others' would be called lazy.
+//
+// The trace ends where the committed metadata does, however an engine divides its output. So it is the same for all who
+// reproduce the whole opening, with one exception: an answer that was cut after very little metadata, or none. That marks
+// no end, and an engine with other weights could match it by chance.
+func agreedTrace(opening *link.JointOpening, claimed []link.Hashes, replayed result) *audit.Trace {
+	if !slices.Equal(replayed.hashes, claimed) || len(opening.Answer.Metadata) < minTracedMetadata {
+		return nil
+	}
+	return &audit.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.trace}
 }
 
 // A replayFunc runs a job. With confirm set, it fails unless the engine gives the profile's known answers just before and

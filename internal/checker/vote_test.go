@@ -73,7 +73,7 @@ func judgeOne(a *audit.Accord, secret audit.Key, sample audit.Sample, record *au
 	if err != nil {
 		return audit.Undecided, err
 	}
-	return rs.reason(sample), nil
+	return rs.on(sample).reason, nil
 }
 
 func (b bench) blob(sample audit.Sample, o *link.Opening) []byte {
@@ -284,4 +284,33 @@ func FuzzJob(f *testing.F) {
 		}
 		replay(t.Context(), a, model.Named("nano"), &j)
 	})
+}
+
+// A checker whose trace differed from the others' would be called lazy, so there is one only where they must agree.
+func TestOnlyAWholeMatchOfSomeLengthHasATrace(t *testing.T) {
+	b := newBench(t)
+	traceOf := func(o *link.Opening, want audit.Reason) *audit.Trace {
+		rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawOf(byRequest, b.committed(o)), b.blob(byRequest, o), b.replay)
+		if got := rs.on(byRequest).reason; err != nil || got != want {
+			t.Fatalf("the vote is %q, with the error %v", got, err)
+		}
+		return rs.on(byRequest).trace
+	}
+	for name, lie := range lies {
+		o := served(model.Named("nano"))
+		lie.edit(o)
+		trace := traceOf(o, lie.want)
+		if (trace != nil) != (lie.want == audit.Replayed) || trace != nil && (trace.State == audit.Hash{} || trace.Salt != o.Exchange.MetaSalt) {
+			t.Errorf("%s: the trace is %v", name, trace)
+		}
+	}
+	o := served(model.Named("nano"))
+	o.Answer = link.Piece{Profile: nano.Digest()}
+	for _, p := range model.Generate(model.Named("nano"), &o.Exchange, 4, nil)[:2*minTracedMetadata] {
+		o.Answer.Extend(&p)
+		o.Answer.Profile = nano.Digest()
+		if n := len(o.Answer.Metadata); (traceOf(o, audit.Replayed) != nil) != (n >= minTracedMetadata) {
+			t.Errorf("an answer that was cut after %d bytes of metadata is traced wrongly", n)
+		}
+	}
 }

@@ -43,7 +43,8 @@ const gossipAfter = 2 * PollHold
 // reason.
 //
 // A node that missed an amendment may be unable to reach the ledger. So while the ledger is silent,
-// Follow asks the other nodes for amendments instead (see gossip.go in package rpc).
+// Follow asks the other nodes for amendments instead (see gossip.go in package rpc). A replayer may not
+// call the ledger at all, so it always asks its checker, and does not learn of sealed epochs.
 func Follow(ctx context.Context, self *node.Self) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -63,6 +64,14 @@ func Follow(ctx context.Context, self *node.Self) error {
 		}
 	}
 	defer save()
+
+	if self.Node().Role == audit.Replayer {
+		for ; ctx.Err() == nil; sleep.For(ctx, PollHold) {
+			self.RPC.LearnAmendments(ctx)
+			save()
+		}
+		return cmp.Or(context.Cause(self.Current()), ctx.Err())
+	}
 
 	var answered atomic.Pointer[time.Time]
 	answered.Store(new(time.Now()))

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -23,7 +24,7 @@ import (
 
 // Self is one running node. Its methods are safe for concurrent use.
 type Self struct {
-	Name    string
+	Name    string // a replayer has its checker's
 	Dir     string // the data folder, with all of the node's state; at a start it may be missing or out of date
 	Secrets accord.Secrets
 	Key     ed25519.PrivateKey
@@ -47,7 +48,7 @@ type Self struct {
 func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *slog.Logger) (*Self, error) {
 	if n, ok := a.Node(name); !ok {
 		return nil, fmt.Errorf("the accord has no node named %q", name)
-	} else if n.Key != secrets.Public() {
+	} else if n.Key != cmp.Or(secrets.ReplaysFor, secrets.Public()) {
 		return nil, fmt.Errorf("this is not the key that the accord lists for %s", name)
 	}
 	s := &Self{
@@ -56,11 +57,15 @@ func New(a *audit.Accord, name string, secrets accord.Secrets, dir string, log *
 	}
 	s.accord.Store(a)
 	s.current, s.supersede = context.WithCancelCause(context.Background())
-	var err error
-	s.RPC, err = rpc.NewEndpoint(rpc.Config{
-		Name: name, Key: s.Key, Log: log,
+	config := rpc.Config{
+		Name: name, Key: s.Key, Log: log, IsReplayer: secrets.IsReplayer(),
 		Accord: s.Accord, Adopt: s.Adopt, Ready: s.Ready, Answer: s.answer,
-	})
+	}
+	if s.Node().Role == audit.Checker {
+		config.ReplayerKey = secrets.Replayer().Public()
+	}
+	var err error
+	s.RPC, err = rpc.NewEndpoint(config)
 	return s, err
 }
 
@@ -87,9 +92,12 @@ func (s *Self) Epoch() uint64 { return s.sealed.Load() + 1 }
 // SetSealed records the last sealed epoch, from which Epoch is derived.
 func (s *Self) SetSealed(epoch uint64) { s.sealed.Store(epoch) }
 
-// Node returns the node's own entry in the accord.
+// Node returns the node's own entry in the accord. For a replayer it is its checker's, with the role [audit.Replayer].
 func (s *Self) Node() audit.Node {
 	n, _ := s.Accord().Node(s.Name)
+	if s.Secrets.IsReplayer() {
+		n.Role = audit.Replayer
+	}
 	return n
 }
 

@@ -1,5 +1,5 @@
-// Package roles runs a node in its role: tap, gateway, vault, replica, checker or office. The accord, which
-// lists every node's key, says which. This is the one package that imports all the roles' packages.
+// Package roles runs a node in its role: tap, gateway, vault, replica, checker, replayer or office.
+// The node's key and the accord say which. This is the one package that imports all the roles' packages.
 package roles
 
 import (
@@ -30,7 +30,7 @@ type Flags struct {
 	Webhook  string   `env:"TAPSEAL_WEBHOOK" placeholder:"URL" help:"Office: post each finding here."`
 	Witness  []string `sep:"none" placeholder:"KEY@URL" help:"Office: have this outside witness cosign the epoch log. May be repeated."`
 	Probes   string   `type:"path" placeholder:"FILE" help:"Checker: probe the links with these requests, so as to pass for a customer."`
-	Replayer bool     `help:"With a checker's key: run one of that checker's replayers."`
+	Replayer bool     `help:"Refuse to start unless the key is a replayer's, which can neither vote nor decrypt."`
 	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Gateway: hold each stream of the stand-in model to this speed."`
 }
 
@@ -50,17 +50,16 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		return err
 	}
 	role := self.Node().Role
-	if f.Replayer {
-		if role != audit.Checker {
-			return fmt.Errorf("--replayer needs a checker's key, but this is the key of %s", self.Name)
-		}
+	if f.Replayer && role != audit.Replayer {
+		return fmt.Errorf(`--replayer needs a replayer's key, but this is the key of %s: run "tapseal keys replayer" on the checker's host, and bring only the file that it writes`, self.Name)
+	}
+	switch role {
+	case audit.Replayer:
 		engines, err := f.replayers()
 		if err != nil {
 			return err
 		}
 		return checker.RunReplayer(ctx, self, engines)
-	}
-	switch role {
 	case audit.Tap:
 		return tap.Run(ctx, self, tap.Options{TLS: publicTLS, MaxRate: f.MaxRate})
 	case audit.Gateway:

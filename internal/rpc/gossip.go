@@ -36,7 +36,8 @@ import (
 //
 // A node sends amendments only to a key that is in its accord.
 //
-// The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica".
+// The operator's nodes cannot reach the replicas. For them, read "tap" wherever this file says "replica". For a
+// replayer, read "its checker".
 
 const (
 	gossipProtocol = "tapseal-amendments/1" // named in the TLS handshake
@@ -50,6 +51,10 @@ const (
 func (e *Endpoint) LearnAmendments(ctx context.Context) bool {
 	const hints = 3
 	known, role := e.config.Accord(), e.node().Role
+	if role == audit.Replayer {
+		_, fromChecker, err := e.gossipWith(ctx, e.node().Addr, true)
+		return err == nil && fromChecker
+	}
 	if e.gossipWithReplicas(ctx, known, true) {
 		return true
 	}
@@ -164,7 +169,7 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	if err := binary.Read(conn, binary.BigEndian, &theirs); err != nil {
 		return nil, false, err
 	}
-	_, err := peerIn(a, state)
+	_, err := e.peerIn(a, state)
 	switch known := err == nil; {
 	case theirs < uint32(len(mine)) && known:
 		err = writeAmendments(conn, mine[theirs:])
@@ -174,7 +179,7 @@ func (e *Endpoint) gossip(ctx context.Context, conn net.Conn, state tls.Connecti
 	if err != nil {
 		return nil, false, err
 	}
-	if peer, err := peerIn(a, state); err != nil || peer.Role != Upstream(e.node().Role) {
+	if peer, err := e.peerIn(a, state); err != nil || peer.Role != Upstream(e.node().Role) {
 		return a, false, nil
 	}
 	_, err = e.config.Adopt(a.Amendments())

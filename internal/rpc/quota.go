@@ -28,7 +28,8 @@ type quota struct {
 }
 
 // quotaOf returns a caller's quota at a node. It returns false if the caller has no quota there. That is
-// so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own key.
+// so among the operator's gateways and vaults, among the replicas, and for a caller with the node's own
+// name, which a checker's replayers have.
 func quotaOf(caller, at audit.Node) (quota, bool) {
 	switch {
 	case caller.Name == at.Name, caller.Role.Inside() && at.Role.Inside(), caller.Role == audit.Replica && at.Role == audit.Replica:
@@ -36,7 +37,7 @@ func quotaOf(caller, at audit.Node) (quota, bool) {
 	case at.Role == audit.Tap && caller.Role == audit.Vault, at.Role == audit.Replica && caller.Role == audit.Tap:
 		return quota{conns: 16, calls: 256, in: 2 * audit.LargestOpening, unread: 32 << 20}, true // these calls carry openings
 	case at.Role == audit.Replica && (caller.Role == audit.Checker || caller.Role == audit.Office):
-		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // replayers and the command line call with these keys too
+		return quota{conns: 256, calls: 8192, in: 32 << 20, unread: 128 << 20}, true // the command line calls with these keys too
 	}
 	return quota{conns: 16, calls: 256, in: 1 << 20, unread: 16 << 20}, true
 }

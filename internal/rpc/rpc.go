@@ -8,7 +8,7 @@
 // gateway to vault, and tap to replica. Those use a cheaper protocol, the framed stream, which sends
 // length-prefixed messages on a TLS connection of its own (stream.go). One port serves both kinds.
 //
-// The operator's nodes may connect only to taps and to each other (tls.go).
+// The operator's nodes may connect only to taps and to each other, and a replayer only to its checker (tls.go).
 //
 // Nodes belong to parties that distrust each other, so a server protects itself in two ways. Each
 // method lists the roles that may call it, and a method that lists none cannot be called
@@ -33,6 +33,11 @@ type Config struct {
 	Name string
 	Key  ed25519.PrivateKey
 	Log  *slog.Logger
+
+	// The accord lists no replayers. A replayer sets IsReplayer, and gives its checker's name as its own. A checker
+	// sets ReplayerKey, and admits that key with the role audit.Replayer.
+	IsReplayer  bool
+	ReplayerKey audit.Key
 
 	// Accord returns the accord with every amendment known so far.
 	Accord func() *audit.Accord
@@ -72,6 +77,9 @@ func NewEndpoint(config Config) (*Endpoint, error) {
 // node returns this node's own entry in the accord.
 func (e *Endpoint) node() audit.Node {
 	n, _ := e.config.Accord().Node(e.config.Name)
+	if e.config.IsReplayer {
+		n.Role = audit.Replayer
+	}
 	return n
 }
 

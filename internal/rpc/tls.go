@@ -32,23 +32,30 @@ func Upstream(r audit.Role) audit.Role {
 	if r.Inside() {
 		return audit.Tap
 	}
+	if r == audit.Replayer {
+		return audit.Checker
+	}
 	return audit.Replica
 }
 
 // Peer returns the accord's node at the other end of a connection, if this node may talk to it.
 func (e *Endpoint) Peer(state tls.ConnectionState) (audit.Node, error) {
-	n, err := peerIn(e.config.Accord(), state)
+	n, err := e.peerIn(e.config.Accord(), state)
 	if err == nil && !MayTalk(e.node().Role, n.Role) {
 		return audit.Node{}, ErrOtherSide
 	}
 	return n, err
 }
 
-// peerIn returns the node of an accord that is at the other end of a connection.
-func peerIn(a *audit.Accord, state tls.ConnectionState) (audit.Node, error) {
+// peerIn returns the node of an accord that is at the other end of a connection. A checker also knows its
+// replayers, and a replayer knows only its checker.
+func (e *Endpoint) peerIn(a *audit.Accord, state tls.ConnectionState) (audit.Node, error) {
 	if len(state.PeerCertificates) > 0 {
 		if key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); ok {
-			if n, ok := a.NodeWithKey(audit.Key(key)); ok {
+			if own := e.config.ReplayerKey; own != (audit.Key{}) && own == audit.Key(key) {
+				return audit.Node{Name: e.config.Name, Role: audit.Replayer, Key: own}, nil
+			}
+			if n, ok := a.NodeWithKey(audit.Key(key)); ok && (!e.config.IsReplayer || n.Name == e.config.Name) {
 				return n, nil
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // Replayer is the role of a worker that runs the model again for a checker. It is a role in a list of
-// hosts, but not in the accord, because a replayer uses its checker's key.
+// hosts, but not in the accord, because a replayer's key is made from its checker's.
 const Replayer = "replayer"
 
 // maxNodeNumber is the largest N in a name ROLE-N, so that a mistyped range cannot ask for a billion nodes.

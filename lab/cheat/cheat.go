@@ -50,6 +50,7 @@ const (
 	Late         Kind = "late"          // the true opening, after the deadline
 	Leak         Kind = "leak"          // the true opening, with a secret in it; gateways and vaults also try other ways (leak.go)
 	LyingChecker Kind = "lying-checker" // the opposite vote
+	LazyChecker  Kind = "lazy-checker"  // a vote for a match, with no replay
 )
 
 // These are the cheats of one replica. They ignore their share, unless it is 0.
@@ -71,7 +72,7 @@ const Bypass Kind = "bypass"
 // Kinds lists every kind.
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
-	HalfPrompt, Truncate, Withhold, Forge, Late, Leak, LyingChecker, Bypass,
+	HalfPrompt, Truncate, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass,
 	HidingReplica, FramingReplica, MiscountingReplica,
 }
 
@@ -104,6 +105,9 @@ func (s Set) hits(kind Kind, epoch uint64, subject any) bool {
 	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %v", kind, epoch, subject))
 	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]
 }
+
+// Skip is the checker's hook for LazyChecker.
+func (s Set) Skip(epoch uint64, index uint32) bool { return s.hits(LazyChecker, epoch, index) }
 
 // Vote is the checker's hook. Under LyingChecker it turns a match into a mismatch, and anything else into a
 // match.

@@ -53,7 +53,11 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 		return err
 	}
 	for _, at := range share {
-		if err := secrets[keyOwner(at.Name)].Save(d.Key(at.Name)); err != nil {
+		own := secrets[listedAs(at.Name)]
+		if listedAs(at.Name) != at.Name {
+			own = own.Replayer()
+		}
+		if err := own.Save(d.Key(at.Name)); err != nil {
 			return err
 		}
 		var err error
@@ -70,9 +74,9 @@ func writeShare(d site.Dir, a *audit.Accord, secrets map[string]accord.Secrets, 
 	return writeJSON(layoutFile(d), layout{layoutVersion, share})
 }
 
-// keyOwner returns the name of the node whose key the named node uses. A replayer uses its checker's key,
-// and replayers are assigned to the checkers round-robin. Every other node uses its own.
-func keyOwner(name string) string {
+// listedAs returns the name of the accord's entry for the named node. That is its own name, unless it is a replayer,
+// which depends on its checker's entry. Replayers are assigned to the checkers round-robin.
+func listedAs(name string) string {
 	if role, number := site.SplitName(name); role == site.Replayer {
 		return fmt.Sprint("checker-", number%audit.Checkers)
 	}
@@ -83,7 +87,7 @@ func keyOwner(name string) string {
 // amendment has retired, and includes those that one has added, if the folder has their keys.
 func followAmendments(d site.Dir, a *audit.Accord, placed []site.Assignment) ([]site.Assignment, error) {
 	placed = slices.DeleteFunc(placed, func(at site.Assignment) bool {
-		_, declared := a.Node(keyOwner(at.Name))
+		_, declared := a.Node(listedAs(at.Name))
 		return !declared
 	})
 	for _, n := range a.Nodes {

@@ -21,7 +21,7 @@ type Result struct {
 	ByByte    int     `json:"caught_by_byte"`
 
 	Challenges      int            `json:"challenges"`
-	Failed          int            `json:"failed"`           // challenges that did not match, or on which one checker was outvoted
+	Failed          int            `json:"failed"`           // challenges that did not match, or on which one checker was outvoted or lazy
 	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
 	Reasons         map[string]int `json:"reasons"`          // the failed challenges, by reason
 
@@ -53,6 +53,9 @@ func (r *Result) Agrees() bool {
 func (r *Result) add(b *audit.Bundle) {
 	var samples, failed [2]uint64 // indexed by audit.ByRequest and audit.ByByte
 	for _, ch := range b.Challenges {
+		if r.Kind == cheat.LazyChecker && ch.Verdict() == audit.Replayed && !couldShowLaziness(ch.Votes) {
+			continue
+		}
 		by := ch.By()
 		samples[by]++
 		if verdict := ch.Verdict(); verdict != audit.Replayed {
@@ -60,6 +63,9 @@ func (r *Result) add(b *audit.Bundle) {
 			failed[by]++
 		} else if slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Reason != verdict }) {
 			r.Reasons["dissent"]++
+			failed[by]++
+		} else if len(audit.LazyVoters(ch.Votes)) > 0 {
+			r.Reasons["lazy"]++
 			failed[by]++
 		}
 	}
@@ -74,6 +80,11 @@ func (r *Result) add(b *audit.Bundle) {
 		return
 	}
 	r.predict(float64(b.Published.Seal.Totals().Exchanges), samples)
+}
+
+// couldShowLaziness reports whether votes could show a lazy checker: all three are in, and the answer was long enough for tags.
+func couldShowLaziness(votes []audit.Vote) bool {
+	return len(votes) == audit.Checkers && slices.ContainsFunc(votes, func(v audit.Vote) bool { return v.Tags != audit.Tags{} })
 }
 
 // predict adds what theory expects of an epoch with the given numbers of exchanges, and of samples by
@@ -124,7 +135,7 @@ func byVault(kind cheat.Kind) bool {
 
 // byGateway reports whether a kind's share is of requests, and not of challenges.
 func byGateway(kind cheat.Kind) bool {
-	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.Leak, cheat.LyingChecker}, kind)
+	return !slices.Contains([]cheat.Kind{Honest, cheat.Withhold, cheat.Forge, cheat.Late, cheat.Leak, cheat.LyingChecker, cheat.LazyChecker}, kind)
 }
 
 // relativeSize returns the size of a cheated answer divided by the size of an honest one.

@@ -131,6 +131,7 @@ type Report struct {
 	TextHash      []byte                 `protobuf:"bytes,2,opt,name=text_hash,json=textHash,proto3" json:"text_hash,omitempty"`             // 32 bytes for each of the job's extents
 	MetadataHash  []byte                 `protobuf:"bytes,3,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"` // 32 bytes for each of the job's extents
 	Profile       []byte                 `protobuf:"bytes,4,opt,name=profile,proto3" json:"profile,omitempty"`                               // the profile's digest, in a slot's first message only
+	Trace         []byte                 `protobuf:"bytes,5,opt,name=trace,proto3" json:"trace,omitempty"`                                   // 32 bytes, with the hashes: the hash of the engine's state from which votes' tags are made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *Report) GetProfile() []byte {
 	return nil
 }
 
+func (x *Report) GetTrace() []byte {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
 var File_proto_checkerpb_checker_proto protoreflect.FileDescriptor
 
 const file_proto_checkerpb_checker_proto_rawDesc = "" +
@@ -200,12 +208,13 @@ const file_proto_checkerpb_checker_proto_rawDesc = "" +
 	"\x1dproto/checkerpb/checker.proto\x12\x0ftapseal.checker\"3\n" +
 	"\x03Job\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x18\n" +
-	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xd9\x01\n" +
+	"\aconfirm\x18\x02 \x01(\bR\aconfirm\"\xef\x01\n" +
 	"\x06Report\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.tapseal.checker.Report.StateR\x05state\x12\x1b\n" +
 	"\ttext_hash\x18\x02 \x01(\fR\btextHash\x12#\n" +
 	"\rmetadata_hash\x18\x03 \x01(\fR\fmetadataHash\x12\x18\n" +
-	"\aprofile\x18\x04 \x01(\fR\aprofile\">\n" +
+	"\aprofile\x18\x04 \x01(\fR\aprofile\x12\x14\n" +
+	"\x05trace\x18\x05 \x01(\fR\x05trace\">\n" +
 	"\x05State\x12\v\n" +
 	"\aWORKING\x10\x00\x12\f\n" +
 	"\bREPLAYED\x10\x01\x12\x0e\n" +

@@ -26,8 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Checker is served by a checker to its own replayers, which use the checker's key. It carries
-// plaintext.
+// Checker is served by a checker to its own replayers, and to no other key. It carries plaintext.
 type CheckerClient interface {
 	// Replay offers the checker one slot, which runs one job at a time. The replayer's first message
 	// names a profile, and the slot gets only that profile's jobs. The checker sends the next job once
@@ -60,8 +59,7 @@ type Checker_ReplayClient = grpc.BidiStreamingClient[Report, Job]
 // All implementations must embed UnimplementedCheckerServer
 // for forward compatibility.
 //
-// Checker is served by a checker to its own replayers, which use the checker's key. It carries
-// plaintext.
+// Checker is served by a checker to its own replayers, and to no other key. It carries plaintext.
 type CheckerServer interface {
 	// Replay offers the checker one slot, which runs one job at a time. The replayer's first message
 	// names a profile, and the slot gets only that profile's jobs. The checker sends the next job once

@@ -61,7 +61,7 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.Late:          {"deadline-passed"},
 	}
 	for _, kind := range cheat.Kinds {
-		if kind == cheat.LyingChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
+		if kind == cheat.LyingChecker || kind == cheat.LazyChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
 			continue
 		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
@@ -143,6 +143,24 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// A checker that skips half of its replays is named, although its votes are all right, and nobody else is.
+func TestALazyCheckerIsNamed(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--cheat=lazy-checker=0.5")
+	for _, ch := range ask(t, c, 20) {
+		if ch.Verdict != "match" {
+			t.Errorf("challenge %+v", ch)
+		}
+	}
+	lazy := func(f harness.Finding) bool { return f.Kind == "lazy" }
+	harness.Eventually(t, "a finding of a lazy checker", func() bool { return slices.ContainsFunc(c.Findings(), lazy) })
+	for _, f := range c.Findings() {
+		if lazy(f) && f.Subject != "checker-2" || f.Kind == "dissent" {
+			t.Errorf("finding %+v", f)
+		}
 	}
 }
 

@@ -176,7 +176,7 @@ func (c *testCluster) repeat(f func()) (stop func()) {
 // dissenters returns the checkers that a dissent finding names.
 func (c *testCluster) dissenters() (names []string) {
 	for _, f := range c.Findings() {
-		if f.Kind == "dissent" && !slices.Contains(names, f.Subject) {
+		if f.Kind == "lazy" || f.Kind == "dissent" && !slices.Contains(names, f.Subject) {
 			names = append(names, f.Subject)
 		}
 	}

@@ -37,7 +37,7 @@ func (e faultyEngine) Replay(ctx context.Context, x *link.Exchange, metadata []b
 // replaceReplayer stops a checker's replayer, and runs one with a faulty engine in this process instead.
 func (c *testCluster) replaceReplayer(n int, fails func(*link.Exchange) bool) {
 	c.Kill(fmt.Sprint("replayer-", n))
-	self := c.As(fmt.Sprint("checker-", n))
+	self := c.As(fmt.Sprint("replayer-", n))
 	var running sync.WaitGroup
 	c.t.Cleanup(running.Wait)
 	running.Go(func() {

@@ -249,7 +249,9 @@ func TestEveryKindOfKeyIsReplaced(t *testing.T) {
 		copyFile(files[name], site.Dir(c.Dir).Key(name))
 	}
 	for i, name := range checkers {
-		copyFile(files[name], site.Dir(c.Dir).Key(fmt.Sprint("replayer-", i)))
+		file := site.Dir(c.Dir).Key(fmt.Sprint("replayer-", i))
+		check(os.Remove(file))
+		harness.Must(t, "keys", "replayer", "--key", files[name], "--out", file)
 	}
 	first := filepath.Join(t.TempDir(), "first.toml")
 	copyFile(site.Dir(c.Dir).Accord(), first)

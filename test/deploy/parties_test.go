@@ -106,7 +106,10 @@ func TestPartiesDeployWithoutSharingSecrets(t *testing.T) {
 				harness.Must(t, "keys", "accept", "--key", dir.Key(name), sealed)
 				wantRefused(t, "tapseal-tap", "only taps", files...)
 				wantRefused(t, "tapseald", "unknown flag --cheat", append(files, "--cheat=lying-checker")...)
-				c.StartByHand(name+"-replayer", append(argv, "--replayer"))
+				wantRefused(t, "tapseald", "tapseal keys replayer", append(files, "--replayer")...)
+				replayerKey := filepath.Join(t.TempDir(), "replayer.key")
+				harness.Must(t, "keys", "replayer", "--key", dir.Key(name), "--out", replayerKey)
+				c.StartByHand(name+"-replayer", []string{harness.Program(t, program), "--replayer", "--accord", dir.Accord(), "--key", replayerKey, "--data", dir.Data("replayer")})
 			case "replica":
 				harness.Must(t, append([]string{"genesis"}, files...)...)
 				wantFailure(t, 2, "exist", append([]string{"genesis"}, files...)...)

@@ -117,7 +117,21 @@ func TestHonestAnswersOfEveryKindMatch(t *testing.T) {
 	c.Down()
 	c.Up()
 	ask(t, c, 4)
+	wantNobodyAccused(t, c) // in particular, replays on both servers gave the same traces
+}
+
+func TestALazyCheckerIsNamedOnARealEngine(t *testing.T) {
+	c := newCluster(t)
+	c.Up(engineFlags(enginetest.Start(t, recipe(4)), enginetest.Start(t, recipe(2)), "--cheat=lazy-checker")...)
+	ask(t, c, 8)
 	c.WantClean()
+	lazy := func(f harness.Finding) bool { return f.Kind == "lazy" }
+	harness.Eventually(t, "a finding of a lazy checker", func() bool { return slices.ContainsFunc(c.Findings(), lazy) })
+	for _, f := range c.Findings() {
+		if lazy(f) && f.Subject != "checker-2" {
+			t.Errorf("finding %+v", f)
+		}
+	}
 }
 
 func TestOtherWeightsAreCaught(t *testing.T) {

@@ -49,11 +49,20 @@ func (r *run) replaceKey(ctx context.Context, rng *rand.Rand, n, as *rig.Node, s
 	if !enacted {
 		return
 	}
-	key, err := os.ReadFile(filepath.Join(folder, n.Name+".key"))
-	must(err)
-	replayer := strings.Replace(n.Name, "checker", "replayer", 1) // has a copy of its checker's key
+	replayer := strings.Replace(n.Name, "checker", "replayer", 1) // its key is made from its checker's
+	if replayer != n.Name {
+		err := r.command(ctx, "keys", "replayer", "--key", filepath.Join(folder, n.Name+".key"), "--out", filepath.Join(folder, replayer+".key"))
+		if err != nil {
+			r.violate("commands", "%v", err)
+		}
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+	}
 	for _, holder := range r.rig.Nodes {
 		if holder == n || holder.Name == replayer {
+			key, err := os.ReadFile(filepath.Join(folder, holder.Name+".key"))
+			must(err)
 			file := filepath.Join(keys, holder.Name+".key")
 			holder.End(syscall.SIGTERM)
 			must(errors.Join(os.WriteFile(file+".new", key, 0o600), os.Rename(file+".new", file)))

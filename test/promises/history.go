@@ -402,7 +402,7 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
 			h.violate("P7", "a finding of concealment, or of a bypass: %+v", f)
 		}
-		if f.Kind == "dissent" && !(h.cheat && f.Subject == lyingChecker) {
+		if f.Kind == "lazy" || f.Kind == "dissent" && !(h.cheat && f.Subject == lyingChecker) {
 			h.violate("agreement", "a finding against an honest checker: %+v", f)
 		}
 	}

@@ -71,8 +71,19 @@ func New(t testing.TB, counts Counts, edits ...func(*audit.Terms)) *Cluster {
 // same data folder as before.
 func (c *Cluster) Self(name string) *node.Self {
 	c.t.Helper()
+	return c.start(name, c.Secrets[name])
+}
+
+// Replayer is like [Cluster.Self], for a replayer of the named checker.
+func (c *Cluster) Replayer(checker string) *node.Self {
+	c.t.Helper()
+	return c.start(checker, c.Secrets[checker].Replayer())
+}
+
+func (c *Cluster) start(name string, secrets accord.Secrets) *node.Self {
+	c.t.Helper()
 	log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", name)
-	self, err := node.New(c.Accord, name, c.Secrets[name], filepath.Join(c.dir, name), log)
+	self, err := node.New(c.Accord, name, secrets, filepath.Join(c.dir, name), log)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -89,6 +89,9 @@ var wordings = map[string]Wording{
 	"dissented": {Warning, "%s disagreed with the other two checkers",
 		"Honest checkers always agree. The verdicts stand, because the other two did agree, but this checker is faulty or dishonest. This says nothing against the operator.",
 		"Ask the party that runs this checker to explain. Until then, a second bad checker could change verdicts."},
+	"skipped-replay": {Warning, "%s voted without checking",
+		"Computing an answer again gives a value that cannot be had in any other way. The other two checkers agree on what this checker's value should be, and its vote has another. The verdicts stand, because those two did compute the answer. This says nothing against the operator.",
+		"Ask the party that runs this checker to explain, and to test its replayers. Until then, verdicts rest on only two checkers."},
 	"checker-absent": {Warning, "%s did not vote",
 		"The other two checkers made these verdicts alone. The verdicts stand.",
 		"Ask the party that runs this checker to start it, or to add replayers."},
@@ -238,15 +241,20 @@ func (q *query) report() (any, error) {
 	r := Report{Finding: f, Wording: wordings[f.cause], Accord: q.accord.ID(), Statements: []Statement{}, Challenges: []Challenge{}}
 	r.Standing = q.console.assess(q.snapshot, time.Time{}, q.now)
 	// A finding that was made from verdicts is about the challenges with that verdict. A dissent is about
-	// the challenges on which its checker was outvoted. Other findings are about no challenge.
+	// the challenges on which its checker was outvoted, and a lazy checker's about those that it did not replay.
+	// Other findings are about no challenge.
 	concerns := func(ch *audit.Challenge) bool { return ch.Verdict().Outcome().String() == f.Kind }
 	if f.recorded != nil {
 		r.Statements = statements(f.recorded)
-		if f.recorded.Cause != audit.Dissented {
+		switch f.recorded.Cause {
+		case audit.Dissented:
+			concerns = func(ch *audit.Challenge) bool {
+				return slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject && dissents(ch, v) })
+			}
+		case audit.SkippedReplay:
+			concerns = func(ch *audit.Challenge) bool { return slices.Contains(audit.LazyVoters(ch.Votes), f.Subject) }
+		default:
 			return r, nil
-		}
-		concerns = func(ch *audit.Challenge) bool {
-			return slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject && dissents(ch, v) })
 		}
 	}
 	e, err := q.evidence(f.Epoch)
@@ -295,6 +303,16 @@ func statements(f *audit.Finding) (all []Statement) {
 	if f.Fork != nil {
 		head(&f.Fork.Short)
 		head(&f.Fork.Long)
+	}
+	if f.Cause == audit.SkippedReplay {
+		at := slices.IndexFunc(f.Votes, func(v audit.Vote) bool { return v.Signer == f.Subject })
+		for i, v := range f.Votes {
+			if i == at {
+				says(v.Signed, "Challenge %d matches, and my tag for it is %x.", v.Index, v.Tags[at])
+			} else {
+				says(v.Signed, "Challenge %d matches, and a replay of it gives %s a tag with the hash %x.", v.Index, f.Subject, v.Tags[at])
+			}
+		}
 	}
 	says(f.Signed, "%s: %s.", f.Subject, f.Detail())
 	return all

@@ -56,6 +56,7 @@ var labels = map[string]label{
 	notRecording:      {"Not recording", "info"},
 	inspectionDown:    {"Inspection down", "warn"},
 	"dissent":         {"Dissent", "warn"},
+	"lazy":            {"Lazy checker", "warn"},
 	"overdue":         {"Overdue", "warn"},
 	"budget":          {"Over budget", "warn"},
 }

@@ -21,6 +21,7 @@ type VoteCount struct {
 	Participation []audit.Participation // one for each checker
 
 	dissents map[string][]audit.Vote // for each checker, the votes on the first challenge where it was outvoted
+	lazy     map[string][]audit.Vote // and those on the first where it skipped the replay
 }
 
 // Pending returns how many challenges have no verdict yet.
@@ -29,7 +30,7 @@ func (c *VoteCount) Pending() uint32 { return c.Verdicts[0].Pending() + c.Verdic
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
 	drawn, checkers := samplesKey(epoch).get(s), s.Accord.Names(audit.Checker)
-	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(reveals(epoch).count(s)), dissents: map[string][]audit.Vote{}}
+	c := &VoteCount{Challenges: drawn.count, Reveals: uint32(reveals(epoch).count(s)), dissents: map[string][]audit.Vote{}, lazy: map[string][]audit.Vote{}}
 	for _, name := range checkers {
 		c.Participation = append(c.Participation, audit.Participation{Checker: name})
 	}
@@ -43,6 +44,11 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 			totals.Mismatch++
 		case audit.RevealMissed:
 			totals.Missed++
+		}
+		for _, name := range audit.LazyVoters(votes) {
+			if c.lazy[name] == nil {
+				c.lazy[name] = votes
+			}
 		}
 		for _, v := range votes {
 			p := &c.Participation[slices.Index(checkers, v.Signer)]
@@ -87,13 +93,16 @@ func (s State) SignedSummary(epoch uint64, counts *VoteCountCache) []byte {
 	return s.signed(s.Summary(epoch, counts.Get(s, epoch))).Value
 }
 
-// JudgeVotes makes the findings that a drawn epoch's votes call for. There is one for each checker that was outvoted.
-// There is another if every challenge has its reveal, but some still have no verdict when the policy's Overdue has
-// passed since the epoch's [State.Deadline].
+// JudgeVotes makes the findings that a drawn epoch's votes call for. There is one for each checker that was outvoted,
+// and for each that skipped a replay. There is another if every challenge has its reveal, but some still have no verdict
+// when the policy's Overdue has passed since the epoch's [State.Deadline].
 func (s State) JudgeVotes(epoch uint64, c *VoteCount) (txns []kv.Txn) {
 	for _, p := range c.Participation {
 		if p.Dissents > 0 {
 			txns = append(txns, s.Report(&audit.Finding{Cause: audit.Dissented, Subject: p.Checker, Epoch: epoch, Votes: c.dissents[p.Checker]})...)
+		}
+		if votes := c.lazy[p.Checker]; votes != nil {
+			txns = append(txns, s.Report(&audit.Finding{Cause: audit.SkippedReplay, Subject: p.Checker, Epoch: epoch, Votes: votes})...)
 		}
 	}
 	waitingForCheckers := c.Reveals == c.Challenges && c.Pending() > 0

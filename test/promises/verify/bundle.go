@@ -348,6 +348,7 @@ type subject struct {
 type vote struct {
 	on     subject
 	reason Reason
+	tags   [3]string
 	signer string
 }
 
@@ -355,6 +356,9 @@ func (a *Accord) vote(r *reader) vote {
 	body := r.at
 	v := vote{on: subject{r.u64(), r.u32(), r.hash()}, reason: Reason(r.u8())}
 	r.require(1 <= v.reason && v.reason <= 7, "a vote has an unknown reason")
+	for i := range v.tags {
+		v.tags[i] = string(r.take(12))
+	}
 	v.signer = a.signed(r, body, v.on.epoch, "vote", "checker")
 	return v
 }

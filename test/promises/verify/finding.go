@@ -1,11 +1,18 @@
 package verify
 
-// The causes of findings that have evidence to check, and the last cause.
+import (
+	"crypto/sha256"
+	"slices"
+	"strings"
+)
+
+// The causes of findings that have evidence to check, and the last of the first run of causes.
 const (
 	tapReturned, tapSilent = 0, 1
 	bypassed, laneForked   = 2, 4
 	dissented, unproven    = 5, 14
 	historyLost            = 15
+	skippedReplay          = 19
 )
 
 // Finding checks an exported finding and its evidence. It accepts none of concealment, a bypass or a
@@ -15,7 +22,7 @@ func (a *Accord) Finding(data []byte) error {
 	r.require(r.name() == "finding", "not a finding")
 	body := r.at
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= historyLost, "the cause is unknown, or is an unproven receipt or a lying replica")
+	r.require(cause <= historyLost || cause == skippedReplay, "the cause is unknown, or is an unproven receipt or a lying replica")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
 	r.take(7 * 8) // the time, length, count and unanswered bytes, which are the replica's word
 
@@ -49,6 +56,8 @@ func (a *Accord) Finding(data []byte) error {
 		r.require(head == lane, "the head is not of the lane")
 	case dissented:
 		r.require(outvoted(lane.Tap, epoch, votes), "the votes show no dissent")
+	case skippedReplay:
+		r.require(lazy(lane.Tap, epoch, votes), "the votes show no skipped replay")
 	}
 	return r.end()
 }
@@ -63,4 +72,23 @@ func outvoted(checker string, epoch uint64, votes []vote) bool {
 		given[v.reason]++
 	}
 	return len(votes) == 3 && len(reasons) == 3 && len(given) == 2 && given[reasons[checker]] == 1
+}
+
+// lazy reports whether three votes for a match show that a checker lacks the tag which the other two expect.
+func lazy(checker string, epoch uint64, votes []vote) bool {
+	at := slices.IndexFunc(votes, func(v vote) bool { return v.signer == checker })
+	if len(votes) != 3 || at < 0 {
+		return false
+	}
+	var expected []string
+	for i, v := range votes {
+		if v.on != votes[0].on || v.on.epoch != epoch || v.reason != 1 || i > 0 && votes[i-1].signer >= v.signer {
+			return false
+		}
+		if i != at {
+			expected = append(expected, v.tags[at])
+		}
+	}
+	given := sha256.Sum256([]byte("tapseal/v2/replay-tag-hash\n" + votes[at].tags[at]))
+	return expected[0] == expected[1] && expected[0] != strings.Repeat("\x00", 12) && expected[0] != string(given[:12])
 }

@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"slices"
@@ -110,10 +111,11 @@ func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
 
 var none = []byte{0}
 
-func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons []byte) []byte {
+func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons []byte, tags ...string) []byte {
+	tags = append(tags, slices.Repeat([]string{string(make([]byte, 3*12))}, 3)...)
 	votes := u32(uint32(len(reasons)))
 	for i, reason := range reasons {
-		votes = append(votes, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason})...)
+		votes = append(votes, a.sign("vote", fmt.Sprint("checker-", i), u64(1), make([]byte, 4+32), []byte{reason}, []byte(tags[i]))...)
 	}
 	return append(name("finding"), a.sign("finding", "replica-0", []byte{cause}, name(subject), u64(1), u64(1), make([]byte, 7*8), head, next, u32(0), none, none, votes, u32(0), none)...)
 }
@@ -147,6 +149,24 @@ func TestAFindingNeedsItsEvidence(t *testing.T) {
 	} {
 		if a.Finding(unsound) == nil {
 			t.Errorf("accepted %s", why)
+		}
+	}
+}
+
+func TestALazyCheckerIsShownByTheOtherTwo(t *testing.T) {
+	_, a := load(t)
+	const tag, other = "a replay's  ", "another one "
+	hash := sha256.Sum256([]byte("tapseal/v2/replay-tag-hash\n" + tag))
+	right, none12 := string(hash[:12]), string(make([]byte, 12))
+	// Each case has the entries about checker-0, in its own vote and in the other two.
+	for entries, sound := range map[[3]string]bool{
+		{other, right, right}: true, {right, right, right}: true, {none12, right, right}: true,
+		{tag, right, right}: false, {tag, right, other}: false, {other, none12, none12}: false,
+	} {
+		rest := none12 + none12
+		err := a.Finding(a.finding(skippedReplay, "checker-0", none, none, []byte{1, 1, 1}, entries[0]+rest, entries[1]+rest, entries[2]+rest))
+		if (err == nil) != sound {
+			t.Errorf("%q: %v", entries, err)
 		}
 	}
 }
