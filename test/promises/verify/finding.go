@@ -12,7 +12,7 @@ const (
 	bypassed, laneForked   = 2, 4
 	dissented, unproven    = 5, 14
 	historyLost            = 15
-	skippedReplay          = 19
+	skippedReplay          = 20
 )
 
 // Finding checks an exported finding and its evidence. It accepts none of concealment, a bypass or a
