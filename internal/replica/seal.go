@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -71,6 +72,10 @@ func (r *replica) seal(ctx context.Context, state rules.State) error {
 	}
 	failpoint.At("seal")
 	t, err := state.NextSeal(cut, r.epochAge(state), r.epochStart.Load().previousAge)
+	if errors.Is(err, rules.ErrNotYet) { // the others saw the epoch begin a little later than this replica
+		sleep.For(ctx, rules.TickEvery/10)
+		return nil
+	}
 	if err != nil {
 		return err
 	}

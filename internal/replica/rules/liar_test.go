@@ -135,7 +135,7 @@ func (l *liar) cosignedByOneMore(p *audit.Published) {
 	if rival != nil {
 		l.fatalf("epoch %d has two roots", seal.Epoch)
 	}
-	if seal.Length < simEpoch/2 {
+	if seal.Length < simEpoch {
 		l.fatalf("epoch %d is sealed after %v", seal.Epoch, seal.Length)
 	}
 	// What was released before the previous seal existed must be in this one, or in a lane that has been closed.

@@ -207,10 +207,10 @@ func (s State) sealOverdue(epoch uint64, age time.Duration) []*audit.Finding {
 	return []*audit.Finding{f}
 }
 
-// checkDue refuses a seal of an epoch that has lasted less than half of its intended length. Every epoch gets the full
+// checkDue refuses a seal of an epoch that has not lasted for its intended length. Every epoch gets the full
 // number of samples, so a replica that sealed at will could swamp the vaults and the checkers.
 func (s State) checkDue(seal *audit.Seal) error {
-	if seal.Length < s.policy(seal.Epoch).Epoch.Duration/2 {
+	if seal.Length < s.policy(seal.Epoch).Epoch.Duration {
 		return fmt.Errorf("%w: by the replicas' reports, epoch %d has lasted only %v", ErrNotYet, seal.Epoch, seal.Length)
 	}
 	return nil
