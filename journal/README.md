@@ -15,6 +15,8 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [streaming](streaming.md) | How can a stream release only committed bytes? | A record for each frame |
 | [commit-path](commit-path.md) | Which replicated log? | One for each tap, with no leader |
 | [http-server](http-server.md) | Which HTTP server? | A short path of our own, before `net/http` |
+| [canonical-prompt](canonical-prompt.md) | In what form are messages, tools and schemas committed? | JSON in a fixed order, with the client's own order inside schemas |
+| [responses](responses.md) | How can the Responses API work if nothing is stored? | As a translation; and for a library that sends back only ids, the ids carry the text |
 | [retention](retention.md) | How does the operator keep everything? | A 6+3 code at write, with no index of exchanges |
 | [long-streams](long-streams.md) | How is a long answer opened without reading everything that its link sent meanwhile? | The gateway appends it to a copy of its own, every few segments |
 | **Speed** | | |
@@ -46,9 +48,11 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
 | [reveal-fact](reveal-fact.md) | Was a reveal in time? | One write-once fact, in ledger time |
+| [one-way-out](one-way-out.md) | How can samples leave the site, and nothing else? | Only through a tap, which rebuilds each opening; the deadline runs only while a tap stands by |
 | [replay](replay.md) | How can inference be repeated exactly? | Record each step's batch size |
 | [attestation](attestation.md) | What if the checkers cannot replay a model, or one input to it? | Taps wait for three attestations; a failed replay is set aside |
 | [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
+| [batch-invariance](batch-invariance.md) | And on a server that is not ours? | Require that its bits do not depend on the batch, which costs a third of its throughput |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [console](console.md) | When may the console show green? | Not merely when nothing bad was heard |

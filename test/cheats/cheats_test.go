@@ -55,13 +55,16 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.Refit:         {"deadline-passed", text, state},
 		cheat.OwnSeed:       {text},
 		cheat.HalfPrompt:    {text},
-		cheat.Truncate:      {text}, // the ending is hashed with the text
+		cheat.Truncate:      {text, "impossible-metadata"}, // the replay goes on, and reads the final hash as metadata
 		cheat.Withhold:      {"deadline-passed"},
 		cheat.Forge:         {"deadline-passed"},
 		cheat.Late:          {"deadline-passed"},
 	}
 	for _, kind := range cheat.Kinds {
 		if kind == cheat.LyingChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
+			continue
+		}
+		if kind == cheat.Filler || kind == cheat.Unended || kind == cheat.Split { // see bound_test.go
 			continue
 		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
@@ -153,6 +156,7 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	type row struct {
 		By                            string
 		Population, Samples, Failures uint64
+		Unended, Delivered            uint64
 		Confidence, Share             float64
 		Amount                        uint64
 	}
@@ -167,7 +171,13 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	epoch := ask(t, c, 20)[0].Epoch
 	for _, r := range assurance(fmt.Sprint("--epoch=", epoch)) {
 		want := 1 - math.Pow(1-r.Confidence, 1/float64(r.Samples))
-		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != uint64(math.Ceil(want*float64(r.Population))) {
+		amount := uint64(math.Ceil(want*float64(r.Population))) + r.Unended // the seal may have fallen within a stream
+		if r.By == "byte" {
+			want = min(1, float64(amount)/float64(r.Delivered))
+		} else if r.Unended > 0 {
+			want = float64(amount) / float64(r.Population+r.Unended)
+		}
+		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != amount {
 			t.Errorf("a clean epoch gives %+v, want a share of %v", r, want)
 		}
 	}
