@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// The causes of findings that have evidence to check, and the last of the first run of causes.
+// The causes of findings that have evidence to check. Those up to historyLost need no other check.
 const (
 	tapReturned, tapSilent = 0, 1
 	bypassed, laneForked   = 2, 4
