@@ -187,7 +187,7 @@ func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
 		t.Fatalf("%d bytes of metadata", len(whole.Metadata))
 	}
 	cut := &link.Piece{Profile: whole.Profile, Text: []byte("ab"), Metadata: whole.Metadata[:3*metadataPerToken], Finish: audit.Cancelled}
-	traces := map[audit.Hash]bool{}
+	traces := map[*link.Piece]audit.Hash{}
 	for _, answer := range []*link.Piece{whole, cut} {
 		job := link.Job{Exchange: *x, Profile: answer.Profile, Metadata: answer.Metadata, Finish: answer.Finish, Extents: []link.Extent{answer.Extent()}}
 		for i, s := range servers {
@@ -195,11 +195,14 @@ func TestHashesDoNotDependOnHowTokensAreChunked(t *testing.T) {
 			if err != nil || hashes[0] != link.HashPrefixes(new(audit.Accord), x, answer, job.Extents)[0] {
 				t.Errorf("%q does not replay on server %d: %v", answer.Text, i, err)
 			}
-			traces[trace] = true
+			if i > 0 && trace != traces[answer] {
+				t.Errorf("%q has another trace on server %d", answer.Text, i)
+			}
+			traces[answer] = trace
 		}
 	}
-	if len(traces) != 2 {
-		t.Errorf("two answers have %d traces", len(traces))
+	if traces[whole] == traces[cut] {
+		t.Error("the trace does not cover the last token")
 	}
 }
 
