@@ -41,7 +41,7 @@ func (c nodeCmd) Run(ctx context.Context) error {
 			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace, self.Log) },
 			Tap:        cheats.Tap(ctx, self, c.Role.Pace),
 			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
-			Checker:    checker.Options{Vote: cheats.Vote},
+			Checker:    checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
 			Replica:    cheats.Replica(),
 		})
 	})

@@ -109,7 +109,7 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 			opts.Bypass = cheats[kind] > 0
 		case cheat.Split:
 			give(flag, "tap") // the operator's router runs beside each tap
-		case cheat.LyingChecker:
+		case cheat.LyingChecker, cheat.LazyChecker:
 			give(flag, "checker-2")
 		case cheat.HidingReplica, cheat.FramingReplica, cheat.MiscountingReplica:
 			give(flag, "replica-0")

@@ -52,6 +52,7 @@ const (
 	Late         Kind = "late"          // the true opening, after the deadline
 	Leak         Kind = "leak"          // the true opening, with a secret in it; gateways and vaults also try other ways (leak.go)
 	LyingChecker Kind = "lying-checker" // the opposite vote
+	LazyChecker  Kind = "lazy-checker"  // a vote for a match, with no replay
 )
 
 // These are the cheats of one replica. They ignore their share, unless it is 0.
@@ -76,7 +77,7 @@ const Split Kind = "split"
 // Kinds lists every kind.
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
-	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, Bypass, Split,
+	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
 	HidingReplica, FramingReplica, MiscountingReplica,
 }
 
@@ -109,6 +110,9 @@ func (s Set) hits(kind Kind, epoch uint64, subject any) bool {
 	h := sha256.Sum256(fmt.Appendf(nil, "%s %d %v", kind, epoch, subject))
 	return float64(binary.BigEndian.Uint32(h[:]))/(1<<32) < s[kind]
 }
+
+// Skip is the checker's hook for LazyChecker.
+func (s Set) Skip(epoch uint64, index uint32) bool { return s.hits(LazyChecker, epoch, index) }
 
 // Vote is the checker's hook. Under LyingChecker it turns a match into a mismatch, and anything else into a
 // match.
