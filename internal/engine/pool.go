@@ -98,9 +98,9 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		if now := fmt.Sprint(err); now != logged {
 			logged = now
 			if err != nil {
-				p.config.Log.Error("an engine is out of service", "url", m.server, "why", err)
+				p.config.Log.Error("an engine is out of service", "url", m.server.url, "why", err)
 			} else {
-				p.config.Log.Info("an engine is in service", "url", m.server)
+				p.config.Log.Info("an engine is in service", "url", m.server.url)
 			}
 		}
 		checked()
@@ -193,7 +193,7 @@ func (p *Pool) serve(ctx context.Context, x *link.Exchange, emit func(*link.Piec
 		}
 		if _, refused := errors.AsType[*refusal](err); !refused {
 			// A client may be able to cause this, so it is for the poll to say whether the server is down.
-			p.config.Log.Warn("an engine failed an exchange", "url", m.server, "why", err)
+			p.config.Log.Warn("an engine failed an exchange", "url", m.server.url, "why", err)
 			select {
 			case m.suspect <- struct{}{}:
 			default:

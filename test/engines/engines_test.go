@@ -132,7 +132,7 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 			// The gateways' own check keeps an operator from serving them by mistake.
 			c.Up(engineFlags(serve, replay)...)
 			wantError(t, harness.Post(c.Links[0], question(0, false)), http.StatusServiceUnavailable, "unavailable")
-			if log, _ := os.ReadFile(c.Node("gateway-0").Log); !strings.Contains(string(log), "known answers") {
+			if log, _ := os.ReadFile(c.Node("gateway-0").Log); !strings.Contains(string(log), "known answers") || !strings.Contains(string(log), serve.URL) {
 				t.Errorf("the gateway does not say why it refuses:\n%s", log)
 			}
 			c.Down()
