@@ -42,7 +42,8 @@ const (
 	GapsOverBudget
 	// RestartsOverBudget means that Count of the link's lanes ended in Epoch, which is over the budget.
 	RestartsOverBudget
-	// InputOverBudget means that too much input in Epoch got no output. Unanswered has the amounts.
+	// InputOverBudget means that the operator gave no output for too many requests in Epoch, or for too much input.
+	// Count is their number, and Unanswered[ByOperator] their size.
 	InputOverBudget
 	// RevealsOverdue means that the openings of Epoch were still arriving Length after its draw, with
 	// Count outstanding.
@@ -61,6 +62,12 @@ const (
 	FalseSeal
 	// Miscounted means that a replica signed a Summary of Epoch whose counts the Votes disprove.
 	Miscounted
+	// AbortsOverBudget means that the operator cut short too many answers in Epoch, or too much output. Count is their
+	// number, and Unanswered[ByOperator] their size.
+	AbortsOverBudget
+	// SkippedReplay means that a checker voted for a match without the tag that a replay gives. Votes has
+	// all three votes on the first such challenge of Epoch.
+	SkippedReplay
 )
 
 // causes gives each Cause its name and its kind. Both are part of the public API.
@@ -84,6 +91,8 @@ var causes = [...]struct{ name, kind string }{
 	{"receipt-unproven", "unexplained-gap"},
 	{"false-seal", "lying-replica"},
 	{"miscounted", "lying-replica"},
+	{"aborts-over-budget", "budget"},
+	{"skipped-replay", "lazy"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -92,7 +101,7 @@ func (c Cause) String() string { return causes[c].name }
 // replica that observed it signs it. A finding is never rewritten: an unexplained gap, for example, is
 // settled by a later finding about the same lane.
 //
-// Findings of concealment, of dissent and of a lying replica carry signed evidence, which a reader can
+// Findings of concealment, of dissent, of a lazy checker and of a lying replica carry signed evidence, which a reader can
 // check without trusting the replica that made the finding.
 // Durations and counts have no such evidence, so they depend on the replica's honesty.
 type Finding struct {
@@ -105,7 +114,7 @@ type Finding struct {
 	// The Cause says which of the remaining fields are set, and what they mean.
 	Length     time.Duration
 	Count      uint64
-	Unanswered [Parties]uint64 // input bytes, by Party
+	Unanswered [Parties]uint64 // padded bytes, by the Party that ended the exchanges
 
 	Head         *Head
 	Next         *LaneClaim
@@ -155,7 +164,7 @@ func (f *Finding) body(c *canon.Coder) {
 	canon.Optional(c, &f.Summary, codeSigned)
 }
 
-// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lying-replica", "overdue" or "budget".
+// Kind returns "outage", "unexplained-gap", "concealment", "dissent", "lazy", "lying-replica", "overdue" or "budget".
 func (f *Finding) Kind() string { return causes[f.Cause].kind }
 
 // Detail describes the finding in one sentence. Call it only on a finding that has been verified,
@@ -188,6 +197,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the tap's key signed two different histories of lane %d", f.Lane)
 	case Dissented:
 		return fmt.Sprintf("voted against the other two checkers in epoch %d, first on challenge %d", f.Epoch, f.Votes[0].Index)
+	case SkippedReplay:
+		return fmt.Sprintf("voted for a match in epoch %d without the tag that the other two checkers got by replaying, first on challenge %d", f.Epoch, f.Votes[0].Index)
 	case HistoryLost:
 		return fmt.Sprintf("this accord succeeds one whose replicas lost a majority of their disks after its epoch %d, as the office and the operator both signed; what was not exported from it can no longer be checked, and that is not held against the operator", f.Count)
 	case SealOverdue:
@@ -204,9 +215,12 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the link's gaps in epoch %d lasted %v", f.Epoch, length)
 	case RestartsOverBudget:
 		return fmt.Sprintf("%d of the link's lanes ended in epoch %d", f.Count, f.Epoch)
+	case AbortsOverBudget:
+		return fmt.Sprintf("the operator cut short %d answers of %d bytes in epoch %d", f.Count, f.Unanswered[ByOperator], f.Epoch)
 	default:
 		u := f.Unanswered
-		return fmt.Sprintf("input with no output in epoch %d: %d bytes ended by the operator, %d by clients, %d by the tap", f.Epoch, u[ByOperator], u[ByClient], u[ByTap])
+		return fmt.Sprintf("the operator gave no output for %d requests of %d bytes in epoch %d; not counted against it are %d bytes ended by clients, %d by the tap and %d blamed on the input",
+			f.Count, u[ByOperator], f.Epoch, u[ByClient], u[ByTap], u[ByInput])
 	}
 }
 
@@ -259,6 +273,8 @@ func (f *Finding) checkEvidence(a *Accord) error {
 		return f.Fork.Verify(a)
 	case Dissented:
 		return checkDissent(a, f.Subject, f.Epoch, f.Votes)
+	case SkippedReplay:
+		return checkLazy(a, f.Subject, f.Epoch, f.Votes)
 	}
 	return nil
 }

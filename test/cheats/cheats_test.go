@@ -61,7 +61,10 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		cheat.Late:          {"deadline-passed"},
 	}
 	for _, kind := range cheat.Kinds {
-		if kind == cheat.LyingChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
+		if kind == cheat.LyingChecker || kind == cheat.LazyChecker || kind == cheat.Bypass || kind.ByReplica() { // these end in findings
+			continue
+		}
+		if kind == cheat.Filler || kind == cheat.Unended || kind == cheat.Split { // see bound_test.go
 			continue
 		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
@@ -146,6 +149,24 @@ func TestALyingCheckerNeitherAccusesNorAcquits(t *testing.T) {
 	}
 }
 
+// A checker that skips half of its replays is named, although its votes are all right, and nobody else is.
+func TestALazyCheckerIsNamed(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--cheat=lazy-checker=0.5")
+	for _, ch := range ask(t, c, 20) {
+		if ch.Verdict != "match" {
+			t.Errorf("challenge %+v", ch)
+		}
+	}
+	lazy := func(f harness.Finding) bool { return f.Kind == "lazy" }
+	harness.Eventually(t, "a finding of a lazy checker", func() bool { return slices.ContainsFunc(c.Findings(), lazy) })
+	for _, f := range c.Findings() {
+		if lazy(f) && f.Subject != "checker-2" || f.Kind == "dissent" {
+			t.Errorf("finding %+v", f)
+		}
+	}
+}
+
 // The assurance command claims nothing that was not checked (P10). For a clean epoch its bound must equal the
 // closed formula, and a challenge with no verdict must count as a failure.
 func TestAssuranceFollowsTheVerdicts(t *testing.T) {
@@ -153,6 +174,7 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	type row struct {
 		By                            string
 		Population, Samples, Failures uint64
+		Unended, Delivered            uint64
 		Confidence, Share             float64
 		Amount                        uint64
 	}
@@ -167,7 +189,13 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	epoch := ask(t, c, 20)[0].Epoch
 	for _, r := range assurance(fmt.Sprint("--epoch=", epoch)) {
 		want := 1 - math.Pow(1-r.Confidence, 1/float64(r.Samples))
-		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != uint64(math.Ceil(want*float64(r.Population))) {
+		amount := uint64(math.Ceil(want*float64(r.Population))) + r.Unended // the seal may have fallen within a stream
+		if r.By == "byte" {
+			want = min(1, float64(amount)/float64(r.Delivered))
+		} else if r.Unended > 0 {
+			want = float64(amount) / float64(r.Population+r.Unended)
+		}
+		if r.Failures != 0 || r.Samples < 100 || math.Abs(r.Share-want) > 1e-9 || r.Amount != amount {
 			t.Errorf("a clean epoch gives %+v, want a share of %v", r, want)
 		}
 	}

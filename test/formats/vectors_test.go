@@ -60,6 +60,7 @@ func fixedAccord() *audit.Accord {
 		Policy:     accord.DefaultPolicy(time.Hour, exampleSamples, 10*time.Minute),
 		Models:     []audit.Model{{Name: "nano", Profile: fixedProfile()}},
 	}
+	t.Policy.VolumeRequests, t.Policy.VolumeBytes = 144e6, 150e9
 	for _, name := range strings.Fields("tap-0 gateway-0 vault-0 replica-0 replica-1 replica-2 office-0 checker-0 checker-1 checker-2") {
 		n := audit.Node{Name: name, Role: audit.Role(name[:len(name)-2]), Key: secrets(name).Public(), Addr: name + ".example:7000"}
 		if n.Role == audit.Tap {
@@ -161,6 +162,7 @@ func (e *epoch) judge(records []audit.Record) {
 		e.sign(ch.Reveal, "tap-0")
 		for _, name := range []string{"checker-0", "checker-1"} {
 			v := audit.Vote{Epoch: 1, Index: s.Index, Blob: ch.Reveal.Blob, Reason: audit.Replayed}
+			v.Tags = (&audit.Trace{Salt: audit.Salt(fixed("salt")), State: fixed("trace")}).Tags(e.accord, 1, s.Index, name)
 			e.sign(&v, name)
 			ch.Votes = append(ch.Votes, v)
 		}
