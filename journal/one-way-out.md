@@ -59,3 +59,4 @@ Each ran once, on a 32-core machine that other work kept very busy, with a load 
 | Bytes a second from the site into the taps, and from the taps to the world, with an honest and idle operator | 8,540 and 11,066 |
 | The same, while it tries to leak | 567,781 and 11,291 |
 | Three vaults and a gateway flood the only tap, and withhold | All 263 challenges were missed with no overdue finding, 1,376 requests were answered, and the tap peaked at 209 MiB |
+| 200 clients keep a tap with one thread so busy that each waits 3.9 s, with a deadline of 3 s | All 105 challenges matched |

@@ -272,7 +272,7 @@ func TestBadBatchesAreRejected(t *testing.T) {
 		code  codes.Code
 	}{
 		"another tap":      {"tap-1", func(*pb.Batch) {}, codes.InvalidArgument},
-		"a gateway":        {"gateway-0", func(*pb.Batch) {}, codes.PermissionDenied},
+		"a checker":        {"checker-0", func(*pb.Batch) {}, codes.PermissionDenied},
 		"a bad signature":  {"tap-0", func(b *pb.Batch) { b.Head[len(b.Head)-1] ^= 1 }, codes.InvalidArgument},
 		"half a head":      {"tap-0", func(b *pb.Batch) { b.Head = b.Head[:50] }, codes.InvalidArgument},
 		"half a record":    {"tap-0", func(b *pb.Batch) { b.Records = b.Records[:100] }, codes.InvalidArgument},

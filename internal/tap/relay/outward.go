@@ -150,7 +150,7 @@ func (d *draw) confirm(sets []audit.ChallengeSet, majority int) {
 // opening is the ledger's write of its reveals. Until a majority reports those, the tap retries by itself, with the same
 // bytes, so a vault has no say in that either.
 func (r *Relay) post(ctx context.Context) {
-	client, ticker := ledger.New(r.self), time.NewTicker(postEvery)
+	ticker := time.NewTicker(postEvery)
 	defer ticker.Stop()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -167,7 +167,7 @@ func (r *Relay) post(ctx context.Context) {
 			if len(d.postings) > 0 && d.posting.TryLock() {
 				calls.Go(func() {
 					defer d.posting.Unlock()
-					r.postEpoch(ctx, client, d)
+					r.postEpoch(ctx, d)
 				})
 			}
 		}
@@ -176,7 +176,10 @@ func (r *Relay) post(ctx context.Context) {
 }
 
 // postEpoch posts one epoch's openings, in the order of their challenges. The caller holds d.posting.
-func (r *Relay) postEpoch(ctx context.Context, client *ledger.Client, d *draw) {
+func (r *Relay) postEpoch(ctx context.Context, d *draw) {
+	if d.client == nil {
+		d.client = ledger.New(r.self) // A client limits its uploads, so epochs that wait for room must not share one.
+	}
 	var openings []ledger.Opening
 	var owners []*posting
 	again := false
@@ -193,10 +196,10 @@ func (r *Relay) postEpoch(ctx context.Context, client *ledger.Client, d *draw) {
 	}
 	r.mu.Unlock()
 	if again {
-		client.AskAnother() // No majority has borne out what the last replica said.
+		d.client.AskAnother() // No majority has borne out what the last replica said.
 	}
 
-	results, _ := client.Reveal(ctx, d.Draw.Epoch, openings...) // Without results, the next tick tries again.
+	results, _ := d.client.Reveal(ctx, d.Draw.Epoch, openings...) // Without results, the next tick tries again.
 	for i := range results {
 		owners[i].posted = time.Now()
 	}

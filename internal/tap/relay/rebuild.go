@@ -30,7 +30,8 @@ type draw struct {
 	encodedProofs []byte
 	byRecord      map[recordID][]uint32 // the challenges that fall in each record, in order
 
-	posting sync.Mutex // held while its openings are being sent to a replica
+	posting sync.Mutex     // held while its openings are being sent to a replica
+	client  *ledger.Client // which sends them; guarded by posting
 
 	// Guarded by Relay.mu.
 	revealed audit.ChallengeSet // a majority holds their reveals
