@@ -133,6 +133,26 @@ func TestEachLieGetsItsReason(t *testing.T) {
 	}
 }
 
+// An amendment cannot excuse earlier cheating, even if the checkers come to the answer only afterwards.
+func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
+	b, o := newBench(t), served(model.Named("nano"))
+	later := nano
+	later.Flags = "--other"
+	m := &audit.Amendment{Number: 1, From: 5, Terms: b.Accord.Terms}
+	m.Terms.Models = []audit.Model{later}
+	m.Agree(b.Accord, b.Secrets[accord.OperatorName].SigningKey())
+	b.Sign(m, "office-0")
+	amended, err := b.Accord.Amend(m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	b.Accord, o.Answer.Profile = amended, later.Digest()
+	for epoch, want := range map[uint64]audit.Reason{4: audit.UndeclaredModel, 5: audit.Replayed} {
+		sample := audit.Sample{Epoch: epoch, By: audit.ByRequest}
+		b.want(want, sample, b.committed(o), b.blob(sample, o))
+	}
+}
+
 func TestASampledByteIsJudgedByItsOwnPiece(t *testing.T) {
 	b, honest, forged := newBench(t), served(model.Named("nano")), served(model.Reseeded(model.Named("nano"), 1))
 	leaves := []audit.Leaf{{Digest: b.committed(honest).Digest, Size: 10}, {Digest: b.committed(forged).Digest, Size: 10}}

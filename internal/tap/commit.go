@@ -162,6 +162,11 @@ func (c *conn) check(m *commit) error {
 		if err := x.validator.Check(&f.Pieces[i]); err != nil {
 			return err
 		}
+		// An honest gateway can name another profile if it is ahead of the tap, or behind it, in hearing of an
+		// amendment. To record that answer would be to accuse the operator.
+		if named := f.Pieces[i].Profile; named != (audit.Hash{}) && named != x.profile {
+			return errors.New("an answer names another profile than the one that is declared")
+		}
 		x.checked = f.Number
 	}
 	return nil

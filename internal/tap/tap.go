@@ -161,8 +161,9 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
 	rand.Read(request.TextSalt[:])
 	rand.Read(request.MetaSalt[:])
+	_, profile := a.Model(model.Name)
 	x := &exchange{
-		call: call, salt: request.TextSalt, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		call: call, salt: request.TextSalt, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
 	if err := s.admit(x, request); err != nil {

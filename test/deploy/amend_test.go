@@ -137,9 +137,9 @@ func TestAModelIsDeclaredAndAnotherRetired(t *testing.T) {
 	c.wantBundlesVerify(last)
 }
 
-// An amendment cannot excuse earlier cheating. The first accord declares another profile than the operator serves,
-// and the checkers come to those answers only after an amendment has declared the real one.
-func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
+// The first accord declares another profile than the operator serves. Nothing of that is released, so there is nothing
+// for a later amendment to excuse. Package checker tests that an amendment would not excuse it either.
+func TestAProfileIsNotServedBeforeItIsDeclared(t *testing.T) {
 	longtest.Variant(t) // the replica's rules are tested for this too
 	t.Parallel()
 	other, file := model.Named("nano").Declaration(), filepath.Join(t.TempDir(), "nano.toml")
@@ -149,24 +149,20 @@ func TestAModelDeclaredAfterItWasUsedIsStillAMismatch(t *testing.T) {
 		t.Fatal(err)
 	}
 	c := startAmendable(t, "--models="+file, "--policy=max_age=2s")
-	checkers := []string{"checker-0", "checker-1", "checker-2"}
-	c.Kill(checkers...)
-	c.Chat(20)
+	for range 20 {
+		if answer := harness.Post(c.Links[0], askFor("nano")); answer.Status != 503 {
+			t.Fatalf("an answer from an undeclared profile got status %d", answer.Status)
+		}
+	}
 	from := c.amend(func(t *audit.Terms) { t.Models[0] = model.Named("nano").Declaration() })
-	c.Restart(checkers...)
-	for _, e := range c.WaitClosed(from - 1) {
-		if e.Mismatch != e.Challenges {
+	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
+	sum := c.Settle()
+	for _, e := range c.WaitClosed(sum.Epoch)[:from-1] {
+		if e.Exchanges > 0 {
 			t.Errorf("before the declaration: %+v", e)
 		}
 	}
-	harness.WaitAnswer(t, c.Links[0], askFor("nano"))
-	sum := c.Settle()
-	for _, e := range c.WaitClosed(sum.Epoch)[from-1:] {
-		if e.Match != e.Challenges {
-			t.Errorf("after the declaration: %+v", e)
-		}
-	}
-	if sum.Match == 0 || sum.Mismatch == 0 {
+	if sum.Match == 0 || sum.Match != sum.Challenges {
 		t.Errorf("in all: %+v", sum)
 	}
 }

@@ -264,6 +264,7 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 		"too much metadata":  with(func(p *link.Piece) { p.Metadata = make([]byte, audit.MaxMetadata(20, 1)+1) }),
 		"too many tokens":    with(func(p *link.Piece) { p.Usage.Completion = 21 }),
 		"no profile":         with(func(p *link.Piece) { p.Profile = audit.Hash{} }),
+		"another profile":    with(func(p *link.Piece) { p.Profile[0]++ }),
 		"not UTF-8":          func(_, x exchange) link.Piece { return x.piece("\xff", audit.Stop) },
 		"refusal with text":  func(_, x exchange) link.Piece { return x.piece("x", audit.Overloaded) },
 		"blames the client":  func(_, x exchange) link.Piece { return x.piece("", audit.ClientGone) },
@@ -281,7 +282,7 @@ func TestAFrameThatBreaksTheProtocolReleasesNothing(t *testing.T) {
 			t.Errorf("%s: got %s, %q", name, resp.Status, body)
 		}
 	}
-	if got := r.sealedCounters(2 * 11); got.Totals != (audit.Totals{Exchanges: 11, Bytes: 11 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByOperator: 11 * requestSize} {
+	if got := r.sealedCounters(2 * 12); got.Totals != (audit.Totals{Exchanges: 12, Bytes: 12 * 32}) || got.Unanswered != [audit.Parties]uint64{audit.ByOperator: 12 * requestSize} {
 		t.Errorf("the lane must hold just what was released, and blame the operator for the rest: %+v", got)
 	}
 }
