@@ -52,7 +52,7 @@ A tap that fails to stand by runs up a debt, which it pays off only by standing 
 
 ## Measured
 
-Each ran once, on a 32-core machine that other work kept very busy, with a load average above 200. All are run with `TAPSEAL_LONG=1 go test -v ./test/wayout`, as root, unless a row says otherwise.
+Each ran once, on a 32-core machine that other work kept very busy, with a load average above 200, from `TAPSEAL_LONG=1 go test -v ./test/wayout` as root, unless a row says otherwise.
 
 | What | Result |
 |---|---|
@@ -60,3 +60,8 @@ Each ran once, on a 32-core machine that other work kept very busy, with a load 
 | The same, while it tries to leak | 567,781 and 11,291 |
 | Three vaults and a gateway flood the only tap, and withhold | All 263 challenges were missed with no overdue finding, 1,376 requests were answered, and the tap peaked at 209 MiB |
 | 200 clients keep a tap with one thread so busy that each waits 3.9 s, with a deadline of 3 s | All 105 challenges matched |
+| From an epoch's root to the last of 3,000 verdicts, at 300 requests/s (`TestThreeThousandVerdictsTakeUnderTenSeconds` in `test/checkers`) | 3.8, 4.0 and 5.5 s at a load average of 120; 33 to 99 s at one of 700 |
+| From the root until the epoch is frozen, with `tapseal up --epoch 10s --samples 3000` and `tapseal load --rate 3000`, at a load average of 90 | 11.7, 8.7 and 6.3 s. A cluster without the relay, run at the same time, took 11.8, 9.6 and 5.7 s |
+| The same at 5,000 requests/s, beside three other clusters | 22 s, and then 30 s: with a draw every 10 s, the audit fell behind |
+
+The reference load was not run, and nor was the cost to serving measured.
