@@ -2,6 +2,7 @@ package cheat
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"log/slog"
 	"math/rand/v2"
@@ -14,8 +15,14 @@ import (
 )
 
 // CheatedLog is the message of the line that a gateway logs for each dishonest answer, so that a drill knows the truth.
-// The attribute "salt" is that of the answer's receipts, and "bytes" is the size of its output.
+// The attribute "answer" is its [AnswerID], and "bytes" is the size of its output.
 const CheatedLog = "cheated"
+
+// AnswerID names an answer by the salt in its receipts. A log may not hold the salt itself.
+func AnswerID(salt audit.Salt) string {
+	h := sha256.Sum256(salt[:])
+	return hex.EncodeToString(h[:12])
+}
 
 // Engine returns an engine that answers each cheat's share of the requests dishonestly, and leaves the rest
 // to the honest engine. Dishonest answers come at pace tokens a second, or all at once if pace is 0.
@@ -86,7 +93,7 @@ func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 		for i := range pieces {
 			size += pieces[i].Size()
 		}
-		e.log.Info(CheatedLog, "salt", hex.EncodeToString(x.TextSalt[:]), "bytes", size)
+		e.log.Info(CheatedLog, "answer", AnswerID(x.TextSalt), "bytes", size)
 		e.deliver(ctx, x, pieces, emit)
 	}()
 	return cancel

@@ -3,7 +3,6 @@ package drill
 import (
 	"bufio"
 	"bytes"
-	"encoding/hex"
 	"encoding/json"
 	"io"
 	"os"
@@ -15,7 +14,7 @@ import (
 )
 
 // This file finds out how much bad output each epoch really held, without asking the audit. The cheating gateways log each
-// dishonest answer under its salt, and the receipts that the drill's clients got say in which record that answer was released.
+// dishonest answer under a hash of its salt, and the receipts that the drill's clients got say in which record that answer was released.
 
 // An Amount is some answers, and their bytes of output without padding.
 type Amount struct {
@@ -31,7 +30,7 @@ func (m Amount) within(b audit.Bounds) bool {
 // A truth joins the gateways' logs with the clients' receipts. Only received is safe for concurrent use.
 type truth struct {
 	logRead map[string]int64  // how much of each gateway's log has been read, by its path
-	cheated map[string]uint64 // the size of each dishonest answer, by its salt in hex
+	cheated map[string]uint64 // the size of each dishonest answer, by its cheat.AnswerID
 
 	mu       sync.Mutex
 	receipts []*audit.Receipt // one for each answer that no epoch has been found for yet
@@ -72,7 +71,7 @@ func (t *truth) bad(seal *audit.Seal) (m Amount, _ error) {
 		e := seal.Entry(r.Release.Lane)
 		if e == nil || r.Release.Index >= e.Head.Size {
 			later = append(later, r)
-		} else if size, bad := t.cheated[hex.EncodeToString(r.Salt[:])]; bad {
+		} else if size, bad := t.cheated[cheat.AnswerID(r.Salt)]; bad {
 			m.Requests, m.Bytes = m.Requests+1, m.Bytes+size
 		}
 	}
@@ -97,11 +96,11 @@ func (t *truth) readLog(path string) error {
 		}
 		t.logRead[path] += int64(len(line))
 		var entry struct {
-			Msg, Salt string
-			Bytes     uint64
+			Msg, Answer string
+			Bytes       uint64
 		}
 		if json.Unmarshal(bytes.TrimSpace(line), &entry) == nil && entry.Msg == cheat.CheatedLog {
-			t.cheated[entry.Salt] = entry.Bytes
+			t.cheated[entry.Answer] = entry.Bytes
 		}
 	}
 }
