@@ -196,3 +196,13 @@ func (s *Server) Kill() {
 		<-s.exited
 	}
 }
+
+// Ended returns how the server ended, or nil if it is running.
+func (s *Server) Ended() *os.ProcessState {
+	select {
+	case <-s.exited:
+		return s.cmd.ProcessState
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,231 @@
+package soak
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/link"
+	"github.com/tapseal/tapseal/test/harness"
+)
+
+// evidence is what the clients and the checkers saw.
+type evidence struct {
+	mu       sync.Mutex
+	sent     map[audit.Hash][]string // the labels of each request, by requestKey
+	outcomes map[string]int
+	answers  []harness.Answer      // each with its last receipt
+	received map[audit.Salt][]byte // their text
+
+	openings map[audit.Hash]*link.JointOpening // by the hash of their blob
+	opened   map[audit.Hash]bool               // the requestKey of each that our clients sent
+}
+
+// requestKey is what makes answers distinct. Exchanges with the same prompt and limits count once, even if their
+// seeds differ, and so does an exchange that is opened in several epochs.
+func requestKey(q *link.Request) audit.Hash {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %g %t %t %s", q.MaxTokens, q.Temperature, q.IgnoreEOS, q.Stream, q.Prompt))
+}
+
+func (s *soak) noteRequest(r *request, body []byte) {
+	q, _, err := openai.ParseRequest(body, int(s.checker.Accord().Policy.MaxTokens))
+	if err != nil {
+		return // the tap will refuse it too
+	}
+	labels := []string{"kind: " + r.kind}
+	if r.responses {
+		labels = append(labels, "through the Responses API")
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sent[requestKey(&q)] = labels
+}
+
+func (s *soak) noteOutcome(outcome string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.outcomes[outcome]++
+}
+
+// noteAnswer checks an answer's last receipt, and keeps the answer.
+func (s *soak) noteAnswer(answer harness.Answer) error {
+	a, err := openai.ReadAnswer(answer.Response)
+	if err != nil {
+		return err
+	}
+	if answer.Receipt == "" && len(a.Text) == 0 && a.ErrorCode != "" {
+		return nil // nothing was released
+	}
+	receipt, err := s.verifier.CheckBodies(answer.Request, answer.Response, answer.Receipt)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.answers, s.received[receipt.Salt] = append(s.answers, answer), a.Text
+	return nil
+}
+
+// collectOpenings reads the openings with a checker's key, until ctx ends. The replicas delete an epoch's
+// openings once it is judged, so it may miss a few. Those are then not counted.
+func (s *soak) collectOpenings(ctx context.Context) {
+	var epochs sync.WaitGroup
+	defer epochs.Wait()
+	for epoch := uint64(1); ctx.Err() == nil; {
+		_, err := s.ledger.Await(ctx, func(st ledger.Status) bool { return st.Drawn >= epoch })
+		if err == nil {
+			drawn := epoch
+			epochs.Go(func() { s.collectEpoch(ctx, drawn) })
+			epoch++
+		}
+	}
+}
+
+func (s *soak) collectEpoch(ctx context.Context, epoch uint64) {
+	seen, blobs := map[uint32]bool{}, map[audit.Hash]bool{}
+	for settled := false; !settled && sleep.For(ctx, 20*time.Millisecond); {
+		status, _ := s.ledger.Status(ctx)
+		reveals, err := s.ledger.Reveals(ctx, epoch, func(index uint32) bool { return !seen[index] })
+		settled = err == nil && status.Settled >= epoch || errors.Is(err, ledger.ErrFrozen)
+		var fetches errgroup.Group
+		fetches.SetLimit(4)
+		for _, reveal := range reveals {
+			if !blobs[reveal.Blob] {
+				fetches.Go(func() error { return s.collect(ctx, &reveal) })
+			}
+			seen[reveal.Index], blobs[reveal.Blob] = true, true
+		}
+		fetches.Wait()
+	}
+}
+
+func (s *soak) collect(ctx context.Context, reveal *audit.Reveal) error {
+	blob, err := s.ledger.Opening(ctx, reveal)
+	if err != nil {
+		return err
+	}
+	o, err := link.DecryptOpening(s.checker.Accord(), s.checker.Secrets.Opening, reveal.Epoch, blob)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.openings[reveal.Blob] = o
+	if s.sent[requestKey(&o.Exchange.Request)] != nil { // and so not a checker's probe
+		s.opened[requestKey(&o.Exchange.Request)] = true
+	}
+	return nil
+}
+
+func (s *soak) distinctOpened() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.opened)
+}
+
+// countMatches verifies the bundles of epochs 1 to last, and fails the test for any vote that is not a match. It
+// returns how many distinct answers matched, by label. The label "all" has every one.
+func (s *soak) countMatches(last uint64) map[string]int {
+	matched, challenges := map[audit.Hash]*link.JointOpening{}, 0 // the longest opening for each requestKey
+	for epoch := uint64(1); epoch <= last; epoch++ {
+		bundle, err := s.ledger.Bundle(s.t.Context(), epoch)
+		if err == nil {
+			err = bundle.Verify(s.checker.Accord())
+		}
+		if err != nil {
+			s.t.Errorf("the bundle of epoch %d: %v", epoch, err)
+			continue
+		}
+		challenges += len(bundle.Challenges)
+		reported := map[audit.Hash]bool{}
+		for i, ch := range bundle.Challenges {
+			o := s.openings[ch.Reveal.Blob]
+			if ch.Verdict() != audit.Replayed || slices.ContainsFunc(ch.Votes, func(v audit.Vote) bool { return v.Reason != audit.Replayed }) {
+				if !reported[ch.Reveal.Blob] {
+					s.t.Errorf("epoch %d, challenge %d is not a match by every vote: %v\n%s", epoch, i, ch.Verdict(), describe(o))
+				}
+				reported[ch.Reveal.Blob] = true
+			} else if o != nil {
+				s.compareWithClient(o)
+				key := requestKey(&o.Exchange.Request)
+				if s.opened[key] && (matched[key] == nil || matched[key].Answer.Extent().Within(o.Answer.Extent())) {
+					matched[key] = o
+				}
+			}
+		}
+	}
+	s.t.Logf("%d epochs had %d challenges", last, challenges)
+	counts := map[string]int{}
+	for _, o := range matched {
+		for _, label := range s.labels(o) {
+			counts[label]++
+		}
+	}
+	return counts
+}
+
+// compareWithClient checks that what was replayed is what the client got. Either may stop before the other.
+func (s *soak) compareWithClient(o *link.JointOpening) {
+	got := s.received[o.Exchange.TextSalt]
+	if !bytes.HasPrefix(got, o.Answer.Text) && !bytes.HasPrefix(o.Answer.Text, got) {
+		s.t.Errorf("a client got %q, but the checkers were shown\n%s", got, describe(o))
+	}
+}
+
+// labels says what was asked for, and what the opening shows to have really happened.
+func (s *soak) labels(o *link.JointOpening) []string {
+	labels := append([]string{"all", fmt.Sprint("ending: ", o.Answer.Finish)}, s.sent[requestKey(&o.Exchange.Request)]...)
+	for label, applies := range map[string]bool{
+		"streamed":                     o.Exchange.Stream,
+		"answer calls a tool":          callsTool(o.Answer.Text),
+		"answer is not ASCII":          bytes.ContainsFunc(o.Answer.Text, func(r rune) bool { return r >= utf8.RuneSelf && r != utf8.RuneError }),
+		"answer fills the context":     int(o.Answer.Usage.Prompt+o.Answer.Usage.Completion) >= *contextSize,
+		"prompt over half the context": int(o.Answer.Usage.Prompt) > *contextSize/2,
+	} {
+		if applies {
+			labels = append(labels, label)
+		}
+	}
+	return labels
+}
+
+func describe(o *link.JointOpening) string {
+	if o == nil {
+		return "(the opening was not collected)"
+	}
+	x := &o.Exchange
+	return fmt.Sprintf("max_tokens %d, temperature %g, top_p %g, penalties %g and %g, seed %d, ignore_eos %t, stream %t\n%.1500s\n%v, %+v, %d bytes of metadata: %q",
+		x.MaxTokens, x.Temperature, x.TopP, x.FrequencyPenalty, x.PresencePenalty, x.SamplingSeed(), x.IgnoreEOS, x.Stream, x.Prompt,
+		o.Answer.Finish, o.Answer.Usage, len(o.Answer.Metadata), o.Answer.Text)
+}
+
+func table(counts map[string]int) string {
+	var b strings.Builder
+	for _, label := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(&b, "\n%7d  %s", counts[label], label)
+	}
+	return b.String()
+}
+
+func callsTool(text []byte) bool {
+	for event := range new(link.Decoder).Events(text) {
+		if event.Kind == link.ToolCall {
+			return true
+		}
+	}
+	return false
+}
