@@ -53,7 +53,7 @@ type member struct {
 	server    *Server
 	inService atomic.Pointer[target] // nil while it is out of service; only watch writes it
 	running   atomic.Int64
-	suspect   chan struct{} // asks watch to poll at once
+	suspect   chan struct{} // tells watch that the server has failed an exchange
 }
 
 // NewPool returns a pool that watches its servers until ctx ends. It first waits for one check of each, so that
@@ -87,8 +87,9 @@ func (p *Pool) InService() (n int) {
 // watch moves a server into and out of service until ctx ends. It calls checked after each poll.
 func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 	defer checked()
-	for logged := "nothing"; ; {
-		err := p.poll(ctx, m)
+	for logged, suspect := "nothing", false; ; {
+		err := p.poll(ctx, m, suspect)
+		suspect = false
 		if ctx.Err() != nil {
 			return
 		}
@@ -110,13 +111,17 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 		select {
 		case <-ctx.Done():
 		case <-m.suspect:
+			suspect = true
 		case <-time.After(pollInterval):
 		}
 	}
 }
 
 // poll returns an error if a server must be out of service. Otherwise it puts the server into service.
-func (p *Pool) poll(ctx context.Context, m *member) error {
+//
+// A server whose model has hung can still tell its status. So one that is suspect must give the known answers
+// again. It stays in service meanwhile, or any client that can make an exchange fail could stop the others'.
+func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	model, digest := p.config.Model()
 	if model == nil {
 		return errors.New("the accord does not declare its model; check the name in --engine, or amend the accord")
@@ -126,10 +131,12 @@ func (p *Pool) poll(ctx context.Context, m *member) error {
 		return err
 	}
 	old := m.inService.Load()
-	if old != nil && old.digest == digest && old.modelID == st.modelID && (p.config.Unchecked || st.check(model) == nil) {
+	unchanged := old != nil && old.digest == digest && old.modelID == st.modelID && (p.config.Unchecked || st.check(model) == nil)
+	if !unchanged {
+		m.inService.Store(nil)
+	} else if !suspect {
 		return nil
 	}
-	m.inService.Store(nil)
 	if !p.config.Unchecked {
 		if err := link.CheckKnownAnswers(ctx, m.server.Replayer(model), model); err != nil {
 			return Explain(err)
