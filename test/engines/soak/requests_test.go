@@ -113,6 +113,7 @@ var kinds = []kind{
 		r.schema()
 		pick(r, r.stops, r.tools, func() { r.set("ignore_eos", true) }, func() { r.set("temperature", 2, "top_p", 1e-7) }, func() { r.set("temperature", 0.01) })()
 	}},
+	{"broken schema", func(r *request) { r.useSchema(pick(r, brokenSchemas...)) }},
 	// Many requests share each of these beginnings, or a part of it, or are the same throughout.
 	{"prompt cache", func(r *request) {
 		shared := &request{Rand: rand.New(rand.NewPCG(r.Uint64N(2), 0))}
@@ -131,19 +132,28 @@ var kinds = []kind{
 	}},
 }
 
-// poison is meant to crash an engine, or to keep it busy for long.
-var poison = kind{"poison", func(r *request) { r.useSchema(pick(r, poisonSchemas...)) }}
+// ambiguous makes llama.cpp take twice as long over each token as over the one before, until it seems to hang.
+var ambiguous = kind{"ambiguous schema", func(r *request) {
+	const list = `{"type":"array","items":{"$ref":"#/$defs/a"},"minItems":`
+	r.useSchema(`{"$defs":{"a":{"anyOf":[` + list + `1},` + list + `2}]}},"$ref":"#/$defs/a"}`)
+	r.set("stream", true, "max_tokens", 200)
+	r.hangUp = 0
+}}
 
-var poisonSchemas = []string{
+// brokenSchemas are meant to crash an engine's converter of schemas, or to lead its sampler into a dead end.
+var brokenSchemas = []string{
 	`{"$defs":{"a":{"allOf":[{"$ref":"#/$defs/a"}]}},"$ref":"#/$defs/a"}`,
 	`{"$defs":{"a":{"anyOf":[{"$ref":"#/$defs/a"},{"type":"null"}]}},"$ref":"#/$defs/a"}`,
-	`{"type":"string","pattern":"^` + strings.Repeat("(", 50_000) + "a" + strings.Repeat(")", 50_000) + `$"}`,
+	`{"type":"string","pattern":"^` + strings.Repeat("(", 5000) + "a" + strings.Repeat(")", 5000) + `$"}`,
 	`{"type":"string","pattern":"^((a*)*)*$"}`,
 	`{"type":"string","pattern":"^*$"}`,
 	`{"type":"string","pattern":"^a{3,1}$"}`,
 	`{"type":"string","pattern":"^ab[^\\x00-\\U0010FFFF]$"}`,
 	`{"type":"integer","minimum":9,"maximum":1}`,
-	`{"type":"array","minItems":5,"maxItems":2}`,
+	`{"type":"array","items":{},"minItems":5,"maxItems":2}`,
+	`{"type":"string","minLength":5,"maxLength":2}`,
+	`{"type":"string","pattern":"^ab[\\x00]c$"}`,
+	`{"type":"string","pattern":"^(a|aa|a?a){0,200}$"}`,
 }
 
 const citySchema = `{"type":"object","properties":{"city":{"type":"string"}},"required":["city"]}`

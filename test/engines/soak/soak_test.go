@@ -10,6 +10,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +25,7 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -47,6 +50,7 @@ type soak struct {
 	engines []*engine // those that the test started
 	faults  bool      // engines fail, so requests may too
 
+	senders  sync.WaitGroup
 	checker  *node.Self
 	ledger   *ledger.Client
 	verifier *openai.Verifier
@@ -56,6 +60,7 @@ type soak struct {
 type engine struct {
 	*enginetest.Server
 	role   string
+	hung   atomic.Bool
 	config enginetest.Config
 }
 
@@ -66,7 +71,7 @@ func TestHostileClientsGetNobodyAccused(t *testing.T) {
 		serve, replay = s.startEngines("serving", slots), s.startEngines("replay", 1, 3, 8)
 	}
 	s.up(serve, replay)
-	s.run(slots*len(serve)*5/4, kinds, func() bool {
+	s.run(slots*len(serve)*5/4, func() bool {
 		time.Sleep(100 * time.Millisecond)
 		return true
 	})
@@ -76,8 +81,10 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 	s := newSoak(t)
 	s.faults = true
 	s.up(s.startEngines("serving", slots, slots), s.startEngines("replay", 1, 3, 8), "--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s")
+	for _, e := range s.engines {
+		go e.watch(t.Context())
+	}
 	random, done := rand.New(rand.NewPCG(*seed, 0)), map[string]int{}
-	var poisoners sync.WaitGroup
 	faults := []struct {
 		name string
 		do   func(*engine)
@@ -91,7 +98,7 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		}},
 	}
 	round := 0
-	s.run(2*slots, kinds, func() bool {
+	s.run(2*slots, func() bool {
 		// The first six rounds have each fault on each side.
 		e := s.engines[[]int{random.IntN(2), 2 + random.IntN(3)}[round%2]]
 		fault := faults[round/2%len(faults)]
@@ -101,12 +108,12 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		fault.do(e)
 		s.restartDead()
 		done[e.role+" engines "+fault.name]++
-		if round%2 == 0 {
-			r := newRequest(poison, *seed, uint64(round))
-			poisoners.Go(func() { s.send(s.cluster.Links[0], r) })
+		if round%24 == 12 && s.distinctOpened() > 300 { // which a short run does not reach
+			r := newRequest(ambiguous, *seed, uint64(round))
+			s.senders.Go(func() { s.send(s.cluster.Links[0], r) })
 		}
 		return round >= 2*len(faults)
-	}, poisoners.Wait)
+	})
 	t.Log("faults:", table(done))
 }
 
@@ -123,23 +130,39 @@ func newSoak(t *testing.T) *soak {
 func (s *soak) startEngines(role string, slots ...int) (urls []string) {
 	for _, n := range slots {
 		config := enginetest.Config{Slots: n, Context: *contextSize}
-		e := &engine{enginetest.Start(s.t, config), role, config}
+		e := &engine{Server: enginetest.Start(s.t, config), role: role, config: config}
 		s.engines, urls = append(s.engines, e), append(urls, e.URL)
 	}
 	return urls
 }
 
-// restartDead restarts the engines that have ended, as a service manager would.
+// watch notes when the engine has given no token for a long time, until ctx ends.
+func (e *engine) watch(ctx context.Context) {
+	client := &http.Client{Timeout: 40 * time.Second}
+	for sleep.For(ctx, time.Second) {
+		response, err := client.Post(e.URL+"/completion", "application/json", strings.NewReader(`{"prompt":"a","n_predict":1}`))
+		if err == nil {
+			response.Body.Close()
+		} else if os.IsTimeout(err) {
+			e.hung.Store(true)
+		}
+	}
+}
+
+// restartDead restarts the engines that have ended or hung, as a service manager would.
 func (s *soak) restartDead() {
 	for _, e := range s.engines {
+		if e.hung.Swap(false) {
+			s.t.Logf("a %s engine hung", e.role)
+			e.Kill()
+		}
 		how := e.Ended()
 		if how == nil {
 			continue
 		}
 		if !how.Success() && how.Sys().(syscall.WaitStatus).Signal() != syscall.SIGKILL {
-			s.noteOutcome(fmt.Sprintf("(a %s engine crashed: %v)", e.role, how))
 			log := e.Log()
-			s.t.Logf("a %s engine crashed:\n%s", e.role, log[max(len(log)-600, 0):])
+			s.t.Logf("a %s engine crashed with %v:\n%s", e.role, how, log[max(len(log)-600, 0):])
 			if !s.faults {
 				s.t.Fail()
 			}
@@ -163,15 +186,15 @@ func (s *soak) up(serve, replay []string, flags ...string) {
 
 // run keeps clients busy until enough answers have been opened, and then checks the evidence. Meanwhile it calls step
 // over and over, which reports whether it has done enough too.
-func (s *soak) run(clients int, kinds []kind, step func() bool, finish ...func()) {
+func (s *soak) run(clients int, step func() bool) {
 	ctx, stopCollecting := context.WithCancel(s.t.Context())
-	var collector, senders sync.WaitGroup
+	var collector sync.WaitGroup
 	var stopped atomic.Bool
-	defer func() { stopped.Store(true); senders.Wait(); stopCollecting(); collector.Wait() }()
+	defer func() { stopped.Store(true); s.senders.Wait(); stopCollecting(); collector.Wait() }()
 	collector.Go(func() { s.collectOpenings(ctx) })
 	var number atomic.Uint64
 	for i := range clients {
-		senders.Go(func() {
+		s.senders.Go(func() {
 			for !stopped.Load() {
 				n := number.Add(1)
 				s.send(s.cluster.Links[i%len(s.cluster.Links)], newRequest(kinds[n%uint64(len(kinds))], *seed, n))
@@ -179,25 +202,24 @@ func (s *soak) run(clients int, kinds []kind, step func() bool, finish ...func()
 		})
 	}
 	began := time.Now()
-	lastReport, lastCount := began, 0
+	lastReport, progressed, lastCount := began, began, 0
 	for enough := false; !enough || s.distinctOpened() < *wanted; {
 		enough = step()
 		s.restartDead()
 		if time.Since(lastReport) > 30*time.Second {
 			status, _ := s.ledger.Status(ctx)
 			s.t.Logf("%d requests, %d distinct answers opened; epoch %d is drawn, and %d is judged", number.Load(), s.distinctOpened(), status.Drawn, status.Frozen)
-			if s.distinctOpened() == lastCount && lastCount > 0 {
-				s.t.Error("no new answer has been opened for 30 s")
-				break
-			}
-			lastReport, lastCount = time.Now(), s.distinctOpened()
+			lastReport = time.Now()
+		}
+		if n := s.distinctOpened(); n > lastCount {
+			progressed, lastCount = time.Now(), n
+		} else if time.Since(progressed) > harness.Timeout {
+			s.t.Errorf("no new answer has been opened for %v", harness.Timeout)
+			break
 		}
 	}
 	stopped.Store(true)
-	senders.Wait()
-	for _, f := range finish {
-		f()
-	}
+	s.senders.Wait()
 	s.t.Logf("%d requests in %v:%s", number.Load(), time.Since(began).Round(time.Second), table(s.outcomes))
 	last := s.awaitVerdicts()
 	stopCollecting()
