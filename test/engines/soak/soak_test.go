@@ -31,7 +31,7 @@ import (
 )
 
 var (
-	wanted      = flag.Int("answers", 100, "how many distinct sampled answers each test needs")
+	wanted      = flag.Int("answers", 20, "how many distinct sampled answers each test needs; 1,000 or more make a full run")
 	seed        = flag.Uint64("seed", 1, "the seed of the requests and the faults")
 	contextSize = flag.Int("context", 768, "the tokens in each slot's context")
 	serveURLs   = flag.String("serve", "", "URLs of running engines, with commas, that serve in the test without faults")
@@ -42,6 +42,16 @@ const (
 	model = "wordnet"
 	slots = 16 // of a serving engine
 )
+
+// full reports whether this is a full run, which wants eight cores. A short one suits two.
+func full() bool { return *wanted >= 1000 }
+
+func size[T any](inShort, inFull T) T {
+	if full() {
+		return inFull
+	}
+	return inShort
+}
 
 // A soak is one cluster, with its engines and its clients.
 type soak struct {
@@ -65,6 +75,9 @@ type engine struct {
 }
 
 func TestHostileClientsGetNobodyAccused(t *testing.T) {
+	if !full() {
+		t.Skip("this needs -answers 1000 or more; the short run with faults has the same clients")
+	}
 	s := newSoak(t)
 	serve, replay := strings.Split(*serveURLs, ","), strings.Split(*replayURLs, ",")
 	if *serveURLs == "" {
@@ -80,7 +93,9 @@ func TestHostileClientsGetNobodyAccused(t *testing.T) {
 func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 	s := newSoak(t)
 	s.faults = true
-	s.up(s.startEngines("serving", slots, slots), s.startEngines("replay", 1, 3, 8), "--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s")
+	serve := s.startEngines("serving", size([]int{slots}, []int{slots, slots})...)
+	replay := s.startEngines("replay", size([]int{3}, []int{1, 3, 8})...)
+	s.up(serve, replay, size(nil, []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"})...)
 	for _, e := range s.engines {
 		go e.watch(t.Context())
 	}
@@ -93,14 +108,14 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		{"stopped", func(e *engine) { e.Signal(syscall.SIGTERM); time.Sleep(300 * time.Millisecond); e.Kill() }},
 		{"paused", func(e *engine) {
 			e.Signal(syscall.SIGSTOP)
-			time.Sleep(time.Duration(random.IntN(1+min(*wanted*10, 8000))) * time.Millisecond)
+			time.Sleep(time.Duration(random.IntN(size(500, 8000))) * time.Millisecond)
 			e.Signal(syscall.SIGCONT)
 		}},
 	}
 	round := 0
-	s.run(2*slots, func() bool {
+	s.run(size(3, 2*slots), func() bool {
 		// The first six rounds have each fault on each side.
-		e := s.engines[[]int{random.IntN(2), 2 + random.IntN(3)}[round%2]]
+		e := s.engines[[]int{random.IntN(len(serve)), len(serve) + random.IntN(len(replay))}[round%2]]
 		fault := faults[round/2%len(faults)]
 		round++
 		time.Sleep(time.Second)
@@ -108,7 +123,7 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		fault.do(e)
 		s.restartDead()
 		done[e.role+" engines "+fault.name]++
-		if round%24 == 12 && s.distinctOpened() > 300 { // which a short run does not reach
+		if round%24 == 12 && full() {
 			r := newRequest(ambiguous, *seed, uint64(round))
 			s.senders.Go(func() { s.send(s.cluster.Links[0], r) })
 		}
@@ -172,7 +187,7 @@ func (s *soak) restartDead() {
 }
 
 func (s *soak) up(serve, replay []string, flags ...string) {
-	flags = append(flags, "--taps=2", fmt.Sprint("--replayers=", (len(replay)+2)/3), fmt.Sprint("--samples=", 100*len(serve)))
+	flags = append(flags, size("--taps=1", "--taps=2"), fmt.Sprint("--replayers=", (len(replay)+2)/3), fmt.Sprint("--samples=", size(20, 100)*len(serve)))
 	for _, url := range serve {
 		flags = append(flags, "--engine="+model+"="+url)
 	}
@@ -251,7 +266,7 @@ func (s *soak) check(last uint64) {
 	if counts["all"] < *wanted {
 		s.t.Errorf("only %d distinct answers matched, of the %d wanted", counts["all"], *wanted)
 	}
-	if *wanted >= 1000 { // fewer may lack a kind by chance
+	if full() { // a short run may lack a kind by chance
 		for _, k := range kinds {
 			if counts["kind: "+k.name] == 0 {
 				s.t.Errorf("no answer of the kind %q was sampled", k.name)
