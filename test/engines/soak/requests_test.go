@@ -132,13 +132,19 @@ var kinds = []kind{
 	}},
 }
 
-// ambiguous makes llama.cpp take twice as long over each token as over the one before, until it seems to hang.
-var ambiguous = kind{"ambiguous schema", func(r *request) {
-	const list = `{"type":"array","items":{"$ref":"#/$defs/a"},"minItems":`
-	r.useSchema(`{"$defs":{"a":{"anyOf":[` + list + `1},` + list + `2}]}},"$ref":"#/$defs/a"}`)
-	r.set("stream", true, "max_tokens", 200)
-	r.hangUp = 0
-}}
+// ambiguous returns a kind whose schema can read each opening bracket in so many ways. llama.cpp follows them all,
+// so each token takes that many times as long as the one before, until the engine has as good as hung.
+func ambiguous(ways int) kind {
+	lists := make([]string, ways)
+	for i := range lists {
+		lists[i] = fmt.Sprintf(`{"type":"array","items":{"$ref":"#/$defs/a"},"minItems":%d}`, i+1)
+	}
+	return kind{fmt.Sprint("ambiguous in ", ways, " ways"), func(r *request) {
+		r.useSchema(`{"$defs":{"a":{"anyOf":[` + strings.Join(lists, ",") + `]}},"$ref":"#/$defs/a"}`)
+		r.set("stream", true, "max_tokens", 200)
+		r.hangUp = 0
+	}}
+}
 
 // brokenSchemas are meant to crash an engine's converter of schemas, or to lead its sampler into a dead end.
 var brokenSchemas = []string{

@@ -112,6 +112,7 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 			e.Signal(syscall.SIGCONT)
 		}},
 	}
+	hangs := map[int]kind{6: ambiguous(60), 24: ambiguous(2)} // by round
 	round := 0
 	s.run(size(3, 2*slots), func() bool {
 		// The first six rounds have each fault on each side.
@@ -123,8 +124,8 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		fault.do(e)
 		s.restartDead()
 		done[e.role+" engines "+fault.name]++
-		if round%24 == 12 && full() {
-			r := newRequest(ambiguous, *seed, uint64(round))
+		if k, due := hangs[round]; due && full() {
+			r := newRequest(k, *seed, uint64(round))
 			s.senders.Go(func() { s.send(s.cluster.Links[0], r) })
 		}
 		return round >= 2*len(faults)
