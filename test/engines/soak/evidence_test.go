@@ -99,7 +99,7 @@ func (s *soak) collectEpoch(ctx context.Context, epoch uint64) {
 	seen, blobs := map[uint32]bool{}, map[audit.Hash]bool{}
 	for settled := false; !settled && sleep.For(ctx, 20*time.Millisecond); {
 		status, _ := s.ledger.Status(ctx)
-		reveals, err := s.ledger.Reveals(ctx, epoch, func(index uint32) bool { return !seen[index] })
+		reveals, err := s.reveals(ctx, epoch, func(index uint32) bool { return !seen[index] })
 		settled = err == nil && status.Settled >= epoch || errors.Is(err, ledger.ErrFrozen)
 		var fetches errgroup.Group
 		fetches.SetLimit(4)
@@ -111,6 +111,20 @@ func (s *soak) collectEpoch(ctx context.Context, epoch uint64) {
 		}
 		fetches.Wait()
 	}
+}
+
+// reveals returns those of an epoch's reveals so far whose index is wanted.
+func (s *soak) reveals(ctx context.Context, epoch uint64, wanted func(index uint32) bool) (reveals []audit.Reveal, _ error) {
+	bundle, err := s.ledger.Bundle(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	for _, challenge := range bundle.Challenges {
+		if challenge.Reveal != nil && wanted(challenge.Reveal.Index) {
+			reveals = append(reveals, *challenge.Reveal)
+		}
+	}
+	return reveals, nil
 }
 
 func (s *soak) collect(ctx context.Context, reveal *audit.Reveal) error {

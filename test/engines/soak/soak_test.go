@@ -293,7 +293,7 @@ func (s *soak) describePending(epochs []harness.Epoch) {
 			continue
 		}
 		challenges := s.cluster.Challenges(e.Epoch)
-		reveals, _ := s.ledger.Reveals(s.t.Context(), uint64(e.Epoch), func(i uint32) bool { return challenges[i].Verdict == "pending" })
+		reveals, _ := s.reveals(s.t.Context(), uint64(e.Epoch), func(i uint32) bool { return challenges[i].Verdict == "pending" })
 		shown := map[audit.Hash]bool{}
 		for _, reveal := range reveals {
 			if !shown[reveal.Blob] && len(shown) < 3 {
