@@ -25,6 +25,7 @@ type Answer struct {
 	Receipt   string // the latest receipt in a stream's comment lines; an unstreamed answer's is in a header
 	Done      bool   // the body reached its proper end
 
+	model  string // the name that the response gives, or "" if it has given none
 	events link.Encoder
 	calls  int // how many tool calls Text has
 
@@ -85,6 +86,14 @@ func (a *Answer) add(kind link.Kind, text []byte) bool {
 		a.calls++
 	}
 	return err == nil
+}
+
+// checkModel returns an error if the response named another model than the request did.
+func (a *Answer) checkModel(requested string) error {
+	if a.model != "" && a.model != requested {
+		return errors.New("the response names another model than the request")
+	}
+	return nil
 }
 
 // checkEnding returns an error if the response showed another ending than the receipt has. A response may show

@@ -65,8 +65,14 @@ func (a *Answer) readChatObject(data []byte, stream bool) error {
 	r, typed := newReader(data), false
 	for name := range r.members() {
 		switch string(name) {
-		case "id", "model":
+		case "id":
 			r.text()
+		case "model":
+			model := r.unescape(r.text())
+			if a.model == "" {
+				a.model = string(model)
+			}
+			r.expect(len(model) > 0 && string(model) == a.model)
 		case "created":
 			r.int(0, math.MaxInt64)
 		case "object":

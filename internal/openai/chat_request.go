@@ -1,6 +1,6 @@
 package openai
 
-import "math"
+import "maps"
 
 // This file reads the request of a chat completion.
 
@@ -12,10 +12,7 @@ var chatFields = fields{
 		"reasoning_effort",
 	},
 	ignored: []string{"user", "metadata", "store", "service_tier", "safety_identifier", "prompt_cache_key", "prompt_cache_retention"},
-	limits: map[string]limit{
-		"n":                    {`1`, "Send one request for each answer"},
-		"logprobs":             {`false`, noLogProbabilities},
-		"top_logprobs":         {`0`, noLogProbabilities},
+	limits: withSamplingLimits(map[string]limit{
 		"logit_bias":           {`{}`, "To constrain the answer, use response_format"},
 		"modalities":           {`["text"]`, onlyText},
 		"audio":                {"", onlyText},
@@ -26,19 +23,32 @@ var chatFields = fields{
 		"function_call":        {"", "Use tool_choice"},
 		"reasoning":            {"", "Use reasoning_effort"},
 		"chat_template_kwargs": {`{}`, "The accord fixes the chat template. To control reasoning, use reasoning_effort"},
-		"top_k":                {"", onlyStandardSampling},
-		"min_p":                {`0`, onlyStandardSampling},
-		"repetition_penalty":   {`1`, onlyStandardSampling},
-		"repeat_penalty":       {`1`, onlyStandardSampling},
 		"guided_json":          {"", "Use response_format"},
 		"grammar":              {"", "Use response_format"},
-	},
+		"input":                {"", "Use messages, or send the request to " + responsesPath},
+		"max_output_tokens":    {"", "Use max_tokens"},
+	}),
+}
+
+// withSamplingLimits adds the limits that the top level of a request has in every dialect.
+func withSamplingLimits(limits map[string]limit) map[string]limit {
+	maps.Copy(limits, map[string]limit{
+		"n":                  {`1`, "Send one request for each answer"},
+		"logprobs":           {`false`, noLogProbabilities},
+		"top_logprobs":       {`0`, noLogProbabilities},
+		"top_k":              {"", onlyStandardSampling},
+		"min_p":              {`0`, onlyStandardSampling},
+		"repetition_penalty": {`1`, onlyStandardSampling},
+		"repeat_penalty":     {`1`, onlyStandardSampling},
+	})
+	return limits
 }
 
 // Advice that several limits share.
 const (
 	noLogProbabilities   = "The audit does not cover log-probabilities, so leave it out"
 	onlyText             = "Answers are text only, so leave it out"
+	noFiles              = "A link takes no files or audio, so send their text"
 	onlyStandardSampling = "Use temperature, top_p, frequency_penalty or presence_penalty"
 )
 
@@ -46,8 +56,6 @@ func (chat) readRequest(r *reader, q *request) {
 	p := &q.prompt
 	for name := range r.members() {
 		switch string(name) {
-		case "model":
-			q.Model = r.shortString()
 		case "messages":
 			for range r.elements() {
 				m := readMessage(r)
@@ -59,30 +67,14 @@ func (chat) readRequest(r *reader, q *request) {
 				r.invalid("disagrees with the other limit on tokens")
 			}
 			q.MaxTokens = n
-		case "temperature":
-			q.Temperature = r.float(0, 2)
-		case "top_p":
-			q.TopP = r.float(0, 1)
-		case "frequency_penalty":
-			q.FrequencyPenalty = r.float(-2, 2)
-		case "presence_penalty":
-			q.PresencePenalty = r.float(-2, 2)
-		case "seed":
-			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
-		case "stream":
-			q.Stream = r.bool()
 		case "stream_options":
 			q.includeUsage = readStreamOptions(r)
-		case "ignore_eos":
-			q.IgnoreEOS = r.bool()
 		case "tools":
 			for range r.elements() {
-				p.tools = append(p.tools, readTool(r))
+				p.addTool(r, readTool(r))
 			}
 		case "tool_choice":
 			readToolChoice(r, p)
-		case "parallel_tool_calls":
-			p.serialCalls = !r.bool()
 		case "response_format":
 			readResponseFormat(r, p)
 		case "stop":
@@ -90,7 +82,7 @@ func (chat) readRequest(r *reader, q *request) {
 		case "reasoning_effort":
 			p.effort = r.oneOf(efforts...)
 		default:
-			r.other(&chatFields)
+			q.readSetting(r, name, &chatFields)
 		}
 	}
 	r.require(p.hasMessages(), "messages")
@@ -128,13 +120,11 @@ func readWrapped(r *reader, readFunction func()) {
 	r.require(found, "function")
 }
 
-const onlyFunctions = "Only tools of the type function are"
-
 var wrapperFields = fields{
 	known:   []string{"type", "function"},
 	ignored: []string{"cache_control"},
 	limits: map[string]limit{
-		"custom":        {"", onlyFunctions},
+		"custom":        {"", "Describe the tool as a function"},
 		"allowed_tools": {"", "List only the allowed tools in tools"},
 		"name":          {"", "In a chat completion, it belongs inside the field function"},
 	},
@@ -267,26 +257,17 @@ func readMessage(r *reader) (m message) {
 	return m
 }
 
-const onlyTextAndImages = "Send text, or an image in image_url"
-
 // partFields describes a part. OpenAI's Agents SDK copies the other members of an answer's message into its text part.
 var partFields = fields{
-	known:   []string{"type", "text", "image_url"},
-	ignored: []string{"annotations", "cache_control", "role", "reasoning_content", "tool_calls"},
-	limits: map[string]limit{
-		"input_audio": {"", onlyTextAndImages},
-		"file":        {"", onlyTextAndImages},
-		"refusal":     {"", onlyTextAndImages},
-	},
+	known:   []string{"text", "image_url"},
+	ignored: []string{"type", "annotations", "cache_control", "role", "reasoning_content", "tool_calls"},
 }
 
 // readPart reads one part of a message whose content is an array.
 func readPart(r *reader) (p part) {
-	var kind string
+	kind := r.objectType("", noFiles, "text", "image_url")
 	for name := range r.members() {
 		switch string(name) {
-		case "type":
-			kind = r.oneOf("text", "image_url")
 		case "text":
 			p.text = r.text()
 		case "image_url":
@@ -295,7 +276,6 @@ func readPart(r *reader) (p part) {
 			r.other(&partFields)
 		}
 	}
-	r.require(kind != "", "type")
 	r.require(kind == "text" && p.text != nil || kind == "image_url" && p.image != nil, kind)
 	r.forbid(p.text != nil && p.image != nil, "image_url", "needs a part of its own, without text")
 	return p

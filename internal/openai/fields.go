@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -71,6 +72,43 @@ func (r *reader) oneOf(choices ...string) string {
 		complaint += ". Did you mean " + meant + "?"
 	}
 	r.invalid(complaint)
+	return ""
+}
+
+// objectType returns the type of the object that comes next, or fallback if it has none. It leaves the object
+// unread, so that the caller can choose how to read it: the type may be the object's last member.
+//
+// It rejects any type but the supported ones. The error has the advice, unless the type looks like a typo.
+func (r *reader) objectType(fallback, advice string, supported ...string) string {
+	if r.peek() != '{' {
+		r.value()
+		r.invalid("must be an object")
+		return ""
+	}
+	kind := fallback
+	ahead := newReader(bytes.TrimLeft(r.document[r.decoder.InputOffset():], " \t\r\n,:"))
+	for name := range ahead.members() {
+		if string(name) == "type" {
+			kind = ahead.shortString()
+			break
+		}
+		ahead.value()
+	}
+	_ = ahead.close() // r will meet any error itself
+	if slices.Contains(supported, kind) {
+		return kind
+	}
+	r.value()
+	r.require(kind != "", "type")
+	complaint := "must be one of: " + strings.Join(supported, ", ")
+	switch meant := nearest([]byte(kind), supported); {
+	case meant != "":
+		r.reject("invalid_value", "type", complaint+". Did you mean "+meant+"?")
+	case advice != "":
+		r.reject("unsupported_value", "type", complaint+". "+advice)
+	default:
+		r.reject("invalid_value", "type", complaint)
+	}
 	return ""
 }
 

@@ -15,6 +15,10 @@ import (
 const (
 	maxStops      = 16
 	maxStopLength = 256 // bytes
+
+	// maxTools is far more than a model can choose among. Without a limit, a body full of the shortest tools
+	// would take dozens of times its size in memory, since each gets its defaults filled in.
+	maxTools = 1024
 )
 
 // A promptBuilder collects the parts of a prompt, in whatever order the client sent them. Its zero fields
@@ -225,6 +229,14 @@ func separate(b []byte) []byte {
 
 // toolName reads the name of a tool. It accepts whatever a model may call, so that any answer can be sent back.
 func (r *reader) toolName() quoted { return r.boundedText(link.MaxToolName) }
+
+// addTool adds the tool that r has just read.
+func (p *promptBuilder) addTool(r *reader, d definition) {
+	if len(p.tools) == maxTools {
+		r.invalid(fmt.Sprintf("is one too many: a request may have %d tools", maxTools))
+	}
+	p.tools = append(p.tools, d)
+}
 
 // stops reads one stop string, or an array of them.
 func (r *reader) stops() (stops []quoted) {

@@ -44,7 +44,7 @@ func (v *Verifier) CheckBodies(request, response []byte, receipt string) (*audit
 }
 
 // Check checks a receipt against a request, and all that was received up to that receipt: the text, and
-// the finish reason and the token counts if the response has shown them.
+// the model's name, the finish reason and the token counts if the response has shown them.
 func (v *Verifier) Check(q *link.Request, a *Answer, receipt string) (*audit.Receipt, error) {
 	if len(q.Model) > canon.MaxName { // it could not even be hashed
 		return nil, ErrUnknownModel
@@ -54,6 +54,9 @@ func (v *Verifier) Check(q *link.Request, a *Answer, receipt string) (*audit.Rec
 		return nil, err
 	}
 	if err := r.Covers(link.TextHash(v.accord, r, q, a.Text)); err != nil {
+		return nil, err
+	}
+	if err := a.checkModel(q.Model); err != nil {
 		return nil, err
 	}
 	if err := a.checkEnding(r); err != nil {

@@ -90,6 +90,8 @@ func TestNothingThatTheOperatorSentEscapesTheReceipt(t *testing.T) {
 		{`"total_tokens":6`, `"total_tokens":7`},
 		{`"reasoning_tokens":2`, `"reasoning_tokens":3`},
 		{`"usage":{`, `"usage":{"cached_tokens":1,`},
+		{`"choices":[]`, `"model":"small","choices":[]`},
+		{`"choices":[{`, `"model":"small","choices":[{`},
 		{`"choices":[]`, `"choices":[],"system_fingerprint":"x"`},
 		{`"delta":{`, `"logprobs":{},"delta":{`},
 		{`"delta":{`, `"delta":{"role":"system",`},

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tapseal/tapseal/audit"
@@ -55,6 +56,32 @@ func parseRequest(d dialect, body []byte, policyTokens int) (*request, error) {
 	var err error
 	q.Prompt, err = q.prompt.build()
 	return q, err
+}
+
+// readSetting reads a member of a request that is the same in every dialect. Any other is left to [reader.other].
+func (q *request) readSetting(r *reader, name []byte, others *fields) {
+	switch string(name) {
+	case "model":
+		q.Model = r.shortString()
+	case "temperature":
+		q.Temperature = r.float(0, 2)
+	case "top_p":
+		q.TopP = r.float(0, 1)
+	case "frequency_penalty":
+		q.FrequencyPenalty = r.float(-2, 2)
+	case "presence_penalty":
+		q.PresencePenalty = r.float(-2, 2)
+	case "seed":
+		q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
+	case "stream":
+		q.Stream = r.bool()
+	case "ignore_eos":
+		q.IgnoreEOS = r.bool()
+	case "parallel_tool_calls":
+		q.prompt.serialCalls = !r.bool()
+	default:
+		r.other(others)
+	}
 }
 
 // checkFeatures returns an error if the request uses a part of the API that the model's profile does not accept.

@@ -124,6 +124,7 @@ var rejected = []struct{ body, code, param, says string }{
 	{with(`"mirostat":1`), "unknown_parameter", "mirostat", "Remove it."},
 	{with(`"tools":[` + tool(`,"paramters":{}`) + `]`), "unknown_parameter", "tools[0].function.paramters", "Did you mean parameters?"},
 	{saying(`{"role":"user","content":"hi","Secret":1}`), "unknown_parameter", "messages[0]", "A field of messages[0] is unknown."},
+	{saying(`{"role":"user","content":[{"type":"txet"}]}`), "invalid_value", "messages[0].content[0].type", "Did you mean text?"},
 	{saying(`{"role":"asistant"}`), "invalid_value", "messages[0].role", "Did you mean assistant?"},
 
 	// Limits.
@@ -131,7 +132,11 @@ var rejected = []struct{ body, code, param, says string }{
 	{with(`"top_k":40`), "unsupported_parameter", "top_k", "is not supported. Use temperature"},
 	{with(`"functions":[{"name":"Secret"}]`), "unsupported_parameter", "functions", "Use tools."},
 	{with(`"tools":[{"type":"web_search"}]`), "unsupported_value", "tools[0].type", "must be function"},
-	{saying(`{"role":"user","content":[{"type":"input_audio"}]}`), "invalid_value", "messages[0].content[0].type", "text, image_url"},
+	{saying(`{"role":"user","content":[{"type":"input_audio"}]}`), "unsupported_value", "messages[0].content[0].type", "no files or audio"},
+	{saying(`{"role":"user","content":[{"file":{},"type":"file"}]}`), "unsupported_value", "messages[0].content[0].type", "no files or audio"},
+	{with(`"max_output_tokens":5`), "unsupported_parameter", "max_output_tokens", "Use max_tokens."},
+	{with(`"input":"Secret"`), "unsupported_parameter", "input", "/v1/responses"},
+	{with(`"tools":[` + tool("") + strings.Repeat(","+tool(""), maxTools) + `]`), "invalid_value", "tools[1024]", "1024 tools"},
 	{image("https://example.com/Secret.png"), "unsupported_value", "messages[0].content[0].image_url.url", "data:image/png;base64"},
 	{image("file:///Secret?data:image/png;base64,AA=="), "unsupported_value", "messages[0].content[0].image_url.url", ""},
 	{image("data:image/svg+xml;base64,AA=="), "unsupported_value", "messages[0].content[0].image_url.url", ""},

@@ -139,7 +139,8 @@ func (r *responsesReader) readEvent(data []byte) {
 var statusOfType = map[string]int{"rate_limit_error": http.StatusTooManyRequests, "server_error": http.StatusServiceUnavailable}
 
 func (r *responsesReader) readHeader(w *wireResponse) {
-	r.expect(responseID.MatchString(w.ID) && slices.Contains(textFormats, w.Text.Format.Type))
+	r.expect(responseID.MatchString(w.ID) && slices.Contains(textFormats, w.Text.Format.Type) && w.Model != "")
+	r.model = w.Model
 	r.header = responseHeader{id: strings.TrimPrefix(w.ID, "resp_"), createdAt: w.CreatedAt, model: w.Model, format: w.Text.Format.Type}
 }
 

@@ -187,7 +187,7 @@ func readContent(r *reader) []part {
 func readParts(r *reader, types ...string) []part {
 	parts := []part{}
 	for range r.elements() {
-		isImage := r.objectType("", "A link takes no files or audio, so send their text", types...) == "input_image"
+		isImage := r.objectType("", noFiles, types...) == "input_image"
 		var p part
 		for name := range r.members() {
 			switch string(name) {

@@ -1,12 +1,5 @@
 package openai
 
-import (
-	"bytes"
-	"math"
-	"slices"
-	"strings"
-)
-
 // This file reads a request of the Responses API, apart from its input (responses_input.go).
 
 const noState = "A link stores nothing, so send the whole conversation in input"
@@ -18,7 +11,7 @@ var responsesFields = fields{
 		"stream", "stream_options", "ignore_eos", "tools", "tool_choice", "parallel_tool_calls", "text", "reasoning", "store", "include",
 	},
 	ignored: chatFields.ignored,
-	limits: map[string]limit{
+	limits: withSamplingLimits(map[string]limit{
 		"previous_response_id":  {"", noState + ", with the output items of the earlier responses"},
 		"conversation":          {"", noState},
 		"prompt":                {"", "A link stores no prompts, so send the text in instructions"},
@@ -26,14 +19,14 @@ var responsesFields = fields{
 		"truncation":            {`"disabled"`, "Shorten the input yourself"},
 		"context_management":    {`[]`, "Shorten the input yourself"},
 		"max_tool_calls":        {"", "It limits hosted tools, and a link has none, so leave it out"},
-		"top_logprobs":          {`0`, noLogProbabilities},
+		"logit_bias":            {`{}`, "To constrain the answer, use text.format"},
 		"messages":              {"", "Use input, or send the request to " + completionsPath},
 		"stop":                  {`[]`, "Send the request to " + completionsPath},
 		"max_tokens":            {"", "Use max_output_tokens"},
 		"max_completion_tokens": {"", "Use max_output_tokens"},
 		"response_format":       {"", "Use text.format"},
 		"reasoning_effort":      {"", "Use reasoning.effort"},
-	},
+	}),
 }
 
 func (responses) readRequest(r *reader, q *request) {
@@ -41,34 +34,18 @@ func (responses) readRequest(r *reader, q *request) {
 	var instructions quoted
 	for name := range r.members() {
 		switch string(name) {
-		case "model":
-			q.Model = r.shortString()
 		case "input":
 			readInput(r, p)
 		case "instructions":
 			instructions = r.text()
 		case "max_output_tokens":
 			q.MaxTokens = uint32(r.int(1, MaxTokens))
-		case "temperature":
-			q.Temperature = r.float(0, 2)
-		case "top_p":
-			q.TopP = r.float(0, 1)
-		case "frequency_penalty":
-			q.FrequencyPenalty = r.float(-2, 2)
-		case "presence_penalty":
-			q.PresencePenalty = r.float(-2, 2)
-		case "seed":
-			q.Seed = new(uint64(r.int(math.MinInt64, math.MaxInt64)))
-		case "stream":
-			q.Stream = r.bool()
 		case "stream_options":
 			readStreamOptions(r) // a stream of this API always ends with the token counts
-		case "ignore_eos":
-			q.IgnoreEOS = r.bool()
 		case "tools":
 			for range r.elements() {
 				r.objectType("", "A link has no hosted tools. Describe the tool as a function, and run it yourself", "function")
-				p.tools = append(p.tools, readDefinition(r, "parameters", functionFields))
+				p.addTool(r, readDefinition(r, "parameters", functionFields))
 			}
 		case "tool_choice":
 			if r.peek() != '{' {
@@ -77,8 +54,6 @@ func (responses) readRequest(r *reader, q *request) {
 			}
 			r.objectType("", "List only the allowed functions in tools", "function")
 			p.forcedTool = readDefinition(r, "parameters", functionFields).name
-		case "parallel_tool_calls":
-			p.serialCalls = !r.bool()
 		case "text":
 			readTextOptions(r, p)
 		case "reasoning":
@@ -92,7 +67,7 @@ func (responses) readRequest(r *reader, q *request) {
 				}
 			}
 		default:
-			r.other(&responsesFields)
+			q.readSetting(r, name, &responsesFields)
 		}
 	}
 	r.require(p.hasMessages(), "input")
@@ -142,41 +117,4 @@ func readReasoningOptions(r *reader, p *promptBuilder) {
 			r.other(&reasoningFields)
 		}
 	}
-}
-
-// objectType returns the type of the object that comes next, or fallback if it has none. It leaves the object
-// unread, so that the caller can choose how to read it: the type may be the object's last member.
-//
-// It rejects any type but the supported ones. The error has the advice, unless the type looks like a typo.
-func (r *reader) objectType(fallback, advice string, supported ...string) string {
-	if r.peek() != '{' {
-		r.value()
-		r.invalid("must be an object")
-		return ""
-	}
-	kind := fallback
-	ahead := newReader(bytes.TrimLeft(r.document[r.decoder.InputOffset():], " \t\r\n,:"))
-	for name := range ahead.members() {
-		if string(name) == "type" {
-			kind = ahead.shortString()
-			break
-		}
-		ahead.value()
-	}
-	_ = ahead.close() // r will meet any error itself
-	if slices.Contains(supported, kind) {
-		return kind
-	}
-	r.value()
-	r.require(kind != "", "type")
-	complaint := "must be one of: " + strings.Join(supported, ", ")
-	switch meant := nearest([]byte(kind), supported); {
-	case meant != "":
-		r.reject("invalid_value", "type", complaint+". Did you mean "+meant+"?")
-	case advice != "":
-		r.reject("unsupported_value", "type", complaint+". "+advice)
-	default:
-		r.reject("invalid_value", "type", complaint)
-	}
-	return ""
 }

@@ -101,6 +101,9 @@ var refusals = []struct{ body, code, param, says string }{
 	{asking(`"text":{"format":{"type":"Secret"}}`), "invalid_value", "text.format.type", ""},
 	{asking(`"text":{"format":{"type":"text","schema":{}}}`), "unknown_parameter", "text.format.schema", ""},
 	{asking(`"text":{"format":{"type":"json_schema","name":"n"}}`), "missing_required_parameter", "text.format.schema", ""},
+	{asking(`"top_k":40`), "unsupported_parameter", "top_k", "is not supported. Use temperature"},
+	{asking(`"n":2`), "unsupported_parameter", "n", "one request for each answer"},
+	{asking(`"tools":[{"type":"function","name":"f"}` + strings.Repeat(`,{"type":"function","name":"f"}`, maxTools) + `]`), "invalid_value", "tools[1024]", "1024 tools"},
 	{`{"model":"nano","messages":[]}`, "unsupported_parameter", "messages", "Use input"},
 	{input(``), "missing_required_parameter", "input", ""},
 	{input(userItem + `,"Secret"`), "invalid_value", "input[1]", "must be an object"},
@@ -283,14 +286,14 @@ func TestAResponsesStreamHasItsEventsAndReceiptsInOrder(t *testing.T) {
 // answer. Only the members that the tap fills in by itself are free, and only where they come just once.
 func TestNoByteOfAResponseCanChangeUnseen(t *testing.T) {
 	piece := link.Piece{Text: []byte("\xf9hm\xf8so\xfaf\xfb{}"), Finish: audit.Length, Usage: audit.Usage{Prompt: 1, Completion: 5, Reasoning: 2}}
-	free := regexp.MustCompile(`"created_at":\d+|"model":"nano"`)
+	free := regexp.MustCompile(`"created_at":\d+`)
 	for _, stream := range []bool{false, true} {
 		body := respond(responses{sendsReferences: true}, stream, piece)
 		for i := range body {
 			changed := bytes.Clone(body)
 			changed[i] ^= 1
 			a, err := responses{}.readAnswer(changed)
-			same := err == nil && bytes.Equal(a.Text, piece.Text) && a.Finish == piece.Finish && a.Usage == piece.Usage
+			same := err == nil && bytes.Equal(a.Text, piece.Text) && a.Finish == piece.Finish && a.Usage == piece.Usage && a.checkModel("nano") == nil
 			for _, span := range free.FindAllIndex(body, -1) {
 				same = same && (stream || i < span[0] || i >= span[1])
 			}
