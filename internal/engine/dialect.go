@@ -43,11 +43,13 @@ type dialect struct {
 	ignoresNamedTool bool
 	// hangsOnCrossedBounds says that the engine must not be given the schemas that bounds.go describes.
 	hangsOnCrossedBounds bool
+	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
+	ignoresJSONObject bool
 }
 
 var dialects = map[string]*dialect{
 	LlamaCpp: {
-		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnCrossedBounds: true,
+		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnCrossedBounds: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":1,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
 			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -115,10 +117,31 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 			return nil, err
 		}
 	}
-	if d.ignoresNamedTool && bytes.Contains(x.Prompt, []byte(`"tool_choice":{`)) {
-		return requireNamedTool(x.Prompt)
+	prompt := x.Prompt
+	if d.ignoresJSONObject {
+		prompt = requireObject(prompt)
 	}
-	return x.Prompt, nil
+	if d.ignoresNamedTool && bytes.Contains(prompt, []byte(`"tool_choice":{`)) {
+		return requireNamedTool(prompt)
+	}
+	return prompt, nil
+}
+
+// requireObject gives a schema to a prompt that asks for any JSON object, and returns any other prompt as it is.
+func requireObject(prompt []byte) []byte {
+	const (
+		anyObject  = `{"type":"json_object"}`
+		withSchema = `{"type":"json_object","schema":{"type":"object"}}`
+	)
+	// A tool's schema could have the same bytes, but the tools come before the response format.
+	at := bytes.LastIndex(prompt, []byte(anyObject))
+	var members struct {
+		Format jsontext.Value `json:"response_format"`
+	}
+	if at < 0 || json.Unmarshal(prompt, &members, lenient) != nil || string(members.Format) != anyObject {
+		return prompt
+	}
+	return slices.Concat(prompt[:at], []byte(withSchema), prompt[at+len(anyObject):])
 }
 
 var errBadPrompt = &refusal{reason: audit.Rejected, what: "the prompt is malformed"}

@@ -276,6 +276,7 @@ func TestOnlyReplaysUseOurKey(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	f.Add(uint64(math.MaxUint32), link.UserPrompt("a"))
 	f.Add(uint64(math.MaxUint64), []byte(`{"tools":[{"function":{"name":"f"}}],"tool_choice":{"function":{"name":"f"}},"messages":[]}`))
+	f.Add(uint64(0), []byte(`{"tools":[{"parameters":{"type":"json_object"}}],"response_format":{"type":"json_object"},"messages":[]}`))
 	f.Add(uint64(1<<31), []byte(`{"tools":[{"parameters":{"tool_choice":{}}}],"messages":[]}`))
 	f.Fuzz(func(t *testing.T, seed uint64, prompt []byte) {
 		x := exchange(true)
@@ -315,4 +316,20 @@ func FuzzStream(f *testing.F) {
 			t.Errorf("a tap would not accept the ending after %v", err)
 		}
 	})
+}
+
+// Go's HTTP client quotes what it cannot parse, and that could be a user's text.
+func TestAResponseThatIsNotHTTPIsNotQuoted(t *testing.T) {
+	for _, response := range []string{"SECRET\r\n\r\n", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nSECRET\r\n\r\n"} {
+		s := scripted(t, Options{}, func(w http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
+			conn, _, _ := http.NewResponseController(w).Hijack()
+			io.WriteString(conn, response)
+			conn.Close()
+		})
+		_, err := s.Replayer(declared(VLLM)).Replay(t.Context(), exchange(true), nil, func(*link.Piece) bool { return true })
+		if err == nil || strings.Contains(err.Error(), "SECRET") {
+			t.Errorf("%q gives the error %v", response, err)
+		}
+	}
 }

@@ -119,3 +119,13 @@ func TestAToolChoiceThatNamesAToolGetsThatTool(t *testing.T) {
 		t.Errorf("got %q", got.Text)
 	}
 }
+
+func TestAskingForAnyJSONObjectGetsOne(t *testing.T) {
+	t.Parallel()
+	s, x := startLlama(t, enginetest.Config{}), exchange(false)
+	x.Temperature = 0
+	x.Prompt = []byte(`{"response_format":{"type":"json_object"},"messages":[{"role":"user","content":"Tell me about river."}]}`)
+	if got := replay(t, s, describe(t, s), x); !bytes.HasPrefix(got.Text, []byte("{")) {
+		t.Errorf("got %q", got.Text)
+	}
+}

@@ -31,7 +31,7 @@ const (
 // PoolConfig describes the servers of one model.
 type PoolConfig struct {
 	Servers []*Server
-	// Model returns the model as it is declared now, and its profile's digest, or nil if it is not declared.
+	// Model returns the model as it is declared now, and its profile's digest, or nil if it may not be served.
 	// An amendment can change that at any time.
 	Model func() (*audit.Model, audit.Hash)
 	// Unchecked has the pool use servers without comparing them to the profile. The check protects only the
@@ -124,7 +124,7 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	model, digest := p.config.Model()
 	if model == nil {
-		return errors.New("the accord does not declare its model; check the name in --engine, or amend the accord")
+		return errors.New("the accord does not declare its model, or is about to replace its profile; check the name in --engine, and the accord's amendments")
 	}
 	st, err := m.server.status(ctx, model.Name)
 	if err != nil {

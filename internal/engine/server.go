@@ -217,7 +217,7 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 
 	response, err := t.send(ctx, http.MethodPost, "/v1/chat/completions", authorization, body)
 	if err != nil {
-		return err
+		return withoutResponse(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
@@ -225,6 +225,20 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 		return d.classify(response.StatusCode, message)
 	}
 	return readStream(response.Body, d, a, func() { watchdog.Reset(t.timeout) })
+}
+
+// withoutResponse returns an error of the HTTP client in a form that may be logged. The client quotes whatever it
+// cannot parse, which could be a user's text, so only errors of known kinds keep their words.
+func withoutResponse(err error) error {
+	if failed, ok := errors.AsType[*net.OpError](err); ok {
+		return failed
+	}
+	for _, known := range []error{errTimeout, context.Canceled, context.DeadlineExceeded} {
+		if errors.Is(err, known) {
+			return known
+		}
+	}
+	return errors.New("the engine has closed the connection, or its response is malformed")
 }
 
 // readStream feeds a stream of server-sent events to an answer. It calls progress for each event with data,
@@ -257,7 +271,7 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 	if a.stopped {
 		return nil
 	} else if lines.Err() != nil {
-		return lines.Err()
+		return withoutResponse(lines.Err())
 	}
 	return errors.New("the engine's stream ended before its answer did")
 }

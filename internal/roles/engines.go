@@ -33,13 +33,26 @@ func (f EngineFlags) Route(ctx context.Context, self *node.Self, standIn link.En
 	for name := range servers {
 		r.pools[name] = engine.NewPool(ctx, engine.PoolConfig{
 			Servers: servers[name], Unchecked: f.SkipEngineCheck, Log: self.Log.With("model", name),
-			Model: func() (*audit.Model, audit.Hash) { return self.Accord().Model(name) },
+			Model: func() (*audit.Model, audit.Hash) { return modelToServe(self.Accord(), name, self.Epoch()) },
 		})
 	}
 	self.Gauge("gateway_engines_in_service", "Outside inference servers that are taking exchanges.", func() float64 { return float64(r.inService()) })
 	self.Gauge("gateway_engines_out_of_service", "Outside inference servers that are down, or differ from their profile.",
 		func() float64 { return float64(len(f.Engine) - r.inService()) })
 	return r, nil
+}
+
+// modelToServe returns the latest declaration of a model and its profile's digest, or nil if there is none.
+//
+// It also returns nil while an amendment that replaces the profile has not reached its first epoch. Taps refuse the
+// model meanwhile, but one may hear of the amendment later than the gateway. An answer that named the new profile
+// would then be a mismatch.
+func modelToServe(a *audit.Accord, name string, epoch uint64) (*audit.Model, audit.Hash) {
+	latest, digest := a.Model(name)
+	if current, inForce := a.At(epoch).Model(name); current != nil && inForce != digest {
+		return nil, audit.Hash{}
+	}
+	return latest, digest
 }
 
 type router struct {
