@@ -34,6 +34,7 @@ type release struct {
 	link.Piece
 	receipt []byte
 	delay   time.Duration
+	sign    func() // makes the receipt fit the piece as it is now
 }
 
 // serve starts a stand-in tap that answers in two releases, and returns a load for it.
@@ -53,9 +54,14 @@ func serve(t *testing.T, spoil func(*release)) Config {
 				if finish != audit.Open {
 					r.Usage.Completion = call.Request.MaxTokens
 				}
-				answer.Extend(&r.Piece)
-				r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, &answer)
+				r.sign = func() {
+					whole := answer.Prefix(answer.Extent())
+					whole.Extend(&r.Piece)
+					r.receipt = openaitest.Receipt(c, "tap-0", &call.Request, &whole)
+				}
+				r.sign()
 				spoil(&r)
+				answer.Extend(&r.Piece)
 				time.Sleep(r.delay)
 				call.Release(&r.Piece, r.receipt)
 			}
@@ -152,7 +158,7 @@ func TestNoSpoiledAnswerCounts(t *testing.T) {
 	for reason, spoil := range map[string]func(*release){
 		"an invalid receipt":                 last(func(r *release) { r.Text[len(r.Text)-1] = '!' }),
 		"text without a receipt":             last(func(r *release) { r.receipt = nil }),
-		"an answer of the wrong length":      last(func(r *release) { r.Usage.Completion--; r.receipt = nil }),
+		"an answer of the wrong length":      last(func(r *release) { r.Usage.Completion--; r.sign() }),
 		"a malformed event":                  last(func(r *release) { r.Text[0] = 0xf0 }),
 		"stream aborted with an error event": last(func(r *release) { r.Finish = audit.Aborted }),
 		"status 429":                         func(r *release) { *r = release{Piece: link.Piece{Finish: audit.Overloaded}} },

@@ -63,7 +63,15 @@ func TestTheQuickStartsOfTheGoLibraryWork(t *testing.T) {
 func TestTheQuickStartsOfTheJavaScriptLibrariesWork(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()
-	testLibraries(t, javaScriptLibraries(t))
+	libraries := javaScriptLibraries(t)
+	testLibraries(t, libraries)
+	t.Run("models, usage and errors", func(t *testing.T) {
+		t.Parallel()
+		c := harness.Start(t)
+		run := libraries["openai"](t, c.Links[0]+"/v1", "nano", "chat")
+		check(t, run("models, usage and errors"))
+		c.WantClean()
+	})
 }
 
 func testLibraries(t *testing.T, libraries map[string]library) {

@@ -127,11 +127,13 @@ func TestTheOfficeCanNeitherFetchNorReadAnOpening(t *testing.T) {
 }
 
 // A hash must not let the office confirm a guess of the text (P5). Here the office knows the request with its
-// seed, and therefore the answer, and the test gives it the metadata's hash too. Only the salt is missing.
+// seed, and therefore the answer, and the test gives it the metadata's hash too. Only the salt is missing. It tries
+// both hashes that it is shown: the digest in an exchange record, and the root of a frame.
 func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h")
-	office := c.As("office-0")
+	c := harness.Start(t, "--vaults=3", "--policy=probe=1000h", "--policy=grace=1h")
+	c.Kill("checker-2") // so that no epoch is frozen, and the openings stay
+	office, checker := c.As("office-0"), c.As("checker-0")
 	a, body := office.Accord(), question(`"seed":1,`)
 	request, _, err := openai.ParseRequest([]byte(body), int(a.Policy.MaxTokens))
 	if err != nil {
@@ -143,26 +145,34 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 	for range 2 {
 		text, receipt := answer(t, c, body)
 		settled := c.Settle()
-		var committed audit.Hash
+		var epoch uint64
 		for _, e := range c.Epochs()[:settled.Epoch] {
 			if e.Exchanges > 0 { // the last such epoch holds only this exchange
-				committed = must(ledger.New(office).Bundle(t.Context(), uint64(e.Epoch))).Challenges[1].Proof.Record.Digest // by byte, so a frame's root
+				epoch = uint64(e.Epoch)
 			}
 		}
-		confirms := func(salt audit.Salt) bool {
+		challenges := must(ledger.New(office).Bundle(t.Context(), epoch)).Challenges
+		exchange, frame := challenges[0].Proof.Record, challenges[1].Proof.Record // by request, and by byte
+		reveal := must(ledger.New(checker).Reveals(t.Context(), epoch, func(i uint32) bool { return i == 0 }))[0]
+		opening := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
+		metadataHash := (&link.Opening{Exchange: opening.Exchange, Answer: opening.Answer}).Hashes(a).Metadata
+
+		confirms := func(salt audit.Salt) (byExchange, byFrame bool) {
 			guess := *receipt
-			guess.Salt = salt
-			guess.Release.Root = committed
-			return guess.Covers(link.TextHash(a, &guess, &request, text)) == nil
+			guess.Salt, guess.Release.Root = salt, frame.Digest
+			textHash := link.TextHash(a, &guess, &request, text)
+			return link.Hashes{Text: textHash, Metadata: metadataHash}.Digest(exchange.Nonce) == exchange.Digest, guess.Covers(textHash) == nil
 		}
-		if !confirms(receipt.Salt) {
+		if byExchange, byFrame := confirms(receipt.Salt); !byExchange || !byFrame {
 			t.Fatal("the user's own salt does not confirm it, so the guesses below mean nothing")
 		}
-		if slices.ContainsFunc(append(known, audit.Salt{}, audit.Salt(a.ID())), confirms) {
-			t.Error("the office confirmed a prompt without its salt")
+		for _, salt := range append(known, audit.Salt{}, audit.Salt(a.ID())) {
+			if byExchange, byFrame := confirms(salt); byExchange || byFrame {
+				t.Error("the office confirmed a prompt without its salt")
+			}
 		}
 		known = append(known, receipt.Salt)
-		digests[committed], texts[string(text)], metadata[receipt.Metadata] = true, true, true
+		digests[exchange.Digest], texts[string(text)], metadata[metadataHash] = true, true, true
 	}
 	if len(texts) != 1 || len(digests) != 2 || len(metadata) != 2 {
 		t.Errorf("the same request twice gave %d texts, %d digests and %d metadata hashes", len(texts), len(digests), len(metadata))

@@ -166,6 +166,9 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 			r.violate("openings", "%s is unsound: %v", name, err)
 			continue
 		}
+		if o.Mislabelled {
+			r.violate("openings", "%s has another number or size than its exchange", name)
+		}
 		if len(o.Request) >= largeRequest {
 			r.count(largeSamples, 1)
 			large[c.Blob] = true

@@ -42,6 +42,18 @@ const chat = {
     });
     CalendarEvent.parse(completion.choices[0].message.parsed);
   },
+  // This one is no quick-start. It needs a link that serves just the stand-ins.
+  async "models, usage and errors"() {
+    assert.deepEqual((await client.models.list()).data.map(({ id }) => id).sort(), ["nano", "small"]);
+    const body = { model, messages: [user(question)], max_tokens: 40, ignore_eos: true };
+    const { data: whole, response } = await completions.create(body).withResponse();
+    assert.equal(whole.usage.completion_tokens, 40);
+    assert.ok(response.headers.get("tapseal-receipt"));
+    const streamed = await completions.stream({ ...body, stream_options: { include_usage: true } }).finalChatCompletion();
+    assert.equal(streamed.choices[0].finish_reason, "length");
+    assert.equal(streamed.usage.completion_tokens, 40);
+    await assert.rejects(completions.create({ ...body, model: "undeclared" }), OpenAI.NotFoundError);
+  },
   async image() {
     const content = [{ type: "text", text: "What is in this image?" }, { type: "image_url", image_url: { url: image } }];
     wantText((await completions.create({ model, messages: [user(content)] })).choices[0].message.content);

@@ -37,18 +37,14 @@ func TestEveryByteOfAnOpeningCounts(t *testing.T) {
 				}
 				continue
 			}
-			if err != nil || !bytes.HasPrefix(unhex(v.Exchanges[opening.Exchange].Text), o.Text) || len(o.Text) == 0 || !o.Declared {
+			if err != nil || !bytes.HasPrefix(unhex(v.Exchanges[opening.Exchange].Text), o.Text) || len(o.Text) == 0 || !o.Declared || o.Mislabelled {
 				t.Fatalf("%+v, %v", o, err)
 			}
 			opened++
-			second := 8 + 2*32 + 4 + len(o.Request) // where the exchange's number comes again; no hash covers either
-			for at := 8; at < len(data); at++ {
-				if second <= at && at < second+8 {
-					continue
-				}
+			for at := range data {
 				changed := slices.Clone(data)
 				changed[at] ^= 1
-				if _, err := a.opens(b, i, changed); err == nil {
+				if o, err := a.opens(b, i, changed); err == nil && !o.Mislabelled {
 					t.Errorf("challenge %d opens with byte %d changed", i, at)
 				}
 			}

@@ -14,6 +14,10 @@ type Opening struct {
 	Ending        Ending   // zero unless the challenge reaches it
 	Declared      bool     // whether it names the profile that its epoch's terms give the model
 	Sizes         []uint32 // of the frame's leaves, for a sample by byte
+
+	// Mislabelled means that its two copies of the exchange's number differ, or that an exchange record has another
+	// number or size. No hash covers those, so the opening is still sound, but no honest vault and tap would do it.
+	Mislabelled bool
 }
 
 // Opening decrypts the blob of one of a bundle's challenges, and checks that it opens the commitment
@@ -34,12 +38,12 @@ func (a *Accord) Opening(b *Bundle, index int, secret, blob []byte) (Opening, er
 // opens is [Accord.Opening], for an opening that is not encrypted. Each error starts with the part that is unsound.
 func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	r := &reader{data: data}
-	_, salt1, salt2, date := r.u64(), r.hash(), r.take(32), r.take(4)
+	number, salt1, salt2, date := r.u64(), r.hash(), r.take(32), r.take(4)
 	start := r.at
 	model := r.request()
 	o.Salt, o.Request = salt1, r.since(start)
 
-	r.u64() // the exchange's number again
+	o.Mislabelled = r.u64() != number
 	var profile Hash
 	if r.bool() {
 		profile = r.hash()
@@ -66,6 +70,8 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 				break
 			}
 			committed, same = p.digests[leaf], same && leaf == p.sampledLeaf(wanted)
+		} else if c.Record.Number != number || c.Record.Size != Pad(p.ending.Size(p.text)) {
+			o.Mislabelled = true
 		}
 		metadataHash := sum(a.domain("metadata"), salt2, date, profile[:], metadata[:p.metadata])
 		blinded := sum([]byte("blind\n"), c.Record.Nonce[:], metadataHash[:])
