@@ -25,13 +25,14 @@ share only `merkle`. The simulation still runs both sides together, which is why
 |---|---|---|
 | Before: `tapseal` | 32,876 | 26,804 |
 | Before: only the packages that the tap's role imported | 12,796 | 10,290 |
-| Now: `tapseal-tap` | 12,265 | 9,056 |
+| After the move: `tapseal-tap` | 12,265 | 9,056 |
+| With format version 2, tools and the Responses API | 15,441 | 11,549 |
 
 ```sh
 go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
 ```
 
-The tap itself and its writer are 1,300 of those lines. The largest parts are `audit` (4,100), the HTTP server (2,100), `rpc` (1,400) and the replicas' client (1,100).
+The tap itself and its writer are 1,500 of those lines. The largest parts are `audit` (4,500), the HTTP server (4,200, twice what it was), `rpc` (1,400) and the replicas' client (1,200).
 A tap uses well under half of `audit` and of that client: it never verifies a bundle or computes a standing. Splitting them would cut the reading further, but `audit` is a public package
 that outsiders find easy to use as it is, so we left it whole. A test lists the packages that the binary may hold, so it cannot grow unnoticed.
 
