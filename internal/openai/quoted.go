@@ -84,6 +84,19 @@ func appendEscaped[Text string | []byte](b []byte, text Text) []byte {
 	}
 }
 
+// escapedSize returns how many bytes appendEscaped would append.
+func escapedSize(text []byte) int {
+	size := len(text)
+	for _, c := range text {
+		if strings.IndexByte(escaped, c) >= 0 {
+			size += len(`\n`) - 1
+		} else if c < ' ' {
+			size += len(`\u00xx`) - 1
+		}
+	}
+	return size
+}
+
 // unescapedPrefix returns the number of bytes before the first one that JSON must escape. It tests eight
 // bytes at a time.
 func unescapedPrefix[Text string | []byte](text Text) (n int) {

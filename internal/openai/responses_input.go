@@ -20,6 +20,7 @@ type conversation struct {
 	turn       message // the assistant's items since anyone else's; its role is empty if there are none
 	endsInText bool    // the turn's last item was a message
 	referenced quoted  // the id in the previous item, if that was a reference that still needs its memo
+	memoBytes  int     // how much the memos so far have added to the prompt
 }
 
 func readInput(r *reader, p *promptBuilder) {
@@ -248,6 +249,11 @@ func (c *conversation) readReference(r *reader) {
 	}
 	decoded, err := memoEncoding.AppendDecode(nil, encoded)
 	r.forbid(err != nil || !utf8.Valid(decoded), "id", "has been changed since a link wrote it")
+	c.memoBytes += escapedSize(decoded) // up to six times the memo's own, so it is checked before any is copied
+	if c.memoBytes > MaxBody {
+		r.err = cmp.Or(r.err, errPromptSize)
+		return
+	}
 	text := appendEscaped([]byte{}, decoded)
 	if bytes.HasPrefix(item, []byte("rs_")) {
 		c.add(message{role: "assistant", reasoning: text})

@@ -135,6 +135,15 @@ func TestARefusedResponsesRequestIsToldWhatToDo(t *testing.T) {
 	}
 }
 
+// Escaped, these memos are over four times the size of the body. They must be refused before they are built.
+func TestMemosCannotInflateARequest(t *testing.T) {
+	memo := reference("msg_0") + "," + reference("rs_memo.msg_0."+strings.Repeat("A", MaxBody/8))
+	_, err := parseRequest(responses{}, []byte(input(memo+strings.Repeat(","+memo, 6))), MaxTokens)
+	if err != errPromptSize {
+		t.Errorf("got %v", err)
+	}
+}
+
 // FuzzResponsesRequest holds that this dialect can make no prompt that a chat completion could not.
 func FuzzResponsesRequest(f *testing.F) {
 	for _, pair := range translations {
