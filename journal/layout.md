@@ -26,7 +26,7 @@ share only `merkle`. The simulation still runs both sides together, which is why
 | Before: `tapseal` | 32,876 | 26,804 |
 | Before: only the packages that the tap's role imported | 12,796 | 10,290 |
 | After the move: `tapseal-tap` | 12,265 | 9,056 |
-| With format version 2, tools and the Responses API | 15,461 | 11,566 |
+| With format version 2, tools and the Responses API | 15,460 | 11,566 |
 
 ```sh
 go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
