@@ -173,7 +173,7 @@ func TestKnowingAPromptDoesNotLetTheOfficeConfirmIt(t *testing.T) {
 		}
 		challenges := must(ledger.New(office).Bundle(t.Context(), epoch)).Challenges
 		exchange, frame := challenges[0].Proof.Record, challenges[1].Proof.Record // by request, and by byte
-		reveal := must(ledger.New(checker).Reveals(t.Context(), epoch, func(i uint32) bool { return i == 0 }))[0]
+		reveal := *challenges[0].Reveal
 		opening := must(link.DecryptOpening(a, checker.Secrets.Opening, epoch, must(ledger.New(checker).Opening(t.Context(), &reveal))))
 		metadataHash := (&link.Opening{Exchange: opening.Exchange, Answer: opening.Answer}).Hashes(a).Metadata
 
