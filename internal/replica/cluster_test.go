@@ -26,6 +26,7 @@ import (
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
 	"github.com/tapseal/tapseal/internal/tap/relay"
 	"github.com/tapseal/tapseal/proto/lanepb"
+	"github.com/tapseal/tapseal/proto/replicapb"
 )
 
 // A cluster is whole replicas in this process, with real disks and real gRPC. The test plays every other role.
@@ -261,6 +262,26 @@ func (c *cluster) standBy() (stop func()) {
 	var running sync.WaitGroup
 	r := relay.New(c.Self("tap-0"))
 	running.Go(func() { r.Run(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	c.t.Cleanup(stop)
+	return stop
+}
+
+// keepStating plays a tap-0 that makes the same statement to every replica, again and again, until stop is called.
+func (c *cluster) keepStating(statement audit.Standby) (stop func()) {
+	ctx, cancel := context.WithCancel(c.ctx)
+	var running sync.WaitGroup
+	tap := c.Self("tap-0")
+	for name := range c.replicas {
+		running.Go(func() {
+			replica, standby := replicapb.NewReplicaClient(tap.RPC.Dial(name)), statement
+			for sleep.For(ctx, audit.StandbyEvery) {
+				tap.Sign(&standby)
+				reply, _ := replica.StandBy(ctx, &replicapb.Data{Data: audit.Marshal(&standby)})
+				copy(standby.Nonce[:], reply.GetNonce())
+			}
+		})
+	}
 	stop = func() { cancel(); running.Wait() }
 	c.t.Cleanup(stop)
 	return stop

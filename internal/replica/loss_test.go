@@ -26,7 +26,7 @@ func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
 	c.Justify(&rival, nil)
 	audit.Sign(c.Accord, &rival, "replica-0", c.Secrets["replica-0"].SigningKey())
 	if err := c.client("tap-0").Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
-		t.Fatalf("a reminder from a vault: %v", err)
+		t.Fatalf("a reminder from a tap: %v", err)
 	}
 	c.status() // the replicas still answer
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -287,5 +288,48 @@ func TestNoRevealIsMissedWhileNoTapCanOfferTheDraw(t *testing.T) {
 	for _, r := range c.replicas {
 		r.queue.slots("tap-0").Release(slotsPerCaller)
 	}
+	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
+}
+
+// A tap stands by throughout. But for more than a whole window the replicas get to none of its calls, while it holds an
+// opening. For a second window they have lost the draw's proofs, so that it has nothing to offer.
+func TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, nil, func(p *audit.Policy) { p.Epoch.Duration, p.Deadline.Duration = 4*time.Second, 3*time.Second })
+	epoch, tap := c.sealed(c.tap("tap-0").serve(5)), c.client("tap-0")
+	for _, r := range c.replicas {
+		must(t, r.queue.slots("tap-0").Acquire(c.ctx, slotsPerCaller))
+	}
+	stop := c.keepStating(audit.Standby{Offered: epoch, Waiting: epoch})
+	c.drawThrough(epoch)
+	var posting sync.WaitGroup
+	var results []error
+	posting.Go(func() {
+		for results == nil && c.ctx.Err() == nil {
+			results, _ = tap.Reveal(c.ctx, epoch, ledger.Opening{Index: 0, Blob: opening(epoch, 0)})
+		}
+	})
+	drawn, err := c.office.Challenges(c.ctx, epoch)
+	must(t, err)
+	c.await(func(s ledger.Status) bool { return s.Time > drawn.Draw.Due+2*time.Second })
+	for _, r := range c.replicas {
+		r.queue.slots("tap-0").Release(slotsPerCaller)
+	}
+	posting.Wait()
+	stop()
+	if len(results) != 1 || results[0] != nil {
+		t.Fatalf("the opening that waited got %v", results)
+	}
+
+	for _, r := range c.replicas {
+		must(t, r.lanes.DropBlobs(epoch))
+	}
+	stop = c.standBy()
+	c.pass(drawn.Draw.Due - drawn.Draw.At + 2*time.Second)
+	if c.status().Settled >= epoch {
+		t.Error("reveals were missed that no vault could learn of")
+	}
+	stop()
+	c.keepStating(audit.Standby{Offered: epoch})
 	c.await(func(s ledger.Status) bool { return s.Settled >= epoch }) // the silence is now the vault's
 }

@@ -21,7 +21,7 @@ import (
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
-// A victim is a tap that holds each Submit until it is released, and has a large answer to give.
+// A victim is a node that holds each Submit until it is released, and has a large answer to give.
 type victim struct {
 	pb.UnimplementedReplicaServer
 	*nodetest.Cluster
@@ -52,14 +52,19 @@ func (v *victim) Submit(ctx context.Context, _ *pb.Submission) (*pb.Results, err
 	return new(pb.Results), nil
 }
 
-func newVictim(t *testing.T) *victim {
+// newVictim starts a tap, which the operator's nodes call, or a replica, which taps call.
+// Only the replica may report that it held a caller back, and it must.
+func newVictim(t *testing.T, name string) *victim {
 	t.Parallel()
-	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{audit.Vault: 2}), t: t, released: make(chan struct{})}
-	v.self = v.Self("tap-0")
+	v := &victim{Cluster: nodetest.New(t, nodetest.Counts{audit.Vault: 2, audit.Tap: 2}), t: t, released: make(chan struct{})}
+	v.self = v.Self(name)
 	v.self.Monitor()
 	t.Cleanup(func() {
-		if v.metric("tapseal_throttled") != 0 {
+		throttled := v.metric("tapseal_throttled")
+		if role := v.self.Node().Role; role == audit.Tap && throttled != 0 {
 			t.Error("the operator left a trace in the tap's metrics")
+		} else if role == audit.Replica && throttled <= 0 {
+			t.Error("the replica's metrics do not show that a caller was held back")
 		}
 	})
 	srv := v.self.RPC.Server(rpc.Access{
@@ -74,7 +79,7 @@ func newVictim(t *testing.T) *victim {
 
 // as returns a client with a connection of its own.
 func (v *victim) as(name string) pb.ReplicaClient {
-	return pb.NewReplicaClient(v.Self(name).RPC.Dial("tap-0"))
+	return pb.NewReplicaClient(v.Self(name).RPC.Dial(v.self.Name))
 }
 
 func (v *victim) mustServe(client pb.ReplicaClient) {
@@ -93,8 +98,13 @@ func (v *victim) metric(name string) float64 {
 }
 
 func TestOneKeyCannotHoldManyConnections(t *testing.T) {
-	v := newVictim(t)
-	config := v.Self("gateway-0").RPC.TLS("tap-0")
+	t.Parallel()
+	t.Run("at a tap", func(t *testing.T) { holdManyConnections(t, newVictim(t, "tap-0"), "gateway-0") })
+	t.Run("at a replica", func(t *testing.T) { holdManyConnections(t, newVictim(t, "replica-0"), "tap-0") })
+}
+
+func holdManyConnections(t *testing.T, v *victim, caller string) {
+	config := v.Self(caller).RPC.TLS(v.self.Name)
 	config.NextProtos = []string{"h2"}
 	var closed atomic.Int64
 	for range 40 {
@@ -107,13 +117,18 @@ func TestOneKeyCannotHoldManyConnections(t *testing.T) {
 		go func() { io.Copy(io.Discard, conn); closed.Add(1) }()
 	}
 	nodetest.Eventually(t, "the oldest to be closed", func() bool { return closed.Load() >= 40-16 })
-	v.mustServe(v.as("gateway-0")) // as after a crash that left those open
+	v.mustServe(v.as(caller)) // as after a crash that left those open
 }
 
 func TestOneKeyCannotFillMemoryWithItsMessages(t *testing.T) {
-	v := newVictim(t)
+	t.Parallel()
+	t.Run("at a tap", func(t *testing.T) { sendManyMessages(t, newVictim(t, "tap-0"), "vault-0", "vault-1") })
+	t.Run("at a replica", func(t *testing.T) { sendManyMessages(t, newVictim(t, "replica-0"), "tap-0", "tap-1") })
+}
+
+func sendManyMessages(t *testing.T, v *victim, caller, bystander string) {
 	message := &pb.Submission{Blobs: [][]byte{make([]byte, 4<<20)}}
-	clients := []pb.ReplicaClient{v.as("vault-0"), v.as("vault-0")}
+	clients := []pb.ReplicaClient{v.as(caller), v.as(caller)}
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer close(v.released)
@@ -125,14 +140,15 @@ func TestOneKeyCannotFillMemoryWithItsMessages(t *testing.T) {
 		})
 		nodetest.Eventually(t, "the message to be read, or held back", func() bool { return v.holding.Load() > i || i >= 10 })
 	}
-	v.mustServe(v.as("vault-1"))
-	if !sleep.For(t.Context(), 200*time.Millisecond) || v.holding.Load() > 11 {
-		t.Errorf("one vault has %d messages of 4 MiB in memory", v.holding.Load())
+	v.mustServe(v.as(bystander))
+	// The limit on bytes a second would let the last three messages through in 0.3 s, so wait for well over that.
+	if !sleep.For(t.Context(), time.Second) || v.holding.Load() > 11 {
+		t.Errorf("%s has %d messages of 4 MiB in memory", caller, v.holding.Load())
 	}
 }
 
 func TestOneKeyCannotCallTooOftenOrKeepManyCallsOpen(t *testing.T) {
-	v := newVictim(t)
+	v := newVictim(t, "tap-0")
 	gateway, began := v.as("gateway-0"), time.Now()
 	for range 3 * 256 {
 		v.mustServe(gateway)
@@ -158,7 +174,7 @@ func TestOneKeyCannotCallTooOftenOrKeepManyCallsOpen(t *testing.T) {
 }
 
 func TestOneKeyCannotFillMemoryWithAnswersThatItDoesNotTake(t *testing.T) {
-	v := newVictim(t)
+	v := newVictim(t, "tap-0")
 	conn := v.Self("gateway-0").RPC.Dial("tap-0")
 	gateway := pb.NewReplicaClient(conn)
 	for _, method := range []string{pb.Replica_Opening_FullMethodName, pb.Replica_Bundle_FullMethodName} {

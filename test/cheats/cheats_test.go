@@ -188,6 +188,10 @@ func TestAssuranceFollowsTheVerdicts(t *testing.T) {
 	}
 	epoch := ask(t, c, 20)[0].Epoch
 	for _, r := range assurance(fmt.Sprint("--epoch=", epoch)) {
+		// The formula below takes these two on trust. Only one answer was open at a time, and padding only adds bytes.
+		if r.Unended > 1 || r.Delivered >= r.Population+audit.DeliveredUnit {
+			t.Errorf("%+v has more answers open, or bytes delivered, than there can have been", r)
+		}
 		want := 1 - math.Pow(1-r.Confidence, 1/float64(r.Samples))
 		amount := uint64(math.Ceil(want*float64(r.Population))) + r.Unended // the seal may have fallen within a stream
 		if r.By == "byte" {

@@ -16,8 +16,8 @@ import (
 )
 
 // The operator must not be able to stop the audit by overloading it. Its own keys reach only taps (see test/wayout), so
-// suppose that it has stolen the keys of two. With those, the test floods the replicas and a checker with huge messages and costly queries. Service and verdicts must go on, in
-// bounded memory.
+// suppose that it has stolen the keys of two. With those, the test floods the replicas and a checker with huge messages
+// and costly queries. Service and verdicts must go on, in bounded memory.
 func TestTheAuditGoesOnThroughAFloodFromStolenKeys(t *testing.T) {
 	longtest.Only(t)
 	c := harness.Start(t, "--taps=3")

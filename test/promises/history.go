@@ -4,6 +4,7 @@ package promises
 
 import (
 	"cmp"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"math"
@@ -121,9 +122,20 @@ func (h *history) isClosed(n uint64) bool {
 }
 
 // sawCheckpoint takes the root of the epoch log at size n, which must be the one that epoch n's bundle gives.
+// An epoch may never get a bundle, so it must also be the root of the log of the roots that have been reported.
 func (h *history) sawCheckpoint(who string, n uint64, root verify.Hash) {
 	defer h.lock()()
 	h.logRoot(who, n, root)
+	var roots [][]byte
+	for e := h.epochs[1]; e != nil; e = h.epochs[uint64(len(roots))+1] {
+		root, _ := hex.DecodeString(e.root) // a root that is not hexadecimal fails the comparison below
+		roots = append(roots, root)
+	}
+	if size := min(n, uint64(len(roots))); size > h.last.Epoch {
+		if seen, known := h.logRoots[size]; known && seen != verify.LogRoot(roots[:size]) {
+			h.violate("P2", "the epoch log of size %d has the root %x, and the epochs' roots give another", size, seen)
+		}
+	}
 }
 
 func (h *history) logRoot(who string, n uint64, root verify.Hash) {

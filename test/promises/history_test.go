@@ -49,9 +49,13 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"another record is there": {"P1", func(h *history) { second(h, verify.Challenge{Lane: lane, Index: 4, Votes: agreed, Verdict: 1}) }},
 		"a root changes":          {"P2", func(h *history) { h.root("replica-1", 1, "other") }},
 		"a checkpoint differs":    {"P2", func(h *history) { h.sawCheckpoint("the office", 1, verify.Hash{9}) }},
-		"an epoch is forgotten":   {"P2", func(h *history) { h.sawEpochs("replica-1", time.Now(), 1, nil) }},
-		"a challenge is dropped":  {"P3", func(h *history) { h.sawChallenges(time.Now(), 1, nil) }},
-		"closed too soon":         {"P3", func(h *history) { h.sawSummary("the office", epochRow{Epoch: 2, State: "closed", Challenges: 1}) }},
+		"a checkpoint with no bundle differs": {"P2", func(h *history) {
+			h.root("replica-1", 2, "02")
+			h.sawCheckpoint("the office", 2, verify.Hash{9})
+		}},
+		"an epoch is forgotten":  {"P2", func(h *history) { h.sawEpochs("replica-1", time.Now(), 1, nil) }},
+		"a challenge is dropped": {"P3", func(h *history) { h.sawChallenges(time.Now(), 1, nil) }},
+		"closed too soon":        {"P3", func(h *history) { h.sawSummary("the office", epochRow{Epoch: 2, State: "closed", Challenges: 1}) }},
 		"a verdict is withdrawn": {"P4", func(h *history) {
 			votes(h, time.Now(), "pending", map[string]string{"checker-0": "match", "checker-1": "match"})
 		}},

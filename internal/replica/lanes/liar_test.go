@@ -19,7 +19,7 @@ import (
 // alone must keep every committed record, and every cut must cover them. A liar may stop progress, so none is required.
 func TestSimulationWithALiar(t *testing.T) {
 	runSchedules(t, evenKeys(t), 12, func(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
-		s := startSchedule(t, keys, seed, logf)
+		s := startSchedule(t, keys, seed, logf, true)
 		defer s.stop()
 		s.run(200 * time.Millisecond)
 		s.liar = s.replicas[0]

@@ -32,7 +32,13 @@ func TestSimulation(t *testing.T) { runSchedules(t, simulationKeys(t), 1, simula
 // TestSimulationOfEvenClusters runs fewer: even seeds with four replicas, odd ones with six.
 // Those clusters also sign their reports, and believe only what is proved, as real replicas do.
 func TestSimulationOfEvenClusters(t *testing.T) {
-	runSchedules(t, evenKeys(t), 12, simulate)
+	runSchedules(t, evenKeys(t), 12, simulateSceptics)
+}
+
+// TestSimulationOfOddClustersThatSignReports runs a few of TestSimulation's seeds as real replicas would. The cut for a
+// seal is then the one that the product makes, and a cluster of three or five has the least overlap between majorities.
+func TestSimulationOfOddClustersThatSignReports(t *testing.T) {
+	runSchedules(t, simulationKeys(t), longtest.Pick(4, 100), simulateSceptics)
 }
 
 func evenKeys(t *testing.T) [2]*nodetest.Cluster {
@@ -96,7 +102,15 @@ type schedule struct {
 
 // simulate runs one schedule, and returns a hash of its events.
 func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
-	s := startSchedule(t, keys, seed, logf)
+	return startSchedule(t, keys, seed, logf, false).play(seed)
+}
+
+// simulateSceptics is like simulate, with replicas that sign their reports and believe only what is proved.
+func simulateSceptics(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) uint64 {
+	return startSchedule(t, keys, seed, logf, true).play(seed)
+}
+
+func (s *schedule) play(seed int) uint64 {
 	defer s.stop()
 	s.run(200 * time.Millisecond)
 	s.injectFaults(12 * time.Second)
@@ -108,12 +122,12 @@ func simulate(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(strin
 }
 
 // startSchedule starts the replicas and the taps. The caller must stop them.
-func startSchedule(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any)) *schedule {
+func startSchedule(t *testing.T, keys [2]*nodetest.Cluster, seed int, logf func(string, ...any), sceptical bool) *schedule {
 	s := new(schedule)
 	s.cluster = newCluster(keys[seed%2], uint64(seed), func(format string, args ...any) {
 		t.Fatalf("seed %d, at %v: %s\nto see it: go test ./internal/replica/lanes -v -run TestSimulation -seed %d", seed, s.now, fmt.Sprintf(format, args...), seed)
 	})
-	s.sceptical = len(s.replicas)%2 == 0
+	s.sceptical = sceptical
 	s.logf, s.onStart, s.backups = logf, s.work, make([][]*disktest.Disk, len(s.replicas))
 	for _, r := range s.replicas {
 		s.start(r)

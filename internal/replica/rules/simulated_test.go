@@ -72,7 +72,11 @@ func (s *schedule) learn(r *simReplica, view *kv.View) {
 	if state.Now() != was.Now() {
 		r.ticked = s.now
 	}
-	if heads, err := state.ClosedHeads(r.sealsRead); err == nil {
+	heads, err := state.ClosedHeads(r.sealsRead)
+	if err != nil && s.liar == nil {
+		s.fatalf("%s cannot tell which lanes are closed: %v", r.name, err)
+	}
+	if err == nil {
 		r.sealsRead = state.LastPublished()
 		for _, head := range heads {
 			c := r.copyOf(head.Lane)
@@ -237,7 +241,10 @@ func (s *schedule) hold(r *simReplica, edges []rules.Edge, sizes []uint64, then 
 	heads := make([]audit.Head, len(edges))
 	for i, e := range edges {
 		if l := s.Lanes[e.Previous.Lane]; l == nil || sizes[i] > uint64(len(l.Records)) {
-			return // the tap signed no such head
+			if s.liar == nil && sizes[i] > 0 {
+				s.fatalf("%s would cut %s at %d, where the tap signed no head", r.name, e.Previous.Lane, sizes[i])
+			}
+			return
 		}
 		heads[i] = s.HeadAt(e.Previous.Lane, sizes[i])
 	}

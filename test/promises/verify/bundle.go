@@ -169,6 +169,9 @@ func (a *Accord) head(r *reader) Entry {
 	return e
 }
 
+// LogRoot returns the root of the epoch log that holds the given roots, from that of epoch 1. There must be at least one.
+func LogRoot(roots [][]byte) Hash { return treeRoot(roots) }
+
 func treeRoot(leaves [][]byte) Hash {
 	if len(leaves) == 1 {
 		return sum([]byte{0}, leaves[0])

@@ -32,7 +32,7 @@ func TestTheVectorsCompactRangesStandForTheWholeEpochLog(t *testing.T) {
 			s.Earlier = append(s.Earlier, hash(subtree))
 		}
 		roots = append(roots, s.Root[:])
-		if treeRoot(roots) != s.LogRoot || fold(sum([]byte{0}, s.Root[:]), s.Earlier) != s.LogRoot || s.Follows(previous) != nil {
+		if LogRoot(roots) != s.LogRoot || fold(sum([]byte{0}, s.Root[:]), s.Earlier) != s.LogRoot || s.Follows(previous) != nil {
 			t.Errorf("epoch %d is not the next of the log", s.Epoch)
 		}
 		rewritten := s
