@@ -332,6 +332,43 @@ The rig now clears that setting in its own namespace.
 **Reading the changes found three things, all fixed.** The `lost-majority` scenario was meant to require the office's alarm, but an ordinary failed call had the same words.
 The vaults' long simulation had been cut from 400 schedules to 240 to save time; all 400 pass. And rival openings could split the last room [while a replica was down](full-replicas.md).
 
+## Were any tests eased?
+
+Format version 2, the one way out and the defences against a lying replica changed many fault tests. Someone who wrote none of that work read each change, and asked whether the test's limits,
+timing, workload or seed had been eased. The long tests were read, and not run.
+
+**One was eased after it failed, and is not yet restored.** `TestATapThatItsClientsSaturateCausesNoMissedReveal` began with 6,000 paced streams a second and three vaults, and the audit
+[took minutes](one-way-out.md) on a very busy machine. It was rewritten twice, and its load is now requests for a model that does not exist. That tests the tap's share for openings, but no longer loads a vault.
+No fix for the slow audit is recorded.
+
+These had become weaker, and were tightened:
+
+| Test | What was lost | Now |
+|---|---|---|
+| `TestNoRevealIsMissedWhileNoTapCanOfferTheDraw`, in place of the one in which replicas kept a vault waiting | No opening waited at the replicas, and no proofs were lost | `TestNoRevealIsMissedWhileTheReplicasKeepATapWaiting` has both. It fails if replicas ignore that an opening waits |
+| The quota tests | They moved from a replica to a tap, so nothing required the gauge behind the alert to rise. The wait of 200 ms was about what the lower byte rate needs for one message too many | Two run at a replica too, and the wait is 1 s. With the limit on memory removed, both cases of that test fail |
+| The lanes' simulation | Its text was unchanged, but seals now use another cut, which only the schedules with four and six replicas ran | 40 schedules with three and five run it too. **The other 3,960 still do not** |
+| The rules' simulation | It passed over a cut at a head that no tap signed, and a failure to read the closed lanes, even with no liar | Both fail it |
+| The soak's check of checkpoints | A checkpoint was compared only with its bundle, which an epoch may never get | It is also compared with the roots that replicas report |
+| `TestAssuranceFollowsTheVerdicts` | It took the delivered bytes and the unended answers from the output under test | Both are bounded by what the test sent |
+
+These are as strict as before:
+
+- **Only the keys, formats or roles changed:** the flood from stolen tap keys, the fair queue, the intruder, privacy and role tests, the amendment, parties, ghost, pool and watch tests, the probe templates, and the miscounting replica.
+  `(n-1)/2` equals `n/2` for the sizes that ran before.
+- **The planted bugs** that were rewritten each break the same rule. Two for the deadline's extension went with that mechanism, and three for lapses and held-up misses took their place.
+- **The scenarios.** `deadline_lapses` stops service at 281 s, where `deadline_extension` allowed 331 s. Three `verdict-overdue` findings come a second later, since the checkers' time now starts when the epoch closes. `seal_cosign` only gained cases.
+- **The rules' simulation** keeps its seeds, faults and limit of a minute, though a seed now gives another schedule. Replicas cosign one seal in each tick, where they cosigned all in every third.
+- **The two tests of every cheat** skip only new kinds, each of which has its own test. The vault's test of a lane that it cannot repair keeps its fault and its outcome.
+- **The undeclared profile.** The tap now refuses what used to be a mismatch, which the cluster's test and `test/link` require. The checker's test still requires the mismatch.
+- **The engine that crashes or hangs** has the same faults, and now requires the ending in the receipt. The four tests that were tightened after format version 2 lost nothing by that.
+
+These follow a change in the design, and so check less:
+
+- What a client cancels, or the operator calls overload, no longer counts against a budget. `TestEachBudgetIsReportedOnceWhenItIsExceeded` and the test of a 429 changed to match.
+- `forge` and `refit` end as `deadline-passed`, so the cluster's test cannot tell them from `withhold`. The relay's tests check the refusal itself.
+- `TestCheatingCannotBeMisreadAsAPass` kills the gateways, because with the only tap dead no opening can leave. `TestTapsThatDieOrHangCauseNoMissedReveal` covers dead taps.
+
 ## What it does not show
 
 - The hours ran at 100 requests a second, and thousands only for minutes. A fault at full load is tested elsewhere, and only one at a time.
