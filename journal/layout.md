@@ -27,12 +27,13 @@ share only `merkle`. The simulation still runs both sides together, which is why
 | Before: only the packages that the tap's role imported | 12,796 | 10,290 |
 | After the move: `tapseal-tap` | 12,265 | 9,056 |
 | With format version 2, tools and the Responses API | 15,460 | 11,566 |
+| With the relay, attestations, quotas and the checks on seals | 17,668 | 13,246 |
 
 ```sh
 go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
 ```
 
-The tap itself and its writer are 1,500 of those lines. The largest parts are `audit` (4,500), the HTTP server (4,200, twice what it was), `rpc` (1,400) and the replicas' client (1,200).
+The tap itself, its writer and its relay are 2,400 of those lines. The largest other parts are `audit` (5,400), the HTTP server (4,300, twice what it was), `rpc` (1,500) and the replicas' client (1,400).
 A tap uses well under half of `audit` and of that client: it never verifies a bundle or computes a standing. Splitting them would cut the reading further, but `audit` is a public package
 that outsiders find easy to use as it is, so we left it whole. A test lists the packages that the binary may hold, so it cannot grow unnoticed.
 
@@ -40,7 +41,7 @@ that outsiders find easy to use as it is, so we left it whole. A test lists the 
 
 | Option | Why not |
 |---|---|
-| Put the stand-in model in `lab/` | It is the only engine there is, so `tapseald` could then run neither a gateway nor a replayer. It belongs there once an outside engine can be audited. |
+| Put the stand-in model in `lab/` | It was then the only engine, so `tapseald` could have run neither a gateway nor a replayer. Outside engines can now be audited, but it has not been moved. |
 | Keep one binary, and leave the lab out with a build tag | A reader would have to check the tags of every file to know what is in the box. With a program of its own, `go list -deps` says. |
 | A stock linter for side effects in `if` headers | Those that we know of ban every initialiser, including `if err := f(); err != nil`. Our rule is ten lines in `test/lint`. It found 246 cases, counting tests and experiments. |
 
