@@ -57,7 +57,7 @@ func (ts Attestations) index(profile Hash, checker string) int {
 }
 
 // With returns a copy of ts that also has whichever of the given attestations are new, or later versions. So a
-// replica that answers with old ones cannot turn a reader's knowledge back.
+// replica cannot undo an attestation by answering with an older version.
 func (ts Attestations) With(news ...Attestation) Attestations {
 	ts = slices.Clone(ts)
 	for _, t := range news {
@@ -70,7 +70,7 @@ func (ts Attestations) With(news ...Attestation) Attestations {
 	return ts
 }
 
-// Attested reports whether as many checkers as an accord has have said, at some time, that they could replay the
+// Attested reports whether three checkers have each said, at some time, that they could replay the
 // profile. Checkers that have since been replaced count too, so that replacing one does not stop the service.
 func (ts Attestations) Attested(profile Hash) bool {
 	n := 0

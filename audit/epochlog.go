@@ -31,7 +31,7 @@ func (r CompactRange) logRoot(epochRoot Hash) Hash {
 	return root
 }
 
-// checkPrecedes checks that the range has as many hashes as that of the epochs before the given one.
+// checkPrecedes checks that the range has the right number of hashes to stand for the epochs before the given one.
 func (r CompactRange) checkPrecedes(epoch uint64) error {
 	if want := bits.OnesCount64(epoch - 1); len(r) != want {
 		return fmt.Errorf("the compact range before epoch %d has %d hashes, and needs %d", epoch, len(r), want)

@@ -9,12 +9,13 @@ import (
 	"github.com/tapseal/tapseal/internal/canon"
 )
 
-// This file defines the reasons that a seal carries, so that the replica which makes the seal has nothing
-// to decide. Each replica signs a [HeadReport] of how far it holds each lane. The seal includes a
-// majority's reports, and must take the highest size that any of them gives for each lane.
+// This file defines a seal's reasons: the signed evidence from which its contents follow, so that the
+// replica which makes the seal has nothing to decide. Each replica signs a [HeadReport] of how far it
+// holds each lane. The seal includes a majority's reports, and must take the highest size that any of
+// them gives for each lane.
 //
 // A tap releases a record only once a majority holds it. With four or six replicas, that majority and
-// the reporting one share at least two replicas. One of those is honest, so its report covers the record
+// the majority that reports have at least two replicas in common. One of those is honest, so its report covers the record
 // even if the other lies. With three or five they may share only the liar.
 
 // A HeldLane says how many records of one lane a replica has synced.
@@ -28,7 +29,7 @@ type HeldLane struct {
 // lasted. A lane that it does not list is one of which it has no records, or one that a seal has closed.
 type HeadReport struct {
 	Epoch    uint64        // the open epoch
-	Previous Hash          // as in that epoch's seal, which shows that the report is newer than the seal before
+	Previous Hash          // the root of the epoch before, which shows that the report was made after that seal
 	Length   time.Duration // by the replica's own clock
 	UnixTime uint64        // in seconds
 	Lanes    []HeldLane
@@ -102,8 +103,8 @@ func (s *Seal) latestAfter(prev *Seal) []LaneID {
 	return latest
 }
 
-// checkNewLanes checks that the lanes which prev's cut lacks are each tap's next ones, with no number
-// left out. So no seal can skip a lane, or bring a closed one back to have its records drawn again.
+// checkNewLanes checks the lanes that are in this cut and not in prev's. Each must have the next number
+// of its tap, with none left out. So no seal can skip a lane, or bring a closed one back to have its records drawn again.
 func (s *Seal) checkNewLanes(prev *Seal) error {
 	last := map[string]uint64{}
 	for _, id := range prev.Latest {
@@ -136,7 +137,7 @@ func (s *Seal) reportedTime() (length time.Duration, unixTime uint64) {
 	return upperMedian(lengths), upperMedian(times)
 }
 
-// CheckReasons checks that the seal is the one that its reports call for, and that they are a majority's.
+// CheckReasons checks that the seal's cut and time follow from its reports, and that those are from a majority.
 // It checks no signature. [Seal.Verify] does both.
 func (s *Seal) CheckReasons(a *Accord) error {
 	if n := countSigners(s.Reports); n < a.Majority() || n != len(s.Reports) {

@@ -92,7 +92,7 @@ type Summary struct {
 	Previous     Hash
 	Earlier      CompactRange // the seal's, which leads from Root to what was cosigned
 	Cosignatures []Cosignature
-	Time         time.Time // of the seal, by one replica's wall clock; no verdict depends on it
+	Time         time.Time // of the seal: the median of the replicas' wall clocks; no verdict depends on it
 	Length       time.Duration
 	Totals       Totals
 	Unfinished   Unfinished

@@ -14,14 +14,14 @@ import (
 // checker always agrees with the others, so the reasons in its votes never give it away.
 //
 // A replay also gives a trace: a hash of the engine's state that is in no opening. From the trace, a checker can compute
-// a tag for each of the three checkers. Its vote shows its own tag, and only the hashes of the other two. So every vote
-// says what the other votes should hold, and none helps anybody to write them, even a checker that votes last.
+// a tag for each of the three checkers. Its vote shows its own tag, and only the hashes of the other two. So each vote
+// can be used to check the other two tags, but not to copy them, even by a checker that votes last.
 
 // A Tag is a MAC that only a replay gives, or the hash of one. Both are cut to 96 bits.
 type Tag [12]byte
 
 // Tags has an entry for each checker, in the order of their names: the voter's own tag, and the hashes of the others'
-// tags. It is zero if the replay gave no trace on which all honest checkers are sure to agree. It never affects a verdict.
+// tags. It never affects a verdict. It is zero where honest checkers might not all get the same trace, or there is none.
 type Tags [Checkers]Tag
 
 func (ts *Tags) code(c *canon.Coder) {

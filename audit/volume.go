@@ -64,8 +64,8 @@ func scale(samples uint32, amount, per uint64) uint64 {
 // LinkQuota returns how many requests or padded bytes one link may add to an epoch of the policy's length. The links' quotas
 // add up to the traffic that the ceiling on samples covers. The policy must declare a volume.
 //
-// Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided as the
-// traffic was in last, the latest published seal, so that a busy link is not starved. last may be nil.
+// Half of that traffic is divided equally, so that a link which was quiet has room to grow. The other half is divided in
+// proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
 func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
 	p, taps := &a.Policy, a.Names(Tap)
 	covered := float64(by.population(Totals{p.VolumeRequests, p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)

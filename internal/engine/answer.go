@@ -193,15 +193,15 @@ func (a *answer) flush() error {
 // how the engine groups its tokens into chunks.
 //
 // The lowest bits of a log-probability depend on nearly every weight, and on all the tokens before it. So the
-// hashes also cover the tokens that an engine does not report, as llama.cpp does not those without text.
+// hashes also cover any tokens that the engine leaves out of its stream. llama.cpp leaves out those that add no text.
 type state struct {
 	perToken int // bytes of metadata
 	tokens   int
 	sum      audit.Hash // the hash of the previous sum and the latest token
 	scratch  []byte
 
-	// The trace takes in whole log-probabilities, of which the metadata shows only a few hashed bits. Only
-	// replayers compute it.
+	// The trace is what a vote's tags are made from (see [audit.Trace]). It hashes whole log-probabilities, which
+	// cannot be worked out from the metadata. Only replayers compute it.
 	trace       hash.Hash
 	traceTokens int // how many tokens it covers at most
 }
@@ -224,8 +224,9 @@ func (s *state) add(metadata []byte, t *token) []byte {
 	return append(metadata, s.sum[:s.perToken]...)
 }
 
-// traceFor starts the trace of an answer that was committed with the given metadata. The trace ends where that
-// metadata does. A replay can run a few tokens past a cut, and how many may differ from one checker to the next.
+// traceFor starts the trace of an answer that was committed with the given metadata. The trace covers only as many
+// tokens as that metadata does. If the answer was cut short, its replay can run a few tokens further, and how many may
+// differ from one checker to the next.
 func (s *state) traceFor(metadata []byte) {
 	s.trace = sha256.New()
 	s.trace.Write([]byte("tapseal/v2/engine-trace\n"))

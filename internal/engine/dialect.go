@@ -27,16 +27,16 @@ const (
 // Serves reports whether a profile's engine is one that this package speaks to.
 func Serves(p *audit.Profile) bool { return dialects[p.Engine] != nil }
 
-// A dialect is what differs between the engines.
+// A dialect is what differs between the engines. It has nothing to do with the two APIs that a tap serves to clients.
 //
 // Changing what a dialect sends changes the answers of models that are already declared. Treat it like a format.
 type dialect struct {
 	owner     string // what it calls itself in /v1/models
 	aboutPath string // where it gives its version
-	// pinned is members of every request. They ask for log-probabilities, and they switch off each sampler that
+	// pinned is JSON members that go into every request. They ask for log-probabilities, and switch off each sampler that
 	// the server's flags or the model's files could otherwise switch on.
 	pinned string
-	// rejectsWith500 says that the engine uses that status for what an input can cause, such as an exception in
+	// rejectsWith500 says that the engine uses that status for errors that an input can cause, such as an exception in
 	// the chat template, or an answer that is not UTF-8.
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".

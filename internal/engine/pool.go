@@ -119,8 +119,9 @@ func (p *Pool) watch(ctx context.Context, m *member, checked func()) {
 
 // poll returns an error if a server must be out of service. Otherwise it puts the server into service.
 //
-// A server whose model has hung can still tell its status. So one that is suspect must give the known answers
-// again. It stays in service meanwhile, or any client that can make an exchange fail could stop the others'.
+// A server whose model has hung can still report its status. So one that is suspect, because it has failed an
+// exchange, must give the known answers again. It stays in service meanwhile. Otherwise, any client that can make an
+// exchange fail could take the server away from the other clients.
 func (p *Pool) poll(ctx context.Context, m *member, suspect bool) error {
 	model, digest := p.config.Model()
 	if model == nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // metadataPerToken is the bytes of running hash that each token commits. With two, an answer from other weights
-// that is cut after a single token still passes only once in 65,536 times.
+// passes only once in 65,536 times, even if it is cut short after a single token.
 const metadataPerToken = 2
 
 // knownAnswerTokens is the length of a known answer. They are checked often, so they are short.

@@ -113,7 +113,7 @@ func Explain(err error) error {
 
 // A status is what a server says about itself.
 type status struct {
-	engine  string // the name of its dialect
+	engine  string // its key in dialects
 	modelID string // its own name for the model
 	context uint32 // for one request
 }
@@ -197,7 +197,7 @@ type target struct {
 var errTimeout = errors.New("the engine has sent no token for too long; if it is only slow, raise --engine-timeout")
 
 // generate has the server answer an exchange, and passes each piece to the answer's emit function. It returns
-// nil once the answer is complete, or emit has had enough. After an error, no piece had a finish reason.
+// nil once the answer is complete, or emit has returned false. If it returns an error, it has not emitted a last piece.
 //
 // It always asks for a stream, because llama.cpp reports other tokens in an unstreamed answer, and because only
 // a stream can be timed out or replayed in part.
@@ -276,7 +276,7 @@ func readStream(stream io.Reader, d *dialect, a *answer, progress func()) error 
 	return errors.New("the engine's stream ended before its answer did")
 }
 
-// Replayer returns the replayer of a declared model on this server. Its user must check the known answers.
+// Replayer returns the replayer of a declared model on this server. The caller must check the known answers.
 func (s *Server) Replayer(m *audit.Model) link.Replayer {
 	return replayer{Server: s, model: m, digest: m.Digest()}
 }

@@ -16,7 +16,7 @@ import (
 // or that an epoch is archived, so each replica first verifies the signed evidence for itself: the published seal that
 // closes the lane, or the epoch's bundle with a verdict for every challenge.
 
-// A cleaner is the memory of the task cleanDisk. Each number is the last epoch for which that step has been done. Every step
+// A cleaner is the state of the task cleanDisk. Each number is the last epoch for which that step has been done. Every step
 // is idempotent, so after a restart they are all done again.
 type cleaner struct {
 	*replica
@@ -28,7 +28,8 @@ type cleaner struct {
 // cleanDisk returns the task that makes this replica's disk follow the ledger. It closes the lanes that seals
 // have closed, prunes expired records, and deletes the blobs of archived epochs.
 //
-// The proving comes first, and works while the lanes are catching up, because they need its result to do so.
+// It first verifies the evidence, and stores what that proves in r.proved. This step works even while the replica's lanes
+// are catching up, because they need its result in order to catch up.
 func (r *replica) cleanDisk() task {
 	c := &cleaner{replica: r}
 	return func(ctx context.Context, state rules.State) error {

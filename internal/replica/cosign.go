@@ -90,8 +90,9 @@ func saveCosigned(self *node.Self, c rules.Cosigned) error {
 	return disk.Replace(disk.Folder(self.Dir), cosignedFile, encodeCosigned(self.Accord(), c))
 }
 
-// loadCosigned returns what saveCosigned last saved. A missing or damaged file counts as a lost disk: the replica then goes
-// by its ledger alone, which is safe unless another replica lies at the same time.
+// loadCosigned returns what saveCosigned last saved. If the file is missing or damaged, it returns the zero value, and the
+// replica then knows what it has cosigned only from its ledger. Like a lost disk, that is safe unless another replica lies
+// at the same time.
 func loadCosigned(self *node.Self) (c rules.Cosigned, _ error) {
 	content, err := disk.Load(disk.Folder(self.Dir), cosignedFile)
 	if disk.Classify(err) == disk.Absent {

@@ -46,7 +46,7 @@ type commit struct {
 // A hashedPiece is what the tap has worked out about one of a frame's pieces.
 type hashedPiece struct {
 	digest  audit.Hash         // of its exchange, up to the piece
-	ending  audit.Hash         // the same under the nonce of the exchange records, if the piece is its last
+	ending  audit.Hash         // the digest for the exchange's record, which has another nonce; only for a last piece
 	blinded audit.Hash         // the metadata's half of digest, for the receipt
 	leaf    uint32             // the digest's position in the frame's tree
 	finish  audit.FinishReason // as it was hashed; the piece's own is replaced if the tap had cancelled

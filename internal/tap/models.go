@@ -44,8 +44,9 @@ func (t *tap) models() *catalogue {
 
 // newCatalogue works out a catalogue. attestations is nil if they have not been read yet.
 //
-// A new cluster is ready once all its first models are attested. After that, one model that the checkers cannot replay
-// must not make a load balancer take the tap away from the others, so it is ready while it admits any model.
+// In a new cluster, the tap is not ready until all the models that the accord began with are attested. After that, it is
+// ready as long as it admits any model. Otherwise, one model that the checkers cannot replay would make a load balancer
+// stop sending the tap requests for the others.
 func newCatalogue(a *audit.Accord, epoch uint64, attestations *audit.Attestations) *catalogue {
 	c := &catalogue{accord: a, epoch: epoch, attestations: attestations, admitted: map[string]*audit.Model{}}
 	var known audit.Attestations

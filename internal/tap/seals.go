@@ -31,7 +31,8 @@ type sealCheck struct {
 	last *audit.Seal // the latest that was checked, or nil
 }
 
-// A releasedLane is one of this process's lanes, with the oldest promise about it that no seal has yet kept.
+// A releasedLane is one of this process's lanes. The tap keeps at most one "promise" about it: that the records which it
+// had released at some moment will be sealed by a certain epoch. Once a seal has kept that, the tap makes the next.
 type releasedLane struct {
 	id        audit.LaneID
 	committed func() uint64 // how many of its records may have been released
@@ -92,9 +93,11 @@ type sealSource interface {
 
 // round makes new promises, and checks the old ones against any new seals.
 //
-// If epoch n is the last one sealed when a record has been released, then the replicas' reports for epoch n+1 may be older
-// than the record, but those for n+2 cannot be. A liar could also keep every seal from the tap. So the tap refuses
-// requests while it has served for longer than limit with a promise that no seal has kept.
+// If epoch n is the last one sealed when a record has been released, then the seal of epoch n+2 must cover it. The head
+// reports for n+1 may be older than the record, but those for n+2 cannot be.
+//
+// A lying replica could hide every seal from the tap. So the tap also refuses requests while it has served for longer
+// than limit with a promise that no seal has kept.
 func (c *sealCheck) round(ctx context.Context, source sealSource, limit time.Duration) *unsealedError {
 	c.mu.Lock()
 	lanes := slices.Clone(c.lanes)

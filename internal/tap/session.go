@@ -61,7 +61,7 @@ type exchange struct {
 	number   uint64 // unique in the lane, counting from 1
 	conn     *conn
 	salt     audit.Salt // of the text's hash; the client gets it in its receipts
-	profile  audit.Hash // that the request's model had when it was admitted
+	profile  audit.Hash // the digest of the model's profile, when the request was admitted
 	input    uint32     // bytes in the prompt, padded
 	admitted time.Time
 

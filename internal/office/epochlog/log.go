@@ -67,7 +67,8 @@ func (l *Log) Size() uint64 {
 }
 
 // Extend adds those of the epochs that the log lacks. The list starts at epoch 1, and its cosignatures
-// must have been verified. Extend stops at an epoch whose checkpoint is not that of the roots before it.
+// must have been verified. If what the replicas cosigned for an epoch does not extend the log, Extend
+// stops there and returns an error.
 func (l *Log) Extend(epochs []*audit.Summary) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -46,7 +46,7 @@ type Witness struct {
 	mu       sync.Mutex
 	cosigned []cosigned // the latest, oldest first
 	failure  error      // why the last submission failed, or nil
-	conflict bool       // the witness has reported a conflict, and has cosigned nothing since
+	conflict bool       // a submission has failed with ErrConflict, and the witness has cosigned nothing since
 }
 
 type cosigned struct {

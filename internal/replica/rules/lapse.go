@@ -13,7 +13,8 @@ import (
 
 // A missed deadline accuses the operator, so it cannot rest on ledger time, which any one replica can move. Each
 // replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [audit.Lapse] for each
-// challenge that stays unopened for a whole window. A miss needs the lapses of a majority (deadline.go, rule 5).
+// challenge that stays unopened for a whole deadline ([audit.Policy.Window]). A miss needs the lapses of a majority
+// (deadline.go, rule 5).
 //
 // The vaults can hand in openings only through taps, so their silence counts only while a tap stands by. Each tap calls
 // each replica every audit.StandbyEvery with a signed [audit.Standby]. The time between two calls of one tap is added
@@ -26,14 +27,14 @@ import (
 //
 // Time counts once, however many taps stand by. Nothing is stored, so a replica that restarts counts from zero.
 
-// longestStep is the most that the time between two prompt calls adds. A pause of the tap or the replica that is too
-// short to be told from a slow network is thus hardly held against the vaults.
+// longestStep is the most that one call adds to the silence. If the tap or the replica pauses briefly, the next call may
+// still count as prompt. This limit keeps most of such a pause from being held against the vaults.
 const longestStep = 2 * audit.StandbyEvery
 
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
-// It is also what the taps hear of which challenges are revealed, and the vaults prune on that. Any replica can write
+// It also tells the taps which challenges are revealed, and the vaults prune by what the taps learn. Any replica can write
 // to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has.
 type Stopwatch struct {
 	revision uint64 // the ledger's reveals have been read up to here; owned by the caller of Follow
@@ -64,7 +65,7 @@ type standbyCall struct {
 // verified, or 0. One goroutine must make all the calls of Follow and Lapses, with ever later states.
 func (w *Stopwatch) Follow(s State, proved uint64) error {
 	if proved == 0 && w.revision == 0 && s.LastArchived() > 0 {
-		return nil // The replica has just started, and is about to prove where to begin.
+		return nil // The replica has just started, and has yet to verify the latest bundle, after which the count begins.
 	}
 	// The signatures are checked before the lock is taken, so that no tap's call waits for that.
 	drawn := map[uint64]*silence{}
@@ -120,8 +121,8 @@ func (w *Stopwatch) noteReveal(r *audit.Reveal) {
 }
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
-// random, and goes into the reply. So do the results: whether the call was prompt, the last settled epoch, and each
-// later epoch's challenges that have a reveal.
+// random. The caller sends it to the tap, together with the results: whether the call was prompt, the last settled epoch,
+// and, for each later epoch, the challenges that have a reveal.
 func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool, settled uint64, revealed map[uint64][]byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -143,7 +144,7 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	return prompt, w.settled, revealed
 }
 
-// openingWaits reports whether some tap has lately held an unrecorded opening of an epoch or an earlier one.
+// openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.
 func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	for _, call := range w.taps {
 		if waiting := call.standby.Waiting; 0 < waiting && waiting <= epoch && now-call.at <= audit.StandbyWithin {
@@ -153,9 +154,9 @@ func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	return false
 }
 
-// Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. It signs
-// an epoch's once the deadline has passed both in ledger time and by its own count, for that epoch and every earlier one.
-// s must be the state that was last given to Follow.
+// Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. A replica
+// signs an epoch's lapses once the deadline has passed both in ledger time and by its own count, for that epoch and for
+// every earlier one. s must be the state that was last given to Follow.
 func (w *Stopwatch) Lapses(s State, replica string) (txns []kv.Txn) {
 	for epoch := w.settled + 1; w.epochs[epoch] != nil; epoch++ {
 		w.mu.Lock()

@@ -18,16 +18,17 @@ import (
 
 // This file takes openings from the vaults, and posts them to the replicas.
 //
-// Openings have a share of the tap to themselves, and cannot exceed it. They come in on their own port and wait in no
-// queue with clients' requests. One goroutine at a time checks them, and maxHeld bounds the memory of those that were
+// Neither openings nor clients' requests can starve the other. Openings come in on their own port, and wait in no
+// queue with requests. One goroutine at a time checks them, and maxHeld bounds the memory of those that were
 // taken. Each vault's quota (see package rpc) bounds the bytes that are still on their way in.
 
 const (
 	// postEvery is how often the tap posts what it has taken. It keeps to its own clock, so that a vault cannot choose
 	// the moment more finely than this. Each call also costs every replica several fsyncs, whatever its size.
 	postEvery = 250 * time.Millisecond
-	// stuckAfter is how long an opening may go unrecorded before the tap sends the vaults to other taps, and
-	// repostAfter how long a replica's word that it has recorded one is believed without a majority's.
+	// stuckAfter is how long an opening may go unrecorded before the tap tells the vaults to try other taps.
+	// repostAfter is how long the tap waits for a majority to confirm an opening that one replica has accepted,
+	// before it posts that opening to another.
 	stuckAfter  = 1500 * time.Millisecond
 	repostAfter = 2 * time.Second
 	// maxHeld is the size of the held openings at which the tap takes no more. The oldest epoch has this much to
@@ -45,7 +46,8 @@ type posting struct {
 	posted  time.Time // when a replica last answered for it; guarded by draw.posting
 }
 
-// Open takes each sound opening, and drops the others. It leaves no trace of those but its answer to the vault.
+// Open takes each opening that is sound, which means that it matches what was drawn and committed. It drops the others,
+// and tells only the vault, because a log line or a metric would be a way to signal.
 func (s service) Open(ctx context.Context, req *pb.Openings) (*pb.Empty, error) {
 	d, err := s.draw(ctx, req.Epoch)
 	if err != nil {
@@ -126,8 +128,8 @@ func (r *Relay) waiting(atLeast time.Duration) (epoch uint64, ok bool) {
 	return 0, false
 }
 
-// confirm notes as revealed the challenges that are in a majority of the replicas' sets, and drops the postings that
-// have no others. The caller holds Relay.mu.
+// confirm notes as revealed the challenges that are in a majority of the replicas' sets, and drops each posting whose
+// challenges are all revealed. The caller holds Relay.mu.
 func (d *draw) confirm(sets []audit.ChallengeSet, majority int) {
 	for index := range uint32(len(d.Samples)) {
 		holders := 0
@@ -146,9 +148,9 @@ func (d *draw) confirm(sets []audit.ChallengeSet, majority int) {
 	})
 }
 
-// post sends the held openings to the replicas at each tick, until ctx ends. The commit point of an
-// opening is the ledger's write of its reveals. Until a majority reports those, the tap retries by itself, with the same
-// bytes, so a vault has no say in that either.
+// post sends the held openings to the replicas every postEvery, until ctx ends. The commit point of an
+// opening is the ledger's write of its reveals. Until a majority confirms those, the tap retries by itself, with the same
+// bytes, so that a vault cannot signal through retries.
 func (r *Relay) post(ctx context.Context) {
 	ticker := time.NewTicker(postEvery)
 	defer ticker.Stop()
@@ -196,7 +198,7 @@ func (r *Relay) postEpoch(ctx context.Context, d *draw) {
 	}
 	r.mu.Unlock()
 	if again {
-		d.client.AskAnother() // No majority has borne out what the last replica said.
+		d.client.AskAnother() // The last replica accepted an opening, but no majority has confirmed it.
 	}
 
 	results, _ := d.client.Reveal(ctx, d.Draw.Epoch, openings...) // Without results, the next tick tries again.

@@ -11,8 +11,10 @@ import (
 )
 
 // This file decides what of a vault's opening may leave the site. Someone outside may hold the checkers' key, so
-// encryption hides nothing here: whatever the vault can vary while the opening stays sound is a way to signal. So the
-// tap builds a new opening, in which:
+// encryption hides nothing here: whatever the vault can vary while the opening stays sound is a way to signal.
+//
+// A commitment is a digest that the tap recorded, either in an exchange record or as a leaf of a frame's tree. It covers
+// a prefix of the answer, whose length is its extent (see [link.Prefix]). The tap builds a new opening, in which:
 //
 //   - the request, salts, answer, metadata, extents and leaves are those that hash to the commitment;
 //   - the exchange's number, which no hash binds, is 0;
@@ -70,7 +72,8 @@ func (d *draw) answeredBy(p *link.Prefix) (indexes []uint32) {
 }
 
 // rebuild checks an encoded joint opening, and returns the opening to post and the challenges that it answers, in
-// order. There are none if answered is true of them all. sound is false if data is not what a tap committed.
+// order. It leaves out those for which answered returns true, and returns no opening if that is all of them.
+// sound is false if data is not what a tap committed.
 func (d *draw) rebuild(a *audit.Accord, data []byte, answered func(index uint32) bool) (fresh *link.JointOpening, indexes []uint32, sound bool) {
 	given := new(link.JointOpening)
 	if len(data) > a.Policy.MaxOpening() || canon.Decode(data, given.Code) != nil {

@@ -1,5 +1,6 @@
 // Package relay is the part of a tap that stands between the operator's nodes and the audit. Gateways and vaults can
-// reach nothing outside their site, so that every byte which leaves it is written by a tap (P8). The relay:
+// reach nothing outside their site, so that every byte which leaves it is written by a tap (promise P8 in
+// docs/promises.md). The relay:
 //
 //   - follows the audit, by asking every replica on its own schedule (relay.go);
 //   - passes inward what it has learned: amendments, draws with their proofs, and what may be pruned (inward.go);
@@ -27,7 +28,7 @@ import (
 )
 
 // A Relay holds what a tap knows of the audit, and the openings that it has yet to see recorded. It keeps nothing on
-// disk: after a crash it learns the one again from the replicas, and gets the other again from the vaults.
+// disk: after a crash the replicas tell it the audit's state again, and the vaults hand in their openings again.
 type Relay struct {
 	self     *node.Self
 	ledger   *ledger.Client
@@ -78,7 +79,8 @@ func (r *Relay) Run(ctx context.Context) error {
 	return r.self.RPC.Serve(ctx, r.server())
 }
 
-// standBy keeps telling one replica which draws the tap offers, and learns from the replies what that replica holds.
+// standBy keeps sending one replica an [audit.Standby], which says that the tap is offering certain draws to the vaults
+// and would post their openings. From the replies it learns how far that replica's ledger has got.
 func (r *Relay) standBy(ctx context.Context, replica string) {
 	// A connection of its own keeps the statements from waiting behind large openings.
 	conn := r.self.RPC.DialNew(replica)
@@ -106,7 +108,7 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 	}
 }
 
-// statement returns what the tap can say at present, unsigned. It offers nothing unless it reaches a majority.
+// statement returns the tap's current standby, unsigned. It offers nothing unless it reaches a majority.
 func (r *Relay) statement() audit.Standby {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -142,8 +144,9 @@ func (r *Relay) majority(holds func(reply) bool) bool {
 	return lacking <= 0
 }
 
-// learn takes a replica's reply. The tap acts only on what a majority says, since the vaults would prune on the word
-// that an epoch is settled, and stop offering an opening on the word that it is recorded. The caller holds r.mu.
+// learn takes in a replica's reply. The tap believes only what a majority says, because one replica's lie could make the
+// operator miss a reveal: vaults prune an epoch when told that it is settled, and drop an opening when told that it is
+// recorded. The caller holds r.mu.
 func (r *Relay) learn(replica string, latest reply) {
 	r.replies[replica] = latest
 	agreed := func(known uint64, field func(*pb.Progress) uint64) uint64 {
@@ -177,7 +180,7 @@ func (r *Relay) fetchDraws(ctx context.Context) {
 	for r.await(ctx, func() bool { epoch = r.offered() + 1; return epoch <= r.status.Drawn }) {
 		drawn, err := r.ledger.Challenges(ctx, epoch)
 		if err != nil {
-			r.ledger.AskAnother() // A refusal is one replica's word.
+			r.ledger.AskAnother() // This replica may be lying or behind.
 			sleep.For(ctx, audit.StandbyEvery)
 			continue
 		}
@@ -202,8 +205,8 @@ func (r *Relay) fetchPrunable(ctx context.Context) {
 
 var errFailing = errors.New("the tap has long been unable to relay the audit: check that it reaches the replicas, and that they have room")
 
-// Err returns an error if the tap must not serve. No deadline runs while a tap cannot stand by, so an operator that
-// hinders it must lose the link's service for that.
+// Err returns an error if the tap must not serve, because it has long failed to stand by. Deadlines run only while
+// a tap stands by. So if the tap went on serving, the operator could put them off at no cost by hindering it.
 func (r *Relay) Err() error {
 	if r.failing.Load() {
 		return errFailing
@@ -212,8 +215,9 @@ func (r *Relay) Err() error {
 }
 
 // watch keeps Err up to date. Time in which the tap fails to stand by adds to a debt, and time in which it succeeds
-// pays that off. The tap serves while the debt is within the policy's Overdue. So a moment's success now and then does
-// not keep it serving: in the long run, the deadlines' clock runs for at least half of the time that it serves.
+// pays that off. The debt is cleared whenever no epoch is waiting for openings. The tap serves while the debt is within
+// the policy's Overdue. So a moment's success now and then does not keep it serving: in the long run, deadlines run for
+// at least half of the time that it serves.
 func (r *Relay) watch(ctx context.Context) {
 	var debt time.Duration
 	for last := time.Now(); sleep.For(ctx, audit.StandbyEvery); last = time.Now() {
