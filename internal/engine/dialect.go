@@ -41,15 +41,15 @@ type dialect struct {
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
-	// hangsOnCrossedBounds says that the engine must not be given the schemas that bounds.go describes.
-	hangsOnCrossedBounds bool
+	// hangsOnSomeSchemas says that the engine must not be given the schemas that schema.go describes.
+	hangsOnSomeSchemas bool
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
 
 var dialects = map[string]*dialect{
 	LlamaCpp: {
-		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnCrossedBounds: true, ignoresJSONObject: true,
+		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnSomeSchemas: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":1,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
 			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -112,8 +112,8 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
 		return nil, errBadPrompt
 	}
-	if d.hangsOnCrossedBounds {
-		if err := checkBounds(x.Prompt); err != nil {
+	if d.hangsOnSomeSchemas {
+		if err := checkSchemas(x.Prompt); err != nil {
 			return nil, err
 		}
 	}

@@ -113,7 +113,12 @@ var kinds = []kind{
 		r.schema()
 		pick(r, r.stops, r.tools, func() { r.set("ignore_eos", true) }, func() { r.set("temperature", 2, "top_p", 1e-7) }, func() { r.set("temperature", 0.01) })()
 	}},
-	{"broken schema", func(r *request) { r.useSchema(pick(r, brokenSchemas...)) }},
+	{"broken schema", func(r *request) {
+		r.useSchema(pick(r, brokenSchemas...))
+		if r.IntN(4) == 0 {
+			r.ambiguous()
+		}
+	}},
 	// Many requests share each of these beginnings, or a part of it, or are the same throughout.
 	{"prompt cache", func(r *request) {
 		shared := &request{Rand: rand.New(rand.NewPCG(r.Uint64N(2), 0))}
@@ -132,18 +137,15 @@ var kinds = []kind{
 	}},
 }
 
-// ambiguous returns a kind whose schema can read each opening bracket in so many ways. llama.cpp follows them all,
-// so each token takes that many times as long as the one before, until the engine has as good as hung.
-func ambiguous(ways int) kind {
-	lists := make([]string, ways)
+// ambiguous sets a schema that can read each opening bracket in several ways. llama.cpp follows them all, so each
+// token would take that many times as long as the one before, until the engine had as good as hung.
+func (r *request) ambiguous() {
+	lists := make([]string, pick(r, 2, 16, 60))
 	for i := range lists {
 		lists[i] = fmt.Sprintf(`{"type":"array","items":{"$ref":"#/$defs/a"},"minItems":%d}`, i+1)
 	}
-	return kind{fmt.Sprint("ambiguous in ", ways, " ways"), func(r *request) {
-		r.useSchema(`{"$defs":{"a":{"anyOf":[` + strings.Join(lists, ",") + `]}},"$ref":"#/$defs/a"}`)
-		r.set("stream", true, "max_tokens", 200)
-		r.hangUp = 0
-	}}
+	r.useSchema(`{"$defs":{"a":{"anyOf":[` + strings.Join(lists, ",") + `]}},"$ref":"#/$defs/a"}`)
+	r.set("max_tokens", 200)
 }
 
 // brokenSchemas are meant to crash an engine's converter of schemas, or to lead its sampler into a dead end.

@@ -10,8 +10,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +23,6 @@ import (
 	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
-	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/link"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -60,7 +57,6 @@ type soak struct {
 	engines []*engine // those that the test started
 	faults  bool      // engines fail, so requests may too
 
-	senders  sync.WaitGroup
 	checker  *node.Self
 	ledger   *ledger.Client
 	verifier *openai.Verifier
@@ -70,7 +66,6 @@ type soak struct {
 type engine struct {
 	*enginetest.Server
 	role   string
-	hung   atomic.Bool
 	config enginetest.Config
 }
 
@@ -96,9 +91,6 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 	serve := s.startEngines("serving", size([]int{slots}, []int{slots, slots})...)
 	replay := s.startEngines("replay", size([]int{3}, []int{1, 3, 8})...)
 	s.up(serve, replay, size(nil, []string{"--node-flag=gateway=--engine-timeout=5s", "--node-flag=replayer=--engine-timeout=20s"})...)
-	for _, e := range s.engines {
-		go e.watch(t.Context())
-	}
 	random, done := rand.New(rand.NewPCG(*seed, 0)), map[string]int{}
 	faults := []struct {
 		name string
@@ -112,7 +104,6 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 			e.Signal(syscall.SIGCONT)
 		}},
 	}
-	hangs := map[int]kind{6: ambiguous(60), 24: ambiguous(2)} // by round
 	round := 0
 	s.run(size(3, 2*slots), func() bool {
 		// The first six rounds have each fault on each side.
@@ -124,10 +115,6 @@ func TestFailingEnginesGetNobodyAccused(t *testing.T) {
 		fault.do(e)
 		s.restartDead()
 		done[e.role+" engines "+fault.name]++
-		if k, due := hangs[round]; due && full() {
-			r := newRequest(k, *seed, uint64(round))
-			s.senders.Go(func() { s.send(s.cluster.Links[0], r) })
-		}
 		return round >= 2*len(faults)
 	})
 	t.Log("faults:", table(done))
@@ -152,26 +139,9 @@ func (s *soak) startEngines(role string, slots ...int) (urls []string) {
 	return urls
 }
 
-// watch notes when the engine has given no token for a long time, until ctx ends.
-func (e *engine) watch(ctx context.Context) {
-	client := &http.Client{Timeout: 40 * time.Second}
-	for sleep.For(ctx, time.Second) {
-		response, err := client.Post(e.URL+"/completion", "application/json", strings.NewReader(`{"prompt":"a","n_predict":1}`))
-		if err == nil {
-			response.Body.Close()
-		} else if os.IsTimeout(err) {
-			e.hung.Store(true)
-		}
-	}
-}
-
-// restartDead restarts the engines that have ended or hung, as a service manager would.
+// restartDead restarts the engines that have ended, as a service manager would.
 func (s *soak) restartDead() {
 	for _, e := range s.engines {
-		if e.hung.Swap(false) {
-			s.t.Logf("a %s engine hung", e.role)
-			e.Kill()
-		}
 		how := e.Ended()
 		if how == nil {
 			continue
@@ -204,13 +174,13 @@ func (s *soak) up(serve, replay []string, flags ...string) {
 // over and over, which reports whether it has done enough too.
 func (s *soak) run(clients int, step func() bool) {
 	ctx, stopCollecting := context.WithCancel(s.t.Context())
-	var collector sync.WaitGroup
+	var collector, senders sync.WaitGroup
 	var stopped atomic.Bool
-	defer func() { stopped.Store(true); s.senders.Wait(); stopCollecting(); collector.Wait() }()
+	defer func() { stopped.Store(true); senders.Wait(); stopCollecting(); collector.Wait() }()
 	collector.Go(func() { s.collectOpenings(ctx) })
 	var number atomic.Uint64
 	for i := range clients {
-		s.senders.Go(func() {
+		senders.Go(func() {
 			for !stopped.Load() {
 				n := number.Add(1)
 				s.send(s.cluster.Links[i%len(s.cluster.Links)], newRequest(kinds[n%uint64(len(kinds))], *seed, n))
@@ -235,7 +205,7 @@ func (s *soak) run(clients int, step func() bool) {
 		}
 	}
 	stopped.Store(true)
-	s.senders.Wait()
+	senders.Wait()
 	s.t.Logf("%d requests in %v:%s", number.Load(), time.Since(began).Round(time.Second), table(s.outcomes))
 	last := s.awaitVerdicts()
 	stopCollecting()
