@@ -37,7 +37,7 @@ var repetition = regexp.MustCompile(`\{\s*\+?(\d+)[^,{}]*,\s*(?:\+|-)?(\d+)[^,{}
 
 // checkSchemas returns an error if the prompt's tools or its response format have such a schema.
 func checkSchemas(prompt []byte) error {
-	if bytes.HasPrefix(prompt, []byte(`{"messages":`)) { // that member comes last
+	if bytes.HasPrefix(prompt, []byte(`{"messages":`)) { // messages come last, so this prompt has no tools and no format
 		return nil
 	}
 	var members struct {
@@ -143,8 +143,8 @@ func lookUp(value any, ref string) any {
 	return value
 }
 
-// crossed compares two bounds as llama.cpp reads them, which is by their lowest 32 bits, with true as 1. It cannot
-// know those bits of a number above 2^53, so it takes such a number to be the worst that it could be.
+// crossed compares two bounds as llama.cpp reads them, which is by their lowest 32 bits, with true as 1. A float64 does
+// not keep those bits of a number above 2^53, so crossed assumes the worst of such a number.
 func crossed(minimum, maximum any) bool {
 	read := func(bound any, worst int32) (n int32, ok bool) {
 		f, ok := bound.(float64)
