@@ -24,11 +24,18 @@ import (
 //   - no tap at all has lately said that it holds an opening, of this epoch or an earlier one, which the replicas have
 //     yet to record. That delay is not the vaults' doing, and they need not try every tap to get round it.
 //
+// A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
+// starts afresh, the count goes back by the time that the vaults need to hand that opening in again.
+//
 // Time counts once, however many taps stand by. Nothing is stored, so a replica that restarts counts from zero.
 
 // longestStep is the most that the time between two prompt calls adds. A pause of the tap or the replica that is too
 // short to be told from a slow network is thus hardly held against the vaults.
 const longestStep = 2 * audit.StandbyEvery
+
+// handInAgain is how long a vault may take to repeat an opening that a tap took and lost. It waits for up to 4 s, and
+// must then reconnect.
+const handInAgain = 5 * time.Second
 
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
@@ -131,10 +138,14 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	last, called := w.taps[tap]
 	w.taps[tap] = standbyCall{now, st, nonce}
 	prompt = called && now-last.at <= audit.StandbyWithin && (st.Nonce == last.nonce || st == audit.Standby{})
+	afresh := st.Nonce == audit.Hash{} // The tap has restarted, or has lost touch with a majority.
 
 	revealed = map[uint64][]byte{}
 	for epoch, silence := range w.epochs {
 		revealed[epoch] = slices.Clone(silence.revealed)
+		if last.standby.Offers(epoch) && afresh {
+			silence.length = max(0, silence.length-handInAgain)
+		}
 		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) && !w.openingWaits(epoch, now) {
 			silence.length += max(0, min(now-max(last.at, silence.countedUntil), longestStep))
 			silence.countedUntil = max(now, silence.countedUntil)

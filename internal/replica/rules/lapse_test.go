@@ -103,6 +103,18 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 		"a second tap stands by at the same time": func(w *timed) {
 			w.pass(rest*3/4, audit.StandbyEvery/2, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
 		},
+		"a tap dies again and again, each time with an opening that it has just taken": func(w *timed) {
+			for range 10 {
+				w.call("tap-0", audit.Standby{})
+				w.standBy(4 * time.Second)
+			}
+		},
+		"one tap stands by while another keeps dying": func(w *timed) {
+			for range 10 {
+				w.call("tap-1", audit.Standby{})
+				w.pass(4*time.Second, audit.StandbyEvery, func() { w.call("tap-0", offering); w.call("tap-1", offering) })
+			}
+		},
 		"the time before an opening": func(w *timed) {
 			must(w.T, w.Reveal(1, 0, "opening"))
 			w.Commit(w.State().EnforceDeadlines()...)
@@ -122,6 +134,17 @@ func TestWhatAddsNothingToADeadline(t *testing.T) {
 				t.Error("the replica never signs")
 			}
 		})
+	}
+}
+
+// Otherwise one restart in each window would put off a miss until service stopped.
+func TestATapsRestartPutsOffALapseByOnlyAFewSeconds(t *testing.T) {
+	w := newTimed(t)
+	w.standBy(window - time.Second)
+	w.pass(time.Minute, audit.StandbyEvery, func() { w.call("tap-0", audit.Standby{}) })
+	w.standBy(6 * time.Second)
+	if w.lapses() == 0 {
+		t.Error("the replica did not sign")
 	}
 }
 
