@@ -68,12 +68,19 @@ table inet wayout {
 	counter to_taps {}
 	counter stopped {}
 	counter left {}
+	counter forged {}
+	counter reflected {}
+	chain source {
+		type filter hook prerouting priority raw
+		iifname site fib saddr . iif oif missing counter name forged drop
+	}
 	chain forward {
 		type filter hook forward priority 0
 		iifname site oifname taps tcp dport @inner counter name to_taps accept
 		iifname site oifname taps ct direction reply accept
 		iifname site counter name stopped drop
 		iifname world oifname site counter name stopped drop
+		iifname taps ip daddr 10.214.3.99 counter name reflected
 		iifname taps oifname world counter name left accept
 	}
 }
@@ -153,6 +160,20 @@ func TestTheWholeAuditWorksBehindAFirewallAndNothingMoreLeaves(t *testing.T) {
 	}
 	if leakingOut > 1.25*honestOut {
 		t.Error("more left the site while the operator was trying to leak")
+	}
+	wantNoReflection(t, ports[0])
+}
+
+// wantNoReflection has the operator call a tap's port under the source address of an accomplice outside. An answer would
+// go there, and would repeat bytes that the operator chose.
+func wantNoReflection(t *testing.T, port string) {
+	shell(t, `nsenter --net=/run/netns/site sh -ec '
+ip address add 10.214.3.99/32 dev eth0
+ip route add 10.214.2.2 via 10.214.1.1 src 10.214.3.99
+timeout 1 bash -c "</dev/tcp/10.214.2.2/`+port+`" || true
+ip address del 10.214.3.99/32 dev eth0'`)
+	if forged, reflected := counted(t, "forged"), counted(t, "reflected"); forged == 0 || reflected > 0 {
+		t.Errorf("the firewall stopped %.0f bytes with a forged source, and the taps sent %.0f bytes to that address", forged, reflected)
 	}
 }
 
