@@ -61,6 +61,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [standing](standing.md) | What may the office claim, and on whose word? | Four claims from one function, with verdicts counted from the signed votes |
 | [coverage](coverage.md) | How long was a link not recording, in real time? | Whenever no majority of replicas signs that it was |
 | [security-review](security-review.md) | What did an attacker's reading and the fuzzers find? | A way to stop all sealing, a smuggled request, and ten lesser faults |
+| [operator-attacks](operator-attacks.md) | Could a fresh attacker, as the operator, get round the taps? | Yes, by forged source addresses, and crashes could frame an honest one. Both are fixed, and lesser ways are listed |
 | [rations](rations.md) | Can one key exhaust a replica? | Not once it is charged for all that it sent since its oldest open call |
 | **Checking** | | |
 | [promise-check](promise-check.md) | Do the promises hold, seen from outside? | A second verifier, real faults, and bugs planted to show that it can fail |
