@@ -27,7 +27,7 @@ share only `merkle`. The simulation still runs both sides together, which is why
 | Before: only the packages that the tap's role imported | 12,796 | 10,290 |
 | After the move: `tapseal-tap` | 12,265 | 9,056 |
 | With format version 2, tools and the Responses API | 15,460 | 11,566 |
-| With the relay, attestations, quotas and the checks on seals | 17,668 | 13,246 |
+| With the relay, attestations, quotas and the checks on seals | 17,682 | 13,246 |
 
 ```sh
 go list -deps -f '{{if and .Module .Module.Main}}{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}{{end}}' ./cmd/tapseal-tap | grep -v '\.pb\.go$' | xargs cat | wc -l
