@@ -27,29 +27,29 @@ const (
 // Serves reports whether a profile's engine is one that this package speaks to.
 func Serves(p *audit.Profile) bool { return dialects[p.Engine] != nil }
 
-// A dialect is what differs between the engines.
+// A dialect is what differs between the engines. It has nothing to do with the two APIs that a tap serves to clients.
 //
 // Changing what a dialect sends changes the answers of models that are already declared. Treat it like a format.
 type dialect struct {
 	owner     string // what it calls itself in /v1/models
 	aboutPath string // where it gives its version
-	// pinned is members of every request. They ask for log-probabilities, and they switch off each sampler that
+	// pinned is JSON members that go into every request. They ask for log-probabilities, and switch off each sampler that
 	// the server's flags or the model's files could otherwise switch on.
 	pinned string
-	// rejectsWith500 says that the engine uses that status for what an input can cause, such as an exception in
+	// rejectsWith500 says that the engine uses that status for errors that an input can cause, such as an exception in
 	// the chat template, or an answer that is not UTF-8.
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
-	// hangsOnCrossedBounds says that the engine must not be given the schemas that bounds.go describes.
-	hangsOnCrossedBounds bool
+	// hangsOnSomeSchemas says that the engine must not be given the schemas that schema.go describes.
+	hangsOnSomeSchemas bool
 	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
 	ignoresJSONObject bool
 }
 
 var dialects = map[string]*dialect{
 	LlamaCpp: {
-		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnCrossedBounds: true, ignoresJSONObject: true,
+		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnSomeSchemas: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":1,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
 			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -112,8 +112,8 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
 		return nil, errBadPrompt
 	}
-	if d.hangsOnCrossedBounds {
-		if err := checkBounds(x.Prompt); err != nil {
+	if d.hangsOnSomeSchemas {
+		if err := checkSchemas(x.Prompt); err != nil {
 			return nil, err
 		}
 	}
