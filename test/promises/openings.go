@@ -167,7 +167,10 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 			continue
 		}
 		if o.Mislabelled {
-			r.violate("openings", "%s has another number or size than its exchange", name)
+			r.violate("openings", "%s has two numbers, or another size than its exchange", name)
+		}
+		if o.Number != 0 {
+			r.violate("P8", "%s has the number %d, which a vault chose and no hash covers", name, o.Number)
 		}
 		if len(o.Request) >= largeRequest {
 			r.count(largeSamples, 1)

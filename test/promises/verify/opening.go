@@ -15,8 +15,10 @@ type Opening struct {
 	Declared      bool     // whether it names the profile that its epoch's terms give the model
 	Sizes         []uint32 // of the frame's leaves, for a sample by byte
 
+	Number uint64 // the exchange's, which a tap sets to 0 before it posts the opening
+
 	// Mislabelled means that its two copies of the exchange's number differ, or that an exchange record has another
-	// number or size. No hash covers those, so the opening is still sound, but no honest vault and tap would do it.
+	// size. No hash covers those, so the opening is still sound, but no honest vault and tap would do it.
 	Mislabelled bool
 }
 
@@ -43,7 +45,7 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	model := r.request()
 	o.Salt, o.Request = salt1, r.since(start)
 
-	o.Mislabelled = r.u64() != number
+	o.Number, o.Mislabelled = number, r.u64() != number
 	var profile Hash
 	if r.bool() {
 		profile = r.hash()
@@ -70,7 +72,7 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 				break
 			}
 			committed, same = p.digests[leaf], same && leaf == p.sampledLeaf(wanted)
-		} else if c.Record.Number != number || c.Record.Size != Pad(p.ending.Size(p.text)) {
+		} else if c.Record.Size != Pad(p.ending.Size(p.text)) {
 			o.Mislabelled = true
 		}
 		metadataHash := sum(a.domain("metadata"), salt2, date, profile[:], metadata[:p.metadata])
