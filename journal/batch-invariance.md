@@ -49,7 +49,7 @@ Invariance costs a third of the throughput, which is close to the 34% that SGLan
 - **Every replay first asks for the server's context size.** Known answers are short, so they cannot show a server that was restarted with another context, yet it ends long answers elsewhere.
 - **A replayer has one server for each model.** With several, the server that passes the known answers need not be the one whose replay differed.
 - **`strftime_now` is hidden from chat templates.** A request can set a template's variables, but not its clock. Replacing the function with a string turns a mismatch tomorrow into an error today.
-- **A failed request does not take a server out of service.** It only makes the gateway poll at once. Otherwise a client that can get one connection closed could stop the service for everyone.
+- **A failed request does not take a server out of service.** It only makes the gateway ask for the known answers again. Otherwise a client that can get one connection closed could stop the service for everyone.
 
 ## A wrong guess
 
