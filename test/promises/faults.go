@@ -24,6 +24,7 @@ type fault struct {
 	hold   time.Duration
 	locked nodes
 	gentle bool // it only slows its targets
+	alone  bool // no other fault is in force meanwhile
 }
 
 // spares reports whether the fault must leave a role alone.

@@ -414,6 +414,9 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
 			h.violate("P7", "a finding of concealment, or of a bypass: %+v", f)
 		}
+		if f.Kind == "lying-replica" || f.Cause == "receipt-unproven" || f.Cause == "history-lost" {
+			h.violate("P9", "a finding that only a lying replica or a lost majority can cause: %+v", f)
+		}
 		if f.Kind == "lazy" || f.Kind == "dissent" && !(h.cheat && f.Subject == lyingChecker) {
 			h.violate("agreement", "a finding against an honest checker: %+v", f)
 		}

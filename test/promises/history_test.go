@@ -77,11 +77,13 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"a false mismatch": {"P7", func(h *history) {
 			second(h, verify.Challenge{Votes: map[string]verify.Reason{"checker-0": 2, "checker-1": 2}, Verdict: 2})
 		}},
-		"a false concealment":   {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment"}}) }},
-		"a false bypass":        {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
-		"a checker called lazy": {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
-		"an honest dissent":     {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
-		"a finding is deleted":  {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
+		"a false concealment":     {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment"}}) }},
+		"a false bypass":          {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
+		"a replica called a liar": {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lying-replica"}}) }},
+		"a receipt in doubt":      {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "receipt-unproven"}}) }},
+		"a checker called lazy":   {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
+		"an honest dissent":       {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
+		"a finding is deleted":    {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
 		"a cheat passes": {"cheats", func(h *history) {
 			second(h, verify.Challenge{Lane: lane, Record: verify.Record{Ending: 1}, Votes: agreed, Verdict: 1})
 		}},

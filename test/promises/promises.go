@@ -48,6 +48,8 @@ type Config struct {
 	Scenarios []string // played in turn, one after each storm; the run lasts until each has been played
 	Heavy     bool     // a few clients send huge prompts, or ask for very long answers
 
+	Relays bool // the storms also strike the openings' path through the taps
+
 	Samples     int  // an epoch
 	SpareVaults bool // vaults are only ever slowed, so no deadline is too short to be promised
 }
@@ -109,6 +111,7 @@ func Run(c Config) (violations int, _ error) {
 		if alive && round%10 == 1 {
 			r.checkFindings(ctx)
 		}
+		r.checkWayOut()
 		r.checkPrivacy(round%10 == 0)
 		fmt.Fprintf(c.Out, "round %d ended at %v: %s\n", round, time.Since(began).Round(time.Second), r.totals("faults", "exchanges", "epochs", "challenges", "violations"))
 	}

@@ -57,6 +57,7 @@ func wantKept(t *testing.T, flags ...string) (output string) {
 	}
 	for _, total := range []string{"faults", "challenges", "padded bytes traced from a receipt to a draw", "reports by the office", "reports of challenges",
 		"openings compared with what a client sent and got", "findings whose evidence was checked", "complaints that were rightly dismissed", "standings that were checked",
+		"connections of the operator's nodes",
 		"whole answers from /v1/responses", "whole answers with reasoning", "whole answers with a tool call", "sizes of pieces compared with what a client got"} {
 		if !regexp.MustCompile(`(?m)^ +[1-9]\d* ` + total + `$`).MatchString(out) {
 			t.Errorf("the run shows nothing, since it had no %s", total)
@@ -93,7 +94,7 @@ func TestPromisesHoldWhileTheAccordIsAmended(t *testing.T) {
 	wantKept(t, "--seed=9", "--duration=4m", "--storm=6s", "--amend")
 }
 
-// Between them, these two play every scenario. Storms are left out, because the soaks above have them.
+// Between them, these two play every scenario but new-checker-keys, which is run by hand. Storms are left out, because the soaks above have them.
 func TestPromisesHoldInEveryScenarioWithThreeReplicas(t *testing.T) {
 	longtest.Only(t)
 	t.Parallel()

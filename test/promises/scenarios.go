@@ -30,6 +30,7 @@ var scenarios = []scenario{
 	{"missed-amendment", (*fault).missedAmendment},
 	{"full-replicas", (*fault).fullReplicas},
 	{"large-exchanges", (*fault).largeExchanges},
+	{"new-checker-keys", (*fault).newCheckerKeys},
 }
 
 // lostMajority names the scenario that ends the accord, and so comes after the run's last checks.

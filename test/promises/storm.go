@@ -67,7 +67,7 @@ var failpoints = []string{"release", "seal", "cosign", "accept", "draw", "reveal
 
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {
-	for _, k := range kinds {
+	for _, k := range slices.Concat(kinds, relayKinds) {
 		names = append(names, k.name)
 	}
 	return names
@@ -77,8 +77,8 @@ func Kinds() (names []string) {
 func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
 	var deck []kind
-	for _, k := range kinds {
-		if r.Faults == nil || slices.Contains(r.Faults, k.name) {
+	for i, k := range slices.Concat(kinds, relayKinds) {
+		if r.Faults == nil && (i < len(kinds) || r.Relays) || slices.Contains(r.Faults, k.name) {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
 	}
@@ -88,7 +88,7 @@ func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	var faults sync.WaitGroup
 	for began := time.Now(); time.Since(began) < r.Storm && ctx.Err() == nil; r.restartCrashed() {
 		k := deck[rng.IntN(len(deck))]
-		f := &fault{run: r, ctx: ctx, name: k.name, rng: rand.New(rand.NewPCG(rng.Uint64(), 0))}
+		f := &fault{run: r, ctx: ctx, name: k.name, rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), alone: gap == 0 || r.Faults != nil}
 		// Half are over in a second, and the rest outlast a silence, an election or an epoch.
 		f.hold = f.between(0, time.Second)
 		if f.rng.IntN(2) == 0 {
@@ -98,7 +98,7 @@ func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 			k.inject(f)
 			r.locks.unlock(f.locked...)
 		})
-		if gap == 0 || r.Faults != nil {
+		if f.alone {
 			faults.Wait()
 			sleep(ctx, 700*time.Millisecond)
 		}

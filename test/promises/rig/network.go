@@ -3,10 +3,13 @@
 package rig
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
+	"os/exec"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -100,4 +103,23 @@ func (r *Rig) Cut(from, to []*Node) (heal func()) {
 func (r *Rig) Delay(n *Node, by time.Duration) (heal func()) {
 	r.network.delays[n.host].Store(int64(by))
 	return r.network.add(20000, []string{fmt.Sprintf("iif host%d lookup 100", n.host)})
+}
+
+// Peers returns the node at the other end of each TCP connection that n has, is trying to make, or has closed
+// within the last minute.
+func (n *Node) Peers() (peers []*Node) {
+	table, err := exec.Command("nsenter", "--net=/run/netns/"+n.machine, "cat", "/proc/net/tcp").Output()
+	must(err)
+	remote := map[string]*Node{} // by address, as the table writes it
+	for _, other := range n.rig.Nodes {
+		ip := netip.MustParseAddr(address(other.host)).As4()
+		remote[fmt.Sprintf("%08X", binary.NativeEndian.Uint32(ip[:]))] = other
+	}
+	for line := range strings.Lines(string(table)) {
+		ip, _, _ := strings.Cut(strings.Fields(line)[2], ":")
+		if remote[ip] != nil {
+			peers = append(peers, remote[ip])
+		}
+	}
+	return peers
 }

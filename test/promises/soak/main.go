@@ -32,6 +32,7 @@ var flags struct {
 	Amend       bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
 	Faults      []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
 	Scenarios   []string      `enum:"all,${scenarios}" help:"Play these in turn, one after each storm, and each at least once: all, or some of ${scenarios}."`
+	Relays      bool          `help:"Add faults that strike taps and replicas just as openings are due. Best with --spare-vaults."`
 	Heavy       bool          `help:"Add clients that send 8 MB prompts, or ask for up to 32,768 tokens."`
 	Storm       time.Duration `default:"20s" help:"For how long each round starts faults."`
 	Timeout     time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
@@ -73,7 +74,7 @@ func soak() (violations int, err error) {
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
-		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy,
+		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy, Relays: flags.Relays,
 	})
 	return violations, err
 }
