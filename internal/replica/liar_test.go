@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/kv"
+	pb "github.com/tapseal/tapseal/proto/replicapb"
+)
+
+// The operator opens every challenge while one replica is down, and may then prune. The liar erases the reveals, and one
+// honest replica restarts. If that replica forgot the reveals, a majority would now sign that they never came (P9).
+func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
+	t.Parallel()
+	const liar, restarted, away = "replica-0", "replica-1", "replica-3"
+	c := newCluster(t, nodetest.Counts{audit.Replica: 4}, func(p *audit.Policy) { p.Samples, p.Deadline.Duration = 2, time.Second })
+	epoch := c.sealed(c.tap("tap-0").serve(5))
+	c.drawThrough(epoch)
+	c.stops[away]()
+	c.reveal(epoch, 0)
+	for _, name := range []string{liar, restarted, "replica-2"} {
+		replica := pb.NewReplicaClient(c.Self("tap-0").RPC.Dial(name))
+		c.eventually(name+" tells the taps that the vaults may prune", func() bool {
+			reply, _ := replica.StandBy(c.ctx, new(pb.Data))
+			return reply.GetProgress().GetSettled() >= epoch
+		})
+	}
+
+	erase := kv.Txn{DeletePrefix: []string{audit.EpochPrefix(epoch) + "reveal/"}}
+	c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
+	c.start(away)
+	c.stops[liar]()
+	must(t, os.RemoveAll(filepath.Join(c.Self(liar).Dir, "revealed"))) // so that it signs lapses, as a liar would
+	c.start(liar)
+	c.stops[restarted]()
+	c.start(restarted)
+
+	c.standBy()
+	lapse := &audit.Lapse{Epoch: epoch, Signed: audit.Signed{Signer: liar}}
+	c.eventually("the liar has signed a lapse", func() bool {
+		_, signed := c.replicas[liar].local().View.Get(lapse.Key())
+		return signed
+	})
+	c.pass(2 * time.Second)
+	if miss := c.replicas[liar].local().Reveal(epoch, 0); miss != nil {
+		t.Fatalf("the operator is accused, with the lapses of %d replicas; Verify gives %v", len(miss.Lapses), miss.Verify(c.Accord))
+	}
+}
