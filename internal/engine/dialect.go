@@ -41,11 +41,15 @@ type dialect struct {
 	rejectsWith500 bool
 	// ignoresNamedTool says that the engine reads a tool_choice that names a tool as "auto".
 	ignoresNamedTool bool
+	// hangsOnCrossedBounds says that the engine must not be given the schemas that bounds.go describes.
+	hangsOnCrossedBounds bool
+	// ignoresJSONObject says that the engine answers in plain text unless a response format has a schema.
+	ignoresJSONObject bool
 }
 
 var dialects = map[string]*dialect{
 	LlamaCpp: {
-		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true,
+		owner: "llamacpp", aboutPath: "/props", rejectsWith500: true, ignoresNamedTool: true, hangsOnCrossedBounds: true, ignoresJSONObject: true,
 		// It refuses "logprobs" in a stream with tools, but takes its own n_probs. Samplers that are not listed are off.
 		pinned: `"n_probs":1,"post_sampling_probs":false,"backend_sampling":false,"samplers":["penalties","temperature","top_p"],` +
 			`"repeat_penalty":1,"repeat_last_n":64,"dynatemp_range":0,"mirostat":0,"min_keep":0,"logit_bias":[],` +
@@ -108,10 +112,36 @@ func (d *dialect) prompt(x *link.Exchange) ([]byte, error) {
 	if !bytes.HasPrefix(x.Prompt, []byte(`{"`)) {
 		return nil, errBadPrompt
 	}
-	if d.ignoresNamedTool && bytes.Contains(x.Prompt, []byte(`"tool_choice":{`)) {
-		return requireNamedTool(x.Prompt)
+	if d.hangsOnCrossedBounds {
+		if err := checkBounds(x.Prompt); err != nil {
+			return nil, err
+		}
 	}
-	return x.Prompt, nil
+	prompt := x.Prompt
+	if d.ignoresJSONObject {
+		prompt = requireObject(prompt)
+	}
+	if d.ignoresNamedTool && bytes.Contains(prompt, []byte(`"tool_choice":{`)) {
+		return requireNamedTool(prompt)
+	}
+	return prompt, nil
+}
+
+// requireObject gives a schema to a prompt that asks for any JSON object, and returns any other prompt as it is.
+func requireObject(prompt []byte) []byte {
+	const (
+		anyObject  = `{"type":"json_object"}`
+		withSchema = `{"type":"json_object","schema":{"type":"object"}}`
+	)
+	// A tool's schema could have the same bytes, but the tools come before the response format.
+	at := bytes.LastIndex(prompt, []byte(anyObject))
+	var members struct {
+		Format jsontext.Value `json:"response_format"`
+	}
+	if at < 0 || json.Unmarshal(prompt, &members, lenient) != nil || string(members.Format) != anyObject {
+		return prompt
+	}
+	return slices.Concat(prompt[:at], []byte(withSchema), prompt[at+len(anyObject):])
 }
 
 var errBadPrompt = &refusal{reason: audit.Rejected, what: "the prompt is malformed"}
