@@ -262,6 +262,10 @@ func (f *Finding) checkEvidence(a *Accord) error {
 		if proved := f.NonInclusion.Cause(a); proved != f.Cause {
 			return fmt.Errorf("the evidence is for a finding of %s", proved)
 		}
+	case HistoryLost:
+		if loss := a.Loss(); loss == nil || f.Count != loss.Epoch || f.Subject != "replicas" {
+			return errors.New("the office and the operator signed no such loss")
+		}
 	case FalseSeal:
 		return checkFalseSeal(a, f.Subject, f.Epoch, f.Seals)
 	case Miscounted:
@@ -311,8 +315,8 @@ func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error
 		return fmt.Errorf("%s was not outvoted", dissenter)
 	}
 	for _, v := range votes {
-		if v.Epoch != epoch || v.Index != odd.Index {
-			return errors.New("the votes are on different challenges")
+		if v.Epoch != epoch || v.Index != odd.Index || v.Blob != odd.Blob {
+			return errors.New("the votes are on different challenges or reveals")
 		}
 		if err := v.Verify(a); err != nil {
 			return err

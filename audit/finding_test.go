@@ -65,6 +65,8 @@ func TestAReplicasSignatureCannotStandInForEvidence(t *testing.T) {
 		"one head twice":            {audit.LaneForked, func(_ *parties, f finding) { f.Fork.Long, f.Fork.Root = f.Fork.Short, f.Fork.Short.Root }, "do not contradict"},
 		"one of the majority":       {audit.Dissented, func(_ *parties, f finding) { f.Subject = "checker-0" }, "was not outvoted"},
 		"one vote twice":            {audit.Dissented, func(_ *parties, f finding) { f.Votes[2] = f.Votes[0] }, "three checkers"},
+		"two reveals":               {audit.Dissented, func(p *parties, f finding) { f.Votes[1].Blob[0]++; p.Sign(&f.Votes[1], "checker-1") }, "different challenges"},
+		"a loss that nobody signed": {audit.TapSilent, func(_ *parties, f finding) { f.Cause = audit.HistoryLost }, "signed no such loss"},
 		"two challenges":            {audit.Dissented, func(p *parties, f finding) { f.Votes[0].Index++; p.Sign(&f.Votes[0], "checker-0") }, "different challenges"},
 	} {
 		p := newParties(t)

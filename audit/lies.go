@@ -84,6 +84,10 @@ func checkMiscount(a *Accord, replica string, epoch uint64, s *Summary, votes []
 	if s == nil || s.Signer != replica || s.Epoch != epoch || len(votes)%2 != 0 {
 		return errors.New("a miscount needs the replica's summary of the epoch, and pairs of votes")
 	}
+	// Before it archives an epoch, a replica counts the ledger's votes without verifying them, and a liar can forge those.
+	if !s.Archived() {
+		return errors.New("only the summary of an archived epoch can be a miscount")
+	}
 	var others [len(outcomes)]uint64 // for each outcome, how many challenges are shown to have another
 	for i := 0; i < len(votes); i += 2 {
 		x, y := &votes[i], &votes[i+1]

@@ -27,6 +27,9 @@ func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
 	for _, v := range []*audit.Verdicts{&green.ByRequest, &green.ByByte} {
 		v.Match, v.Mismatch = v.Match+v.Mismatch, 0
 	}
+	provisional := *green // a count of whatever the ledger held at the time, where a liar may have put forged votes
+	counted.Bundle, green.Bundle = audit.Hash{1}, audit.Hash{1}
+	p.Sign(&provisional, "replica-0")
 	p.Sign(counted, "replica-0")
 	p.Sign(green, "replica-0")
 	votes := bundle.Miscount(green)
@@ -50,6 +53,7 @@ func TestOnlyAReplicasOwnFalseStatementNamesItALiar(t *testing.T) {
 		"a seal that was altered":   {seal("replica-0", altered), false},
 		"a false predecessor":       {audit.Finding{Cause: audit.FalseSeal, Subject: "replica-0", Seals: []audit.Seal{hiding, honest}}, false},
 		"a false count":             {count("replica-0", green, votes...), true},
+		"a count that is not final": {count("replica-0", &provisional, votes...), false},
 		"a true count":              {count("replica-0", counted, votes...), false},
 		"another replica's count":   {count("replica-2", green, votes...), false},
 		"one verdict counted twice": {count("replica-0", counted, slices.Concat(votes, votes)...), false},

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/proto/replicapb"
@@ -97,11 +99,18 @@ func (c *Client) seal(ctx context.Context, r replicapb.ReplicaClient, epoch uint
 	return c.parseSeal(ctx, r, epoch, reply)
 }
 
+// maxSealReply is twice the largest seal that the ledger can hold.
+const maxSealReply = 2 << 20
+
 // parseSeal is the part of [Client.seal] that follows the reply.
 func (c *Client) parseSeal(ctx context.Context, r replicapb.ReplicaClient, epoch uint64, reply *replicapb.Facts) (p *audit.Published, d *audit.Draw, err error) {
 	a, err := c.accord(ctx, r, reply.Amendments)
 	if err != nil {
 		return nil, nil, err
+	}
+	// A tap passes the reply on as it is, so padding would use up the vaults' time to reveal.
+	if len(reply.Facts) > len(a.Names(audit.Replica))+2 || proto.Size(reply) > maxSealReply {
+		return nil, nil, errors.New("the answer is larger than a seal with its cosignatures and draw")
 	}
 	p = new(audit.Published)
 	for _, data := range reply.Facts {

@@ -40,6 +40,10 @@ func WithSavedAmendments(a *audit.Accord, data string) *audit.Accord {
 // directly.
 const gossipAfter = 2 * PollHold
 
+// recheckEvery is how often a checker asks every replica for amendments even though the ledger answers. A lying replica
+// could hide one from it, and under old terms it would vote against an honest operator.
+const recheckEvery = 5 * time.Second
+
 // Follow keeps self informed of the ledger's amendments and its last sealed epoch, and saves the
 // amended accord in self's data folder. It runs until ctx or [node.Self.Current] ends, and returns the
 // reason.
@@ -79,7 +83,7 @@ func Follow(ctx context.Context, self *node.Self) error {
 	answered.Store(new(time.Now()))
 	self.Gauge("ledger_silence_seconds", "Time since this node last heard from the ledger; for a gateway or a vault, through a tap.",
 		func() float64 { return time.Since(*answered.Load()).Seconds() })
-	warning := rate.Sometimes{Interval: time.Minute}
+	warning, recheck := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: recheckEvery}
 	var gossip sync.WaitGroup
 	gossip.Go(func() {
 		for sleep.For(ctx, PollHold) {
@@ -90,6 +94,8 @@ func Follow(ctx context.Context, self *node.Self) error {
 				self.RPC.LearnAmendments(ctx) // this also sends the peers any that they lack
 			} else if self.Node().Role == audit.Replica {
 				self.RPC.OfferAmendments(ctx)
+			} else if self.Node().Role == audit.Checker {
+				recheck.Do(func() { self.RPC.LearnAmendments(ctx) })
 			}
 			save()
 		}

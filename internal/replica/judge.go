@@ -12,14 +12,21 @@ import (
 // This file has the two tasks that follow an epoch from its draw until it is frozen, while the vaults reveal the
 // samples and the checkers vote on them. rules/deadline.go explains the deadlines, and rules/verdict.go the votes.
 
-// watchReveals is the task that verifies reveals, signs this replica's lapses, and decides whether overdue reveals must stop service. It
+// watchReveals returns the task that verifies reveals, signs this replica's lapses, and decides whether overdue reveals must stop service. It
 // leaves that answer in r.stalled, so that a tap's append need only read that.
-func (r *replica) watchReveals(ctx context.Context, state rules.State) error {
-	r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
-	if err := r.stopwatch.Follow(state, r.proved.Load().Archived); err != nil {
-		return err
+func (r *replica) watchReveals() task {
+	file := &revealedFile{self: r.self}
+	r.stopwatch.Recall(file.load())
+	return func(ctx context.Context, state rules.State) error {
+		r.stalled.Store(state.StalledEpoch(r.progress(state).Settled))
+		if err := r.stopwatch.Follow(state, r.proved.Load().Archived); err != nil {
+			return err
+		}
+		revealed := r.stopwatch.Revealed()
+		file.save(revealed)
+		r.revealed.Store(&revealed)
+		return r.commit(ctx, r.stopwatch.Lapses(state, r.self.Name)...)
 	}
-	return r.commit(ctx, r.stopwatch.Lapses(state, r.self.Name)...)
 }
 
 // judge returns the coordinator's task that enforces deadlines, makes findings from votes, and freezes finished epochs.

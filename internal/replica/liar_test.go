@@ -3,12 +3,15 @@ package replica
 import (
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/internal/replica/kv"
+	"github.com/tapseal/tapseal/internal/replica/rules"
 	pb "github.com/tapseal/tapseal/proto/replicapb"
 )
 
@@ -34,7 +37,7 @@ func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
 	c.eventually("the reveals are erased", func() bool { return c.replicas[liar].commit(c.ctx, erase) == nil })
 	c.start(away)
 	c.stops[liar]()
-	must(t, os.RemoveAll(filepath.Join(c.Self(liar).Dir, "revealed"))) // so that it signs lapses, as a liar would
+	must(t, os.RemoveAll(filepath.Join(c.Self(liar).Dir, revealedName))) // so that it signs lapses, as a liar would
 	c.start(liar)
 	c.stops[restarted]()
 	c.start(restarted)
@@ -48,5 +51,24 @@ func TestALiarThatErasesRevealsGetsNoMissFromARestart(t *testing.T) {
 	c.pass(2 * time.Second)
 	if miss := c.replicas[liar].local().Reveal(epoch, 0); miss != nil {
 		t.Fatalf("the operator is accused, with the lapses of %d replicas; Verify gives %v", len(miss.Lapses), miss.Verify(c.Accord))
+	}
+}
+
+func TestTheMemoryOfRevealsIsWholeOrIgnored(t *testing.T) {
+	t.Parallel()
+	a := nodetest.New(t, nil).Accord
+	saved := rules.Revealed{Settled: 7, Later: map[uint64][]byte{8: {5}, 10: {0, 1}}}
+	data := encodeRevealed(a, saved)
+	if got, ok := decodeRevealed(a, data); !ok || !reflect.DeepEqual(got, saved) {
+		t.Fatalf("saved %v, and read %v", saved, got)
+	}
+	for i := range data {
+		damaged := slices.Clone(data)
+		damaged[i] ^= 1
+		for _, bad := range [][]byte{damaged, data[:i]} {
+			if got, ok := decodeRevealed(a, bad); ok || got.Settled > 0 {
+				t.Fatalf("with damage at byte %d, read %v", i, got)
+			}
+		}
 	}
 }

@@ -28,6 +28,8 @@ func (s service) StandBy(ctx context.Context, req *pb.Data) (*pb.StandByReply, e
 	var nonce audit.Hash
 	rand.Read(nonce[:])
 	reply := &pb.StandByReply{Progress: s.progress(state).Message(), Nonce: nonce[:]}
-	reply.Prompt, reply.Progress.Settled, reply.Revealed = s.stopwatch.StandBy(time.Since(s.started), tap, standby, nonce)
+	reply.Prompt = s.stopwatch.StandBy(time.Since(s.started), tap, standby, nonce)
+	revealed := s.revealed.Load()
+	reply.Progress.Settled, reply.Revealed = revealed.Settled, revealed.Later
 	return reply, nil
 }

@@ -36,7 +36,7 @@ func (r *replica) runTasks(ctx context.Context) error {
 	repeat("cosigning", 0, r.cosign())                                                  // cosign.go
 	repeat("watching lanes", rules.TickEvery, r.watchLanes)                             // gaps.go
 	repeat("recording coverage", snapshotEvery, r.recordCoverage())                     // coverage.go
-	repeat("watching reveals", rules.TickEvery, r.watchReveals)                         // judge.go
+	repeat("watching reveals", rules.TickEvery, r.watchReveals())                       // judge.go
 	repeat("reporting forks", rules.TickEvery, r.reportForks)                           // receipts.go
 	repeat("reporting the predecessor", rules.TickEvery, r.reportPredecessor)           // loss.go
 	repeat("cleaning the disk", rules.TickEvery, r.cleanDisk())                         // clean.go

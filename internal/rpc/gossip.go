@@ -31,8 +31,8 @@ import (
 //   - A node adopts amendments only from a peer that is a replica once they are applied. Replicas hold
 //     only adopted amendments, and every node already relies on a single replica's word for them.
 //   - What any other peer sends is only a hint of where the replicas now are.
-//   - A node asks for amendments only while it cannot reach the ledger. When it is the one that is
-//     dialled, it takes them only while it is not ready.
+//   - A node asks for amendments only while it cannot reach the ledger, unless it is a checker. When it is
+//     the one that is dialled, it takes them only while it is not ready.
 //
 // A node sends amendments only to a key that is in its accord.
 //

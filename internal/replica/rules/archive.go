@@ -130,7 +130,7 @@ func (s State) ReportMiscount(bundle *audit.Bundle) []kv.Txn {
 		return nil
 	}
 	f := &audit.Finding{Cause: audit.Miscounted, Subject: summary.Signer, Epoch: summary.Epoch, Summary: summary, Votes: bundle.Miscount(summary)}
-	if f.Votes == nil || summary.Epoch != bundle.Published.Seal.Epoch || summary.Verify(s.Accord) != nil {
+	if f.Votes == nil || summary.Epoch != bundle.Published.Seal.Epoch || !summary.Archived() || summary.Verify(s.Accord) != nil {
 		return nil
 	}
 	return s.Report(f)

@@ -24,7 +24,7 @@ import (
 //   - no tap at all has lately said that it holds an opening, of this epoch or an earlier one, which the replicas have
 //     yet to record. That delay is not the vaults' doing, and they need not try every tap to get round it.
 //
-// Time counts once, however many taps stand by. Nothing is stored, so a replica that restarts counts from zero.
+// Time counts once, however many taps stand by. No time is stored, so a replica that restarts counts from zero.
 
 // longestStep is the most that the time between two prompt calls adds. A pause of the tap or the replica that is too
 // short to be told from a slow network is thus hardly held against the vaults.
@@ -34,14 +34,43 @@ const longestStep = 2 * audit.StandbyEvery
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
 // It is also what the taps hear of which challenges are revealed, and the vaults prune on that. Any replica can write
-// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has.
+// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has: see [Revealed].
 type Stopwatch struct {
-	revision uint64 // the ledger's reveals have been read up to here; owned by the caller of Follow
+	revision uint64   // the ledger's reveals have been read up to here; owned by the caller of Follow
+	recalled Revealed // what an earlier process had seen; likewise
 
 	mu      sync.Mutex
 	settled uint64              // every challenge up to this epoch has had a valid reveal
 	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
 	taps    map[string]standbyCall
+}
+
+// Revealed says which challenges a replica has seen a valid reveal for. The replica must save this on its own disk before
+// it tells a tap, because a liar can erase the reveals in the ledger. If it forgot them in a restart, it would sign
+// lapses for openings that the vaults have since pruned.
+type Revealed struct {
+	Settled uint64            // all the challenges up to this epoch
+	Later   map[uint64][]byte // and, for each later epoch, those in this audit.ChallengeSet
+}
+
+// Recall gives a new stopwatch what [Stopwatch.Revealed] returned before a restart. Call it before Follow.
+func (w *Stopwatch) Recall(r Revealed) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.settled, w.recalled = r.Settled, r
+}
+
+// Revealed returns what the stopwatch has seen or recalled. Only the caller of Follow may call it.
+func (w *Stopwatch) Revealed() Revealed {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := Revealed{w.settled, map[uint64][]byte{}}
+	maps.Copy(r.Later, w.recalled.Later)
+	for epoch, silence := range w.epochs {
+		r.Later[epoch] = slices.Clone(silence.revealed)
+	}
+	maps.DeleteFunc(r.Later, func(epoch uint64, set []byte) bool { return epoch <= r.Settled || len(set) == 0 })
+	return r
 }
 
 // A silence is the count for one epoch.
@@ -51,6 +80,16 @@ type silence struct {
 
 	challenges, unrevealed int
 	revealed               audit.ChallengeSet
+}
+
+func newSilence(challenges int, revealed audit.ChallengeSet) *silence {
+	s := &silence{challenges: challenges, revealed: slices.Clone(revealed)}
+	for index := range uint32(challenges) {
+		if !revealed.Has(index) {
+			s.unrevealed++
+		}
+	}
+	return s
 }
 
 // A standbyCall is a tap's latest call.
@@ -77,7 +116,7 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 			return err
 		}
 		n := seal.SampleCount(s.Accord)
-		drawn[epoch] = &silence{challenges: n, unrevealed: n}
+		drawn[epoch] = newSilence(n, w.recalled.Later[epoch])
 	}
 	var valid []*audit.Reveal
 	for e := range s.View.Since(w.revision) {
@@ -120,9 +159,8 @@ func (w *Stopwatch) noteReveal(r *audit.Reveal) {
 }
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
-// random, and goes into the reply. So do the results: whether the call was prompt, the last settled epoch, and each
-// later epoch's challenges that have a reveal.
-func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool, settled uint64, revealed map[uint64][]byte) {
+// random, and goes into the reply. So does the result, which is whether the call was prompt.
+func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.taps == nil {
@@ -132,15 +170,13 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	w.taps[tap] = standbyCall{now, st, nonce}
 	prompt = called && now-last.at <= audit.StandbyWithin && (st.Nonce == last.nonce || st == audit.Standby{})
 
-	revealed = map[uint64][]byte{}
 	for epoch, silence := range w.epochs {
-		revealed[epoch] = slices.Clone(silence.revealed)
 		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) && !w.openingWaits(epoch, now) {
 			silence.length += max(0, min(now-max(last.at, silence.countedUntil), longestStep))
 			silence.countedUntil = max(now, silence.countedUntil)
 		}
 	}
-	return prompt, w.settled, revealed
+	return prompt
 }
 
 // openingWaits reports whether some tap has lately held an unrecorded opening of an epoch or an earlier one.

@@ -184,8 +184,7 @@ func TestOneLyingReplicaCannotMakeAMiss(t *testing.T) {
 func TestOneLyingReplicaCannotMakeAnEpochLookSettled(t *testing.T) {
 	settled := func(w *timed) uint64 {
 		must(t, w.watch.Follow(w.State(), 0))
-		_, settled, _ := w.watch.StandBy(0, "tap-0", audit.Standby{}, audit.Hash{})
-		return settled
+		return w.watch.Revealed().Settled
 	}
 	for name, lie := range map[string]func(*timed){
 		"openings that it signs itself": func(w *timed) {

@@ -53,6 +53,25 @@ func TestTheLiarExploitsPlantedFaults(t *testing.T) {
 	}
 }
 
+// TestTheLiarExploitsPlantedFaultsAfterTheSeal does the same for the defences of draws, reveals, misses and votes.
+func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
+	longtest.Only(t)
+	const audit = "../../../audit/"
+	for _, p := range []struct{ name, file, right, wrong string }{
+		{"take another root's draw", audit + "draw.go", "d.Epoch != s.Epoch || d.Root != s.Root()", "false"},
+		{"believe any reveal", "lapse.go", "r.Verify(s.Accord) == nil {\n\t\t\t\tvalid", "true {\nvalid"},
+		{"forget reveals in a restart", "lapse.go", "w.settled, w.recalled = r.Settled, r", ""},
+		{"count time while an opening waits", "lapse.go", " && !w.openingWaits(epoch, now)", ""},
+		{"miss on half of the lapses", audit + "lapse.go", "len(r.Lapses) < a.Majority()", "len(r.Lapses) < a.Majority()-1"},
+		{"take another challenge's votes", audit + "verdict.go", "v.Index != sample.Index || ", ""},
+		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
+	} {
+		t.Run(p.name, func(t *testing.T) {
+			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationOfChallengesWithALiar$", fmt.Sprint("-schedules=", longSchedules))
+		})
+	}
+}
+
 // TestTheScenariosCatchPlantedFaults breaks one rule at a time, in a copy of the source,
 // and requires that the scenario file which documents that rule gives a different output.
 func TestTheScenariosCatchPlantedFaults(t *testing.T) {
