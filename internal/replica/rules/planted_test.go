@@ -67,6 +67,7 @@ func TestTheLiarExploitsPlantedFaultsAfterTheSeal(t *testing.T) {
 		{"blame a count that is not final", audit + "lies.go", "if !s.Archived() {", "if false {"},
 	} {
 		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
 			longtest.WantCaught(t, p.file, p.right, p.wrong, "-run=^TestSimulationOfChallengesWithALiar$", fmt.Sprint("-schedules=", longSchedules))
 		})
 	}
