@@ -13,7 +13,8 @@ import (
 
 // A missed deadline accuses the operator, so it cannot rest on ledger time, which any one replica can move. Each
 // replica therefore times the vaults' silence for itself, with a [Stopwatch], and signs an [audit.Lapse] for each
-// challenge that stays unopened for a whole window. A miss needs the lapses of a majority (deadline.go, rule 5).
+// challenge that stays unopened for a whole deadline ([audit.Policy.Window]). A miss needs the lapses of a majority
+// (deadline.go, rule 5).
 //
 // The vaults can hand in openings only through taps, so their silence counts only while a tap stands by. Each tap calls
 // each replica every audit.StandbyEvery with a signed [audit.Standby]. The time between two calls of one tap is added
@@ -24,16 +25,23 @@ import (
 //   - no tap at all has lately said that it holds an opening, of this epoch or an earlier one, which the replicas have
 //     yet to record. That delay is not the vaults' doing, and they need not try every tap to get round it.
 //
+// A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
+// starts afresh, the count goes back by the time that the vaults need to hand that opening in again.
+//
 // Time counts once, however many taps stand by. No time is stored, so a replica that restarts counts from zero.
 
-// longestStep is the most that the time between two prompt calls adds. A pause of the tap or the replica that is too
-// short to be told from a slow network is thus hardly held against the vaults.
+// longestStep is the most that one call adds to the silence. If the tap or the replica pauses briefly, the next call may
+// still count as prompt. This limit keeps most of such a pause from being held against the vaults.
 const longestStep = 2 * audit.StandbyEvery
+
+// handInAgain is how long a vault may take to repeat an opening that a tap took and lost. It waits for up to 4 s, and
+// must then reconnect.
+const handInAgain = 5 * time.Second
 
 // A Stopwatch is one replica's own count of the vaults' silence about each unsettled epoch. The zero value is ready, and
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
-// It is also what the taps hear of which challenges are revealed, and the vaults prune on that. Any replica can write
+// It also tells the taps which challenges are revealed, and the vaults prune by what the taps learn. Any replica can write
 // to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has: see [Revealed].
 type Stopwatch struct {
 	revision uint64   // the ledger's reveals have been read up to here; owned by the caller of Follow
@@ -103,7 +111,7 @@ type standbyCall struct {
 // verified, or 0. One goroutine must make all the calls of Follow and Lapses, with ever later states.
 func (w *Stopwatch) Follow(s State, proved uint64) error {
 	if proved == 0 && w.revision == 0 && s.LastArchived() > 0 {
-		return nil // The replica has just started, and is about to prove where to begin.
+		return nil // The replica has just started, and has yet to verify the latest bundle, after which the count begins.
 	}
 	// The signatures are checked before the lock is taken, so that no tap's call waits for that.
 	drawn := map[uint64]*silence{}
@@ -159,7 +167,7 @@ func (w *Stopwatch) noteReveal(r *audit.Reveal) {
 }
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
-// random, and goes into the reply. So does the result, which is whether the call was prompt.
+// random. The caller sends it to the tap, together with the result, which is whether the call was prompt.
 func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -169,8 +177,12 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	last, called := w.taps[tap]
 	w.taps[tap] = standbyCall{now, st, nonce}
 	prompt = called && now-last.at <= audit.StandbyWithin && (st.Nonce == last.nonce || st == audit.Standby{})
+	afresh := st.Nonce == audit.Hash{} // The tap has restarted, or has lost touch with a majority.
 
 	for epoch, silence := range w.epochs {
+		if last.standby.Offers(epoch) && afresh {
+			silence.length = max(0, silence.length-handInAgain)
+		}
 		if prompt && last.standby.Offers(epoch) && st.Offers(epoch) && !w.openingWaits(epoch, now) {
 			silence.length += max(0, min(now-max(last.at, silence.countedUntil), longestStep))
 			silence.countedUntil = max(now, silence.countedUntil)
@@ -179,7 +191,7 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	return prompt
 }
 
-// openingWaits reports whether some tap has lately held an unrecorded opening of an epoch or an earlier one.
+// openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.
 func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	for _, call := range w.taps {
 		if waiting := call.standby.Waiting; 0 < waiting && waiting <= epoch && now-call.at <= audit.StandbyWithin {
@@ -189,9 +201,9 @@ func (w *Stopwatch) openingWaits(epoch uint64, now time.Duration) bool {
 	return false
 }
 
-// Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. It signs
-// an epoch's once the deadline has passed both in ledger time and by its own count, for that epoch and every earlier one.
-// s must be the state that was last given to Follow.
+// Lapses returns the transactions that write the lapses which the named replica may now sign, and has not yet. A replica
+// signs an epoch's lapses once the deadline has passed both in ledger time and by its own count, for that epoch and for
+// every earlier one. s must be the state that was last given to Follow.
 func (w *Stopwatch) Lapses(s State, replica string) (txns []kv.Txn) {
 	for epoch := w.settled + 1; w.epochs[epoch] != nil; epoch++ {
 		w.mu.Lock()
