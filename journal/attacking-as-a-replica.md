@@ -53,6 +53,6 @@ By reading only, with no program, we found no way to:
 The rules, stopwatches and verification are real. Taps, the vault and checkers are models, so it does not test the relay or the checker. It is separate from the simulation of seals, and archives nothing.
 Its operator opens each challenge at once or never, because a late one is known to fail.
 
-250 schedules reached 770 matches, 256 mismatches and 145 misses, all true. Seven planted bugs were each caught within the first nine seeds, and two of those are the first two holes above.
+250 schedules reached 771 matches, 257 mismatches and 138 misses, all true. Seven planted bugs were each caught within the first nine seeds, and two of those are the first two holes above.
 
     TAPSEAL_LONG=1 go test ./internal/replica/rules -run 'OfChallenges|AfterTheSeal' -v
