@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/bench/llama"
 )
 
 // benchCmd measures what the audit costs. It sends the same load to an audited cluster and to bare servers,
@@ -32,9 +35,48 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer b.Close()
-	err = b.Report(ctx, c.Rate)
+	return benchError(b.Report(ctx, c.Rate))
+}
+
+func benchError(err error) error {
 	if errors.Is(err, bench.ErrUnsound) { // for example, an answer was wrong or a node died
 		return verificationError{err} // exit status 1, as for any check that was made and failed
 	}
 	return err
+}
+
+// engineBenchCmd measures what the audit costs in front of llama-server.
+type engineBenchCmd struct {
+	Serve    string        `required:"" placeholder:"COMMAND" help:"A shell command that runs the server to measure on 127.0.0.1:$$PORT. It is run anew for each side in each round."`
+	Replay   string        `required:"" placeholder:"COMMAND" help:"The same for the checkers' server. Keep it off the first one's processors."`
+	Rounds   int           `default:"4" help:"How often to measure each side."`
+	Tokens   int           `default:"64" help:"Length of each answer."`
+	Clients  int           `default:"32" help:"How many clients saturate the server. Use more than it has slots."`
+	Requests int           `default:"400" help:"How many requests they send to a side in a round."`
+	Load     []float64     `default:"0.25,0.5" help:"Measure latency at these shares of the throughput that the server has when it is used directly."`
+	Duration time.Duration `default:"30s" help:"How long to send each of those rates to a side in a round."`
+	Seed     *uint64       `help:"Chooses the prompts (default: at random)."`
+	Dir      string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
+	Up       []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
+}
+
+func (c *engineBenchCmd) Run(ctx context.Context) error {
+	if min(c.Rounds, c.Tokens, c.Clients, c.Requests) < 1 || c.Duration <= 0 || slices.ContainsFunc(c.Load, func(share float64) bool { return share <= 0 }) {
+		return errors.New("--rounds, --tokens, --clients, --requests, --load and --duration must be more than 0")
+	}
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if c.Seed == nil {
+		c.Seed = new(uint64(rand.Uint32()))
+	}
+	fmt.Printf("The seed is %d.\n", *c.Seed)
+	// Three checkers replay each sample on one server, which can keep up with only a few. No stand-in is declared, so
+	// every probe goes to the measured server. They come as often as in an accord whose epochs last an hour.
+	flags := append([]string{"--taps=2", "--samples=5", "--models=", "--policy=probe=1m"}, c.Up...)
+	return benchError(llama.Run(ctx, llama.Config{
+		Cluster: bench.Setup{Binary: binary, Dir: c.Dir, Flags: flags}, Serve: c.Serve, Replay: c.Replay, Rounds: c.Rounds, Tokens: c.Tokens,
+		Clients: c.Clients, Requests: c.Requests, Loads: c.Load, Duration: c.Duration, Seed: *c.Seed, Log: os.Stdout,
+	}))
 }

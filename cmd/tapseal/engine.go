@@ -21,6 +21,7 @@ import (
 type engineCmd struct {
 	Check   engineCheckCmd   `cmd:"" help:"Soak a server with hostile requests, and replay each answer on another. Exits 1 unless all replay exactly."`
 	Profile engineProfileCmd `cmd:"" help:"Write the profile of a running server, with which an accord can declare its model."`
+	Bench   engineBenchCmd   `cmd:"" help:"Measure what the audit costs: llama-server used directly, against the same server behind a cluster."`
 }
 
 // connect returns a client of the server at a URL, with the key that is in keyFile.

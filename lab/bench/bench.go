@@ -121,7 +121,7 @@ func (b *Bench) Compare(ctx context.Context, p Plan) (c *Comparison, err error) 
 	if c.Bare, err = b.Run(ctx, b.Bare, p); err != nil {
 		return nil, err
 	}
-	return c, errors.Join(b.Audited.checkNoneEnded(), b.Bare.checkNoneEnded())
+	return c, errors.Join(b.Audited.CheckNoneEnded(), b.Bare.CheckNoneEnded())
 }
 
 // HighestBare returns the trial at the highest rate that the bare server sustains.

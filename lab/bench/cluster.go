@@ -179,9 +179,9 @@ func (j *auditProgress) see(epochs []Epoch) (done bool, err error) {
 	return done && covered >= j.answered && j.Verdicts > 0, nil
 }
 
-// checkNoneEnded returns an error if a node has ended. The cluster may still serve without that node, but
+// CheckNoneEnded returns an error if a node has ended. The cluster may still serve without that node, but
 // it would use less CPU than a whole one.
-func (c *Cluster) checkNoneEnded() error {
+func (c *Cluster) CheckNoneEnded() error {
 	for _, n := range c.Nodes {
 		if _, err := procfs.NewProc(n.PID); err != nil {
 			return fmt.Errorf("%w: %s has ended: %s", ErrUnsound, n.Name, cluster.LogTail(n.Log, 1))

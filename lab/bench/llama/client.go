@@ -1,0 +1,201 @@
+package llama
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/lab/bench"
+)
+
+// A request is a streamed chat completion.
+type request struct {
+	members string        // of its JSON object
+	tokens  int           // that its answer must have
+	due     time.Duration // since the start of an open-loop run
+}
+
+// sameSamplers is added to direct requests. It switches off top_k and min_p as the adapter does, so that the server
+// samples the same tokens.
+const sameSamplers = `,"samplers":["penalties","temperature","top_p"]`
+
+// A requestSource makes requests that differ from their first word on. Prompts are short and answers are of full
+// length, which is the audit's worst case: the server pays for log-probabilities on each token that it writes.
+type requestSource struct {
+	*rand.Rand
+	tokens int
+}
+
+var topics = strings.Fields("river stone bridge harbour music garden window horse winter letter market island engine forest doctor bread")
+
+func (s *requestSource) next() request {
+	prompt := fmt.Sprintf("(%08x) Tell me about %s.", s.Uint32(), topics[s.IntN(len(topics))])
+	return request{tokens: s.tokens, members: fmt.Sprintf(`"model":%q,"messages":[{"role":"user","content":%q}],"max_tokens":%d,"ignore_eos":true,`+
+		`"seed":%d,"temperature":0.8,"top_p":1,"stream":true,"stream_options":{"include_usage":true}`,
+		model, prompt, s.tokens, s.Int32())} // the adapter passes a seed of 31 bits on unchanged
+}
+
+func (s *requestSource) take(n int) []request {
+	requests := make([]request, n)
+	for i := range requests {
+		requests[i] = s.next()
+	}
+	return requests
+}
+
+// poisson returns requests that arrive at random, at the given average rate. The first is due at once.
+func (s *requestSource) poisson(rate float64, duration time.Duration) (requests []request) {
+	for due := time.Duration(0); due < duration; due += time.Duration(s.ExpFloat64() / rate * float64(time.Second)) {
+		r := s.next()
+		r.due = due
+		requests = append(requests, r)
+	}
+	return requests
+}
+
+// An answer is what came back. Its times count from when the request was due, so a late client hides no delay.
+type answer struct {
+	text string
+	// tokens is 0 if the server gave up on the answer, as it does when the model samples bytes that are not UTF-8.
+	tokens            int
+	first, gap, total time.Duration // gap is the longest pause between two parts of the text
+}
+
+// A client sends requests to one side.
+type client struct {
+	urls     []string // used in turn
+	http     *http.Client
+	verifier *openai.Verifier // nil on the direct side
+}
+
+func newClient(urls []string, trust *tls.Config, verifier *openai.Verifier) *client {
+	// The server hangs up on an idle connection after 5 s.
+	transport := &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 1024, IdleConnTimeout: 4 * time.Second, DisableCompression: true}
+	return &client{urls: urls, http: &http.Client{Transport: transport, Timeout: 5 * time.Minute}, verifier: verifier}
+}
+
+// saturate keeps the given number of requests under way, until all are answered.
+func (c *client) saturate(ctx context.Context, requests []request, clients int) ([]answer, error) {
+	answers := make([]answer, len(requests))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(clients)
+	for i := range requests {
+		group.Go(func() error { return c.ask(ctx, i, requests[i], time.Now(), &answers[i]) })
+	}
+	return answers, group.Wait()
+}
+
+// pace sends each request when it is due, whether or not the earlier ones have been answered.
+func (c *client) pace(ctx context.Context, requests []request) ([]answer, error) {
+	answers := make([]answer, len(requests))
+	group, ctx := errgroup.WithContext(ctx)
+	start := time.Now()
+	for i, r := range requests {
+		due := start.Add(r.due)
+		sleep.For(ctx, time.Until(due))
+		group.Go(func() error { return c.ask(ctx, i, r, due, &answers[i]) })
+	}
+	return answers, group.Wait()
+}
+
+// ask sends the request with the given number, and checks the length of its answer and, if audited, its receipt.
+func (c *client) ask(ctx context.Context, number int, r request, due time.Time, a *answer) error {
+	body := "{" + r.members + "}"
+	if c.verifier == nil {
+		body = "{" + r.members + sameSamplers + "}"
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.urls[number%len(c.urls)]+"/v1/chat/completions", strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	post.Header.Set("Content-Type", "application/json")
+	post.Header["Idempotency-Key"] = nil // not sent; it lets Go retry if the server had closed an idle connection
+	response, err := c.http.Do(post)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(response.Body) // the status alone says enough
+		return fmt.Errorf("%w: %s answers with status %d: %s", bench.ErrUnsound, post.URL, response.StatusCode, message)
+	}
+
+	var stream bytes.Buffer
+	err = a.read(io.TeeReader(response.Body, &stream), due)
+	if errors.Is(err, errGaveUp) {
+		return nil
+	} else if err == nil && a.tokens != r.tokens {
+		err = fmt.Errorf("it has %d tokens, not %d", a.tokens, r.tokens)
+	} else if err == nil && c.verifier != nil {
+		err = c.checkReceipt(body, stream.Bytes())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: an answer from %s: %w", bench.ErrUnsound, post.URL, err)
+	}
+	return nil
+}
+
+func (c *client) checkReceipt(request string, stream []byte) error {
+	shown, err := openai.ReadAnswer(stream)
+	if err == nil {
+		_, err = c.verifier.CheckBodies([]byte(request), stream, shown.Receipt)
+	}
+	return err
+}
+
+var errGaveUp = errors.New("the stream ends with an error event")
+
+// read reads a stream to its end, in the same way for both sides.
+func (a *answer) read(stream io.Reader, due time.Time) error {
+	var latest time.Duration
+	lines := bufio.NewScanner(stream)
+	for lines.Scan() {
+		now := time.Since(due)
+		data, ok := bytes.CutPrefix(lines.Bytes(), []byte("data: "))
+		if !ok {
+			continue
+		}
+		a.total = now
+		if string(data) == "[DONE]" {
+			continue
+		}
+		var chunk struct {
+			Choices []struct{ Delta struct{ Content string } }
+			Usage   struct {
+				Tokens int `json:"completion_tokens"`
+			}
+			Error any
+		}
+		if err := json.Unmarshal(data, &chunk); err != nil {
+			return err
+		}
+		if chunk.Error != nil {
+			a.tokens = 0
+			return errGaveUp
+		}
+		a.tokens = max(a.tokens, chunk.Usage.Tokens)
+		if len(chunk.Choices) == 0 || chunk.Choices[0].Delta.Content == "" {
+			continue
+		}
+		if a.text == "" {
+			a.first = now
+		} else {
+			a.gap = max(a.gap, now-latest)
+		}
+		a.text, latest = a.text+chunk.Choices[0].Delta.Content, now
+	}
+	return lines.Err()
+}
