@@ -47,22 +47,22 @@ func benchError(err error) error {
 
 // engineBenchCmd measures what the audit costs in front of llama-server.
 type engineBenchCmd struct {
-	Serve    string        `required:"" placeholder:"COMMAND" help:"A shell command that runs the server to measure on 127.0.0.1:$$PORT. It is run anew for each side in each round."`
+	Serve    string        `required:"" placeholder:"COMMAND" help:"A shell command that runs the server to measure on 127.0.0.1:$$PORT. It is run once for each of the three sides."`
 	Replay   string        `required:"" placeholder:"COMMAND" help:"The same for the checkers' server. Keep it off the first one's processors."`
-	Rounds   int           `default:"4" help:"How often to measure each side."`
+	Turns    int           `default:"20" help:"How many turns each side takes, at saturation and at each --load."`
 	Tokens   int           `default:"64" help:"Length of each answer."`
 	Clients  int           `default:"32" help:"How many clients saturate the server. Use more than it has slots."`
-	Requests int           `default:"400" help:"How many requests they send to a side in a round."`
+	Requests int           `default:"96" help:"How many requests they send in a turn."`
 	Load     []float64     `default:"0.25,0.5" help:"Measure latency at these shares of the throughput that the server has when it is used directly."`
-	Duration time.Duration `default:"30s" help:"How long to send each of those rates to a side in a round."`
+	Duration time.Duration `default:"4s" help:"How long a turn at one of those rates lasts."`
 	Seed     *uint64       `help:"Chooses the prompts (default: at random)."`
 	Dir      string        `help:"Where to make the clusters' folders: use a real disk. The default is the temporary directory." type:"path"`
 	Up       []string      `arg:"" optional:"" help:"Further flags for \"tapseal up\", after --."`
 }
 
 func (c *engineBenchCmd) Run(ctx context.Context) error {
-	if min(c.Rounds, c.Tokens, c.Clients, c.Requests) < 1 || c.Duration <= 0 || slices.ContainsFunc(c.Load, func(share float64) bool { return share <= 0 }) {
-		return errors.New("--rounds, --tokens, --clients, --requests, --load and --duration must be more than 0")
+	if min(c.Turns, c.Tokens, c.Clients, c.Requests) < 1 || c.Duration <= 0 || slices.ContainsFunc(c.Load, func(share float64) bool { return share <= 0 }) {
+		return errors.New("--turns, --tokens, --clients, --requests, --load and --duration must be more than 0")
 	}
 	binary, err := os.Executable()
 	if err != nil {
@@ -76,7 +76,7 @@ func (c *engineBenchCmd) Run(ctx context.Context) error {
 	// every probe goes to the measured server. They come as often as in an accord whose epochs last an hour.
 	flags := append([]string{"--taps=2", "--samples=5", "--models=", "--policy=probe=1m"}, c.Up...)
 	return benchError(llama.Run(ctx, llama.Config{
-		Cluster: bench.Setup{Binary: binary, Dir: c.Dir, Flags: flags}, Serve: c.Serve, Replay: c.Replay, Rounds: c.Rounds, Tokens: c.Tokens,
+		Cluster: bench.Setup{Binary: binary, Dir: c.Dir, Flags: flags}, Serve: c.Serve, Replay: c.Replay, Turns: c.Turns, Tokens: c.Tokens,
 		Clients: c.Clients, Requests: c.Requests, Loads: c.Load, Duration: c.Duration, Seed: *c.Seed, Log: os.Stdout,
 	}))
 }

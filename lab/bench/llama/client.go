@@ -16,9 +16,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/cluster"
 )
 
 // A request is a streamed chat completion.
@@ -31,6 +33,9 @@ type request struct {
 // sameSamplers is added to direct requests. It switches off top_k and min_p as the adapter does, so that the server
 // samples the same tokens.
 const sameSamplers = `,"samplers":["penalties","temperature","top_p"]`
+
+// withLogprobs asks for log-probabilities as the adapter does.
+const withLogprobs = `,"n_probs":1`
 
 // A requestSource makes requests that differ from their first word on. Prompts are short and answers are of full
 // length, which is the audit's worst case: the server pays for log-probabilities on each token that it writes.
@@ -78,13 +83,26 @@ type answer struct {
 type client struct {
 	urls     []string // used in turn
 	http     *http.Client
-	verifier *openai.Verifier // nil on the direct side
+	extra    string           // more members of each request
+	verifier *openai.Verifier // nil unless the side is audited
 }
 
-func newClient(urls []string, trust *tls.Config, verifier *openai.Verifier) *client {
-	// The server hangs up on an idle connection after 5 s.
-	transport := &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 1024, IdleConnTimeout: 4 * time.Second, DisableCompression: true}
-	return &client{urls: urls, http: &http.Client{Transport: transport, Timeout: 5 * time.Minute}, verifier: verifier}
+func newDirectClient(url, extra string) *client {
+	return &client{urls: []string{url}, http: newHTTPClient(nil, 4*time.Second), extra: extra} // the server hangs up after 5 s
+}
+
+func newAuditedClient(c *bench.Cluster) (*client, error) {
+	terms, err := accord.Load(c.Dir.Accord())
+	if err != nil {
+		return nil, err
+	}
+	trust, err := cluster.ClientTLS(c.Dir)
+	return &client{urls: c.Links, http: newHTTPClient(trust, time.Minute), verifier: openai.NewVerifier(terms)}, err
+}
+
+func newHTTPClient(trust *tls.Config, maxIdle time.Duration) *http.Client {
+	transport := &http.Transport{TLSClientConfig: trust, MaxIdleConnsPerHost: 1024, IdleConnTimeout: maxIdle, DisableCompression: true}
+	return &http.Client{Transport: transport, Timeout: 5 * time.Minute}
 }
 
 // saturate keeps the given number of requests under way, until all are answered.
@@ -113,10 +131,7 @@ func (c *client) pace(ctx context.Context, requests []request) ([]answer, error)
 
 // ask sends the request with the given number, and checks the length of its answer and, if audited, its receipt.
 func (c *client) ask(ctx context.Context, number int, r request, due time.Time, a *answer) error {
-	body := "{" + r.members + "}"
-	if c.verifier == nil {
-		body = "{" + r.members + sameSamplers + "}"
-	}
+	body := "{" + r.members + c.extra + "}"
 	post, err := http.NewRequestWithContext(ctx, http.MethodPost, c.urls[number%len(c.urls)]+"/v1/chat/completions", strings.NewReader(body))
 	if err != nil {
 		return err
@@ -129,7 +144,11 @@ func (c *client) ask(ctx context.Context, number int, r request, due time.Time, 
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(response.Body) // the status alone says enough
+		message, _ := io.ReadAll(response.Body)                      // the status alone says enough
+		if bytes.Contains(message, []byte(`"rejected_by_engine"`)) { // the server gave up before any text
+			a.total = time.Since(due)
+			return nil
+		}
 		return fmt.Errorf("%w: %s answers with status %d: %s", bench.ErrUnsound, post.URL, response.StatusCode, message)
 	}
 

@@ -1,9 +1,12 @@
-// Package llama measures what the audit costs in front of llama-server. It sends the same requests to two sides:
-// the server used directly, in cleartext and without log-probabilities, and the server behind a whole cluster, over
-// HTTPS. The requests have seeds, so both sides must give the same tokens.
+// Package llama measures what the audit costs in front of llama-server. It sends the same requests to three sides:
 //
-// The sides take turns, and each turn has a new server process. Otherwise the second side would find its prompts in
-// the server's cache.
+//   - direct: the server alone, in cleartext and without log-probabilities. This is the baseline.
+//   - logprobs: the same with log-probabilities, which shows how much of the cost is the server's own.
+//   - audited: the server behind a whole cluster, over HTTPS.
+//
+// The requests have seeds, so all sides must give the same tokens. Each side has its own process of the server, or it
+// would find the others' prompts in the cache. Only one side is under load at a time. They take turns of a few
+// seconds, because a machine's speed can drift by more than the audit costs.
 //
 // Read llama.go first. client.go sends the requests, and report.go adds up the results.
 package llama
@@ -18,12 +21,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tapseal/tapseal/internal/accord"
-	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/bench"
 	"github.com/tapseal/tapseal/lab/cluster"
@@ -42,129 +44,130 @@ type Config struct {
 	// checkers'.
 	Serve, Replay string
 
-	Rounds   int           // in each, both sides have one turn
+	Turns    int           // for each side, at saturation and at each of the loads
 	Tokens   int           // in each answer
 	Clients  int           // that saturate the server; there should be more than it has slots
 	Requests int           // that they send in a turn
-	Loads    []float64     // the open-loop rates, as shares of the direct side's throughput in the first round
-	Duration time.Duration // of each open-loop rate in a turn
+	Loads    []float64     // the open-loop rates, as shares of the direct side's throughput
+	Duration time.Duration // of an open-loop turn
 	Seed     uint64
 	Log      io.Writer
 }
 
-// A turn is what one side did in one round.
-type turn struct {
+// A side is one way to use a server, and what has been measured of it.
+type side struct {
+	name   string
+	server *cluster.Process
+	client *client
+
 	saturated []answer
 	elapsed   time.Duration // for those answers
 	engineCPU time.Duration // likewise
 	paced     [][]answer    // for each of Config.Loads
-	audit     bench.Audit   // on the audited side
 }
-
-type round struct{ direct, audited *turn }
 
 type measurement struct {
 	Config
-	dir      string  // for the servers' logs
-	capacity float64 // requests a second, as the first turn found it
+	dir                       string // for the servers' logs
+	servers                   []*cluster.Process
+	direct, logprobs, audited side
 }
 
-// Run measures both sides, and writes the results to the log. Its error wraps [bench.ErrUnsound] if a request
-// failed, the sides gave different answers, or a verdict was not a match.
-func Run(ctx context.Context, c Config) error {
-	dir, err := os.MkdirTemp(c.Cluster.Dir, "tapseal-bench-")
+func (m *measurement) sides() []*side { return []*side{&m.direct, &m.logprobs, &m.audited} }
+
+// Run measures the sides, and writes the results to the log. Its error wraps [bench.ErrUnsound] if a request failed,
+// the sides gave different answers, or a verdict was not a match.
+func Run(ctx context.Context, config Config) error {
+	dir, err := os.MkdirTemp(config.Cluster.Dir, "tapseal-bench-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	m := &measurement{Config: c, dir: dir}
-	var rounds []round
-	for i := range c.Rounds {
-		var r round
-		turns := [2]**turn{&r.direct, &r.audited}
-		for j := range turns {
-			side := (i + j) % 2 // the sides alternate in going first, which cancels a steady drift of the machine's speed
-			*turns[side], err = m.takeTurn(ctx, c.Seed+uint64(i), side == 1)
+	m := &measurement{Config: config, dir: dir}
+	defer func() {
+		for _, server := range m.servers {
+			server.Stop()
+		}
+	}()
+	var urls []string
+	for _, command := range []string{m.Serve, m.Serve, m.Serve, m.Replay} {
+		server, url, err := m.startServer(ctx, command)
+		if err != nil {
+			return err
+		}
+		m.servers, urls = append(m.servers, server), append(urls, url)
+	}
+	c, err := m.Cluster.Start(ctx, "--https", "--engine="+model+"="+urls[2], "--replay-engine="+model+"="+urls[3])
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	customer, err := newAuditedClient(c)
+	if err != nil {
+		return err
+	}
+	m.direct = side{name: "direct", server: m.servers[0], client: newDirectClient(urls[0], sameSamplers)}
+	m.logprobs = side{name: "logprobs", server: m.servers[1], client: newDirectClient(urls[1], sameSamplers+withLogprobs)}
+	m.audited = side{name: "audited", server: m.servers[2], client: customer}
+
+	if err := m.measure(ctx); err != nil {
+		return err
+	}
+	audit, err := c.Audit(ctx)
+	if err := errors.Join(err, c.CheckNoneEnded(), m.logprobs.checkSame(&m.direct), m.audited.checkSame(&m.direct)); err != nil {
+		return err
+	}
+	m.report(audit)
+	return nil
+}
+
+// measure warms the servers up, saturates them, and then sends them each open-loop rate.
+func (m *measurement) measure(ctx context.Context) error {
+	source := &requestSource{Rand: rand.New(rand.NewPCG(m.Seed, 0)), tokens: m.Tokens}
+	warmup := source.take(m.Clients)
+	for _, s := range m.sides() {
+		s.paced = make([][]answer, len(m.Loads))
+		if _, err := s.client.saturate(ctx, warmup, m.Clients); err != nil {
+			return err
+		}
+	}
+
+	for turn := range m.Turns {
+		requests := source.take(m.Requests)
+		for _, s := range m.order(turn) {
+			start, cpuBefore := time.Now(), cpuTime(s.server)
+			answers, err := s.client.saturate(ctx, requests, m.Clients)
 			if err != nil {
 				return err
 			}
+			s.elapsed += time.Since(start)
+			s.engineCPU += cpuTime(s.server) - cpuBefore
+			s.saturated = append(s.saturated, answers...)
 		}
-		if err := r.checkSameAnswers(); err != nil {
-			return err
-		}
-		m.report(fmt.Sprint("round ", i+1), r)
-		rounds = append(rounds, r)
 	}
-	if len(rounds) > 1 {
-		m.report("all rounds", rounds...)
+
+	for i, load := range m.Loads {
+		for turn := range m.Turns {
+			requests := source.poisson(load*m.direct.requestRate(), m.Duration)
+			for _, s := range m.order(turn) {
+				answers, err := s.client.pace(ctx, requests)
+				if err != nil {
+					return err
+				}
+				s.paced[i] = append(s.paced[i], answers...)
+			}
+		}
 	}
 	return nil
 }
 
-// takeTurn starts a server, with a cluster in front of it if the side is the audited one, and measures it.
-func (m *measurement) takeTurn(ctx context.Context, seed uint64, audited bool) (*turn, error) {
-	server, url, err := m.startServer(ctx, m.Serve)
-	if err != nil {
-		return nil, err
+// order returns the sides in the order in which they take a turn. Reversing it each time cancels a steady drift.
+func (m *measurement) order(turn int) []*side {
+	sides := m.sides()
+	if turn%2 == 1 {
+		slices.Reverse(sides)
 	}
-	defer server.Stop()
-	if !audited {
-		return m.measure(ctx, newClient([]string{url}, nil, nil), server, seed)
-	}
-
-	replayer, replayURL, err := m.startServer(ctx, m.Replay)
-	if err != nil {
-		return nil, err
-	}
-	defer replayer.Stop()
-	c, err := m.Cluster.Start(ctx, "--https", "--engine="+model+"="+url, "--replay-engine="+model+"="+replayURL)
-	if err != nil {
-		return nil, err
-	}
-	defer c.Close()
-	terms, err := accord.Load(c.Dir.Accord())
-	if err != nil {
-		return nil, err
-	}
-	trust, err := cluster.ClientTLS(c.Dir)
-	if err != nil {
-		return nil, err
-	}
-	t, err := m.measure(ctx, newClient(c.Links, trust, openai.NewVerifier(terms)), server, seed)
-	if err != nil {
-		return nil, err
-	}
-	t.audit, err = c.Audit(ctx)
-	return t, errors.Join(err, c.CheckNoneEnded())
-}
-
-// measure warms a server up, saturates it, and then sends it each open-loop rate. The seed decides every request,
-// and when it is due.
-func (m *measurement) measure(ctx context.Context, c *client, server *cluster.Process, seed uint64) (t *turn, err error) {
-	defer c.http.CloseIdleConnections()
-	source := &requestSource{Rand: rand.New(rand.NewPCG(seed, 0)), tokens: m.Tokens}
-	if _, err := c.saturate(ctx, source.take(2*m.Clients), m.Clients); err != nil {
-		return nil, err
-	}
-
-	t = new(turn)
-	start, cpuBefore := time.Now(), cpuTime(server)
-	if t.saturated, err = c.saturate(ctx, source.take(m.Requests), m.Clients); err != nil {
-		return nil, err
-	}
-	t.elapsed, t.engineCPU = time.Since(start), cpuTime(server)-cpuBefore
-	if m.capacity == 0 {
-		m.capacity = float64(m.Requests) / t.elapsed.Seconds()
-	}
-
-	for _, load := range m.Loads {
-		answers, err := c.pace(ctx, source.poisson(load*m.capacity, m.Duration))
-		if err != nil {
-			return nil, err
-		}
-		t.paced = append(t.paced, answers)
-	}
-	return t, nil
+	return sides
 }
 
 // startServer runs a command with a free port in $PORT, and waits until a server is ready there.
