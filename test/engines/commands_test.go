@@ -83,3 +83,11 @@ func TestTheDemoRunsOnARealEngine(t *testing.T) {
 	}
 	wantResult(t, harness.Result{Stdout: string(out)}, 0, "answers from wordnet", "PASSED", "CAUGHT")
 }
+
+func TestEngineBenchGetsTheSameAnswersWithAndWithoutTheAudit(t *testing.T) {
+	newCluster(t) // only to wait for a turn
+	server := fmt.Sprintf("'%s/serve.sh' '%s' $PORT 4", filepath.Dir(enginetest.Weights()), enginetest.Dir(t))
+	got := harness.Run(t, "engine", "bench", "--serve", server, "--replay", server, "--seed=1",
+		"--turns=2", "--clients=4", "--requests=4", "--tokens=8", "--load=0.25", "--duration=100ms", "--", "--taps=1", "--epoch=2s", "--samples=2")
+	wantResult(t, got, 0, "the same on all sides", "all matches", "the audit takes", "ms at p99")
+}
