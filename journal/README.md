@@ -44,6 +44,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | **Auditing** | | |
 | [sealing](sealing.md) | What is an epoch, if clocks cannot be trusted? | A cut across the lanes |
 | [lying-replica](lying-replica.md) | What does an even number of replicas buy? | An honest replica in every overlap, so that signed reports are enough and no Byzantine consensus is needed |
+| [attacking-as-a-replica](attacking-as-a-replica.md) | What can one liar still do after the seal? | Signatures stop it from forging, but not from erasing; six holes were closed, and four attacks still work |
 | [witnesses](witnesses.md) | How can outsiders see that the past has not changed? | One tree of epoch roots, whose compact range is in each seal, cosigned by stock witnesses |
 | [rules](rules.md) | How can a reader check the deadline and sealing rules? | They do no I/O, and commented scenarios run against them |
 | [draw](draw.md) | Who picks the samples? | The office's VRF, half by request and half by byte |
@@ -55,6 +56,7 @@ A figure here is as it was when the decision was made, often on a busy machine, 
 | [stand-in](stand-in.md) | What does the stand-in commit, and how does it call tools and follow schemas? | One byte a token, with only the depth class left free; a script that is made before the first token |
 | [batch-invariance](batch-invariance.md) | And on a server that is not ours? | Require that its bits do not depend on the batch, which costs a third of its throughput |
 | [engine-soak](engine-soak.md) | Can a client or a failing engine get an honest operator accused? | Not in any run. But two kinds of schema hung llama.cpp, and are now rejected |
+| [engine-cost](engine-cost.md) | What does the audit cost such a server? | About 11% of its throughput on a tiny model, nearly all for log-probabilities, which misses the target of 10% |
 | [joint-openings](joint-openings.md) | What if every sample falls in one 8 MB request? | One blob and one replay answer them all, and every queue of openings is bounded in bytes |
 | [verdict-rule](verdict-rule.md) | How do checkers agree without conferring? | A vote is a pure function |
 | [lazy-checkers](lazy-checkers.md) | What key do replayers hold, and who notices a checker that does not replay? | One derived from the checker's; each vote has a tag that the other two votes can check |
