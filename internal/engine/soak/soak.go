@@ -8,7 +8,7 @@ package soak
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -115,7 +115,7 @@ func Run(ctx context.Context, c Config) (Report, error) {
 			r := &report[i]
 			r.Number, r.Case = i, NewCase(c.Model, c.Seed, i)
 			x := &link.Exchange{Number: uint64(i + 1), Date: link.DateOf(time.Now()), Request: r.Case.Request, Authorization: c.Serve.Authorization()}
-			rand.Read(x.TextSalt[:])
+			x.TextSalt = sha256.Sum256(fmt.Append(nil, c.Seed, i)) // it seeds a case that has no seed, so a soak can be repeated
 			answer, extents := serve(ctx, pool, x, r.Case.CutAfter)
 			answered <- func() { r.Outcome, r.Detail = judge(ctx, c.Replay.Replayer(c.Model), r.Case, x, answer, extents) }
 			return nil
