@@ -28,7 +28,7 @@ import (
 // A tap that dies may take with it an opening that it had not yet mentioned. So when a tap that was offering a draw
 // starts afresh, the count goes back by the time that the vaults need to hand that opening in again.
 //
-// Time counts once, however many taps stand by. Nothing is stored, so a replica that restarts counts from zero.
+// Time counts once, however many taps stand by. No time is stored, so a replica that restarts counts from zero.
 
 // longestStep is the most that one call adds to the silence. If the tap or the replica pauses briefly, the next call may
 // still count as prompt. This limit keeps most of such a pause from being held against the vaults.
@@ -42,14 +42,43 @@ const handInAgain = 5 * time.Second
 // it is safe for concurrent use. Its methods take the time from a monotonic clock of the replica's.
 //
 // It also tells the taps which challenges are revealed, and the vaults prune by what the taps learn. Any replica can write
-// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has.
+// to the ledger, so the stopwatch believes only reveals that verify, and never forgets one that has: see [Revealed].
 type Stopwatch struct {
-	revision uint64 // the ledger's reveals have been read up to here; owned by the caller of Follow
+	revision uint64   // the ledger's reveals have been read up to here; owned by the caller of Follow
+	recalled Revealed // what an earlier process had seen; likewise
 
 	mu      sync.Mutex
 	settled uint64              // every challenge up to this epoch has had a valid reveal
 	epochs  map[uint64]*silence // the drawn epochs after settled; only Follow changes the map
 	taps    map[string]standbyCall
+}
+
+// Revealed says which challenges a replica has seen a valid reveal for. The replica must save this on its own disk before
+// it tells a tap, because a liar can erase the reveals in the ledger. If it forgot them in a restart, it would sign
+// lapses for openings that the vaults have since pruned.
+type Revealed struct {
+	Settled uint64            // all the challenges up to this epoch
+	Later   map[uint64][]byte // and, for each later epoch, those in this audit.ChallengeSet
+}
+
+// Recall gives a new stopwatch what [Stopwatch.Revealed] returned before a restart. Call it before Follow.
+func (w *Stopwatch) Recall(r Revealed) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.settled, w.recalled = r.Settled, r
+}
+
+// Revealed returns what the stopwatch has seen or recalled. Only the caller of Follow may call it.
+func (w *Stopwatch) Revealed() Revealed {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	r := Revealed{w.settled, map[uint64][]byte{}}
+	maps.Copy(r.Later, w.recalled.Later)
+	for epoch, silence := range w.epochs {
+		r.Later[epoch] = slices.Clone(silence.revealed)
+	}
+	maps.DeleteFunc(r.Later, func(epoch uint64, set []byte) bool { return epoch <= r.Settled || len(set) == 0 })
+	return r
 }
 
 // A silence is the count for one epoch.
@@ -59,6 +88,16 @@ type silence struct {
 
 	challenges, unrevealed int
 	revealed               audit.ChallengeSet
+}
+
+func newSilence(challenges int, revealed audit.ChallengeSet) *silence {
+	s := &silence{challenges: challenges, revealed: slices.Clone(revealed)}
+	for index := range uint32(challenges) {
+		if !revealed.Has(index) {
+			s.unrevealed++
+		}
+	}
+	return s
 }
 
 // A standbyCall is a tap's latest call.
@@ -85,7 +124,7 @@ func (w *Stopwatch) Follow(s State, proved uint64) error {
 			return err
 		}
 		n := seal.SampleCount(s.Accord)
-		drawn[epoch] = &silence{challenges: n, unrevealed: n}
+		drawn[epoch] = newSilence(n, w.recalled.Later[epoch])
 	}
 	var valid []*audit.Reveal
 	for e := range s.View.Since(w.revision) {
@@ -128,9 +167,8 @@ func (w *Stopwatch) noteReveal(r *audit.Reveal) {
 }
 
 // StandBy takes a tap's call. st is the tap's verified statement, or the zero value if it offers no draw. nonce must be
-// random. The caller sends it to the tap, together with the results: whether the call was prompt, the last settled epoch,
-// and, for each later epoch, the challenges that have a reveal.
-func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool, settled uint64, revealed map[uint64][]byte) {
+// random. The caller sends it to the tap, together with the result, which is whether the call was prompt.
+func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, nonce audit.Hash) (prompt bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.taps == nil {
@@ -141,9 +179,7 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 	prompt = called && now-last.at <= audit.StandbyWithin && (st.Nonce == last.nonce || st == audit.Standby{})
 	afresh := st.Nonce == audit.Hash{} // The tap has restarted, or has lost touch with a majority.
 
-	revealed = map[uint64][]byte{}
 	for epoch, silence := range w.epochs {
-		revealed[epoch] = slices.Clone(silence.revealed)
 		if last.standby.Offers(epoch) && afresh {
 			silence.length = max(0, silence.length-handInAgain)
 		}
@@ -152,7 +188,7 @@ func (w *Stopwatch) StandBy(now time.Duration, tap string, st audit.Standby, non
 			silence.countedUntil = max(now, silence.countedUntil)
 		}
 	}
-	return prompt, w.settled, revealed
+	return prompt
 }
 
 // openingWaits reports whether some tap has lately held an unrecorded opening of the given epoch or an earlier one.

@@ -1,0 +1,220 @@
+// Package llama measures what the audit costs in front of llama-server. It sends the same requests to three sides:
+//
+//   - direct: the server alone, in cleartext and without log-probabilities. This is the baseline.
+//   - logprobs: the same with log-probabilities, which shows how much of the cost is the server's own.
+//   - audited: the server behind a whole cluster, over HTTPS.
+//
+// The requests have seeds, so all sides must give the same tokens. Each side has its own process of the server, or it
+// would find the others' prompts in the cache. Only one side is under load at a time. They take turns of a few
+// seconds, because a machine's speed can drift by more than the audit costs.
+//
+// Read llama.go first. client.go sends the requests, and report.go adds up the results.
+package llama
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/lab/bench"
+	"github.com/tapseal/tapseal/lab/cluster"
+)
+
+// model is the name under which the cluster declares the server's model.
+const model = "measured"
+
+// startTimeout is how long a server may take to load its model.
+const startTimeout = 5 * time.Minute
+
+// A Config describes a measurement.
+type Config struct {
+	Cluster bench.Setup
+	// Serve and Replay are shell commands that run a llama-server on 127.0.0.1:$PORT: the one to measure, and the
+	// checkers'.
+	Serve, Replay string
+
+	Turns    int           // for each side, at saturation and at each of the loads
+	Tokens   int           // in each answer
+	Clients  int           // that saturate the server; there should be more than it has slots
+	Requests int           // that they send in a turn
+	Loads    []float64     // the open-loop rates, as shares of the direct side's throughput
+	Duration time.Duration // of an open-loop turn
+	Seed     uint64
+	Log      io.Writer
+}
+
+// A side is one way to use a server, and what has been measured of it.
+type side struct {
+	name   string
+	server *cluster.Process
+	client *client
+
+	saturated []answer
+	elapsed   time.Duration // for those answers
+	engineCPU time.Duration // likewise
+	paced     [][]answer    // for each of Config.Loads
+}
+
+type measurement struct {
+	Config
+	dir                       string // for the servers' logs
+	servers                   []*cluster.Process
+	direct, logprobs, audited side
+}
+
+func (m *measurement) sides() []*side { return []*side{&m.direct, &m.logprobs, &m.audited} }
+
+// Run measures the sides, and writes the results to the log. Its error wraps [bench.ErrUnsound] if a request failed,
+// the sides gave different answers, or a verdict was not a match.
+func Run(ctx context.Context, config Config) error {
+	dir, err := os.MkdirTemp(config.Cluster.Dir, "tapseal-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	m := &measurement{Config: config, dir: dir}
+	defer func() {
+		for _, server := range m.servers {
+			server.Stop()
+		}
+	}()
+	var urls []string
+	for _, command := range []string{m.Serve, m.Serve, m.Serve, m.Replay} {
+		server, url, err := m.startServer(ctx, command)
+		if err != nil {
+			return err
+		}
+		m.servers, urls = append(m.servers, server), append(urls, url)
+	}
+	c, err := m.Cluster.Start(ctx, "--https", "--engine="+model+"="+urls[2], "--replay-engine="+model+"="+urls[3])
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	customer, err := newAuditedClient(c)
+	if err != nil {
+		return err
+	}
+	m.direct = side{name: "direct", server: m.servers[0], client: newDirectClient(urls[0], sameSamplers)}
+	m.logprobs = side{name: "logprobs", server: m.servers[1], client: newDirectClient(urls[1], sameSamplers+withLogprobs)}
+	m.audited = side{name: "audited", server: m.servers[2], client: customer}
+
+	if err := m.measure(ctx); err != nil {
+		return err
+	}
+	audit, err := c.Audit(ctx)
+	if err := errors.Join(err, c.CheckNoneEnded(), m.logprobs.checkSame(&m.direct), m.audited.checkSame(&m.direct)); err != nil {
+		return err
+	}
+	m.report(audit)
+	return nil
+}
+
+// measure warms the servers up, saturates them, and then sends them each open-loop rate.
+func (m *measurement) measure(ctx context.Context) error {
+	source := &requestSource{Rand: rand.New(rand.NewPCG(m.Seed, 0)), tokens: m.Tokens}
+	warmup := source.take(m.Clients)
+	for _, s := range m.sides() {
+		s.paced = make([][]answer, len(m.Loads))
+		if _, err := s.client.saturate(ctx, warmup, m.Clients); err != nil {
+			return err
+		}
+	}
+
+	for turn := range m.Turns {
+		requests := source.take(m.Requests)
+		for _, s := range m.order(turn) {
+			start, cpuBefore := time.Now(), cpuTime(s.server)
+			answers, err := s.client.saturate(ctx, requests, m.Clients)
+			if err != nil {
+				return err
+			}
+			s.elapsed += time.Since(start)
+			s.engineCPU += cpuTime(s.server) - cpuBefore
+			s.saturated = append(s.saturated, answers...)
+		}
+	}
+
+	for i, load := range m.Loads {
+		for turn := range m.Turns {
+			requests := source.poisson(load*m.direct.requestRate(), m.Duration)
+			for _, s := range m.order(turn) {
+				answers, err := s.client.pace(ctx, requests)
+				if err != nil {
+					return err
+				}
+				s.paced[i] = append(s.paced[i], answers...)
+			}
+		}
+	}
+	return nil
+}
+
+// order returns the sides in the order in which they take a turn. Reversing it each time cancels a steady drift.
+func (m *measurement) order(turn int) []*side {
+	sides := m.sides()
+	if turn%2 == 1 {
+		slices.Reverse(sides)
+	}
+	return sides
+}
+
+// startServer runs a command with a free port in $PORT, and waits until a server is ready there.
+func (m *measurement) startServer(ctx context.Context, command string) (_ *cluster.Process, url string, err error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, "", err
+	}
+	listener.Close()
+	port := listener.Addr().(*net.TCPAddr).Port
+	url, log := fmt.Sprint("http://127.0.0.1:", port), filepath.Join(m.dir, fmt.Sprint(port, ".log"))
+	server, err := cluster.StartProcess([]string{"sh", "-c", fmt.Sprintf("export PORT=%d; exec %s", port, command)}, log)
+	if err != nil {
+		return nil, "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for !healthy(url) {
+		sleep.For(ctx, 50*time.Millisecond)
+		select {
+		case <-server.Done():
+		case <-ctx.Done():
+		default:
+			continue
+		}
+		server.Stop()
+		return nil, "", fmt.Errorf("%q must run a llama-server on 127.0.0.1:$PORT, but none became ready: %s", command, cluster.LogTail(log, 3))
+	}
+	return server, url, nil
+}
+
+func healthy(url string) bool {
+	client := http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Get(url + "/health")
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// cpuTime returns the user and system time of a process, or 0 if it has ended.
+func cpuTime(p *cluster.Process) time.Duration {
+	process, err := procfs.NewProc(p.PID())
+	if err != nil {
+		return 0
+	}
+	stat, _ := process.Stat() // zero after an error
+	return time.Duration(stat.CPUTime() * float64(time.Second))
+}
