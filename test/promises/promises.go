@@ -50,6 +50,7 @@ type Config struct {
 
 	Relays bool // the storms also strike the openings' path through the taps
 
+	Volume      int  // requests an epoch that the accord declares, if not 0
 	Samples     int  // an epoch
 	SpareVaults bool // vaults are only ever slowed, so no deadline is too short to be promised
 }
@@ -174,6 +175,9 @@ func start(c Config, stop func()) (*run, error) {
 	flags := []string{
 		"--epoch=2s", fmt.Sprint("--samples=", c.Samples), "--pace=100", fmt.Sprint("--deadline=", c.Deadline), fmt.Sprint("--receipt-window=", receiptWindow),
 		fmt.Sprint("--policy=silence=", silence), fmt.Sprint("--policy=grace=", grace), "--policy=probe=1s", "--node-flag=gateway=--drain=1s", "--node-flag=tap=--drain=1s",
+	}
+	if c.Volume > 0 {
+		flags = append(flags, fmt.Sprint("--volume-requests=", c.Volume), fmt.Sprint("--volume-bytes=", c.Volume<<12), fmt.Sprint("--max-samples=", 3*c.Samples))
 	}
 	if c.Cheat {
 		flags = append(flags, "--cheat=lying-checker=0.3", "--node-flag=gateway-4=--cheat=other-model=1", "--node-flag=gateway-5=--cheat=other-model=1")

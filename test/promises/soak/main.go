@@ -38,6 +38,7 @@ var flags struct {
 	Timeout     time.Duration `default:"5m" help:"How long to wait for progress once faults have stopped."`
 	Deadline    time.Duration `default:"2m" help:"The reveal deadline. Unless the vaults are spared it must outlast a storm, or an honest operator may miss it."`
 	Samples     int           `default:"20" help:"Samples in each epoch of two seconds."`
+	Volume      int           `help:"Declare so many requests an epoch, of 4 KiB each. Samples then grow with the traffic, and taps refuse what is beyond three times that."`
 	SpareVaults bool          `help:"Faults only slow the vaults, and never stop them or cut them off. Give a short --deadline too."`
 	Until       []string      `placeholder:"PROMISE" help:"Stop at the first violation of one of these."`
 	Dir         string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
@@ -74,7 +75,7 @@ func soak() (violations int, err error) {
 	violations, err = promises.Run(promises.Config{
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
-		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy, Relays: flags.Relays,
+		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy, Relays: flags.Relays, Volume: flags.Volume,
 	})
 	return violations, err
 }
