@@ -116,7 +116,14 @@ func (s *Summary) body(c *canon.Coder) {
 	s.Root.code(c)
 	s.Previous.code(c)
 	s.Earlier.code(c)
-	canon.List(c, &s.Cosignatures, codeSigned)
+	// Summaries are kept for ever, so a cosignature's body is left out. It follows from the fields above.
+	canon.List(c, &s.Cosignatures, func(co *Cosignature, c *canon.Coder) {
+		c.Name(&co.Signer)
+		c.Fixed(co.Signature[:])
+		if c.Reading() {
+			co.Epoch, co.LogRoot = s.Epoch, s.LogRoot()
+		}
+	})
 	codeTime(c, &s.Time)
 	codeDuration(c, &s.Length)
 	s.Totals.code(c)
