@@ -42,6 +42,10 @@ challenge is set aside. An honest operator's samples cost nothing extra.
 The first rule that we considered for a tap's readiness was "every declared model is attested". A load balancer would then have dropped every tap when one bad model was added,
 which is the attack again in another form. A tap is now ready once the accord's *first* models have been attested, and stays ready while it admits any model.
 
+Waiting jobs first woke twice a second to see whether their profile was still offered, and thereby lost their place in the queue. Against a cheating operator every sample
+is replayed twice, and the demo's one replay engine could not keep up with the probes. With no order, some challenge of an old epoch was always left waiting, and the demo ran
+for more than eleven minutes. Jobs are now taken in the order in which they came, and the demo gives each checker an engine.
+
 ## What it costs
 
 A new cluster serves nothing until all three checkers and a replayer for each have run once. One checker can keep a new model from ever being served.

@@ -101,23 +101,37 @@ func (p *pool) server() *rpc.Server {
 func (p *pool) replay(ctx context.Context, j *link.Job, confirm bool) (result, error) {
 	buf := make([]byte, 0, len(j.Exchange.Prompt)+len(j.Metadata)+1024)
 	o := offer{job: &checkerpb.Job{Data: canon.Append(buf, j.Code), Confirm: confirm}, answer: make(chan *checkerpb.Report, 1)}
-	for taken := false; !taken; {
-		if p.lacks(j.Profile) {
-			return result{}, errLacking
-		}
-		select {
-		case p.queue(j.Profile).offers <- o:
-			taken = true
-		case <-time.After(heartbeatInterval):
-		case <-ctx.Done():
-			return result{}, ctx.Err()
-		}
+	if err := p.hand(ctx, j.Profile, o); err != nil {
+		return result{}, err
 	}
 	select {
 	case report := <-o.answer:
 		return parseReport(report, len(j.Extents))
 	case <-ctx.Done():
 		return result{}, ctx.Err()
+	}
+}
+
+// hand gives an offer to the profile's next free slot. Offers are taken in the order in which they came, so a backlog
+// that keeps growing cannot hold up an old epoch for ever. To keep its place in the channel's queue, hand waits in a
+// single send, and leaves it to a timer to notice that the replayers lack the profile.
+func (p *pool) hand(ctx context.Context, profile audit.Hash, o offer) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var watch func()
+	watch = func() {
+		if p.lacks(profile) {
+			giveUp(errLacking)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(heartbeatInterval, watch)
+		}
+	}
+	watch()
+	select {
+	case p.queue(profile).offers <- o:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }
 

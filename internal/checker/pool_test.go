@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/internal/node/nodetest"
 	"github.com/tapseal/tapseal/link"
@@ -165,6 +166,26 @@ func TestEveryReplayerThatJoinsTakesWork(t *testing.T) {
 	close(finish)
 	for _, done := range jobs {
 		b.await("a replay", done, nil)
+	}
+}
+
+// Otherwise, while samples come faster than they are replayed, some old one would always be left waiting.
+func TestJobsAreTakenInTheOrderInWhichTheyCame(t *testing.T) {
+	t.Parallel()
+	b := newBench(t)
+	const jobs = 4
+	p := b.pool()
+	for number := range byte(jobs) {
+		b.start(p, number)
+		time.Sleep(heartbeatInterval * 2 / 3) // so that the first jobs wait for longer than the pool's timer
+	}
+	q := p.queue(nano.Digest())
+	for want := range uint64(jobs) {
+		var j link.Job
+		o := <-q.offers
+		if err := canon.Decode(o.job.Data, j.Code); err != nil || j.Exchange.Number != want {
+			t.Fatalf("job %d was taken in place %d: %v", j.Exchange.Number, want, err)
+		}
 	}
 }
 

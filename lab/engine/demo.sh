@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
-# Runs "tapseal demo" on three llama-servers: the operator's, the checkers', and one with quantised weights that
+# Runs "tapseal demo" on five llama-servers: the operator's, one for each checker, and one with quantised weights that
 # the operator later cheats with. It stops them all when it ends.
 #
 #   lab/engine/demo.sh DIR [more flags of tapseal demo]
 #
-# DIR is where install.sh built the server. The servers listen on $PORT (default 8081) and the two ports after it.
+# DIR is where install.sh built the server. The servers listen on $PORT (default 8081) and the four ports after it.
 set -euo pipefail
 dir=$(cd "${1:?usage: demo.sh DIR}" && pwd)
 shift
 cd "$(dirname "$0")/../.."
 operator=${PORT:-8081}
-checkers=$((operator + 1)) cheat=$((operator + 2))
+cheat=$((operator + 4))
 work=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 
@@ -27,8 +27,11 @@ serve() {
 go build -o "$work/tapseal" ./cmd/tapseal
 "$dir/build/bin/llama-quantize" lab/engine/wordnet-f16.gguf "$work/quantised.gguf" Q8_0 >/dev/null 2>&1
 serve "$operator" 16
-serve "$checkers" 4
+replay=()
+for port in $((operator + 1)) $((operator + 2)) $((operator + 3)); do
+  serve "$port" 4
+  replay+=(--replay-engine "wordnet=http://127.0.0.1:$port")
+done
 serve "$cheat" 16 --model "$work/quantised.gguf"
 
-"$work/tapseal" demo --engine "wordnet=http://127.0.0.1:$operator" --replay-engine "wordnet=http://127.0.0.1:$checkers" \
-  --cheat-engine "http://127.0.0.1:$cheat" "$@"
+"$work/tapseal" demo --engine "wordnet=http://127.0.0.1:$operator" "${replay[@]}" --cheat-engine "http://127.0.0.1:$cheat" "$@"

@@ -76,7 +76,7 @@ func TestTheDemoRunsOnARealEngine(t *testing.T) {
 	longtest.Only(t)
 	newCluster(t) // only to wait for a turn
 	demo := exec.Command("../../lab/engine/demo.sh", enginetest.Dir(t))
-	demo.Env = append(os.Environ(), fmt.Sprint("PORT=", 9100+3*rand.IntN(250))) // above those of enginetest
+	demo.Env = append(os.Environ(), fmt.Sprint("PORT=", 9100+5*rand.IntN(150))) // above those of enginetest
 	out, err := demo.CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v:\n%s", err, out)
