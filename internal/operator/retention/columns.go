@@ -13,7 +13,7 @@ import (
 // pieces. At a real model's pace a piece is one token, and its other fields are larger than its text. They compress
 // well only if similar values are adjacent.
 const (
-	headsColumn    = iota // for each piece: the difference in exchange number, flags, two lengths, and any usage or origin
+	headsColumn    = iota // for each piece: the difference in exchange number, its shape, and any usage or origin
 	textColumn            // the text of all the pieces
 	metadataColumn        // the metadata of all the pieces
 	hashesColumn          // profiles' digests and saved transcripts
@@ -83,8 +83,7 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 		}
 	}
 	heads := binary.AppendUvarint(e.columns[headsColumn], zigzag(p.Exchange-e.exchange))
-	heads = binary.AppendUvarint(append(heads, flags), uint64(len(p.Text)))
-	heads = binary.AppendUvarint(heads, uint64(len(p.Metadata)))
+	heads = shape{flags, uint64(len(p.Text)), uint64(len(p.Metadata))}.append(heads)
 	if p.Finish.Complete() {
 		for _, count := range [...]uint32{p.Usage.Prompt, p.Usage.Completion, p.Usage.Reasoning} {
 			heads = binary.AppendUvarint(heads, uint64(count))
@@ -100,6 +99,36 @@ func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	e.columns[headsColumn], e.columns[hashesColumn] = heads, hashes
 	e.columns[textColumn] = append(e.columns[textColumn], p.Text...)
 	e.columns[metadataColumn] = append(e.columns[metadataColumn], p.Metadata...)
+}
+
+// A shape is a piece's flags and the lengths of its text and metadata.
+//
+// At a real model's pace nearly every piece is a few bytes with no flags, and a quiet link's frames are too small to
+// compress well. So such a shape takes one byte: it is a number whose low three bits are the length of the metadata,
+// and whose other bits are the length of the text. If the low bits are 0, the flags and that length follow in full.
+type shape struct {
+	flags          byte
+	text, metadata uint64
+}
+
+const shortMetadataBits = 3
+
+func (s shape) append(b []byte) []byte {
+	if s.flags == 0 && 0 < s.metadata && s.metadata < 1<<shortMetadataBits {
+		return binary.AppendUvarint(b, s.text<<shortMetadataBits|s.metadata)
+	}
+	b = binary.AppendUvarint(b, s.text<<shortMetadataBits)
+	return binary.AppendUvarint(append(b, s.flags), s.metadata)
+}
+
+func readShape(c *shard.Cursor) shape {
+	n := c.Number()
+	s := shape{text: n >> shortMetadataBits, metadata: n % (1 << shortMetadataBits)}
+	if s.metadata == 0 {
+		s.flags = c.Byte()
+		s.metadata = c.Number()
+	}
+	return s
 }
 
 // zigzag maps a difference, which may have wrapped below zero, to a number that is small if the difference is
@@ -141,8 +170,9 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 	)
 	for len(heads.Rest) > 0 {
 		exchange += unzigzag(heads.Number())
-		flags, want := heads.Byte(), wanted(exchange)
-		text, metadata := c[textColumn].Take(heads.Number()), c[metadataColumn].Take(heads.Number())
+		s := readShape(heads)
+		flags, want := s.flags, wanted(exchange)
+		text, metadata := c[textColumn].Take(s.text), c[metadataColumn].Take(s.metadata)
 		if !want && flags == 0 {
 			continue // An unwanted piece with no flags has nothing more to skip. At a real model's pace, most are like that.
 		}
