@@ -33,7 +33,7 @@ Version 1 hashed the model's state only into the last piece. Samples by byte, wh
 |---|---|
 | The whole running hash in every piece | 32 random bytes. The vaults must keep them, since opening one piece needs the leaves of all the others in its frame |
 | The hash at tokens 1, 2, 4, 8 and so on | Almost nothing, but up to half of a prefix is not covered |
-| **A few bits of the running hash for each token** | One byte for the stand-in, of which six bits are hash. Once the state is wrong, each further token exposes it with odds of 63 in 64 |
+| **A few bits of the running hash for each token** | One byte for the stand-in, of which six bits are hash for the first four tokens, and two after that. Once the state is wrong, each further token exposes it with odds of at least 3 in 4 |
 
 The operator says how much metadata goes with a prefix, so it could have said "none". A replay therefore insists on the metadata of all but the prefix's last piece.
 Our first idea was to demand that a prefix end exactly where a piece of the replay ends. That would accuse an honest operator whose engine merges deltas when its reader is slow,

@@ -9,7 +9,7 @@ Two bits are the depth class, which is all that the arithmetic takes from the ba
 
 - Changing any byte of a matching answer's metadata, to any other value, makes it a mismatch. That leaves the class: three choices, or 1.58 bits a token, and 6.5 KB in the longest answer where there were 28.
   Only a batch-invariant model could have none, and the stand-in is meant to have a GPU's problem.
-- With every weight scaled by 1.0001, 91 of 100 answers of ten tokens kept their text. Cut short, so without a final hash, all 91 were caught by the six bits.
+- With every weight scaled by 1.0001, 91 of 100 answers of ten tokens kept their text. Cut short, so without a final hash, all 91 were caught by the six bits. (Tokens after the fourth [now have two](format.md#what-we-got-wrong).)
 - The old checksum added a head's logits as floats, where a small change can be rounded away. The new one adds their bits.
 
 ## Tools and schemas: a script, made before the first token

@@ -15,11 +15,22 @@ import (
 // hash of the logits. A complete answer ends with the 32 bytes of the state's hash. So the operator chooses
 // nothing but the class, and each choice changes the arithmetic that it must then do.
 
-const hashBits = 6
+const (
+	hashBits = 6
 
-// metadata returns a token's byte of metadata, given the running hash of the logits.
-func (c depthClass) metadata(logits uint64) byte {
-	return byte(c)<<hashBits | byte(logits>>(64-hashBits))
+	// The vaults must store the hash's bits, which do not compress. So only an answer's first few tokens have all six.
+	// Later ones have two, and the rest are zero. A wrong state stays wrong, so each further token adds to the evidence.
+	fullHashTokens = 4
+	laterHashBits  = 2
+)
+
+// metadata returns the byte of metadata for an answer's nth token, from 1, given the running hash of the logits.
+func (c depthClass) metadata(n uint32, logits uint64) byte {
+	bits := laterHashBits
+	if n <= fullHashTokens {
+		bits = hashBits
+	}
+	return byte(c)<<hashBits | byte(logits>>(64-bits))
 }
 
 // Replay implements [link.Replayer]. It takes each token's depth class from the metadata, and stops where

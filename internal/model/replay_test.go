@@ -21,8 +21,8 @@ import (
 // a prompt of several blocks, top_p, penalties and a schema with fractions.
 func TestGoldenVectors(t *testing.T) {
 	for name, want := range map[string]struct{ profile, answers string }{
-		"nano":  {"809d0e615ed79ad0a3f83cc6a9d34df28f66c88fc9c6df5f2a341c4e04cdcf89", "fe1a95bc011f49b9daab8991b030c419049cf100f4653abcf737f658fd9950c0"},
-		"small": {"6d12af2a5e1fb53c5d123edca81303be37a9fda08bce16a6940f1f429c10c532", "fb7877215bdaa82980bbcbd25bd416d678f62d8efb905905c4342f1ffb0f75bd"},
+		"nano":  {"f31bb442031e9ec747fa7f02208a9e666c6d97202fb3c418959cffced8aa1e09", "d9e30799437b0586dcd17df0310c84d1398756274663f745277bb644a79247e8"},
+		"small": {"e49bf389d62002290ab7f508a89b10d9e95d08c6f6b127bc891844caafe319b3", "1272b806091ef61725d0e1736050cb4bd4775760ae4e12d25ef35d980fb4ac0c"},
 	} {
 		m, answers := Named(name), sha256.New()
 		for _, batch := range []int{1, 4, 32} {
@@ -103,7 +103,7 @@ func TestMetadataHasNoFreeBitsButTheClass(t *testing.T) {
 	}
 }
 
-// The six bits of each token catch weights that leave the text alone, even if the final hash is withheld.
+// The hash's bits in each token catch weights that leave the text alone, even if the final hash is withheld.
 func TestAnAnswerThatIsCutShortStillExposesChangedWeights(t *testing.T) {
 	const answers = 100
 	m, sameText, caught := Named("nano"), 0, 0

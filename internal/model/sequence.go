@@ -131,7 +131,7 @@ func (s *Sequence) step(p *link.Piece, class depthClass) {
 
 // write appends the last token's text and metadata to p.
 func (s *Sequence) write(p *link.Piece, class depthClass) {
-	p.Metadata = append(p.Metadata, class.metadata(s.logits))
+	p.Metadata = append(p.Metadata, class.metadata(s.steps, s.logits))
 	endsText := s.last == endOfText && !s.ignoreEOS && s.steps > shortestAnswer
 	stopped := false
 	if s.script == nil {

@@ -59,7 +59,7 @@ func (l *Link) Ask(prompt []byte) (uint64, *retention.Confirmation) {
 	return x.Number, l.Request(x)
 }
 
-// Piece returns an exchange's next piece, with a token for every four bytes of text. As with the stand-in model, each
+// Piece returns an exchange's next piece, with a token for every four bytes of text. Each
 // token has a byte of metadata, of which six bits are random.
 func (l *Link) Piece(number uint64, text string, finish audit.FinishReason) link.Piece {
 	p := link.Piece{Exchange: number, Text: []byte(text), Metadata: make([]byte, (len(text)+3)/4), Finish: finish}
