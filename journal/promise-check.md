@@ -337,9 +337,9 @@ The vaults' long simulation had been cut from 400 schedules to 240 to save time;
 Format version 2, the one way out and the defences against a lying replica changed many fault tests. Someone who wrote none of that work read each change, and asked whether the test's limits,
 timing, workload or seed had been eased. The long tests were read, and not run.
 
-**One was eased after it failed, and is not yet restored.** `TestATapThatItsClientsSaturateCausesNoMissedReveal` began with 6,000 paced streams a second and three vaults, and the audit
+**One was eased after it failed.** `TestATapThatItsClientsSaturateCausesNoMissedReveal` began with 6,000 paced streams a second and three vaults, and the audit
 [took minutes](one-way-out.md) on a very busy machine. It was rewritten twice, and its load is now requests for a model that does not exist. That tests the tap's share for openings, but no longer loads a vault.
-No fix for the slow audit is recorded.
+The first form is back beside it, as `TestPacedStreamsThatSaturateATapAndItsVaultsCauseNoMissedReveal`.
 
 These had become weaker, and were tightened:
 

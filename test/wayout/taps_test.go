@@ -13,6 +13,7 @@ import (
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/internal/sleep"
 	"github.com/tapseal/tapseal/lab/drill"
+	"github.com/tapseal/tapseal/lab/load"
 	"github.com/tapseal/tapseal/proto/replicapb"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -70,6 +71,19 @@ func TestATapThatItsClientsSaturateCausesNoMissedReveal(t *testing.T) {
 	if mean < 100*time.Millisecond {
 		t.Error("the tap was not saturated")
 	}
+}
+
+// The only tap has one thread, and its clients ask for far more than it can do. Each frame then holds pieces of
+// thousands of paced streams, which three vaults must rebuild.
+func TestPacedStreamsThatSaturateATapAndItsVaultsCauseNoMissedReveal(t *testing.T) {
+	longtest.Only(t)
+	c := harness.Start(t, "--vaults=3", "--epoch=2s", "--samples=200", "--deadline=3s", "--node-flag=tap=--threads=1", "--pace=100")
+	result := c.Load("--rate=6000", "--duration=10s").Groups[load.Ordinary]
+	t.Logf("%+v", result.Counts)
+	if result.Refused+result.Failed == 0 {
+		t.Error("the tap was not saturated")
+	}
+	t.Logf("%+v", c.WantClean())
 }
 
 // The operator withholds its openings, and floods the only tap with large unsound ones and with every other call that
