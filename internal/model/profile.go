@@ -79,7 +79,7 @@ func knownRequests() []audit.KnownAnswer {
 	)
 	metadata := make([]byte, tokens)
 	for i := range metadata {
-		metadata[i] = depthClass(i % depthClasses).metadata(1, 0)
+		metadata[i] = depthClass(i%depthClasses).metadata(1, 0)
 	}
 	prompt := string(link.UserPrompt("Trust, but verify."))
 	return []audit.KnownAnswer{
