@@ -380,3 +380,12 @@ These follow a change in the design, and so check less:
 - Failing calls are those of `syscall`, on the data folder. Memory never runs out, and no read returns wrong bytes only once.
 - No node is started while it is short of descriptors, or starved: one that exits stays down until the fault ends.
 - A seed repeats the draws, but not the interleaving.
+
+## A planted bug that the new seals hid
+
+Once seals carried reports, `skip-catch-up` survived ten minutes and 33 rounds of `last-copy`. A replica now needs its ledger to report for a seal, and in that fault
+a wiped replica cannot get the ledger either. So the ledger's guard covered for the missing catch-up, and the test no longer showed anything about the lanes.
+
+`last-copy` is unchanged, and stays in the storms. The bug now runs under `slow-last-copy`, which is the same fault without the partition, and it also switches off the
+copying in the background. Four runs of four caught it within two rounds. They caught it as P7, not P1: the wiped and the full replica agreed that a true receipt was missing,
+while the seal still got the true head from the slow replica. The bug's file now names both promises. `ack-before-sync` still exercises the check of P1.
