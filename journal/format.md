@@ -60,3 +60,32 @@ metadata hash with it, and shuffles the leaves by it. The nonce is in the record
 
 Someone who had not written the format specified it, and found five holes. The worst was that exchange records reused their frame's nonce. They thereby published the frame's leaves,
 and the unpadded sizes of a small frame could be found from its root by trial. Another was that a replay whose *own* engine gave up counted against the operator.
+
+We also judged six bits of hash a token to be cheap. They are not, since nothing else about a token is incompressible. These are the bytes in the vaults for each byte of text, at 200
+requests a second over four links, on quiet machines of 8 cores (`TAPSEAL_LONG=1 go test -v -run AQuietCluster ./test/retention`):
+
+| | Unpaced (limit 0.75) | 20 tokens a second (limit 1.00) |
+|---|---|---|
+| Version 1 | 0.644 | 0.938 |
+| Six bits for every token | | **1.034** |
+| And a piece's flags and two lengths stored in one byte | 0.700 | **1.002 to 1.009** |
+| And two bits for every token after the fourth | 0.651, 0.654 | 0.979, 0.979 |
+
+The adapter for real engines commits more than that for each token. What it stores has not been measured.
+
+## What it cost the main number
+
+Nothing that we can measure. Each row has three runs of each version in turn, on 32 AMD EPYC cores with 8 links. The host had other tenants, and neither version kept within 25 ms in any run,
+so the CPU figures say more than the latencies. The first row is the new format alone. The others also have the [one way out](one-way-out.md) and the seals with reports.
+
+| Command | | Version 1 | Version 2 |
+|---|---|---|---|
+| `tapseal bench --taps 8 --rate 20000` | CPU a request, µs | 1,159, 1,096, 1,084 | 1,102, 1,092, 1,067 |
+| | First token added at p99, ms | 1,739, 101, 92 | 85, 88, 103 |
+| `tapseal bench --taps 8 --rate 15000 -- --samples 3000` | CPU a request, µs | 1,542, 1,499, 1,474 | 1,495, 1,449, 1,475 |
+| | of which the taps' | 202, 204, 200 | **220, 215, 218** |
+| | First token added at p99, ms | 105, 81, 95 | 116, 91, 93 |
+| `tapseal load --rate 15000`, on `up --https --taps 8 --epoch 20s --samples 3000 --deadline 60s` | First token at p99, ms | 2,556, 209, 57 | 220, 305, 95 |
+| | From the seal to the last of 3,000 verdicts, s | 17.8, 10.3, 11.5 | 11.6, 10.9, 10.7 |
+
+With that many samples the taps use 8% more and the vaults less, which fits the taps now checking and encrypting the openings.

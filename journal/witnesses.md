@@ -32,3 +32,8 @@ outside our module, so SQLite is not among our dependencies.
 
 **Tested.** `go test ./test/console -run StockWitness` runs litewitness beside a cluster and a second witness that never answers. Litewitness cosigns the log, refuses a fork that the office and every replica
 signed, and goes on after the office's disk is wiped. Torchwood's client reads the tiles before and after.
+
+## What the range cost the ledger
+
+A summary is kept for ever, and it needs the range too. With the counters that came at the same time, a year of hourly epochs took 1,108 bytes an epoch, and the test that allows a kilobyte failed.
+A summary now leaves out the bodies of its cosignatures, which follow from its other fields. That gives 988.
