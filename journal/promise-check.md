@@ -294,7 +294,7 @@ The `dark-link` check was first given an allowance of 2 s. Then the replicas wer
 **Clean stops had loosened the soak.** When replicas learnt to resume after a clean stop, the soak began to excuse every replica that got SIGTERM from catching up. It now excuses one only if it exited cleanly,
 and enough peers were there to witness the stop and have not died since. Half of the clean restarts now also back the disk up, so that some old disks are copies of a clean stop.
 
-## The last check
+## The check of format version 1
 
 Someone who wrote none of the code repeated the check after the last fixes. Each run had a virtual machine with 8 AMD EPYC cores and 32 GB.
 The first four ran on `bd56d70`. The last three ran on `410307f`, whose product differs only in `winRoom`.
@@ -369,6 +369,53 @@ These follow a change in the design, and so check less:
 - `forge` and `refit` end as `deadline-passed`, so the cluster's test cannot tell them from `withhold`. The relay's tests check the refusal itself.
 - `TestCheatingCannotBeMisreadAsAPass` kills the gateways, because with the only tap dead no opening can leave. `TestTapsThatDieOrHangCauseNoMissedReveal` covers dead taps.
 
+## The check of format version 2
+
+Someone who wrote none of the product repeated the check after format version 2, the one way out and the defences against a lying replica.
+
+**What the soak lacked.** Its faults seldom took taps away for a whole deadline, and never cut just the vaults off from them. It declared no volume, replaced a checker's key only in its fourteenth round,
+checked nothing of P8, and saw a finding against a replica only when it exported the evidence. It now has `--relays`, `--volume`, the scenario `new-checker-keys`, and [checks of P8 and P9](../docs/promises.md#checked-by-the-soak).
+The new faults are drawn only on request, so the tests' seeds keep their schedules.
+
+Both checks of P8 failed on bugs planted by hand: a tap that keeps the exchange's number, and a vault that opens a socket to a replica. Our first try at the second bug was not caught, because the product's own dialler refused the connection.
+
+**The first runs** had virtual machines with 8 AMD EPYC cores and 32 GB, often two runs to a machine, at load averages of 10 to 75. Minutes are those of the rounds.
+
+| Commit | Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|---|
+| 82af0b3 | `--seed 8101 --amend --heavy` | 11 | 282 | 65,183 | 5,155 | **2,831** |
+| 82af0b3 | `--seed 8102 --replicas 4 --cheat --amend` | 11 | 240 | 65,203 | 5,366 | **2,969** |
+| 82af0b3 | `--seed 8103 --replicas 6` | 11 | 242 | 69,925 | 5,746 | **3,206** |
+| 82af0b3 | `--seed 8104 --replicas 4 --amend --scenarios all --heavy --storm 10s` | 11 | 117 | 65,585 | 5,800 | **3,250** |
+| 4a28837 | `--seed 8105 --rate 30 --spare-vaults --deadline 5s`, and `--faults` with the five new kinds | 8 | 31 | 14,095 | 4,777 | 0 |
+| 4a28837 | `--seed 8106 --rate 30 --replicas 4 --relays --spare-vaults --deadline 5s --scenarios new-checker-keys` | 9 | 118 | 16,303 | 5,292 | 0 |
+| 4a28837 | `--seed 8107 --rate 30 --replicas 4 --relays --withhold --deadline 5s` | 9 | 143 | 14,794 | 4,130 | 0 |
+| 688df7e | `--seed 8108 --replicas 6 --cheat --amend --scenarios all --heavy --storm 5s` | 8 | 77 | 44,826 | 4,355 | 0 |
+| 688df7e | `--seed 8109 --replicas 6 --relays --spare-vaults --deadline 5s` | 10 | 223 | 56,013 | 4,950 | 0 |
+| 688df7e | `--seed 8110 --relays --spare-vaults --deadline 5s --amend` | 10 | 183 | 56,383 | 4,341 | 0 |
+| 688df7e | `--seed 8111 --replicas 4 --relays --amend --heavy` | 9 | 243 | 58,159 | 4,988 | 0 |
+| 17e2860 | `--seed 8112 --rate 50 --volume 25 --amend` | 6 | 145 | 18,465 | 4,678 | 0 |
+
+**The violations were the soak's mistake.** It required an opening to have its record's exchange number. But no hash covers that number, so a tap now sets it to 0, as the specification says.
+The two changes had been made side by side, and met in a merge. The soak now requires the 0. All the violations were under the name *openings*. Only the first 1,000 of each run were written down, and all of those were this one,
+so the rest could have hidden another fault of an opening. The later runs saw none.
+
+**The last runs** were on `836a819`, each on a machine of its own. For ten minutes the first shared its machine with the runs of `slow-last-copy` [below](#a-planted-bug-that-the-new-seals-hid).
+
+| Flags | Minutes | Faults | Exchanges | Challenges | Violations |
+|---|---|---|---|---|---|
+| `--seed 8201 --amend --heavy --relays` | 35 | 845 | 211,993 | 18,004 | 0 |
+| `--seed 8202 --replicas 4 --cheat --amend --scenarios all --heavy` | 35 | 495 | 197,761 | 19,737 | 0 |
+| `--seed 8203 --replicas 4 --relays --spare-vaults --deadline 5s --amend` | 35 | 687 | 203,725 | 17,280 | 0 |
+| `--seed 8204 --replicas 6 --amend --relays` | 35 | 919 | 207,275 | 18,726 | 0 |
+
+Every challenge of the three honest runs matched, and the cheating one had 3,573 mismatches. They passed 62 amendments, and no calm took longer than 11 s.
+
+The same four were first started on `2c6f3e8`, and stopped after seven minutes, 635 faults and no violation, to move to the later version.
+
+With a deadline of 5 s, taps that were away gave honest vaults findings of `reveals-overdue`, but never a miss. That is within P7's words, yet the finding names the vaults for a delay that was not theirs.
+The soak accepts any miss under `--withhold`, so only its honest runs show that no miss is false. It checks the number of samples under `--volume`, but not that the taps keep to their quotas.
+
 ## What it does not show
 
 - The hours ran at 100 requests a second, and thousands only for minutes. A fault at full load is tested elsewhere, and only one at a time.
@@ -376,7 +423,7 @@ These follow a change in the design, and so check less:
 - The second verifier replays nothing, so a match rests on the checkers. It does not check the evidence of concealment, for which no run gives grounds.
 - Amendments are enacted in a calm, and only take effect in a storm. None changes a model, an address or the opening key.
 - The scenarios have been soaked for under an hour in all on the last versions. No run takes a cluster through `tapseal loss`, or restores a majority from old copies.
-- The hours' deadline is two minutes. Short ones have been run only for minutes.
+- The hours' deadline is two minutes. A short one has been run for 35 minutes at most.
 - Failing calls are those of `syscall`, on the data folder. Memory never runs out, and no read returns wrong bytes only once.
 - No node is started while it is short of descriptors, or starved: one that exits stays down until the fault ends.
 - A seed repeats the draws, but not the interleaving.
@@ -389,3 +436,8 @@ a wiped replica cannot get the ledger either. So the ledger's guard covered for 
 `last-copy` is unchanged, and stays in the storms. The bug now runs under `slow-last-copy`, which is the same fault without the partition, and it also switches off the
 copying in the background. Four runs of four caught it within two rounds. They caught it as P7, not P1: the wiped and the full replica agreed that a true receipt was missing,
 while the seal still got the true head from the slow replica. The bug's file now names both promises. `ack-before-sync` still exercises the check of P1.
+
+Someone who did not write that change checked it. It changes no other run's schedule. The sound product passed 13 rounds of `slow-last-copy`, so the fault alone causes no violation.
+The bug was caught in the sixth round, on a busy machine. So the test can fail, and for the right reason, but **it shows less than the old one did**. The bug is now two bugs:
+without the second, the first survived 10 rounds of the new fault. And no planted bug shows any more that the soak's check of P1 sees a record lost with a wiped disk.
+Mistakes in catching up alone are left to the planted faults of the lanes' simulation.
