@@ -46,6 +46,9 @@ Waiting jobs first woke twice a second to see whether their profile was still of
 is replayed twice, and the demo's one replay engine could not keep up with the probes. With no order, some challenge of an old epoch was always left waiting, and the demo ran
 for more than eleven minutes. Jobs are now taken in the order in which they came, and the demo gives each checker an engine.
 
+The demo then hung once more, for another reason. The quantised engine had answered a request on which the declared engine fails, so that sample was set aside for good and its
+epoch never closed. The demo now moves on from an epoch that ten later ones have overtaken, and says how many samples have no verdict.
+
 ## What it costs
 
 A new cluster serves nothing until all three checkers and a replayer for each have run once. One checker can keep a new model from ever being served.

@@ -165,15 +165,31 @@ func (d *demo) audit(ctx context.Context) (sum audit.Verdicts, err error) {
 	for err == nil && d.reported <= status.Sealed {
 		var next []*audit.Summary
 		next, err = reader.Epochs(ctx, d.reported+1)
-		if len(next) == 0 || !next[0].Closed() {
+		if len(next) == 0 || !next[0].Closed() && !overtaken(next) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
 		s, v := next[0], next[0].Verdicts()
 		fmt.Printf("   epoch %d: %4d exchanges sealed under root %.12s, %3d drawn: %3d match, %2d mismatch, %d not revealed\n",
 			s.Epoch, s.Totals.Exchanges, s.Root, v.Challenges, v.Match, v.Mismatch, v.Missed)
+		if v.Pending() > 0 {
+			fmt.Printf("            %d have no verdict, since their replays keep failing. They count as bad.\n", v.Pending())
+		}
 		sum = audit.Verdicts{Challenges: sum.Challenges + v.Challenges, Match: sum.Match + v.Match, Mismatch: sum.Mismatch + v.Mismatch}
 		d.reported++
 	}
 	return sum, err
+}
+
+// overtaken reports whether so many epochs after the first have closed that the first is not just slow. A cheating
+// operator can answer a request that the declared engine rejects, and a sample of that answer never gets a verdict.
+func overtaken(epochs []*audit.Summary) bool {
+	const enough = 10
+	closed := 0
+	for _, e := range epochs[1:] {
+		if e.Closed() {
+			closed++
+		}
+	}
+	return closed >= enough
 }
