@@ -441,3 +441,9 @@ Someone who did not write that change checked it. It changes no other run's sche
 The bug was caught in the sixth round, on a busy machine. So the test can fail, and for the right reason, but **it shows less than the old one did**. The bug is now two bugs:
 without the second, the first survived 10 rounds of the new fault. And no planted bug shows any more that the soak's check of P1 sees a record lost with a wiped disk.
 Mistakes in catching up alone are left to the planted faults of the lanes' simulation.
+
+## That bug moved to the simulation
+
+`slow-last-copy` did not hold up. On a busy machine of 32 cores, `skip-catch-up` survived 32 rounds of it, so catching it was a matter of timing. The fault is deleted again.
+The bug, in its original form, is now planted in the lanes' seeded simulation as "skip catching up", where the ledger cannot cover for it and the seeds are fixed.
+What is lost is that the soak on real processes no longer has a planted bug in catching up. It still runs `last-copy` against the real code.

@@ -54,12 +54,9 @@ const (
 )
 
 // lastCopy leaves the last records of a dead tap on one slow replica. A minority of replicas had no room for them.
-// The rest lose their disks, and restart. The full and the wiped replicas together are a majority, so they could close the
-// lane without those records if they did not wait to catch up.
-//
-// With cutOff, the wiped replicas cannot reach the slow one. They then cannot get the ledger either, and so cannot report for
-// a seal. Without it they get the ledger, and only their catching up on the lanes keeps the records safe.
-func (f *fault) lastCopy(cutOff bool) {
+// The rest lose their disks, and restart unable to reach the slow one. The full and the wiped replicas together are a majority,
+// so they could close the lane without those records if they did not wait to catch up.
+func (f *fault) lastCopy() {
 	replicas, tap := f.take(f.rig.Role("replica"), f.Replicas), f.take(f.rig.Role("tap")[:1], 1)
 	if len(replicas) < f.Replicas || tap == nil {
 		return
@@ -81,9 +78,7 @@ func (f *fault) lastCopy(cutOff bool) {
 	each(append(tap, wiped...), func(n *rig.Node) { n.End(syscall.SIGKILL) })
 	back := f.absent(wiped, "", true)
 	each(wiped, (*rig.Node).Wipe)
-	if cutOff {
-		defer f.drop(last, wiped)()
-	}
+	defer f.drop(last, wiped)()
 	defer f.rig.Delay(last[0], 30*time.Millisecond)()
 	back()
 	each(wiped, (*rig.Node).Start)

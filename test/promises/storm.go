@@ -23,11 +23,6 @@ type kind struct {
 	inject func(*fault)
 }
 
-// namedKinds are injected only when they are asked for by name.
-var namedKinds = []kind{
-	{"slow-last-copy", 1, func(f *fault) { f.lastCopy(false) }},
-}
-
 var kinds = []kind{
 	{"kill", 8, func(f *fault) { f.kill(f.pick(), syscall.SIGKILL, nil) }},
 	{"restart", 4, (*fault).restart},
@@ -51,7 +46,7 @@ var kinds = []kind{
 	{"majority-away", 2, func(f *fault) { f.pause(f.take(f.rig.Role("replica"), f.Replicas/2+1)) }},
 	{"restart-while-short", 1, func(f *fault) { f.restartWhileShort(false) }},
 	{"damage-while-short", 2, func(f *fault) { f.restartWhileShort(true) }},
-	{"last-copy", 2, func(f *fault) { f.lastCopy(true) }},
+	{"last-copy", 2, (*fault).lastCopy},
 	{"zombie-tap", 3, (*fault).zombie},
 	{"last-word", 2, (*fault).lastWord},
 	{"refusal", 1, (*fault).refusal},
@@ -72,7 +67,7 @@ var failpoints = []string{"release", "seal", "cosign", "accept", "draw", "reveal
 
 // Kinds lists the kinds of fault.
 func Kinds() (names []string) {
-	for _, k := range slices.Concat(kinds, relayKinds, namedKinds) {
+	for _, k := range slices.Concat(kinds, relayKinds) {
 		names = append(names, k.name)
 	}
 	return names
@@ -82,9 +77,8 @@ func Kinds() (names []string) {
 func (r *run) storm(ctx context.Context, round int, rng *rand.Rand) {
 	gap := []time.Duration{1200, 600, 2000, 900, 0}[(round-1)%5] * time.Millisecond
 	var deck []kind
-	for i, k := range slices.Concat(kinds, relayKinds, namedKinds) {
-		usual := i < len(kinds) || r.Relays && i < len(kinds)+len(relayKinds)
-		if r.Faults == nil && usual || slices.Contains(r.Faults, k.name) {
+	for i, k := range slices.Concat(kinds, relayKinds) {
+		if r.Faults == nil && (i < len(kinds) || r.Relays) || slices.Contains(r.Faults, k.name) {
 			deck = append(deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
 	}

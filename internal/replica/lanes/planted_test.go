@@ -17,6 +17,12 @@ func TestTheSimulationCatchesPlantedFaults(t *testing.T) {
 		{"count an answer from an old incarnation", "quorum.go", "r.Incarnations[r.from] < latest[r.from]", "false"},
 		{"reply before the sync", "answer.go", "return incarnations, inc.logStore.Sync()", "return incarnations, nil"},
 		{"acknowledge before catching up", "answer.go", "if !inc.ready() {", "if false {"},
+		{"skip catching up", "join.go", "sources, err := inc.findSources(ctx)", `var sources []reply
+			var err error
+			inc.logStore.RaiseMetadata(logstore.Metadata{Genesis: true})
+			for r := range inc.ask(ctx, inc.others(), &pb.Question{Kind: &pb.Question_Hello{Hello: &pb.Hello{}}}, shortTimeout) {
+				inc.mergeIncarnations(r.Incarnations) // it takes a new incarnation number, and nothing else
+			}`},
 		{"catch up from any majority", "join.go", "if r.CaughtUp {", "if true {"},
 		{"count oneself when catching up", "join.go", "inc.isMajority(len(caughtUp))", "inc.isMajority(len(caughtUp) + 1)"},
 		{"refuse only if all disks are lost", "join.go", "inc.isMajority(inc.lostDisks(sources))", "inc.lostDisks(sources) == inc.replicas"},
