@@ -23,9 +23,9 @@ func (c *checker) followAttestations(ctx context.Context) {
 
 // attest keeps the checker's attestations true until ctx ends.
 //
-// It says that it is able as soon as it is. It says that it is not only once its replayers have lacked the profile for as
-// long as a verdict may be overdue, so that restarting an engine stops no service. While no replayer is connected at all,
-// it knows nothing about their engines, and says nothing.
+// The checker signs "able" as soon as a replayer offers a slot for the profile. It signs "not able" only after its
+// replayers have lacked the profile for longer than Policy.Overdue, so that a quick restart of an engine does not stop
+// the model. While no replayer is connected, it knows nothing about their engines, and leaves its attestations as they are.
 func (c *checker) attest(ctx context.Context) {
 	lackedSince := map[audit.Hash]time.Time{}
 	for sleep.For(ctx, attestEvery) {
