@@ -61,7 +61,7 @@ func TestNoRoleImportsAnother(t *testing.T) {
 }
 
 func TestProductionCodeImportsNothingFromTheLab(t *testing.T) {
-	for _, root := range []string{"audit", "link", "internal/...", "cmd/tapseald", "cmd/tapseal-tap"} {
+	for _, root := range []string{"audit", "link", "idle", "internal/...", "cmd/tapseald", "cmd/tapseal-tap"} {
 		for _, name := range dependencies(t, root) {
 			if within(name, "lab", "test") {
 				t.Errorf("%s depends on %s", root, name)

@@ -1,0 +1,44 @@
+package idle
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/tapseal/tapseal/audit"
+)
+
+// A KnownAnswer is a unit whose result is published, so that an implementation can be tested against it.
+type KnownAnswer struct {
+	Shape  audit.IdleShape
+	Seed   audit.Hash
+	Result string // in hex
+}
+
+// KnownAnswers returns units that are small enough to check at every start.
+func KnownAnswers() []KnownAnswer {
+	return []KnownAnswer{
+		{audit.IdleShape{Rows: 1, Width: 64, Steps: 1}, audit.Hash{}, "355043a4e7547aab936432d629dbfbb306b92a71d4637efd4a8a61ea30616911"},
+		{audit.IdleShape{Rows: 4, Width: 64, Steps: 16}, audit.Hash{1}, "f6c9012db2c6d8224935e99bed2a788ebf3ad1da84b8eea31c815b694b0aab03"},
+		{audit.IdleShape{Rows: 33, Width: 320, Steps: 3}, audit.Hash{31: 2}, "36c4a7d3287eba322174a2fadace456e8d7d2bc5324d0e37d20016d55ed6453a"},
+	}
+}
+
+// ErrWrongAnswer means that a worker runs, but computes another function.
+var ErrWrongAnswer = errors.New("the idle worker does not give the known answers")
+
+// Check returns nil if w gives all the known answers. A gateway that used a worker which fails them would earn
+// mismatches, and a replayer would accuse an honest operator.
+func Check(ctx context.Context, w Worker) error {
+	for i, k := range KnownAnswers() {
+		got, err := w.Work(ctx, k.Shape, k.Seed)
+		if err != nil {
+			return fmt.Errorf("known answer %d of idle work: %w", i+1, err)
+		}
+		if hex.EncodeToString(got[:]) != k.Result {
+			return fmt.Errorf("%w: number %d differs; compare it with the definition in docs/compute.md", ErrWrongAnswer, i+1)
+		}
+	}
+	return nil
+}
