@@ -98,7 +98,7 @@ type checker struct {
 
 	taken, waiting, heldBytes atomic.Int64
 	voted                     *prometheus.CounterVec
-	faults, replays           prometheus.Counter
+	faults                    prometheus.Counter
 	lastFaultLog              atomic.Int64 // when a fault was last logged, in Unix seconds
 }
 
@@ -138,8 +138,8 @@ func (c *checker) registerMetrics() {
 	c.self.Gauge("checker_votes_unsent", "Votes waiting to be written to the ledger.", func() float64 { return float64(len(c.votes)) })
 	c.voted = prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tapseal_checker_votes_total", Help: "Votes written to the ledger."}, []string{"outcome"})
 	c.faults = prometheus.NewCounter(prometheus.CounterOpts{Name: "tapseal_checker_faults_total", Help: "Steps that failed through no fault of the operator's."})
-	c.replays = prometheus.NewCounter(prometheus.CounterOpts{Name: "tapseal_checker_replays_total", Help: "Replays begun. One serves every challenge on an exchange in an epoch."})
-	c.self.Metrics.MustRegister(c.voted, c.faults, c.replays)
+	replays := prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "tapseal_checker_replays_total", Help: "Replays that a slot took. One serves every challenge on an exchange in an epoch."}, load(&c.pool.begun))
+	c.self.Metrics.MustRegister(c.voted, c.faults, replays)
 }
 
 // take starts a goroutine for each reveal on which this checker has not voted, as soon as fewer than
@@ -278,7 +278,6 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 	defer release()
 	a := c.self.Accord()
 	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *link.Job, confirm bool) (result, error) {
-		c.replays.Inc()
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)
 		return c.pool.replay(ctx, j, confirm)

@@ -44,6 +44,7 @@ type pool struct {
 	checkerpb.UnimplementedCheckerServer
 	self        *node.Self
 	slots, busy atomic.Int64 // of all the profiles together
+	begun       atomic.Int64 // jobs that a slot has taken, ever
 
 	mu     sync.Mutex
 	queues map[audit.Hash]*queue // by profile
@@ -181,6 +182,7 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	for {
 		select {
 		case o := <-q.offers:
+			p.begun.Add(1)
 			p.busy.Add(1)
 			report := runOn(stream, o.job)
 			p.busy.Add(-1)

@@ -113,6 +113,9 @@ func TestAReplayerAbstainsWhileItFailsTheKnownAnswers(t *testing.T) {
 	if _, err := p.replay(t.Context(), &link.Job{Profile: huge.Digest(), Extents: job.Extents}, false); !errors.Is(err, errLacking) {
 		t.Errorf("a job for a profile that the replayer lacks ended with %v", err)
 	}
+	if n := p.begun.Load(); n != 0 {
+		t.Errorf("%d replays were counted, though no slot took the job", n)
+	}
 
 	engine.Store(model.Reseeded(model.Named("nano"), 1))
 	if _, err := p.replay(t.Context(), job, true); err == nil {
