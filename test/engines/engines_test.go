@@ -17,6 +17,7 @@ import (
 
 	"github.com/tapseal/tapseal/internal/engine/enginetest"
 	"github.com/tapseal/tapseal/internal/engine/soak"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/longtest"
 	"github.com/tapseal/tapseal/test/harness"
 )
@@ -153,7 +154,7 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 
 			c.Up("--node-flag=gateway=--skip-engine-check")
 			ask(t, c, 12)
-			if sum := c.Settle(); sum.Mismatch == 0 || sum.RevealMissed > 0 {
+			if sum := settleOrSetAside(t, c); sum.Mismatch == 0 || sum.RevealMissed > 0 {
 				t.Errorf("verdicts: %+v", sum)
 			}
 			if standing := c.Standing(); standing.Standing != "not-compliant" {
@@ -161,6 +162,30 @@ func TestOtherWeightsAreCaught(t *testing.T) {
 			}
 		})
 	}
+}
+
+// settleOrSetAside is [harness.Cluster.Settle] for an operator that serves other weights. Those can answer a request on
+// which the declared engine fails, and a sample of that answer never gets a verdict. So it waits until the only
+// challenges without one are those that the checkers have set aside, and fails the test if any was never revealed.
+func settleOrSetAside(t *testing.T, c *harness.Cluster) (sum harness.Epoch) {
+	t.Helper()
+	last, replicas := len(c.Epochs())+3, ledger.New(c.As("office-0"))
+	harness.Eventually(t, "every reveal", func() bool {
+		status, err := replicas.Status(t.Context())
+		return err == nil && status.Settled >= uint64(last)
+	})
+	harness.Eventually(t, "every verdict that can come", func() bool {
+		sum = harness.Epoch{}
+		for _, e := range c.Epochs()[:last] {
+			sum.Challenges += e.Challenges
+			sum.Match += e.Match
+			sum.Mismatch += e.Mismatch
+			sum.RevealMissed += e.RevealMissed
+		}
+		pending := sum.Challenges - sum.Match - sum.Mismatch - sum.RevealMissed
+		return float64(pending) <= c.Metric("checker-0", "checker_challenges_set_aside") && sum.Mismatch > 0
+	})
+	return sum
 }
 
 func TestAnEnginesRefusalsReachTheClient(t *testing.T) {
