@@ -34,6 +34,9 @@ const (
 
 	// recheckEvery is how often a replayer looks for new profiles, and tries again those that failed.
 	recheckEvery = 500 * time.Millisecond
+
+	// recheckRetiredEvery takes its place for a profile that an amendment has replaced. Its engine has probably gone for good.
+	recheckRetiredEvery = 10 * time.Second
 )
 
 // RunReplayer runs jobs for the checker that self is a replayer of, until ctx ends. A replayer keeps no state
@@ -97,7 +100,7 @@ func (r *replayer) ready() error {
 
 // serveProfile offers slots for one profile whenever its engine gives the known answers, until ctx ends.
 func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, model *audit.Model, engine link.Replayer) {
-	for ; ctx.Err() == nil; sleep.For(ctx, recheckEvery) {
+	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile, model)) {
 		err := link.CheckKnownAnswers(ctx, engine, model)
 		if err == nil {
 			r.failures.Delete(profile)
@@ -109,6 +112,14 @@ func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, model *
 			r.self.Log.Error("abstaining until the engine gives the known answers", "model", model.Name, "error", err)
 		}
 	}
+}
+
+// recheckAfter returns how long to wait before trying a profile's known answers again.
+func (r *replayer) recheckAfter(profile audit.Hash, model *audit.Model) time.Duration {
+	if _, declared := r.self.Accord().Model(model.Name); declared != profile {
+		return recheckRetiredEvery
+	}
+	return recheckEvery
 }
 
 // offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
