@@ -99,7 +99,7 @@ type Policy struct {
 
 	// The budgets apply to each link in each epoch. Exceeding one is a finding. The last three count only
 	// exchanges that the operator ended ([ByOperator]), so that no client can use them up.
-	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording
+	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording, and also for which no gateway served it
 	RestartBudget    uint32   `toml:"restart_budget"`    // number of lanes that ended
 	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
 	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output

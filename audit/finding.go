@@ -43,7 +43,8 @@ const (
 	// RestartsOverBudget means that Count of the link's lanes ended in Epoch, which is over the budget.
 	RestartsOverBudget
 	// InputOverBudget means that the operator gave no output for too many requests in Epoch, or for too much input.
-	// Count is their number, and Unanswered[ByOperator] their size.
+	// Count is their number, and Unanswered[ByOperator] their size. Or else the tap turned requests away for
+	// too long, for want of a gateway: Length is that time, [Counters.Unserved].
 	InputOverBudget
 	// RevealsOverdue means that the openings of Epoch were still arriving Length after its draw, with
 	// Count outstanding.
@@ -219,8 +220,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the operator cut short %d answers of %d bytes in epoch %d", f.Count, f.Unanswered[ByOperator], f.Epoch)
 	default:
 		u := f.Unanswered
-		return fmt.Sprintf("the operator gave no output for %d requests of %d bytes in epoch %d; not counted against it are %d bytes ended by clients, %d by the tap and %d blamed on the input",
-			f.Count, u[ByOperator], f.Epoch, u[ByClient], u[ByTap], u[ByInput])
+		return fmt.Sprintf("the operator gave no output for %d requests of %d bytes in epoch %d, and had no gateway for the link's requests for %v; not counted against it are %d bytes ended by clients, %d by the tap and %d blamed on the input",
+			f.Count, u[ByOperator], f.Epoch, length, u[ByClient], u[ByTap], u[ByInput])
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"time"
 
 	"github.com/tapseal/tapseal/internal/canon"
 )
@@ -82,6 +83,7 @@ const (
 	SlowReader   // the client did not read the answer fast enough
 	Uncommitted  // no majority of replicas took a piece in time
 	OverAge      // the exchange ran for longer than Policy.MaxAge
+	WentSilent   // so did this stream, which had begun, and then got no piece for half of that time
 )
 
 // LastPieceReason is the highest finish reason that a gateway may give.
@@ -89,7 +91,7 @@ const LastPieceReason = Rejected
 
 var finishReasonNames = [...]string{
 	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long", "rejected",
-	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age",
+	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age", "went-silent",
 }
 
 func (e FinishReason) String() string { return finishReasonNames[e] }
@@ -222,7 +224,7 @@ const RecordSize = 99
 
 func (r *Record) code(c *canon.Coder) {
 	canon.Enum(c, &r.Kind, DisconnectRecord)
-	canon.Enum(c, &r.Finish, OverAge)
+	canon.Enum(c, &r.Finish, WentSilent)
 	by := r.Finish.By()
 	canon.Enum(c, &by, ByInput)
 	c.Require(by == r.Finish.By(), "wrong party for the finish reason")
@@ -264,6 +266,21 @@ type Counters struct {
 	Refused      [Parties]uint64 // the number of those requests
 	CutShort     [Parties]uint64 // the number of answers that had output
 	AbortedBytes uint64          // the sum of the padded sizes of those answers that the operator ended
+
+	// OverAge counts those among them that ran until Policy.MaxAge. The operator may have stalled any of them. But
+	// it is to blame only for one that [WentSilent], since clients can make answers long, and queues too.
+	OverAge uint64
+
+	// TurnedAway counts the requests that the tap refused itself, which have no record, by the reason:
+	//
+	//   - ByOperator: no gateway was offering to take requests;
+	//   - ByInput: the gateway had as many open as it said that it could take;
+	//   - ByClient: the link was over its quota or its rate limit;
+	//   - ByTap: the tap could not commit, or the audit had stopped the link or the model.
+	TurnedAway [Parties]uint64
+	// Unserved adds up the quarters of a second in which a request was turned away ByOperator. The budget is on this
+	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.
+	Unserved time.Duration
 }
 
 // DeliveredUnit is the precision of [Counters.Delivered]. An exact count would undo the padding.
@@ -282,6 +299,11 @@ func (t *Counters) code(c *canon.Coder) {
 		}
 	}
 	c.U64(&t.AbortedBytes)
+	c.U64(&t.OverAge)
+	for i := range t.TurnedAway {
+		c.U64(&t.TurnedAway[i])
+	}
+	codeDuration(c, &t.Unserved)
 }
 
 // A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never

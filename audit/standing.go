@@ -57,6 +57,12 @@ type AnswersClaim struct {
 
 	Refused  EndedBy `json:"refused"`   // requests that got no output
 	CutShort EndedBy `json:"cut_short"` // answers that were not complete
+	OverAge  uint64  `json:"over_age"`  // those of both that ran until the policy's max_age
+
+	// TurnedAway counts the requests that the taps refused themselves, and UnservedSeconds is for how long that was
+	// the operator's doing, added up over the links. See [Counters.TurnedAway].
+	TurnedAway      EndedBy `json:"turned_away"`
+	UnservedSeconds float64 `json:"unserved_seconds"`
 
 	// Through is the last epoch that the bounds cover, or 0. Later epochs are still being checked, and
 	// are not overdue. AwaitingRequests and AwaitingBytes give their size, and nothing is claimed about
@@ -211,6 +217,9 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.DeliveredBytes += epoch.Service.Delivered
 		c.Refused.add(epoch.Service.Refused)
 		c.CutShort.add(epoch.Service.CutShort)
+		c.OverAge += epoch.Service.OverAge
+		c.TurnedAway.add(epoch.Service.TurnedAway)
+		c.UnservedSeconds += epoch.Service.Unserved.Seconds()
 		c.Through = epoch.Epoch
 	}
 	c.Unended = Undrawable(due...)

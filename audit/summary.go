@@ -57,6 +57,10 @@ type Service struct {
 	Delivered uint64          // bytes of output, without padding
 	Refused   [Parties]uint64 // requests that got no output, by who ended them
 	CutShort  [Parties]uint64 // answers that were not complete, likewise
+
+	OverAge    uint64          // those of both that ran until Policy.MaxAge
+	TurnedAway [Parties]uint64 // requests that the taps refused themselves
+	Unserved   time.Duration   // for how long that was the operator's doing, added up over the links
 }
 
 // Service returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.
@@ -67,7 +71,10 @@ func (s *Seal) Service(prev *Seal) (v Service) {
 			from = &prev.Entry(s.Cut[i].Head.Lane).Head.Counters
 		}
 		v.Delivered += growth(from.Delivered, to.Delivered)
+		v.OverAge += growth(from.OverAge, to.OverAge)
+		v.Unserved = saturatingAdd(v.Unserved, max(0, to.Unserved-from.Unserved))
 		for by := range Parties {
+			v.TurnedAway[by] += growth(from.TurnedAway[by], to.TurnedAway[by])
 			v.Refused[by] += growth(from.Refused[by], to.Refused[by])
 			v.CutShort[by] += growth(from.CutShort[by], to.CutShort[by])
 		}
@@ -135,6 +142,11 @@ func (s *Summary) body(c *canon.Coder) {
 			c.U64(&counts[i])
 		}
 	}
+	c.U64(&s.Service.OverAge)
+	for i := range s.Service.TurnedAway {
+		c.U64(&s.Service.TurnedAway[i])
+	}
+	codeDuration(c, &s.Service.Unserved)
 	c.Bool(&s.Drawn)
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)

@@ -134,7 +134,10 @@ func TestPaddingCannotLowerTheShare(t *testing.T) {
 
 func TestAnEpochsServiceIsWhatItAddsToTheCounters(t *testing.T) {
 	counters := func(n uint64) audit.Counters {
-		return audit.Counters{Delivered: n << 10, Refused: [audit.Parties]uint64{audit.ByInput: n}, CutShort: [audit.Parties]uint64{audit.ByClient: 2 * n}}
+		return audit.Counters{
+			Delivered: n << 10, Refused: [audit.Parties]uint64{audit.ByInput: n}, CutShort: [audit.Parties]uint64{audit.ByClient: 2 * n},
+			OverAge: 3 * n, TurnedAway: [audit.Parties]uint64{audit.ByOperator: 4 * n}, Unserved: time.Duration(n) * time.Second,
+		}
 	}
 	prev := &audit.Seal{Cut: []audit.Entry{entry("tap-0", counters(5))}}
 	next := &audit.Seal{Cut: []audit.Entry{entry("tap-0", counters(7)), entry("tap-1", counters(1))}}
@@ -142,6 +145,9 @@ func TestAnEpochsServiceIsWhatItAddsToTheCounters(t *testing.T) {
 	e.Epochs[0].Service = next.Service(prev)
 	got := audit.Assess(hourlyAccord(t), e).Claims.Answers
 	if got.State != audit.Holds || got.DeliveredBytes != 9e7+3<<10 || got.Refused != (audit.EndedBy{Input: 3}) || got.CutShort != (audit.EndedBy{Client: 6}) {
+		t.Errorf("got %+v", got)
+	}
+	if got.OverAge != 9 || got.TurnedAway != (audit.EndedBy{Operator: 12}) || got.UnservedSeconds != 3 {
 		t.Errorf("got %+v", got)
 	}
 }

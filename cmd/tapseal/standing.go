@@ -91,6 +91,13 @@ func printEndings(c audit.AnswersClaim) {
 	}
 	show("Requests ended with no output", c.Refused)
 	show("Answers cut short", c.CutShort)
+	if c.OverAge > 0 {
+		fmt.Printf("%-9s Among those, requests that ran out of time, which the operator may have stalled: %d.\n", "", c.OverAge)
+	}
+	if n := c.TurnedAway; n != (audit.EndedBy{}) {
+		fmt.Printf("%-9s Requests that taps turned away: %d in the %.1f s for which the operator had no gateway. Accusing nobody: %d when a gateway said that it was full, %d over a link's limit, %d when the audit had stopped a tap.\n",
+			"", n.Operator, c.UnservedSeconds, n.Input, n.Client, n.Tap)
+	}
 }
 
 // percentAtMost formats an upper bound as a percentage with three significant digits. It rounds up, so that

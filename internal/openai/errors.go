@@ -62,7 +62,7 @@ func errorFor(reason audit.FinishReason) *Error {
 		return engineErrors[reason]
 	case reason == audit.Overloaded:
 		return ErrOverloaded
-	case reason == audit.OverAge:
+	case reason == audit.OverAge || reason == audit.WentSilent:
 		return errOverAge
 	}
 	return ErrUnavailable

@@ -91,6 +91,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	frame.Digest = m.tree.Root()
 
 	s, records := c.session, []audit.Record{frame}
+	now := time.Since(s.started)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, x := range m.exchanges {
@@ -100,7 +101,7 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			s.answered(x.admitted)
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
-		x.size, x.last = x.size+p.Size(), f.Number
+		x.size, x.last, x.lastPiece = x.size+p.Size(), f.Number, now
 		if x.cancelled == audit.Open {
 			s.delivered += uint64(p.Size())
 		}
@@ -214,6 +215,9 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 		if reason.By() == audit.ByOperator {
 			counters.AbortedBytes += uint64(audit.Padded(x.size))
 		}
+	}
+	if reason == audit.OverAge || reason == audit.WentSilent {
+		c.session.counters.OverAge++
 	}
 	c.session.open.Remove(x.inOpen)
 	x.inOpen = nil

@@ -36,9 +36,12 @@ type conn struct {
 	pending    chan struct{}           // signalled when batch has something to send
 	committing chan *commit            // frames that wait for the replicas, in order
 
-	heard    atomic.Int64  // when the gateway last spoke, as time since the session started
-	refusing atomic.Bool   // the gateway says that it cannot take requests now
-	capacity atomic.Uint32 // how many open exchanges the gateway says that it can take
+	heard    atomic.Int64 // when the gateway last spoke, as time since the session started
+	refusing atomic.Bool  // the gateway says that it cannot take requests now
+
+	// capacity is how many open exchanges the gateway can take. Only its first message counts, so that it cannot
+	// claim to be full whenever it likes.
+	capacity int
 
 	// Guarded by session.mu.
 	open   map[uint64]*exchange // by exchange number
@@ -121,14 +124,15 @@ func (c *conn) receive(ctx context.Context) error {
 		}
 		c.heard.Store(int64(time.Since(c.session.started)))
 		c.refusing.Store(msg.Refusing)
-		c.capacity.Store(min(msg.Capacity, maxOpen))
 		if first {
+			c.capacity = int(min(msg.Capacity, maxOpen))
 			c.session.add(c)
 		}
 		if len(msg.Data) == 0 {
 			continue
 		}
 		for !c.session.quota.admitsFrame(time.Now()) {
+			c.session.paused.Store(int64(time.Since(c.session.started)))
 			if !sleep.For(ctx, quotaRecheck) {
 				return errGone
 			}

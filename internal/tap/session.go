@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -40,6 +41,7 @@ type session struct {
 	id          audit.LaneID
 	writer      *lanewriter.Writer
 	started     time.Time
+	paused      atomic.Int64 // when the quota last held a frame back, as time since started
 	connections sync.WaitGroup
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
@@ -68,11 +70,12 @@ type exchange struct {
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
 	cancelled audit.FinishReason // why the tap asked the gateway to stop, or Open if it has not
+	lastPiece time.Duration      // when its latest piece came, as time since the session started
 
 	// Owned by the goroutine that runs conn.receive.
 	transcript  *link.Transcript
 	validator   link.Validator
-	size        uint32 // bytes of output so far
+	size        uint32 // bytes of output so far; written under session.mu
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 
@@ -99,10 +102,13 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 	defer s.mu.Unlock()
 	c := s.pick()
 	if c == nil {
-		return openai.ErrUnavailable
+		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
 	}
-	if len(c.open) >= int(c.capacity.Load()) || c.queued > maxQueued {
-		return openai.ErrOverloaded
+	if len(c.open) >= c.capacity || c.queued > maxQueued {
+		if c.capacity == 0 || c.refusing.Load() {
+			return s.turnAway(audit.ByOperator, openai.ErrOverloaded)
+		}
+		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
 	}
 	s.counters.Admitted++
 	s.counters.AdmittedBytes += uint64(x.input)
@@ -187,6 +193,7 @@ func (s *session) maintain(ctx context.Context) error {
 			}
 		}
 		s.mu.Lock()
+		s.countTurnedAway()
 		// The first heartbeat is always appended. Later ones are skipped while no majority answers:
 		// the writer keeps resending what it has, so more heartbeats would only pile up.
 		if first || err == nil && !s.appended {
@@ -203,6 +210,18 @@ func (s *session) maintain(ctx context.Context) error {
 	}
 }
 
+// countTurnedAway adds the refusals since the last heartbeat to the counters, which the tap signs with its next
+// record. The caller holds s.mu.
+func (s *session) countTurnedAway() {
+	for by := range audit.Parties {
+		n := s.turnedAway[by].Swap(0)
+		s.counters.TurnedAway[by] += n
+		if n > 0 && audit.Party(by) == audit.ByOperator {
+			s.counters.Unserved += heartbeatInterval
+		}
+	}
+}
+
 // expire cancels the exchanges that are older than the accord allows. If a gateway has still not ended
 // one after audit.CancelTime, expire closes the connection, which ends all of that connection's
 // exchanges. The caller holds s.mu.
@@ -214,7 +233,14 @@ func (s *session) expire() {
 		if age < limit {
 			return
 		}
-		x.cancelLocked(audit.OverAge)
+		// A client can ask for a long answer, or keep others in a queue, but cannot stop a stream that has begun,
+		// except by overflowing the quota.
+		silence := time.Since(s.started) - max(x.lastPiece, time.Duration(s.paused.Load()))
+		if x.size > 0 && silence > limit/2 {
+			x.cancelLocked(audit.WentSilent)
+		} else {
+			x.cancelLocked(audit.OverAge)
+		}
 		if age > limit+audit.CancelTime {
 			x.conn.drop(errors.New("the gateway did not end an over-age exchange"))
 		}

@@ -60,6 +60,8 @@ type tap struct {
 	session atomic.Pointer[session] // nil between lanes
 	seals   sealCheck
 
+	turnedAway [audit.Parties]atomic.Uint64 // refusals that are not yet in a lane's counters
+
 	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
 	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
 
@@ -173,15 +175,15 @@ func (t *tap) ready() error {
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
 	if s == nil || s.writer.Err() != nil || t.seals.err() != nil || t.relay.Err() != nil {
-		return nil, openai.ErrUnavailable
+		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
 	}
 	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
-		return nil, openai.ErrOverloaded
+		return nil, t.turnAway(audit.ByClient, openai.ErrOverloaded)
 	}
 	models, now := t.models(), time.Now()
 	a, model := models.accord, models.admitted[call.Request.Model]
 	if model == nil {
-		return nil, errUnattested
+		return nil, t.turnAway(audit.ByTap, errUnattested)
 	}
 	request := &link.Exchange{Request: call.Request, Date: link.DateOf(now), Authorization: call.Authorization}
 	call.Request.Prompt = nil // so that an open stream does not keep its prompt in memory
@@ -196,4 +198,11 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 		return nil, err
 	}
 	return x.cancel, nil
+}
+
+// turnAway counts a request that the tap refuses, and returns err. Such a request gets no record, so that a flood
+// costs the replicas nothing. [audit.Counters.TurnedAway] says what each party stands for.
+func (t *tap) turnAway(by audit.Party, err error) error {
+	t.turnedAway[by].Add(1)
+	return err
 }

@@ -25,7 +25,7 @@ type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`          // the canonical encoding of one of those types
 	Refusing      bool                   `protobuf:"varint,2,opt,name=refusing,proto3" json:"refusing,omitempty"` // from the gateway: new exchanges should go elsewhere for now
-	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"` // from the gateway: how many exchanges this connection may have open
+	Capacity      uint32                 `protobuf:"varint,3,opt,name=capacity,proto3" json:"capacity,omitempty"` // from the gateway: how many exchanges this connection may have open; only the first message counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

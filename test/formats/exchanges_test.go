@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/canon"
@@ -253,6 +254,7 @@ func (e *epoch) describe(i int) object {
 // counters returns what the tap would have counted after the lane's records.
 func (e *epoch) counters(records []audit.Record) audit.Counters {
 	c := audit.Counters{Totals: records[len(records)-1].Totals, Oldest: 2, Admitted: uint64(len(e.served))}
+	c.TurnedAway, c.Unserved = [audit.Parties]uint64{4, 3, 2, 1}, 500*time.Millisecond
 	for _, o := range e.served {
 		input, finish := uint64(audit.Padded(uint32(len(o.Exchange.Prompt)))), o.Answer.Finish
 		c.AdmittedBytes += input

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,6 +49,7 @@ type rig struct {
 	stopTap      func()
 	started      chan exchange
 	cancelled    chan uint64
+	capacity     atomic.Uint32 // what the gateway tells the tap
 }
 
 // An exchange is a request as the gateway got it, with the connection on which to answer it.
@@ -59,15 +61,16 @@ type exchange struct {
 
 // A conn is the gateway's end of one connection from the tap.
 type conn struct {
-	mu     sync.Mutex
-	stream linkpb.Link_ConnectServer
-	frames uint64
+	mu       sync.Mutex
+	stream   linkpb.Link_ConnectServer
+	frames   uint64
+	capacity *atomic.Uint32
 }
 
 func (c *conn) send(data []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.stream.Send(&linkpb.Message{Data: data, Capacity: 100})
+	return c.stream.Send(&linkpb.Message{Data: data, Capacity: c.capacity.Load()})
 }
 
 func (c *conn) frame(pieces ...link.Piece) []byte {
@@ -91,7 +94,7 @@ func (x exchange) answer(text string, finish audit.FinishReason) {
 
 // Connect implements the gateway's side of the link. It sends heartbeats, and leaves all frames to the test.
 func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
-	c := &conn{stream: stream}
+	c := &conn{stream: stream, capacity: &r.capacity}
 	if _, err := stream.Recv(); err != nil {
 		return err
 	}
@@ -118,6 +121,7 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	t.Parallel()
 	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
+	r.capacity.Store(100)
 	for _, name := range r.Accord.Names(audit.Replica) {
 		if err := replica.Create(r.Self(name)); err != nil {
 			t.Fatal(err)
@@ -226,6 +230,12 @@ func (c *client) await(t *testing.T, text string) {
 // lane's counters in that seal.
 func (r *rig) sealedCounters(finished uint64) audit.Counters {
 	r.t.Helper()
+	return r.sealedHead(func(c audit.Counters) bool { return c.Oldest > finished }).Counters
+}
+
+// sealedHead returns the lane's head in the first published seal whose counters are as wanted.
+func (r *rig) sealedHead(wanted func(audit.Counters) bool) audit.Head {
+	r.t.Helper()
 	ctx, cancel := context.WithTimeout(r.t.Context(), timeout)
 	defer cancel()
 	c := ledger.New(r.Self("office-0"))
@@ -237,8 +247,8 @@ func (r *rig) sealedCounters(finished uint64) audit.Counters {
 		if err != nil {
 			r.t.Fatal(err)
 		}
-		if cut := p.Seal.Cut; len(cut) > 0 && cut[0].Head.Counters.Oldest > finished {
-			return cut[0].Head.Counters
+		if cut := p.Seal.Cut; len(cut) > 0 && wanted(cut[0].Head.Counters) {
+			return cut[0].Head
 		}
 	}
 }

@@ -201,8 +201,9 @@ func (s State) reportProbePair(tap string, outcome audit.ProbeOutcome, cause aud
 
 // overBudget returns an unsigned finding for each budget that a link exceeded in the epoch being sealed. The policy
 // has budgets for each link and epoch: for the total length of gaps, for the number of lanes that ended, and for the
-// number and size of the requests that the operator refused and of the answers that it cut short. What a client or
-// the tap ended is left out, and so is what the operator blames on the input, since any client can cause those at will.
+// number and size of the requests that the operator refused and of the answers that it cut short. The time for which
+// the tap turned requests away, for want of a gateway, may be as long as the gaps. What a client or the tap ended is
+// left out, and so is what the operator blames on the input, since any client can cause those at will.
 //
 // A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
 // epochs. It is reported only in the epoch in which it first takes the link over its budget.
@@ -210,6 +211,7 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 	type usage struct {
 		gaps                           time.Duration
 		gapsCounted                    time.Duration // the part of gaps that an earlier seal has counted too
+		unserved                       time.Duration
 		restarts                       uint64
 		unanswered                     [audit.Parties]uint64 // bytes of requests, by who ended them
 		refused, aborted, abortedBytes uint64                // by the operator
@@ -237,6 +239,7 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		u.refused += e.Head.Counters.Refused[audit.ByOperator] - from.Counters.Refused[audit.ByOperator]
 		u.aborted += e.Head.Counters.CutShort[audit.ByOperator] - from.Counters.CutShort[audit.ByOperator]
 		u.abortedBytes += e.Head.Counters.AbortedBytes - from.Counters.AbortedBytes
+		u.unserved += e.Head.Counters.Unserved - from.Counters.Unserved
 		used[e.Head.Lane.Tap] = u
 	}
 	policy := s.OpenPolicy()
@@ -248,8 +251,8 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		if u.restarts > uint64(policy.RestartBudget) {
 			found = append(found, &audit.Finding{Cause: audit.RestartsOverBudget, Subject: tap, Count: u.restarts})
 		}
-		if u.refused > policy.RefusalBudget || u.unanswered[audit.ByOperator] > policy.UnansweredBudget {
-			found = append(found, &audit.Finding{Cause: audit.InputOverBudget, Subject: tap, Count: u.refused, Unanswered: u.unanswered})
+		if u.refused > policy.RefusalBudget || u.unanswered[audit.ByOperator] > policy.UnansweredBudget || u.unserved > policy.GapBudget.Duration {
+			found = append(found, &audit.Finding{Cause: audit.InputOverBudget, Subject: tap, Length: u.unserved, Count: u.refused, Unanswered: u.unanswered})
 		}
 		if u.aborted > policy.AbortBudget || u.abortedBytes > policy.UnansweredBudget {
 			size := [audit.Parties]uint64{audit.ByOperator: u.abortedBytes}

@@ -177,7 +177,7 @@ func TestEachBudgetIsReportedOnceWhenItIsExceeded(t *testing.T) {
 	w.WantFindings(audit.TapSilent, audit.InputOverBudget, audit.GapsOverBudget, audit.RestartsOverBudget)
 }
 
-// The budgets are 60 MiB, 60,000 refusals and 6,000 aborted answers. Clients can cause all but the operator's own (P7).
+// The budgets are 60 MiB, 30 s without a gateway, 60,000 refusals and 6,000 aborted answers. Clients can cause all but the operator's own (P7).
 func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
 	others := [audit.Parties]uint64{audit.ByClient: 1 << 40, audit.ByTap: 1 << 40, audit.ByInput: 1 << 40}
 	operator := func(n uint64) [audit.Parties]uint64 { return [audit.Parties]uint64{audit.ByOperator: n} }
@@ -188,12 +188,16 @@ func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
 		{audit.Counters{Unanswered: others, Refused: others, CutShort: others}, nil},
 		{audit.Counters{Unanswered: operator(60 << 20), Refused: operator(60_000), CutShort: operator(6000), AbortedBytes: 60 << 20}, nil},
 		{audit.Counters{Refused: operator(60_001)}, []audit.Cause{audit.InputOverBudget}},
+		{audit.Counters{OverAge: 1 << 40, TurnedAway: others}, nil},
+		{audit.Counters{TurnedAway: operator(1 << 40), Unserved: 30 * time.Second}, nil}, // a flood during a short outage
+		{audit.Counters{TurnedAway: operator(124), Unserved: 31 * time.Second}, []audit.Cause{audit.InputOverBudget}},
 		{audit.Counters{CutShort: operator(6001)}, []audit.Cause{audit.AbortsOverBudget}},
 		{audit.Counters{AbortedBytes: 61 << 20}, []audit.Cause{audit.AbortsOverBudget}},
 	} {
 		w, id := crashed(t)
 		has := &w.Lanes[id].Counters
 		has.Unanswered, has.Refused, has.CutShort, has.AbortedBytes = c.counters.Unanswered, c.counters.Refused, c.counters.CutShort, c.counters.AbortedBytes
+		has.OverAge, has.TurnedAway, has.Unserved = c.counters.OverAge, c.counters.TurnedAway, c.counters.Unserved
 		w.Pass(20 * time.Second)
 		w.Publish()
 		w.WantFindings(append([]audit.Cause{audit.TapSilent}, c.want...)...)

@@ -159,7 +159,7 @@ func (a *Accord) head(r *reader) Entry {
 	afterLane := r.at
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
-	r.take((4 + 3*4 + 1) * 8) // the rest of the counters
+	r.take((4 + 3*4 + 2 + 4 + 1) * 8) // the rest of the counters
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
@@ -303,7 +303,7 @@ func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
 
 	leaf, x := r.at, &c.Record
 	x.Kind, x.Ending = r.u8(), r.u8()
-	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 0, 1, 1, 2, 2} // by finish reason
+	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 0, 1, 1, 2, 2, 0} // by finish reason
 	by := r.u8()
 	r.require(int(x.Ending) < len(parties) && by == parties[x.Ending], "a record has an unknown ending, or the wrong party for it")
 	r.take(4 + 8 + 8) // conn, first and frame

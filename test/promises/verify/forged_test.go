@@ -119,7 +119,7 @@ func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons 
 func TestAFindingNeedsItsEvidence(t *testing.T) {
 	_, a := load(t)
 	head := func(lane uint64) []byte {
-		return append([]byte{1}, a.sign("head", "tap-0", name("tap-0"), u64(lane), u64(1), make([]byte, 32+20*8))...)
+		return append([]byte{1}, a.sign("head", "tap-0", name("tap-0"), u64(lane), u64(1), make([]byte, 32+26*8))...)
 	}
 	next := func(lane uint64, signer string) []byte {
 		return append([]byte{1}, a.sign("lane", signer, name("tap-0"), u64(lane), make([]byte, 32))...)

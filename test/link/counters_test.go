@@ -1,0 +1,105 @@
+package link
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+// This file tests that a gateway cannot have the tap refuse or cancel requests for it without that being counted (P10).
+
+// status sends a request that the tap is expected to refuse, and returns the status of the response.
+func (r *rig) status() int {
+	r.t.Helper()
+	client := http.Client{Timeout: timeout}
+	resp, err := client.Post(r.url, "application/json", strings.NewReader(`{"model":"nano","messages":[{"role":"user","content":"hi"}]}`))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	_, _ = io.Copy(io.Discard, resp.Body)
+	return resp.StatusCode
+}
+
+// flood sends requests until n of them have been refused as overloaded.
+func (r *rig) flood(n int) {
+	r.t.Helper()
+	for range n {
+		nodetest.Eventually(r.t, "a refusal", func() bool { return r.status() == http.StatusTooManyRequests })
+	}
+}
+
+// reconnect makes the tap drop the gateway's connection, and has the gateway announce a capacity on the next.
+func (r *rig) reconnect(capacity uint32) {
+	c, x := r.ask(false)
+	r.capacity.Store(capacity)
+	_ = x.conn.send([]byte("not a frame"))
+	c.rest()
+}
+
+func TestRequestsThatTheTapTurnsAwayAreCounted(t *testing.T) {
+	const refusals = 300
+	began := time.Now()
+	r := newRig(t)
+
+	// A gateway cannot become full by saying so, but only by having as many exchanges open as it first offered.
+	r.reconnect(2)
+	_, first := r.ask(true)
+	r.capacity.Store(0)
+	_ = first.conn.send(nil)
+	first.answer("heard", audit.Open)
+	r.sealedHead(func(c audit.Counters) bool { return c.Bytes > 0 })
+	r.ask(true)
+	r.flood(refusals)
+	full := r.sealedHead(func(c audit.Counters) bool { return c.TurnedAway[audit.ByInput] >= refusals }).Counters
+	if full.TurnedAway[audit.ByInput] != refusals {
+		t.Errorf("after %d refusals by a full gateway, the counters are %+v", refusals, full)
+	}
+
+	// One that offers nothing is charged for the time, however many requests come.
+	_ = first.conn.send([]byte("not a frame"))
+	r.sealedCounters(3)
+	r.flood(refusals)
+	head := r.sealedHead(func(c audit.Counters) bool {
+		return c.TurnedAway[audit.ByOperator] >= full.TurnedAway[audit.ByOperator]+refusals
+	})
+	elapsed := time.Since(began)
+	if got := head.Counters.Unserved; got <= full.Unserved || got > elapsed {
+		t.Errorf("the unserved time went from %v to %v, within %v", full.Unserved, got, elapsed)
+	}
+	if heartbeats := uint64(elapsed / (250 * time.Millisecond)); head.Size > heartbeats+10 {
+		t.Errorf("the lane has %d records after %v: refusals must not make any", head.Size, elapsed)
+	}
+}
+
+// Clients can make an answer wait in a queue, and can ask for a long one. They cannot stop a stream that has begun.
+func TestAStreamThatGoesSilentIsTheOperators(t *testing.T) {
+	const maxAge = 2 * time.Second
+	r := newRig(t, func(terms *audit.Terms) { terms.Policy.MaxAge.Duration = maxAge })
+	var ended uint64
+	// The first piece must reach the tap in the first half of max_age, which on a busy machine it may not.
+	for inTime := false; !inTime; ended++ {
+		asked := time.Now()
+		c, x := r.ask(true)
+		x.answer("begun", audit.Open)
+		c.await(t, "begun")
+		inTime = time.Since(asked) < maxAge/2
+		<-r.cancelled
+		x.answer("", audit.Cancelled)
+		if _, body := c.rest(); !strings.Contains(body, `"over_age"`) {
+			t.Fatalf("the stream ended with %q", body)
+		}
+	}
+	_, queued := r.ask(true)
+	<-r.cancelled
+	queued.answer("", audit.Cancelled)
+	got := r.sealedCounters(ended + 1)
+	if got.CutShort[audit.ByOperator] == 0 || got.Refused != [audit.Parties]uint64{audit.ByTap: 1} || got.OverAge != ended+1 {
+		t.Errorf("counters %+v", got)
+	}
+}
