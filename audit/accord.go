@@ -239,6 +239,7 @@ func (t *Terms) check() error {
 type Accord struct {
 	Terms
 	id        Hash
+	version   Hash // see Version
 	byName    map[string]Node
 	byKey     map[Key]Node
 	digests   []Hash     // of each model's profile
@@ -254,6 +255,7 @@ func NewAccord(t Terms) (*Accord, error) {
 	}
 	a := &Accord{Terms: t, byName: map[string]Node{}, byKey: map[Key]Node{}}
 	a.id = sha256.Sum256(canon.Append([]byte(tagPrefix+"accord\n"), t.code))
+	a.version = a.id
 	for _, n := range t.Nodes {
 		a.byName[n.Name], a.byKey[n.Key] = n, n
 	}

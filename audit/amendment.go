@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -71,7 +72,50 @@ func (a *Accord) Amend(m *Amendment) (*Accord, error) {
 		return nil, err
 	}
 	next.id, next.amendment, next.previous = a.id, m, a
+	next.version = sha256.Sum256(canon.Append(append([]byte(tagPrefix+"version\n"), a.version[:]...), m.proposal))
 	return next, nil
+}
+
+// Version returns a hash of the accord's first terms and all of its amendments. With no amendments it is the accord's ID.
+//
+// Signatures show only that the parties agreed to an amendment. What shows that the ledger took it, and took no other, is
+// that a published seal names the version.
+func (a *Accord) Version() Hash { return a.version }
+
+// CheckVersion checks that a seal names this accord, or an earlier version that lacks only amendments which could still
+// come after that seal. So whoever verifies a seal has the true terms of its epoch, and of the next.
+func (a *Accord) CheckVersion(s *Seal) error {
+	for ; a.version != s.Version; a = a.previous {
+		if a.amendment == nil {
+			return fmt.Errorf("epoch %d was sealed under amendments that this copy of the accord lacks: run \"tapseal accord fetch\"", s.Epoch)
+		}
+		if m := a.amendment; m.From <= s.Epoch+1 {
+			return fmt.Errorf("epoch %d was sealed without this copy's amendment %d, so the ledger never took that: see \"A lying replica\" in docs/runbook.md", s.Epoch, m.Number)
+		}
+	}
+	return nil
+}
+
+// CheckAmendedInTime checks that each amendment which s is the first seal to name leaves the notice that [Accord.Earliest]
+// asks for. s must have been verified. prev is the seal before, or nil.
+func (a *Accord) CheckAmendedInTime(prev, s *Seal) error {
+	before := a.id
+	if prev != nil {
+		before = prev.Version
+	}
+	for a.version != s.Version && a.previous != nil {
+		a = a.previous
+	}
+	for ; a.version != before; a = a.previous {
+		m := a.amendment
+		if m == nil {
+			return fmt.Errorf("epoch %d drops an amendment that the epoch before had", s.Epoch)
+		}
+		if m.From < a.previous.Earliest(&m.Terms, s.Epoch-1) {
+			return fmt.Errorf("amendment %d came too late to apply from epoch %d", m.Number, m.From)
+		}
+	}
+	return nil
 }
 
 // CheckChange returns an error if no amendment could replace a's terms with t.

@@ -206,9 +206,9 @@ func TestBundlesVerifyAcrossAnAmendment(t *testing.T) {
 	p := newParties(t)
 	first, oldKey := p.Accord, p.Secrets["checker-0"]
 	before := p.closeEpoch()
-	p.replaceKey("checker-0", 2)
-	amended, after := p.Accord, p.closeEpoch()
-	for _, b := range []*audit.Bundle{before, after} {
+	p.replaceKey("checker-0", 3)
+	amended, notice, after := p.Accord, p.closeEpoch(), p.closeEpoch()
+	for _, b := range []*audit.Bundle{before, notice, after} {
 		for _, a := range []*audit.Accord{first, amended} {
 			if err := verifyEncoded(a, audit.Marshal(b)); err != nil {
 				t.Errorf("epoch %d, under %d amendments: %v", b.Draw.Epoch, len(a.Amendments()), err)
@@ -216,8 +216,12 @@ func TestBundlesVerifyAcrossAnAmendment(t *testing.T) {
 		}
 	}
 
-	p.Accord, p.Secrets["checker-0"] = first, oldKey
+	p.Secrets["checker-0"] = oldKey
 	if err := p.closeEpoch().Verify(amended); err == nil || !strings.Contains(err.Error(), "checker-0") {
+		t.Errorf("a bundle with votes under the retired key: %v", err)
+	}
+	p.Accord = first
+	if err := p.closeEpoch().Verify(amended); err == nil || !strings.Contains(err.Error(), "sealed without") {
 		t.Errorf("a bundle that leaves out the amendment, to use the retired key: %v", err)
 	}
 	p.replaceKey("checker-1", 2)

@@ -44,6 +44,7 @@ func (e *Entry) Added() Totals {
 type Seal struct {
 	Epoch    uint64        // from 1
 	Previous Hash          // the root of the epoch before; for the first, the accord's identity
+	Version  Hash          // of the accord, with the amendments that the ledger held when the epoch ended
 	Earlier  CompactRange  // of the epoch log, up to the epoch before
 	Length   time.Duration // how long the epoch lasted: the median of the reports
 	UnixTime uint64        // in seconds, likewise; no verdict depends on it
@@ -62,6 +63,7 @@ func (s *Seal) Key() string { return fmt.Sprintf("seal/%010d", s.Epoch) }
 func (s *Seal) header(c *canon.Coder) {
 	c.U64(&s.Epoch)
 	s.Previous.code(c)
+	s.Version.code(c)
 	s.Earlier.code(c)
 	codeDuration(c, &s.Length)
 	c.U64(&s.UnixTime)
@@ -104,11 +106,15 @@ func (s *Seal) Entry(lane LaneID) *Entry {
 	return &s.Cut[i]
 }
 
-// Verify checks that the cut is well formed, that each tap signed its head, that a majority's reports
-// call for this very seal, and that a replica signed it. See [Seal.Follows] for the checks against the previous epoch.
+// Verify checks that a has the terms that the seal names, that the cut is well formed, that each tap signed its head,
+// that a majority's reports call for this very seal, and that a replica signed it.
+// See [Seal.Follows] for the checks against the previous epoch.
 func (s *Seal) Verify(a *Accord) error {
 	if s.Epoch == 0 || s.Epoch == 1 && s.Previous != a.ID() {
 		return errors.New("epochs start at 1, from the accord's identity")
+	}
+	if err := a.CheckVersion(s); err != nil {
+		return err
 	}
 	if err := s.Earlier.checkPrecedes(s.Epoch); err != nil {
 		return err

@@ -276,7 +276,7 @@ func (c *checker) judgeBlob(ctx context.Context, ch challenge) (rulings, error) 
 		return nil, err
 	}
 	defer release()
-	a := c.self.Accord()
+	a := ch.drawn.Accord
 	return judge(a, c.self.Secrets.For(a.At(ch.reveal.Epoch)).Opening, ch.drawn, blob, func(j *link.Job, confirm bool) (result, error) {
 		c.waiting.Add(1)
 		defer c.waiting.Add(-1)

@@ -156,6 +156,10 @@ func (c *Client) Draw(ctx context.Context, d *audit.Draw) (*audit.Draw, error) {
 
 // Challenges is what was drawn in an epoch. Samples and Proofs are indexed by the challenge's index.
 type Challenges struct {
+	// Accord has the terms that the seal names. Open and judge the challenges under these, and not under the node's latest,
+	// to which a lying replica may since have added an amendment that the ledger refused.
+	Accord *audit.Accord
+
 	Published *audit.Published
 	Draw      *audit.Draw
 	Samples   []audit.Sample
@@ -187,14 +191,15 @@ func (c *Client) Challenges(ctx context.Context, epoch uint64) (*Challenges, err
 	})
 }
 
-// check verifies the draw and the proofs against the seal, and fills in the samples.
+// check verifies the draw and the proofs against the seal, and fills in the accord and the samples.
 func (ch *Challenges) check(a *audit.Accord) (err error) {
 	if ch.Draw == nil {
 		return errors.New("the answer lacks the draw")
 	}
-	if err := ch.Draw.Verify(a); err != nil {
+	if err := errors.Join(a.CheckVersion(&ch.Published.Seal), ch.Draw.Verify(a)); err != nil {
 		return err
 	}
+	ch.Accord = a
 	if ch.Samples, err = ch.Draw.Samples(a, &ch.Published.Seal); err != nil {
 		return err
 	}

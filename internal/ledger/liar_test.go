@@ -27,21 +27,57 @@ func TestASealsReplyCannotBePadded(t *testing.T) {
 	}
 }
 
-// A checker that judged under old terms would vote against an honest operator, for example because it tried the old key
-// on an opening. Here every replica knows of an amendment, but a liar has erased it, so no status mentions it.
+// amended returns the cluster's accord with an amendment that sets the number of samples.
+func amended(t *testing.T, c *nodetest.Cluster, from uint64, samples uint32) *audit.Accord {
+	m := &audit.Amendment{Number: 1, From: from, Terms: c.Accord.Terms}
+	m.Terms.Policy.Samples = samples
+	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
+	c.Sign(m, "office-0")
+	a, err := c.Accord.Amend(m)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return a
+}
+
+// A checker starts on an epoch by fetching its seal. Here the only replicas that it reaches say nothing of amendments.
+func TestNoNodeTakesASealUnderOtherTermsThanItNames(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		sealed, known uint32 // the samples in the amendment that the ledger and the node have, or 0 for none
+		from          uint64
+		ok            bool
+	}{
+		"the same amendment":                {sealed: 7, known: 7, from: 2, ok: true},
+		"an amendment that came afterwards": {known: 7, from: 3, ok: true},
+		"a hidden amendment":                {sealed: 7, from: 2},
+		"an amendment that came too late":   {known: 7, from: 2},
+		"an amendment that lost its number": {sealed: 7, known: 8, from: 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := nodetest.New(t, nil)
+			sealer := *nodes
+			if c.sealed > 0 {
+				sealer.Accord = amended(t, nodes, c.from, c.sealed)
+			}
+			client := serve(t, nodes, &fake{facts: published(&sealer, time.Second, "replica-0", "replica-1")})
+			if c.known > 0 {
+				client.self.SetAccord(amended(t, nodes, c.from, c.known))
+			}
+			if _, err := client.Pinned("replica-0").Seal(t.Context(), 1); (err == nil) != c.ok {
+				t.Errorf("got the error %v", err)
+			}
+		})
+	}
+}
+
+// A checker that judged under old terms would vote against an honest operator, so it waits until it has those that the seal
+// names. Here every replica knows of an amendment, but a liar has erased it, so no status mentions it.
 func TestACheckerLearnsOfAnAmendmentThatTheLedgerHides(t *testing.T) {
 	t.Parallel()
 	c := nodetest.New(t, nil)
 	checker := c.Self("checker-0")
-	m := &audit.Amendment{Number: 1, From: 5, Terms: c.Accord.Terms}
-	m.Terms.Policy.Samples++
-	m.Agree(c.Accord, c.Secrets[accord.OperatorName].SigningKey())
-	c.Sign(m, "office-0")
-	amended, err := c.Accord.Amend(m)
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.Accord = amended
+	c.Accord = amended(t, c, 5, c.Accord.Policy.Samples+1)
 	serve(t, c, new(fake), new(fake), new(fake))
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -116,7 +116,7 @@ func Justify(a *audit.Accord, seal, prev *audit.Seal, sign func(s audit.Statemen
 	for _, e := range seal.Cut {
 		report.Lanes = append(report.Lanes, audit.HeldLane{Lane: e.Head.Lane, Size: e.Head.Size, Fenced: e.Closed})
 	}
-	seal.Reports = nil
+	seal.Version, seal.Reports = a.Version(), nil
 	for _, name := range a.Names(audit.Replica)[:a.Majority()] {
 		sign(&report, name)
 		seal.Reports = append(seal.Reports, report)

@@ -13,6 +13,7 @@ import (
 //
 //   - The seal is the one that a majority's signed reports call for (see reasons.go in package audit).
 //   - It follows a seal that this replica cosigned, or that a majority did.
+//   - It names this replica's terms, and no amendment that the ledger should have refused as too late.
 //   - This replica holds every record that the seal covers.
 //   - This replica has never cosigned another seal for that epoch.
 //
@@ -64,6 +65,9 @@ func (s State) checkSeal(seal *audit.Seal, epoch uint64, name string, last Cosig
 		return err
 	}
 	if err := seal.Follows(s.Seal(epoch - 1)); err != nil {
+		return err
+	}
+	if err := s.Accord.CheckAmendedInTime(s.Seal(epoch-1), seal); err != nil {
 		return err
 	}
 	if epoch <= last.Epoch {

@@ -238,6 +238,7 @@ func (l *liar) forgeASeal() {
 		head := l.HeadAt(w.id, min(size, uint64(len(l.Lanes[w.id].Records))))
 		seal.Cut = append(seal.Cut, audit.Entry{Head: head, FromSize: from.Size, From: from.Counters.Totals, Closed: fenced})
 	}
+	seal.Version = l.Accord.Version()
 	seal.Derive(previous)
 	if len(seal.Cut) > 0 && l.chance(0.6) {
 		pick(l.schedule, l.lies...)(seal)

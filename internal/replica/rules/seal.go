@@ -162,7 +162,7 @@ func (s State) NextSeal(cut Cut, age, previousAge time.Duration) (kv.Txn, error)
 			seal.Forks = append(seal.Forks, *fork)
 		}
 	}
-	seal.Reports = cut.Reports
+	seal.Version, seal.Reports = s.Accord.Version(), cut.Reports
 	seal.Derive(previous)
 	// A replica that signed a false seal would be named a liar, so the check comes first.
 	if err := errors.Join(seal.CheckReasons(s.Accord), s.checkDue(seal), seal.Follows(previous)); err != nil {
@@ -170,6 +170,8 @@ func (s State) NextSeal(cut Cut, age, previousAge time.Duration) (kv.Txn, error)
 	}
 
 	t := unlessFrozen(epoch, create(sealTimes.at(epoch).entry(s.Now()), s.signed(seal)))
+	// If an amendment is written first, the seal must be made again, so that it names that amendment.
+	t.Absent = append(t.Absent, keyOf(&audit.Amendment{Number: uint64(len(s.Accord.Amendments())) + 1}).name)
 	for _, e := range seal.Cut {
 		if id := e.Head.Lane; e.Closed {
 			openedAt, _ := s.openedAt(id)

@@ -95,8 +95,7 @@ func (r *Relay) hasRoom(epoch uint64) bool {
 // take rebuilds and encrypts one opening, and reports whether it was sound. The caller holds r.checking, so nothing
 // else takes the same challenges meanwhile.
 func (r *Relay) take(d *draw, data []byte) bool {
-	a := r.self.Accord()
-	fresh, indexes, sound := d.rebuild(a, data, func(index uint32) bool {
+	fresh, indexes, sound := d.rebuild(d.Accord, data, func(index uint32) bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		return d.taken.Has(index) || d.revealed.Has(index)
@@ -104,7 +103,7 @@ func (r *Relay) take(d *draw, data []byte) bool {
 	if len(indexes) == 0 {
 		return sound
 	}
-	blob, err := fresh.Encrypt(a, d.Draw.Epoch)
+	blob, err := fresh.Encrypt(d.Accord, d.Draw.Epoch)
 	if err != nil {
 		return false // It is larger than the replicas would take, which no honest vault's is.
 	}

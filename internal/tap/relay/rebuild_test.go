@@ -46,6 +46,7 @@ func newExample(a *audit.Accord) example {
 	}}
 	ended := audit.Proof{Index: 2, Record: audit.Record{Kind: audit.ExchangeRecord, Nonce: nonce, Digest: e.whole.Hashes(a).Digest(nonce)}}
 	e.draw = newDraw(&ledger.Challenges{
+		Accord: a,
 		Draw:   &audit.Draw{Epoch: 1},
 		Proofs: []audit.Proof{frame, frame, frame, ended, ended},
 		Samples: []audit.Sample{

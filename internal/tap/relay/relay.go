@@ -96,8 +96,8 @@ func (r *Relay) standBy(ctx context.Context, replica string) {
 		call, cancel := context.WithTimeout(ctx, audit.StandbyWithin)
 		answer, err := pb.NewReplicaClient(conn).StandBy(call, request)
 		copy(nonce[:], answer.GetNonce())
-		// A replica counts only once the tap has all of its amendments. So the tap never offers a draw without
-		// the terms of its epoch, which name the key that its openings must be encrypted to.
+		// A replica counts only once the tap has all of its amendments. So one replica cannot hide an amendment
+		// from a tap that is in touch with a majority.
 		if err == nil && answer.Progress.GetAmendments() <= uint64(len(r.self.Accord().Amendments())) {
 			r.update(func() { r.learn(replica, reply{answer, asked}) })
 		} else if err == nil {

@@ -126,6 +126,7 @@ func (r *reader) totals() Totals { return Totals{r.u64(), r.u64()} }
 func (a *Accord) published(r *reader) (s Seal) {
 	body := r.at
 	s.Epoch, s.Previous = r.u64(), r.hash()
+	r.require(a.fits(s.Epoch, r.hash()), "a seal names other terms than the accord's")
 	r.each(func() { s.Earlier = append(s.Earlier, r.hash()) })
 	r.require(len(s.Earlier) == bits.OnesCount64(s.Epoch-1), "the compact range has the wrong length")
 	s.Length, s.time = r.u64(), r.u64()

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/base64"
 	"errors"
@@ -14,6 +15,7 @@ import (
 // terms are what a verifier needs of the accord's terms, from some epoch on.
 type terms struct {
 	from      uint64
+	version   Hash   // zero for the first terms, whose version is the accord's id
 	amendment []byte // that brought them, signed
 
 	operator, drawKey  []byte
@@ -64,6 +66,11 @@ func (a *Accord) since(epoch uint64) []terms {
 
 func (a *Accord) at(epoch uint64) terms { return a.since(epoch)[0] }
 
+// fits reports whether a seal of the epoch may name the version.
+func (a *Accord) fits(epoch uint64, version Hash) bool {
+	return slices.ContainsFunc(a.since(epoch+1), func(t terms) bool { return cmp.Or(t.version, a.ID) == version })
+}
+
 // Amendments returns how many are known.
 func (a *Accord) Amendments() int { return len(a.since(0)) - 1 }
 
@@ -89,6 +96,7 @@ func (a *Accord) Amend(text []byte) error {
 func (a *Accord) amendment(r *reader) {
 	body := r.at
 	number, from, t := r.u64(), r.u64(), r.terms()
+	proposal := r.since(body)
 	agreed, agreement, signer := slices.Concat(a.domain("agreement"), r.since(body)), r.take(64), r.name()
 	message, signature := slices.Concat(a.domain("amendment"), r.since(body)), r.take(64)
 	t.from, t.amendment = from, r.since(body)
@@ -108,6 +116,8 @@ func (a *Accord) amendment(r *reader) {
 	r.require(from > before.from, "an amendment applies no later than the last")
 	r.require(ed25519.Verify(before.operator, agreed, agreement), "the operator did not agree to an amendment")
 	r.require(office != nil && ed25519.Verify(office, message, signature), "the office did not sign an amendment")
+	previous := cmp.Or(before.version, a.ID)
+	t.version = sum(tag("version"), previous[:], proposal)
 	if r.err == nil {
 		a.terms = append(a.terms, t)
 	}

@@ -1,0 +1,70 @@
+package rules_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/replica/rules"
+	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
+)
+
+// withdrawal returns an amendment, signed by both parties, that replaces every model. It also returns the accord with it.
+func withdrawal(w *rulestest.World, from func(earliest uint64) uint64) (*audit.Amendment, *audit.Accord) {
+	m := &audit.Amendment{Number: 1, Terms: w.Accord.Terms}
+	m.Terms.Models = []audit.Model{nodetest.Model("successor")}
+	m.From = from(w.Accord.Earliest(&m.Terms, w.State().LastSealed()))
+	m.Agree(w.Accord, w.Keys[accord.OperatorName])
+	w.SignAs(m, "office-0")
+	amended, err := w.Accord.Amend(m)
+	must(w.T, err)
+	return m, amended
+}
+
+// An answer that was admitted before a model was withdrawn would be a mismatch, if the notice were cut short.
+func TestALiarCannotWriteAnAmendmentThatTheLedgerRefused(t *testing.T) {
+	for late := range uint64(2) {
+		w := rulestest.New(t, 1)
+		w.Publish()
+		m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest - late })
+		w.Commit(rules.Create(rules.FactEntry(m)))
+		w.Accord = amended
+		w.Commit(w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0))
+		if err := w.TryCosign("replica-1"); errors.Is(err, rules.ErrFalseSeal) != (late > 0) {
+			t.Errorf("with an amendment that is %d epochs late, cosigning gives %v", late, err)
+		}
+	}
+}
+
+func TestALiarCannotTakeBackAnAmendment(t *testing.T) {
+	w := rulestest.New(t, 1)
+	first := w.Accord
+	m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest + 5 })
+	must(t, w.Offer(m, "office-0", nil))
+	w.Accord = amended
+	w.Publish()
+
+	w.Accord = first
+	seal := w.ProposeSeal(first.Policy.Epoch.Duration, 0)
+	w.Commit(rules.Create(seal.Create...))
+	w.Accord = amended
+	if err := w.TryCosign("replica-1"); !errors.Is(err, rules.ErrFalseSeal) {
+		t.Errorf("cosigning a seal without the amendment gives %v", err)
+	}
+}
+
+// Otherwise the next seal would be the first to name the amendment, which would then look late.
+func TestASealThatAnAmendmentOvertakesIsMadeAgain(t *testing.T) {
+	w := rulestest.New(t, 1)
+	slow := w.ProposeSeal(w.Accord.Policy.Epoch.Duration, 0)
+	m, amended := withdrawal(w, func(earliest uint64) uint64 { return earliest })
+	must(t, w.Offer(m, "office-0", nil))
+	if w.Commit(slow)[0].OK {
+		t.Fatal("the seal was written")
+	}
+	w.Accord = amended
+	w.Publish()
+	w.Publish()
+}
