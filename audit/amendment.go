@@ -138,6 +138,9 @@ func (a *Accord) withTerms(t Terms) (*Accord, error) {
 	if p, q := a.Policy, next.Policy; p.MaxBody != q.MaxBody || p.MaxTokens != q.MaxTokens || p.MaxAge != q.MaxAge {
 		return nil, errors.New("an amendment may not change max_body, max_tokens or max_age: exchanges admitted under them outlive any epoch")
 	}
+	if a.Policy.Schedule.withoutBudgets() != next.Policy.Schedule.withoutBudgets() {
+		return nil, errors.New("an amendment may change a schedule's budget and limit, but not set, remove or otherwise change one: that takes a new accord")
+	}
 	replaced := 0
 	for _, name := range a.Names(Replica) {
 		if was, is := a.byName[name], next.byName[name]; was.Key != is.Key || was.Addr != is.Addr {

@@ -69,6 +69,9 @@ const (
 	// SkippedReplay means that a checker voted for a match without the tag that a replay gives. Votes has
 	// all three votes on the first such challenge of Epoch.
 	SkippedReplay
+	// SignallingOverBudget means that the operator's own stalls and cuts on the link in Epoch could have signalled Count
+	// bits, which is over the budget of the accord's [Schedule].
+	SignallingOverBudget
 )
 
 // causes gives each Cause its name and its kind. Both are part of the public API.
@@ -94,6 +97,7 @@ var causes = [...]struct{ name, kind string }{
 	{"miscounted", "lying-replica"},
 	{"aborts-over-budget", "budget"},
 	{"skipped-replay", "lazy"},
+	{"signalling-over-budget", "budget"},
 }
 
 func (c Cause) String() string { return causes[c].name }
@@ -186,9 +190,9 @@ func (f *Finding) Detail() string {
 	case BypassUnproven:
 		return fmt.Sprintf("%s and %s each got model output without a valid receipt, but over plain HTTP, which anybody on the path can alter", f.Probes[0].Signer, f.Probes[1].Signer)
 	case ReceiptMissing:
-		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.NonInclusion.Release.Index, f.Lane)
+		return fmt.Sprintf("the tap's key signed a receipt for record %d of lane %d, which the lane lacks", f.NonInclusion.Index(), f.Lane)
 	case ReceiptUnproven:
-		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap or one replica has lied", f.Lane, f.NonInclusion.Release.Index)
+		return fmt.Sprintf("lane %d ended without record %d, for which the tap's key signed a receipt; either the tap or one replica has lied", f.Lane, f.NonInclusion.Index())
 	case FalseSeal:
 		return fmt.Sprintf("signed a seal of epoch %d that contradicts the replicas' reports or the seal before it; no honest replica cosigns it, so the audit has stopped", f.Epoch)
 	case Miscounted:
@@ -216,6 +220,8 @@ func (f *Finding) Detail() string {
 		return fmt.Sprintf("the link's gaps in epoch %d lasted %v", f.Epoch, length)
 	case RestartsOverBudget:
 		return fmt.Sprintf("%d of the link's lanes ended in epoch %d", f.Count, f.Epoch)
+	case SignallingOverBudget:
+		return fmt.Sprintf("the operator's own stalls and cuts in epoch %d could have signalled %d bits", f.Epoch, f.Count)
 	case AbortsOverBudget:
 		return fmt.Sprintf("the operator cut short %d answers of %d bytes in epoch %d", f.Count, f.Unanswered[ByOperator], f.Epoch)
 	default:
@@ -335,6 +341,7 @@ func checkDissent(a *Accord, dissenter string, epoch uint64, votes []Vote) error
 //     that was never opened, and so is in no seal.
 type NonInclusionProof struct {
 	Release Release
+	Claim   *LaneClaim // of the release's lane, if the release is masked and the lane was opened
 
 	Head   *Head  // a head of the lane that covers the release's index
 	Record Record // the record at that index
@@ -347,6 +354,7 @@ type NonInclusionProof struct {
 
 func (l *NonInclusionProof) code(c *canon.Coder) {
 	codeSigned(&l.Release, c)
+	canon.Optional(c, &l.Claim, codeSigned)
 	canon.Optional(c, &l.Head, codeSigned)
 	if l.Head != nil {
 		l.Record.code(c)
@@ -355,6 +363,9 @@ func (l *NonInclusionProof) code(c *canon.Coder) {
 	canon.Optional(c, &l.Closing, (*Published).code)
 	canon.List(c, &l.Fences, codeSigned)
 }
+
+// Index returns the index of the record that the release names, unmasked if the proof has the claim.
+func (l *NonInclusionProof) Index() uint64 { return l.Release.IndexWith(l.Claim) }
 
 // Cause returns [ReceiptMissing] if the proof holds even though one replica lies, and otherwise [ReceiptUnproven].
 func (l *NonInclusionProof) Cause(a *Accord) Cause {
@@ -374,17 +385,30 @@ func (l *NonInclusionProof) Verify(a *Accord) error {
 	if err := r.Verify(a); err != nil {
 		return err
 	}
+	// Without the claim, a masked release could name any record. Only an empty lane is sure to lack that one.
+	index := r.Index
+	if r.Masked() {
+		index = 0
+	}
+	if l.Claim != nil {
+		if !r.Masked() || l.Claim.Lane != r.Lane || !a.signedWithOneKey(l.Claim, r, Tap) {
+			return errors.New("the claim does not unmask the release")
+		}
+		index = r.IndexWith(l.Claim)
+	} else if r.Masked() && l.Head != nil {
+		return errors.New("a masked release needs its lane's claim")
+	}
 	switch {
 	case l.Head != nil && l.Closing == nil && len(l.Fences) == 0:
 		if l.Head.Lane != r.Lane || r.Matches(&l.Record) {
 			return errors.New("the record does not contradict the release")
 		}
-		if err := CheckPath(LeafHash(l.Record.Append(nil)), r.Index, l.Head.Size, l.Path, l.Head.Root); err != nil {
+		if err := CheckPath(LeafHash(l.Record.Append(nil)), index, l.Head.Size, l.Path, l.Head.Root); err != nil {
 			return err
 		}
 		return l.Head.Verify(a)
 	case l.Closing != nil && l.Head == nil && len(l.Fences) == 0:
-		if e := l.Closing.Seal.Entry(r.Lane); e == nil || !e.Closed || r.Index < e.Head.Size {
+		if e := l.Closing.Seal.Entry(r.Lane); e == nil || !e.Closed || index < e.Head.Size {
 			return errors.New("the epoch did not close the lane short of the release")
 		}
 		return l.Closing.Verify(a)
@@ -394,7 +418,7 @@ func (l *NonInclusionProof) Verify(a *Accord) error {
 		return errors.New("no majority of replicas has fenced the lane")
 	}
 	for i := range l.Fences {
-		if held := l.Fences[i].Held(r.Lane); !held.Fenced || r.Index < held.Size {
+		if held := l.Fences[i].Held(r.Lane); !held.Fenced || index < held.Size {
 			return fmt.Errorf("%s did not fence the lane short of the release", l.Fences[i].Signer)
 		}
 		if err := l.Fences[i].Verify(a); err != nil {

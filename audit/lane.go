@@ -48,6 +48,9 @@ func (id LaneID) checkWriter(a *Accord, s Statement) error {
 type LaneClaim struct {
 	Lane  LaneID
 	Nonce Hash // random, so that two processes with the same key never make the same claim
+	// Mask hides the index of a record in a receipt: see [Release.MaskIndex]. Neither clients nor the operator are shown a
+	// claim. A tap derives the mask from its key and the lane, so that all its claims of one lane have the same.
+	Mask Hash
 	Signed
 }
 
@@ -58,6 +61,7 @@ func (l *LaneClaim) Verify(a *Accord) error { return l.Lane.checkWriter(a, l) }
 func (l *LaneClaim) body(c *canon.Coder) {
 	l.Lane.code(c)
 	l.Nonce.code(c)
+	l.Mask.code(c)
 }
 
 // A FinishReason says why an exchange ended.
@@ -170,6 +174,7 @@ const (
 	FrameRecord                        // one frame of pieces
 	ExchangeRecord                     // one exchange that ended
 	DisconnectRecord                   // the connection numbered Conn ended, and Frame was its last frame
+	TickRecord                         // one tick of a release schedule; Number and Digest are like a frame's, for the tree of its receipts
 )
 
 // Totals are the running counts of what a draw can pick from a lane. Every record carries them, so a
@@ -223,7 +228,7 @@ type Record struct {
 const RecordSize = 99
 
 func (r *Record) code(c *canon.Coder) {
-	canon.Enum(c, &r.Kind, DisconnectRecord)
+	canon.Enum(c, &r.Kind, TickRecord)
 	canon.Enum(c, &r.Finish, WentSilent)
 	by := r.Finish.By()
 	canon.Enum(c, &by, ByInput)
@@ -281,6 +286,8 @@ type Counters struct {
 	// Unserved adds up the quarters of a second in which a request was turned away ByOperator. The budget is on this
 	// time, and not on the number of requests, which a client can make as large as it likes during the shortest outage.
 	Unserved time.Duration
+
+	Choices Choices // zero unless the accord sets a [Schedule]
 }
 
 // DeliveredUnit is the precision of [Counters.Delivered]. An exact count would undo the padding.
@@ -304,6 +311,7 @@ func (t *Counters) code(c *canon.Coder) {
 		c.U64(&t.TurnedAway[i])
 	}
 	codeDuration(c, &t.Unserved)
+	t.Choices.code(c)
 }
 
 // A Head is a tap's signed statement of its lane's size, Merkle root and counters. An honest tap never

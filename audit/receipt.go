@@ -74,9 +74,11 @@ func FrameTree(nonce Nonce, leaves []Leaf, spare Tree) Tree {
 // A Release is a tap's signed statement that a majority of replicas has stored one frame's record. An
 // honest tap signs it only after that has happened. A release reveals nothing about anyone's text, so a
 // user can safely give it to the office to be looked up.
+//
+// Under a release schedule it is for a [TickRecord] instead, and its index is masked.
 type Release struct {
 	Lane   LaneID
-	Index  uint64 // of the frame record in the lane
+	Index  uint64 // of the record in the lane; read it with IndexWith
 	Pieces uint32
 	Root   Hash // over the frame's leaves
 	Signed
@@ -102,9 +104,34 @@ func (r *Release) body(c *canon.Coder) {
 	r.Root.code(c)
 }
 
-// Matches reports whether rec, the lane's record at r.Index, is the one that r promised.
+// maskedBit is set in the Index of a masked release. No lane is that long.
+const maskedBit = 1 << 63
+
+// MaskIndex hides the release's index from whoever lacks its lane's [LaneClaim.Mask]. A client could otherwise tell from two
+// receipts how many frames the operator had sent between them. Call it once Root is set, and before signing.
+func (r *Release) MaskIndex(mask Hash) { r.Index = (r.Index ^ r.pad(mask)) | maskedBit }
+
+// Masked reports whether the release's index is hidden.
+func (r *Release) Masked() bool { return r.Index&maskedBit != 0 }
+
+// IndexWith returns the index of the release's record, given its lane's claim. If that is nil, a masked release gets an
+// index beyond the end of any lane.
+func (r *Release) IndexWith(claim *LaneClaim) uint64 {
+	if !r.Masked() || claim == nil {
+		return r.Index
+	}
+	return (r.Index ^ r.pad(claim.Mask)) &^ maskedBit
+}
+
+// pad returns what the index is masked with. No two records have the same root, so no pad is used twice.
+func (r *Release) pad(mask Hash) uint64 {
+	h := sha256.Sum256(slices.Concat([]byte(tagPrefix+"mask\n"), mask[:], r.Root[:]))
+	return binary.BigEndian.Uint64(h[:])
+}
+
+// Matches reports whether rec, the lane's record at the release's index, is the one that r promised.
 func (r *Release) Matches(rec *Record) bool {
-	return rec.Kind == FrameRecord && rec.Number == uint64(r.Pieces) && rec.Digest == r.Root
+	return (rec.Kind == FrameRecord || rec.Kind == TickRecord) && rec.Number == uint64(r.Pieces) && rec.Digest == r.Root
 }
 
 // A Receipt proves that the text which a client has received so far was committed. To check one, verify

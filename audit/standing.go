@@ -9,8 +9,8 @@ import (
 )
 
 // This file sums up the evidence for inspectors. [Assess] makes four claims about a period: that the
-// answers came from the declared models, that all traffic was recorded (coverage.go), and two about
-// compute and covert channels, which are not built yet. The [Standing] is the overall judgement that
+// answers came from the declared models, that all traffic was recorded (coverage.go), that little could be
+// signalled through correct answers (channels.go), and one about compute, which is not built yet. The [Standing] is the overall judgement that
 // follows from the claims. The reader is whoever assesses the evidence, such as the office's console.
 
 // A ClaimState says how far the evidence supports one claim.
@@ -91,13 +91,6 @@ type ComputeClaim struct {
 	Unexplained float64 `json:"unexplained"` // a share of capacity; all of it, if it is not checked
 }
 
-// ChannelsClaim is meant to bound what the operator could have signalled through answers that all
-// match. It is not built yet, so its state is always [NotChecked].
-type ChannelsClaim struct {
-	Claim
-	Bits *uint64 `json:"bits"` // nil if there is no bound
-}
-
 // Claims are the four things that an inspection can say about an operator.
 type Claims struct {
 	Answers  AnswersClaim  `json:"answers"`
@@ -163,7 +156,7 @@ func Assess(a *Accord, e Evidence) Standing {
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,
 		Compute:  ComputeClaim{Claim{NotChecked, "The accord declares no capacity, so compute is not accounted for. Work that sends nothing out, such as training, would not be seen."}, 1},
-		Channels: ChannelsClaim{Claim{NotChecked, "The accord sets no release schedule, so signalling through correct answers is not limited."}, nil},
+		Channels: assessChannels(a, e),
 	}}
 	var violations, doubts, holding []string
 	for _, c := range s.Claims.All() {

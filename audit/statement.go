@@ -101,6 +101,13 @@ func (a *Accord) checkSigned(s Statement, epoch uint64, roles ...Role) error {
 	return fmt.Errorf("the %s lacks a valid signature by %q as %s", s.kind(), sig.Signer, roles)
 }
 
+// signedWithOneKey reports whether one node, in the given role, signed both statements with the same key.
+func (a *Accord) signedWithOneKey(s, t Statement, role Role) bool {
+	return s.signed().Signer == t.signed().Signer && slices.ContainsFunc(a.keysSince(s.signed().Signer, anyEpoch, []Role{role}), func(key Key) bool {
+		return ed25519.Verify(key[:], a.message(s), s.signed().Signature[:]) && ed25519.Verify(key[:], a.message(t), t.signed().Signature[:])
+	})
+}
+
 // keysSince returns the keys that the named node has had in one of the roles, from the given epoch on.
 // The latest comes first, since most statements are new. Each key is listed only once, so that the cost
 // of verifying an old statement does not grow with amendments that left its signer's key alone.

@@ -61,6 +61,9 @@ type Service struct {
 	OverAge    uint64          // those of both that ran until Policy.MaxAge
 	TurnedAway [Parties]uint64 // requests that the taps refused themselves
 	Unserved   time.Duration   // for how long that was the operator's doing, added up over the links
+
+	Choices     Choices // zero unless the accord sets a [Schedule]
+	MostOwnBits uint64  // of any one link
 }
 
 // Service returns what the taps counted between prev, the seal before s, and s. For the first epoch, pass nil.
@@ -71,6 +74,10 @@ func (s *Seal) Service(prev *Seal) (v Service) {
 			from = &prev.Entry(s.Cut[i].Head.Lane).Head.Counters
 		}
 		v.Delivered += growth(from.Delivered, to.Delivered)
+		v.Choices.addGrowth(from.Choices, to.Choices)
+		if s.Cut[i].Closed && to.Choices != (Choices{}) { // the operator can choose the tick at which a tap loses its power
+			v.Choices.addGrowth(Choices{}, Choices{Errors: 1})
+		}
 		v.OverAge += growth(from.OverAge, to.OverAge)
 		v.Unserved = saturatingAdd(v.Unserved, max(0, to.Unserved-from.Unserved))
 		for by := range Parties {
@@ -78,6 +85,9 @@ func (s *Seal) Service(prev *Seal) (v Service) {
 			v.Refused[by] += growth(from.Refused[by], to.Refused[by])
 			v.CutShort[by] += growth(from.CutShort[by], to.CutShort[by])
 		}
+	}
+	for _, bits := range s.OwnBits(prev) {
+		v.MostOwnBits = max(v.MostOwnBits, bits)
 	}
 	return v
 }
@@ -147,6 +157,8 @@ func (s *Summary) body(c *canon.Coder) {
 		c.U64(&s.Service.TurnedAway[i])
 	}
 	codeDuration(c, &s.Service.Unserved)
+	s.Service.Choices.code(c)
+	c.U64(&s.Service.MostOwnBits)
 	c.Bool(&s.Drawn)
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)

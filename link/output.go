@@ -137,6 +137,22 @@ func cutRun(text []byte) (run, rest []byte) {
 	return text[:i], text[i:]
 }
 
+// Boundary returns the first place, at least n bytes into text, at which a piece may end: not inside a character or a tool's
+// name, nor between a marker and its text. It returns len(text) if there is none before that. The text must be valid
+// pieces, joined, and n must be positive.
+func Boundary(text []byte, n int) int {
+	inName := false
+	for i, b := range text {
+		if i >= n && !inName && utf8.RuneStart(b) && (text[i-1] < firstMarker || text[i-1] == Arguments.marker()) {
+			return i
+		}
+		if b >= firstMarker {
+			inName = b == ToolCall.marker()
+		}
+	}
+	return len(text)
+}
+
 // A Decoder reads the events of one answer. The zero value is ready for the first piece.
 type Decoder struct{ kind Kind }
 

@@ -77,6 +77,13 @@ func (t *Transcript) Add(p *Piece) {
 	t.extent = Extent{t.extent.Text + uint32(len(p.Text)), t.extent.Metadata + uint32(len(p.Metadata)), p.Finish != audit.Open}
 }
 
+// Clone returns a copy of the transcript, to which other pieces can be added.
+func (t *Transcript) Clone() *Transcript {
+	clone := new(Transcript)
+	_ = canon.Decode(canon.Encode(t.Code), clone.Code) // cannot fail
+	return clone
+}
+
 // Extent returns how much of the answer has been added.
 func (t *Transcript) Extent() Extent { return t.extent }
 

@@ -26,6 +26,8 @@ type planFlags struct {
 	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
 	Deadline       time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
+	ReleaseTick    time.Duration `placeholder:"DURATION" help:"Set a release schedule: taps release answers only this often, at the rate of --pace, which limits signalling through them (default: none)."`
+	Pace           float64       `placeholder:"TOKENS_PER_S" help:"The speed of each stream, for a release schedule (default: 50). \"tapseal up\" also holds the stand-in to it (default: no limit)."`
 	Policy         []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
 	Models         []string      `default:"nano,small" help:"The models to declare: each is the name of a built-in stand-in model, or a FILE.toml with a model's name and profile."`
 	HTTPS          bool          `name:"https" help:"Give the links and the console https addresses. \"tapseal up\" makes a certificate for them, which clients trust through D/ca.pem. Deployed nodes need --tls-cert and --tls-key."`
@@ -36,6 +38,9 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
+	if f.ReleaseTick != 0 {
+		plan.Policy.Schedule = accord.DefaultSchedule(f.ReleaseTick, cmp.Or(f.Pace, 50), f.Epoch)
+	}
 	for _, setting := range f.Policy {
 		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
 			return plan, err

@@ -21,7 +21,6 @@ import (
 // upCmd runs a cluster for a trial, with each node in its own process. Package lab/cluster does the work.
 type upCmd struct {
 	Dir      string   `required:"" type:"path" placeholder:"D" help:"The cluster's folder. If it holds a cluster already, that one is resumed."`
-	Pace     float64  `placeholder:"TOKENS_PER_S" help:"Hold each stream to this speed (default: no limit)."`
 	Cheat    []string `placeholder:"KIND[=SHARE]" help:"Make the operator, a checker or a replica misbehave."`
 	Restart  bool     `default:"true" negatable:"" help:"Restart nodes that die (the default)."`
 	Bare     bool     `help:"Serve the model with no audit, as a baseline for what the audit costs."`
@@ -99,8 +98,8 @@ func (c upCmd) up(ctx context.Context, log *slog.Logger, serving func(cluster.Ma
 			opts.Flags[who] = append(opts.Flags[who], flag)
 		}
 	}
-	if c.Pace != 0 {
-		give(fmt.Sprint("--pace=", c.Pace), "gateway", "tap") // taps too, because with --bare the model runs in their processes
+	if c.New.Pace != 0 {
+		give(fmt.Sprint("--pace=", c.New.Pace), "gateway", "tap") // taps too, because with --bare the model runs in their processes
 	}
 	for _, kind := range slices.Sorted(maps.Keys(cheats)) {
 		// Only the party that misbehaves is told.

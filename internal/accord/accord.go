@@ -12,6 +12,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"regexp"
 	"strconv"
@@ -45,6 +46,23 @@ func DefaultPolicy(epoch time.Duration, samples uint32, deadline time.Duration) 
 		RefusalBudget:    uint64(max(epoch, time.Minute).Seconds()) * 1000,
 		AbortBudget:      uint64(max(epoch, time.Minute).Seconds()) * 100,
 		MaxSamples:       min(32*samples, 1<<20),
+	}
+}
+
+// textPerToken is the bytes of text that a default schedule releases for each token of its pace. It is a little under the
+// mean for English and for the stand-in, so that an honest stream builds up a reserve, and seldom stalls.
+const textPerToken = 4
+
+// DefaultSchedule returns a release schedule for a model that gives each stream pace tokens a second.
+func DefaultSchedule(tick time.Duration, pace float64, epoch time.Duration) audit.Schedule {
+	return audit.Schedule{
+		Tick:     audit.Duration{Duration: tick},
+		Bytes:    uint32(max(1, math.Round(textPerToken*pace*tick.Seconds()))),
+		Lead:     audit.Duration{Duration: min(tick/2, 20*time.Millisecond)},
+		WaitBits: 2, StallBits: 6, ErrorBits: 8,
+		Pace:    uint32(max(1, 0.9*pace)),
+		Streams: 2048,
+		Budget:  uint64(100 * max(epoch, 10*time.Second).Seconds()),
 	}
 }
 

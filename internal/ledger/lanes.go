@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +48,7 @@ func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
 		}
 		claim := &audit.LaneClaim{Lane: audit.LaneID{Tap: c.self.Name, Number: links[i].Lane + 1}}
 		rand.Read(claim.Nonce[:])
+		claim.Mask = c.LaneMask(claim.Lane)
 		c.self.Sign(claim)
 		results, err := retry(ctx, func() ([]error, error) { return c.Submit(ctx, claim) })
 		if err != nil {
@@ -55,4 +58,11 @@ func (c *Client) OpenLane(ctx context.Context) (audit.LaneID, error) {
 			return claim.Lane, results[0]
 		}
 	}
+}
+
+// LaneMask returns the [audit.LaneClaim.Mask] of one of self's lanes.
+func (c *Client) LaneMask(id audit.LaneID) audit.Hash {
+	mac := hmac.New(sha256.New, c.self.Secrets.Signing[:])
+	mac.Write(append(c.self.Accord().Domain("lane-mask"), id.String()...))
+	return audit.Hash(mac.Sum(nil))
 }

@@ -20,6 +20,8 @@ import (
 // A releaseLookup is the search for one release's record.
 type releaseLookup struct {
 	release audit.Release
+	claim   *audit.LaneClaim // of its lane, if it is masked
+	index   uint64           // of its record
 	rules.Location
 	status ledger.ReleaseStatus
 	proof  *audit.Proof // set if the lane has a different record at the release's index
@@ -40,11 +42,20 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 	}
 	published := state.LastPublished()
 	verified := map[uint64]*audit.Seal{}
+	claims := map[audit.LaneID]*audit.LaneClaim{}
 	lookups := make([]releaseLookup, len(releases))
 	unsealed := map[audit.LaneID]int{} // each lane's index in edges
 	var edges []rules.Edge
 	for i, release := range releases {
-		lookup := releaseLookup{release: release, Location: state.Locate(release.Lane, release.Index, seal)}
+		lookup := releaseLookup{release: release}
+		if release.Masked() {
+			if err := r.findClaim(ctx, state, release.Lane, claims); err != nil {
+				return nil, err
+			}
+			lookup.claim = claims[release.Lane]
+		}
+		lookup.index = release.IndexWith(lookup.claim)
+		lookup.Location = state.Locate(release.Lane, lookup.index, seal)
 		if err := r.confirm(ctx, state, &lookup, verified); err != nil {
 			return nil, err
 		}
@@ -71,6 +82,24 @@ func (r *replica) lookUp(ctx context.Context, state rules.State, releases []audi
 		g.Go(func() error { return r.compare(ctx, lookup, published) })
 	}
 	return lookups, g.Wait()
+}
+
+// findClaim adds a lane's verified claim to claims, or nil if the lane was never opened. A lying replica may have removed or
+// replaced the claim, so without one it checks that the lane is empty, and otherwise fails.
+func (r *replica) findClaim(ctx context.Context, state rules.State, id audit.LaneID, claims map[audit.LaneID]*audit.LaneClaim) error {
+	if _, ok := claims[id]; ok {
+		return nil
+	}
+	if claim := state.LaneClaim(id); claim != nil && claim.Lane == id && claim.Verify(state.Accord) == nil {
+		claims[id] = claim
+		return nil
+	}
+	heads, err := r.cut(ctx, []rules.Edge{{Previous: audit.Head{Lane: id}}})
+	if err == nil && (heads[0].Size > 0 || !state.Locate(id, 0, state.Seal).Unopened) {
+		err = fmt.Errorf("the ledger has lost the claim of lane %s, so its receipts cannot be looked up", id)
+	}
+	claims[id] = nil
+	return err
 }
 
 // confirm checks a lookup's location against signed evidence, because a lying replica may have written the ledger's own
@@ -105,7 +134,7 @@ func (r *replica) confirm(ctx context.Context, state rules.State, lookup *releas
 		}
 		verified[epoch] = &p.Seal
 	}
-	if e := verified[epoch].Entry(lane); lookup.ClosedBy > 0 && (e == nil || !e.Closed || lookup.release.Index < e.Head.Size) {
+	if e := verified[epoch].Entry(lane); lookup.ClosedBy > 0 && (e == nil || !e.Closed || lookup.index < e.Head.Size) {
 		lookup.Location = ask
 	}
 	return nil
@@ -117,10 +146,10 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 	if lookup.Expired {
 		lookup.status.State = ledger.Expired
 	}
-	if lookup.Expired || lookup.release.Index >= lookup.Head.Size {
+	if lookup.Expired || lookup.index >= lookup.Head.Size {
 		return nil
 	}
-	p, err := r.lanes.Record(ctx, lookup.Head, lookup.release.Index)
+	p, err := r.lanes.Record(ctx, lookup.Head, lookup.index)
 	switch {
 	case errors.Is(err, lanes.ErrPruned):
 		lookup.status.State = ledger.Expired
@@ -139,7 +168,7 @@ func (r *replica) compare(ctx context.Context, lookup *releaseLookup, published 
 // complain turns a missing release into a finding. If the lane is still open and merely too short, there is no
 // evidence yet. The release is then recorded as a complaint, which gets the lane fenced and closed.
 func (r *replica) complain(ctx context.Context, state rules.State, lookup *releaseLookup) error {
-	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release}
+	id, evidence := lookup.release.Lane, &audit.NonInclusionProof{Release: lookup.release, Claim: lookup.claim}
 	if state.HasFinding(id, audit.ReceiptMissing, audit.ReceiptUnproven) && lookup.proof == nil || lookup.Unopened && state.HasUnopenedLaneFinding(id.Tap) {
 		return nil
 	}

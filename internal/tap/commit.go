@@ -30,7 +30,7 @@ import (
 // such an error, and could use it to get plaintext into the tap's log.
 var errGone = errors.New("the gateway is gone")
 
-// A commit is a frame, or a connection's end, whose records are on their way to the replicas.
+// A commit is a frame, a connection's end or a tick, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
 	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
@@ -108,6 +108,9 @@ func (c *conn) commit(data []byte) (*commit, error) {
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
+		}
+		if x.scheduled != nil {
+			x.scheduled.answer.Add(p)
 		}
 	}
 	m.index, m.end = s.append(records)
@@ -187,7 +190,11 @@ func (c *conn) disconnect() *commit {
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
 		x := c.open[number]
 		m.exchanges = append(m.exchanges, x)
-		records = append(records, c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce)))
+		r := c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
+		records = append(records, r)
+		if x.scheduled != nil {
+			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
+		}
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))

@@ -7,25 +7,40 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/failpoint"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/link"
 )
 
-// release waits until a majority of replicas has synced m's records, and only then hands its
-// text to the clients. This is the one place where the operator's bytes leave the tap.
+// release waits until a majority of replicas has synced m's records, and only then hands its text to the clients. Under
+// a release schedule it only waits, which holds back a gateway that is faster than the replicas, and ticks.go does the rest.
 //
 // If the tap crashes before the wait ends, it has released nothing, though the records may still be
 // sealed into an epoch. Once the wait has ended, the records are sure to be sealed and open to that
 // epoch's draw, whatever becomes of the tap.
 func (c *conn) release(ctx context.Context, m *commit) {
-	// A commit without pieces is the end of the connection, which fails every exchange that was still open.
-	if err := c.session.writer.Wait(ctx, m.end); err != nil || len(m.frame.Pieces) == 0 {
+	s := c.session
+	err := s.writer.Wait(ctx, m.end)
+	if err == nil && len(m.frame.Pieces) == 0 { // the end of the connection fails every exchange that was still open
+		err = errGone
+	}
+	if err == nil {
+		s.committed(m.received)
+	}
+	if s.ticker == nil {
+		s.handOver(m, err)
+	}
+}
+
+// handOver gives the clients m's text, or an error if m could not be committed. This is the one place where the
+// operator's bytes leave the tap.
+func (s *session) handOver(m *commit, uncommitted error) {
+	if uncommitted != nil {
 		for _, x := range m.exchanges {
 			x.fail()
 		}
 		return
 	}
 	failpoint.At("release")
-	c.session.committed(m.received)
-	defer c.session.released(time.Now())
+	defer s.released(time.Now())
 	var r receipts
 	// Make two passes, so that the clients who are waiting for their first token are served first. An
 	// exchange's first piece is the one that names a profile.
@@ -35,16 +50,25 @@ func (c *conn) release(ctx context.Context, m *commit) {
 			if first != (p.Profile != audit.Hash{}) || x.failed {
 				continue
 			}
+			if x.scheduled != nil && x.scheduled.refusal != nil {
+				x.call.Fail(x.scheduled.refusal)
+				continue
+			}
 			var receipt []byte
-			if p.Finish != audit.Open || x.call.EveryRelease {
-				receipt = r.of(c.session, m, i)
+			if x.wantsReceipt(p) {
+				receipt = r.of(s, m, i)
 			}
 			x.call.Release(p, receipt)
 		}
 	}
 }
 
-// receipts builds the receipts of one committed frame. A receipt is a client's proof that its text was
+// wantsReceipt reports whether the client is to get a receipt with the piece.
+func (x *exchange) wantsReceipt(p *link.Piece) bool {
+	return p.Finish != audit.Open || x.call.EveryRelease
+}
+
+// receipts builds the receipts of one committed frame or tick. A receipt is a client's proof that its text was
 // committed: the tap's signature on the frame's root, and the Merkle path from the client's piece to that
 // root. A frame's receipts share the signature, which is made when the first of them is needed.
 type receipts struct {
@@ -55,7 +79,10 @@ type receipts struct {
 // of returns the encoded receipt of piece i. The next call overwrites it.
 func (r *receipts) of(s *session, m *commit, i int) []byte {
 	if r.Release.Pieces == 0 {
-		r.Release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.frame.Pieces)), Root: m.tree.Root()}
+		r.Release = audit.Release{Lane: s.id, Index: m.index, Pieces: uint32(len(m.leaves)), Root: m.tree.Root()}
+		if s.ticker != nil {
+			r.Release.MaskIndex(s.ticker.mask)
+		}
 		s.self.Sign(&r.Release)
 	}
 	p := &m.pieces[i]

@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
+	"github.com/tapseal/tapseal/internal/tap/schedule"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -54,6 +56,8 @@ type session struct {
 	lastConn  uint32            // the number of the newest connection
 	closed    []link.ClosedConn // recently closed connections; see announce
 	appended  bool              // whether any record was appended since the last heartbeat
+
+	ticker *ticker // nil unless the accord sets a release schedule
 }
 
 // An exchange is one request and its answer. It is open from its admission until its record is
@@ -61,11 +65,14 @@ type session struct {
 type exchange struct {
 	call     *openai.Call
 	number   uint64 // unique in the lane, counting from 1
+	session  *session
 	conn     *conn
 	salt     audit.Salt // of the text's hash; the client gets it in its receipts
 	profile  audit.Hash // the digest of the model's profile, when the request was admitted
 	input    uint32     // bytes in the prompt, padded
 	admitted time.Time
+
+	scheduled *scheduled // nil unless the accord sets a release schedule
 
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
@@ -79,13 +86,17 @@ type exchange struct {
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 
-	// Owned by the goroutine that runs conn.release.
+	// Owned by the goroutine that runs session.handOver.
 	failed bool // the client got an error in place of a piece, so no later piece may be released
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
 func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
+	if terms := t.self.Accord().Policy.Schedule; terms.On() {
+		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: ledger.New(t.self).LaneMask(id)}
+		s.connections.Go(func() { s.runTicks(ctx) })
+	}
 	for rank, gateway := range t.self.Node().Gateways {
 		s.connections.Go(func() {
 			for ctx.Err() == nil {
@@ -97,9 +108,12 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 }
 
 // admit numbers an exchange and queues its request for a gateway.
-func (s *session) admit(x *exchange, request *link.Exchange) error {
+func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Profile) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.ticker != nil && s.ticker.stopped {
+		return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+	}
 	c := s.pick()
 	if c == nil {
 		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
@@ -114,6 +128,9 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 	s.counters.AdmittedBytes += uint64(x.input)
 	x.number, x.conn, x.inOpen = s.counters.Admitted, c, s.open.PushBack(x)
 	request.Number = x.number
+	if x.scheduled != nil {
+		s.enqueue(x, profile)
+	}
 	c.open[x.number] = x
 	c.batch.Start = append(c.batch.Start, request)
 	c.queued += len(request.Prompt) + len(request.Authorization)
@@ -145,8 +162,11 @@ func (s *session) pick() *conn {
 // cancel asks the gateway to end the exchange, and notes the reason for the exchange's record. The
 // exchange stays open until the gateway sends its last piece, or the connection ends.
 func (x *exchange) cancel(why audit.FinishReason) {
-	x.conn.session.mu.Lock()
-	defer x.conn.session.mu.Unlock()
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if x.scheduled != nil {
+		x.scheduled.gone = true
+	}
 	x.cancelLocked(why)
 }
 

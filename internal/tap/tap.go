@@ -14,7 +14,8 @@
 //   - tap.go, models.go and session.go admit it, and choose a gateway;
 //   - conn.go sends it to the gateway, and receives the answer in frames;
 //   - commit.go checks and hashes each frame, and appends its records to the lane;
-//   - release.go waits for the replicas, and hands the text to the client.
+//   - release.go waits for the replicas, and hands the text to the client;
+//   - ticks.go does that on the tap's own clock, if the accord sets a release schedule.
 //
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
 // the samples can cover.
@@ -174,7 +175,19 @@ func (t *tap) ready() error {
 // gateway has room.
 func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err error) {
 	s := t.session.Load()
-	if s == nil || s.writer.Err() != nil || t.seals.err() != nil || t.relay.Err() != nil {
+	if s == nil || s.writer.Err() != nil {
+		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
+	}
+	cancel, err = t.start(s, call)
+	if err != nil && s.ticker != nil {
+		return s.refuseOnSchedule(call, err)
+	}
+	return cancel, err
+}
+
+// start is Start, for a session that can commit.
+func (t *tap) start(s *session, call *openai.Call) (cancel func(audit.FinishReason), err error) {
+	if t.seals.err() != nil || t.relay.Err() != nil {
 		return nil, t.turnAway(audit.ByTap, openai.ErrUnavailable)
 	}
 	if !t.quota.admitsRequest(time.Now()) || !t.limiter.Allow() {
@@ -191,10 +204,13 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 	rand.Read(request.MetaSalt[:])
 	_, profile := a.Model(model.Name)
 	x := &exchange{
-		call: call, salt: request.TextSalt, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
+		call: call, session: s, salt: request.TextSalt, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
 	}
-	if err := s.admit(x, request); err != nil {
+	if s.ticker != nil {
+		x.scheduled = &scheduled{released: x.transcript.Clone()}
+	}
+	if err := s.admit(x, request, &model.Profile); err != nil {
 		return nil, err
 	}
 	return x.cancel, nil

@@ -295,7 +295,7 @@ func statements(f *audit.Finding) (all []Statement) {
 		says(p.Signed, "A request to the link of %s got model output without a valid receipt. The request's hash is %s, and the response's %s.", p.Lane.Tap, p.Request, p.Response)
 	}
 	if l := f.NonInclusion; l != nil {
-		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Release.Index, l.Release.Lane, l.Release.Root)
+		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Index(), l.Release.Lane, l.Release.Root)
 		if l.Head != nil {
 			says(l.Head.Signed, "Lane %s has the root %s, under which that record is another one, with the digest %s.", l.Head.Lane, l.Head.Root, l.Record.Digest)
 		} else if l.Closing != nil { // with neither, the lane was never opened

@@ -205,6 +205,8 @@ func (s State) reportProbePair(tap string, outcome audit.ProbeOutcome, cause aud
 // the tap turned requests away, for want of a gateway, may be as long as the gaps. What a client or the tap ended is
 // left out, and so is what the operator blames on the input, since any client can cause those at will.
 //
+// A release schedule adds a budget for the bits that the operator's own stalls and cuts could have signalled.
+//
 // A gap counts from its very start in each epoch that it touches, so that a long gap cannot hide by spanning several
 // epochs. It is reported only in the epoch in which it first takes the link over its budget.
 func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
@@ -242,7 +244,7 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		u.unserved += e.Head.Counters.Unserved - from.Counters.Unserved
 		used[e.Head.Lane.Tap] = u
 	}
-	policy := s.OpenPolicy()
+	policy, signalled := s.OpenPolicy(), seal.OwnBits(previous)
 	for _, tap := range slices.Sorted(maps.Keys(used)) {
 		u := used[tap]
 		if limit := policy.GapBudget.Duration; u.gaps > limit && u.gapsCounted <= limit {
@@ -257,6 +259,9 @@ func (s State) overBudget(seal, previous *audit.Seal) (found []*audit.Finding) {
 		if u.aborted > policy.AbortBudget || u.abortedBytes > policy.UnansweredBudget {
 			size := [audit.Parties]uint64{audit.ByOperator: u.abortedBytes}
 			found = append(found, &audit.Finding{Cause: audit.AbortsOverBudget, Subject: tap, Count: u.aborted, Unanswered: size})
+		}
+		if signalled[tap] > policy.Schedule.Budget {
+			found = append(found, &audit.Finding{Cause: audit.SignallingOverBudget, Subject: tap, Count: signalled[tap]})
 		}
 	}
 	return found

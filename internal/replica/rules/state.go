@@ -100,6 +100,9 @@ func (s State) CheckUnderReview(epoch uint64) error {
 // LatestLane returns the number of a tap's latest lane, or 0 if it has never opened one.
 func (s State) LatestLane(tap string) uint64 { return laneClaims.under(tap).lastNumber(s) }
 
+// LaneClaim returns the claim with which a lane was opened, or nil.
+func (s State) LaneClaim(id audit.LaneID) *audit.LaneClaim { return laneClaims.at(id).get(s) }
+
 // OpenLanes returns the lanes that no seal has closed.
 func (s State) OpenLanes() []audit.LaneID { return openLanes.lanes(s) }
 

@@ -23,9 +23,8 @@ import (
 // taken. Each vault's quota (see package rpc) bounds the bytes that are still on their way in.
 
 const (
-	// postEvery is how often the tap posts what it has taken. It keeps to its own clock, so that a vault cannot choose
-	// the moment more finely than this. Each call also costs every replica several fsyncs, whatever its size.
-	postEvery = 250 * time.Millisecond
+	// postEvery is how often the tap posts what it has taken. Each call costs every replica several fsyncs, whatever its size.
+	postEvery = audit.PostInterval
 	// stuckAfter is how long an opening may go unrecorded before the tap tells the vaults to try other taps.
 	// repostAfter is how long the tap waits for a majority to confirm an opening that one replica has accepted,
 	// before it posts that opening to another.

@@ -1,0 +1,152 @@
+// Package schedule has the rules by which a tap releases one answer under a release schedule ([audit.Schedule]). It does
+// no I/O, and its only clock is the number of the tick.
+//
+// An answer is first due two ticks after its request came. Each time that it is due, one of three things is so, and is
+// counted in [audit.Choices]:
+//
+//   - It is ready. The client gets the next [audit.Schedule.Bytes] of text, and it is due again at the next tick.
+//   - It is not ready. The client gets nothing, and it is held: for one tick the first time, then two, four, and from
+//     then on [MaxHold]. An honest stream builds up a reserve that way, and a signalling one loses most of its rate.
+//   - It has failed. The text that is left is dropped, and the client gets the error [MaxHold] ticks later.
+//
+// What a client sees is thus a function of the whole answer's text and of those choices. It does not depend on where
+// the operator's pieces ended, nor on when they came between two due ticks.
+package schedule
+
+import (
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/link"
+)
+
+const (
+	// FirstDue is how many ticks after its request an answer is first due. An engine at the schedule's pace needs one
+	// whole tick to produce the first release.
+	FirstDue = 2
+	// MaxHold is the most ticks for which an answer that is not ready is held.
+	MaxHold = 8
+)
+
+// A Clock is what the answers of one link share.
+type Clock struct {
+	audit.Schedule
+	Choices *audit.Choices // where the answers count
+	Now     uint64         // the number of the latest tick
+	// Crowded is the latest tick at which clients could have slowed the operator down. A stream that was open then is
+	// not held to the pace.
+	Crowded uint64
+}
+
+// An Answer is the part of one answer that its client has yet to get.
+type Answer struct {
+	clock   *Clock
+	profile *audit.Profile // nil for a request that was never admitted
+	stream  bool
+
+	rest     link.Piece // the buffered text, and the ending once it has come
+	metadata uint64     // bytes so far, which give the number of tokens
+	steered  uint64     // tokens whose steering has been counted
+	arrived  uint64     // the tick before the first piece came
+
+	admitted, due, hold uint64 // in ticks
+	begun               bool   // the client has had text
+	decided             bool   // no choice is left, and rest is released when it is due
+}
+
+// NewAnswer begins the answer to a request that has just come.
+func (c *Clock) NewAnswer(stream bool, profile *audit.Profile) *Answer {
+	if !stream {
+		// Whether the answer has come by the tick that its length calls for is one more choice. The tap cannot count it
+		// at that tick, because it does not know the length before the answer comes.
+		c.Choices.Waits++
+	}
+	return &Answer{clock: c, profile: profile, stream: stream, admitted: c.Now, due: c.Now + FirstDue, hold: 1}
+}
+
+// Add buffers the next piece, which must be valid. The last may have one of the tap's own finish reasons.
+func (a *Answer) Add(p *link.Piece) {
+	a.rest.Text, a.rest.Finish, a.rest.Usage = append(a.rest.Text, p.Text...), p.Finish, p.Usage
+	if p.Size() == 0 {
+		return
+	}
+	if a.metadata == 0 {
+		a.arrived = a.clock.Now
+	}
+	a.metadata += uint64(len(p.Metadata))
+	tokens := a.tokens()
+	if p.Finish.Complete() { // its metadata ends with a whole hash
+		tokens = max(a.steered, uint64(p.Usage.Completion))
+	}
+	a.clock.Choices.SteeringBits += (tokens - a.steered) * uint64(a.profile.SteeringBits)
+	a.steered = tokens
+}
+
+// tokens returns how many tokens have come. A tap has no tokenizer, but a token's metadata never comes after its text.
+func (a *Answer) tokens() uint64 { return a.metadata / uint64(a.profile.MetadataPerToken) }
+
+// Tick returns what the client gets at the clock's present tick, if anything. Call it once for each tick, until it returns
+// a piece with a finish reason. Later calls of Add do not change that piece's text.
+func (a *Answer) Tick() (p link.Piece, ok bool) {
+	c := a.clock
+	if c.Now < a.due {
+		return p, false
+	}
+	if a.decided {
+		return a.rest, true
+	}
+	complete := a.rest.Finish.Complete()
+	if a.rest.Finish != audit.Open && !complete {
+		a.fail()
+		return p, false
+	}
+	// Text that exactly fills a release is not enough. Otherwise the operator could choose whether the ending came with it.
+	n := link.Boundary(a.rest.Text, int(c.Bytes))
+	if n == len(a.rest.Text) && !complete {
+		a.stall()
+		return p, false
+	}
+	if a.begun {
+		c.Choices.OnTime++
+	} else {
+		c.Choices.Begins++
+	}
+	a.begun, a.due = true, c.Now+1
+	switch {
+	case !a.stream: // it goes out whole, at the tick at which a stream of its length would have ended
+		a.decided, a.due = true, a.admitted+FirstDue+uint64(max(0, len(a.rest.Text)-1))/uint64(c.Bytes)
+		return a.Tick()
+	case n == len(a.rest.Text):
+		return a.rest, true
+	}
+	p.Text, a.rest.Text = a.rest.Text[:n:n], a.rest.Text[n:]
+	return p, true
+}
+
+// fail counts an error. Errors come in several kinds, so one that was shown at once would carry more bits in a tick than
+// anything else can.
+func (a *Answer) fail() {
+	c := a.clock
+	c.Choices.Errors++
+	if a.promised() && a.rest.Finish.By() == audit.ByOperator {
+		c.Choices.OwnBits += uint64(c.ErrorBits) + audit.ErrorKindBits
+	}
+	a.rest.Text, a.decided, a.due = nil, true, c.Now+MaxHold
+}
+
+// stall counts that the answer was not ready, and holds it.
+func (a *Answer) stall() {
+	c := a.clock
+	if a.begun {
+		c.Choices.Stalls++
+	} else {
+		c.Choices.Waits++
+	}
+	// A client can ask for tokens so short that they do not fill the releases. So a stall is the operator's own only if the
+	// tokens, too, are behind. The two ticks allow for the moment between ticks at which the first came, and for their way here.
+	if a.promised() && float64(a.tokens()) < (float64(c.Now-a.arrived)-2)*c.Tick.Seconds()*float64(c.Pace) {
+		c.Choices.OwnBits += uint64(c.StallBits)
+	}
+	a.due, a.hold = c.Now+a.hold, min(2*a.hold, MaxHold)
+}
+
+// promised reports whether the operator's promise of a pace applies to the answer.
+func (a *Answer) promised() bool { return a.begun && a.clock.Crowded <= a.admitted }

@@ -1,0 +1,191 @@
+package tap
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/internal/tap/schedule"
+	"github.com/tapseal/tapseal/link"
+)
+
+// This file releases answers on the tap's own clock, if the accord sets a release schedule. Package [schedule] has the
+// rules for one answer. Frames are committed as always, but their text then waits here, and not in conn.release.
+//
+// Shortly before each tick, the tap takes what is due from every answer, and appends a tick record to the lane. That
+// record follows the records of all the frames whose text it releases, and a lane commits in order. So once it is
+// committed, so is the text, and so are the counters with every choice that the clients are about to see.
+//
+// Receipts are for the tick record. One for a frame would show how many pieces the frame had, and who shared it.
+
+// promptPerStream is how many bytes of new prompts in one tick count as one more stream, towards [audit.Schedule.Streams].
+const promptPerStream = 1024
+
+// A ticker is a session's state under a schedule. It is guarded by session.mu.
+type ticker struct {
+	schedule.Clock
+	mask          audit.Hash  // of the lane's receipts; never changes
+	answers       []*exchange // whose clients have more to get, oldest first
+	admittedBytes uint64      // the lane's counter, at the latest tick
+	paused        int64       // session.paused, likewise
+	stopped       bool
+}
+
+// scheduled is an exchange's state under a schedule.
+type scheduled struct {
+	// Guarded by session.mu.
+	answer *schedule.Answer
+	gone   bool // its client needs nothing more
+
+	refusal  error            // why the tap turned the request away, if it did; set before the exchange is shared
+	released *link.Transcript // of what the client has got; owned by the goroutine that runs session.tick
+}
+
+// enqueue puts an exchange on the schedule. profile is nil for a request that is turned away.
+// The caller holds s.mu.
+func (s *session) enqueue(x *exchange, profile *audit.Profile) {
+	x.scheduled.answer = s.ticker.NewAnswer(x.call.Request.Stream, profile)
+	s.ticker.answers = append(s.ticker.answers, x)
+}
+
+// refuseOnSchedule turns a request away at a tick, and counts that. The operator can make the tap refuse requests from any
+// moment on, for example by saying that it is full. So a refusal that came at once would be a way to signal.
+func (s *session) refuseOnSchedule(call *openai.Call, refusal error) (cancel func(audit.FinishReason), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ticker.stopped {
+		return nil, refusal
+	}
+	x := &exchange{call: call, session: s, scheduled: &scheduled{refusal: refusal}}
+	call.Request.Prompt = nil
+	s.enqueue(x, nil)
+	x.scheduled.answer.Add(&link.Piece{Finish: audit.Unavailable})
+	return x.cancel, nil
+}
+
+// runTicks releases answers on the schedule until ctx ends, and then fails those that are left.
+func (s *session) runTicks(ctx context.Context) {
+	period, lead := s.ticker.Tick.Duration, s.ticker.Lead.Duration
+	var committing []*commit
+	for at := s.started.Add(period); sleep.For(ctx, time.Until(at)-lead); at = s.nextTick(at.Add(period), lead) {
+		if m := s.tick(); m != nil {
+			committing = append(committing, m)
+		}
+		if len(committing) > 0 {
+			at = s.nextTick(at, 0)
+			sleep.Precisely(time.Until(at))
+			committing = s.releaseCommitted(committing)
+		}
+	}
+	for _, m := range committing {
+		s.handOver(m, ctx.Err())
+	}
+	s.mu.Lock()
+	left := s.ticker.answers
+	s.ticker.answers, s.ticker.stopped = nil, true
+	s.mu.Unlock()
+	for _, x := range left {
+		x.fail()
+	}
+}
+
+// releaseCommitted hands over the ticks whose records are committed, and returns the others, which must wait for the next
+// tick. The operator might have made them late, by keeping the replicas busy, so each counts as a stall.
+func (s *session) releaseCommitted(committing []*commit) []*commit {
+	_, committed := s.writer.Sizes()
+	for err := s.writer.Err(); len(committing) > 0; committing = committing[1:] {
+		if m := committing[0]; m.end <= committed {
+			s.handOver(m, nil)
+		} else if err != nil {
+			s.handOver(m, err)
+		} else {
+			break
+		}
+		committing[0].recycle()
+	}
+	s.countLate(len(committing))
+	return committing
+}
+
+// nextTick returns at, which is a tick, if that is still more than lead away. Otherwise it returns the first later tick
+// that is. The operator might have kept the tap busy, so each tick that is skipped counts as a stall.
+func (s *session) nextTick(at time.Time, lead time.Duration) time.Time {
+	late, period := lead-time.Until(at), s.ticker.Tick.Duration
+	if late <= 0 {
+		return at
+	}
+	skipped := late/period + 1
+	s.countLate(int(skipped))
+	return at.Add(skipped * period)
+}
+
+func (s *session) countLate(ticks int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters.Choices.Stalls += uint64(ticks)
+}
+
+// tick takes what is due from each answer, and appends the tick's record. It returns nil if no answer is open.
+func (s *session) tick() *commit {
+	m := s.takeDue()
+	if m == nil {
+		return nil
+	}
+	record := audit.Record{Kind: audit.TickRecord}
+	rand.Read(record.Nonce[:])
+	for i, x := range m.exchanges {
+		p, hashed := m.frame.Pieces[i], hashedPiece{leaf: uint32(len(m.leaves))}
+		if p.Finish > audit.LastPieceReason { // as in a frame, which the gateway ends for the tap's reason
+			p.Finish = audit.Cancelled
+		}
+		if x.scheduled.refusal == nil {
+			x.scheduled.released.Add(&p)
+		}
+		if x.scheduled.refusal == nil && x.wantsReceipt(&p) {
+			hashes := x.scheduled.released.Hashes()
+			hashed.blinded, hashed.finish = audit.Blind(record.Nonce, hashes.Metadata), p.Finish
+			m.leaves = append(m.leaves, audit.Leaf{Digest: audit.Digest(hashes.Text, hashed.blinded)})
+		}
+		m.pieces = append(m.pieces, hashed)
+	}
+	m.tree = audit.FrameTree(record.Nonce, m.leaves, m.tree)
+	record.Number, record.Digest = uint64(len(m.leaves)), m.tree.Root()
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	m.index, m.end = s.append([]audit.Record{record})
+	return m
+}
+
+// takeDue advances the clock, and returns a commit with the pieces that are due. It returns nil if no answer is open.
+func (s *session) takeDue() *commit {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.ticker
+	t.Now++
+	load := uint64(len(t.answers)) + (s.counters.AdmittedBytes-t.admittedBytes)/promptPerStream
+	t.admittedBytes = s.counters.AdmittedBytes
+	if load > uint64(t.Streams) || s.paused.Load() != t.paused || s.writer.Err() != nil {
+		t.Crowded, t.paused = t.Now, s.paused.Load()
+	}
+	if len(t.answers) == 0 {
+		return nil
+	}
+	t.Choices.OnTime++ // for the tick as a whole; see releaseCommitted
+	m := commits.Get().(*commit)
+	t.answers = slices.DeleteFunc(t.answers, func(x *exchange) bool {
+		if x.scheduled.gone {
+			return true
+		}
+		p, due := x.scheduled.answer.Tick()
+		if due {
+			m.frame.Pieces, m.exchanges = append(m.frame.Pieces, p), append(m.exchanges, x)
+		}
+		return p.Finish != audit.Open
+	})
+	return m
+}
