@@ -28,11 +28,11 @@ type HeldLane struct {
 // A HeadReport is one replica's statement of the lanes that it holds and of how long the open epoch has
 // lasted. A lane that it does not list is one of which it has no records, or one that a seal has closed.
 type HeadReport struct {
-	Epoch    uint64        // the open epoch
-	Previous Hash          // the root of the epoch before, which shows that the report was made after that seal
-	Length   time.Duration // by the replica's own clock
-	UnixTime uint64        // in seconds
-	Lanes    []HeldLane
+	Epoch     uint64        // the open epoch
+	Previous  Hash          // the root of the epoch before, which shows that the report was made after that seal
+	Length    time.Duration // by the replica's own clock
+	UnixMilli uint64        // by its wall clock
+	Lanes     []HeldLane
 	Signed
 }
 
@@ -43,7 +43,7 @@ func (r *HeadReport) body(c *canon.Coder) {
 	c.U64(&r.Epoch)
 	r.Previous.code(c)
 	codeDuration(c, &r.Length)
-	c.U64(&r.UnixTime)
+	c.U64(&r.UnixMilli)
 	canon.List(c, &r.Lanes, func(l *HeldLane, c *canon.Coder) {
 		l.Lane.code(c)
 		c.U64(&l.Size)
@@ -79,10 +79,10 @@ func (s *Seal) ClosedEarlier(lane LaneID) bool {
 }
 
 // Derive fills in what follows from the seal's Cut and Reports, of which there must be at least one: its
-// Latest, Length and UnixTime. prev is the seal before, or nil.
+// Latest, Length and UnixMilli. prev is the seal before, or nil.
 func (s *Seal) Derive(prev *Seal) {
 	s.Latest = s.latestAfter(prev)
-	s.Length, s.UnixTime = s.reportedTime()
+	s.Length, s.UnixMilli = s.reportedTime()
 }
 
 // latestAfter returns the highest lane of each tap, among those in the cut and in prev's Latest.
@@ -128,11 +128,11 @@ func (s *Seal) checkNewLanes(prev *Seal) error {
 
 // reportedTime returns the medians of the reports' lengths and times. Of two middle values it takes the
 // larger, because a longer epoch gets more samples.
-func (s *Seal) reportedTime() (length time.Duration, unixTime uint64) {
+func (s *Seal) reportedTime() (length time.Duration, unixMilli uint64) {
 	var lengths []time.Duration
 	var times []uint64
 	for i := range s.Reports {
-		lengths, times = append(lengths, s.Reports[i].Length), append(times, s.Reports[i].UnixTime)
+		lengths, times = append(lengths, s.Reports[i].Length), append(times, s.Reports[i].UnixMilli)
 	}
 	return upperMedian(lengths), upperMedian(times)
 }
@@ -143,7 +143,7 @@ func (s *Seal) CheckReasons(a *Accord) error {
 	if n := countSigners(s.Reports); n < a.Majority() || n != len(s.Reports) {
 		return fmt.Errorf("the seal has %d reports from %d replicas, and needs one each from %d", len(s.Reports), n, a.Majority())
 	}
-	if length, unixTime := s.reportedTime(); s.Length != length || s.UnixTime != unixTime {
+	if length, unixMilli := s.reportedTime(); s.Length != length || s.UnixMilli != unixMilli {
 		return errors.New("the seal's time is not the median of its reports")
 	}
 	for i := range s.Reports {

@@ -42,13 +42,13 @@ func (e *Entry) Added() Totals {
 // A Seal ends an epoch by fixing its cut: the head of every lane that was open in it. The replica that
 // made the seal signs it, but everything in it follows from its Reports: see reasons.go.
 type Seal struct {
-	Epoch    uint64        // from 1
-	Previous Hash          // the root of the epoch before; for the first, the accord's identity
-	Earlier  CompactRange  // of the epoch log, up to the epoch before
-	Length   time.Duration // how long the epoch lasted: the median of the reports
-	UnixTime uint64        // in seconds, likewise; no verdict depends on it
-	Latest   []LaneID      // each tap's highest lane in this seal or an earlier one, in order
-	Cut      []Entry       // in the order of LaneID.Compare
+	Epoch     uint64        // from 1
+	Previous  Hash          // the root of the epoch before; for the first, the accord's identity
+	Earlier   CompactRange  // of the epoch log, up to the epoch before
+	Length    time.Duration // how long the epoch lasted: the median of the reports
+	UnixMilli uint64        // when it ended, likewise; no verdict depends on it
+	Latest    []LaneID      // each tap's highest lane in this seal or an earlier one, in order
+	Cut       []Entry       // in the order of LaneID.Compare
 
 	// The seal's reasons, which are not part of its root.
 	Reports []HeadReport // of a majority of the replicas
@@ -64,7 +64,7 @@ func (s *Seal) header(c *canon.Coder) {
 	s.Previous.code(c)
 	s.Earlier.code(c)
 	codeDuration(c, &s.Length)
-	c.U64(&s.UnixTime)
+	c.U64(&s.UnixMilli)
 	canon.List(c, &s.Latest, (*LaneID).code)
 }
 

@@ -160,7 +160,7 @@ func codeTime(c *canon.Coder, t *time.Time) {
 func (p *Published) Summary() *Summary {
 	return &Summary{
 		Epoch: p.Seal.Epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
-		Time: time.Unix(int64(p.Seal.UnixTime), 0).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
+		Time: time.UnixMilli(int64(p.Seal.UnixMilli)).UTC(), Length: p.Seal.Length, Totals: p.Seal.Totals(),
 		Unfinished: p.Seal.Unfinished(),
 	}
 }

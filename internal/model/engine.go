@@ -2,6 +2,7 @@ package model
 
 import (
 	"cmp"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -24,6 +26,12 @@ const (
 
 	// maxUnread bounds the bytes of long prompts that wait to be read.
 	maxUnread = 512 << 20
+
+	// On limited hardware an unpaced engine has one worker for each model, which answers limitedBatch exchanges at a
+	// time. Others wait their turn, up to limitedQueue for each accelerator. Sharing the hardware among them all would
+	// finish none sooner, and would waste the work on those whose clients gave up.
+	limitedBatch = 32
+	limitedQueue = 256
 )
 
 // Options configure an Engine. The zero value serves the declared models as fast as it can.
@@ -33,6 +41,9 @@ type Options struct {
 	MaxStreams int      // beyond this, exchanges are refused; default 4,096, or 524,288 if paced
 	Workers    int      // for each model; default three quarters of GOMAXPROCS, so that I/O never queues behind them
 	Metrics    prometheus.Registerer
+
+	// Hardware limits how fast all the models together can work. If it is nil, only the CPU does.
+	Hardware *hardware.Pool
 }
 
 // An Engine is a link.Engine that serves models with continuous batching: exchanges can join and leave a
@@ -43,6 +54,7 @@ type Options struct {
 // [Model.Replay] can reproduce any prefix of an exchange's pieces.
 type Engine struct {
 	pools      map[string][]*worker // by model name
+	hardware   *hardware.Pool
 	maxStreams int64
 	fill       int64 // how many streams a worker takes before the next worker is used
 
@@ -59,9 +71,14 @@ type Engine struct {
 
 // NewEngine starts an engine's workers. Close stops them.
 func NewEngine(o Options) *Engine {
+	if o.Hardware != nil && o.Pace == 0 {
+		o.Workers = cmp.Or(o.Workers, 1)
+		o.MaxStreams = cmp.Or(o.MaxStreams, limitedQueue*int(math.Ceil(o.Hardware.Rate()/hardware.Rate)))
+	}
 	workers := cmp.Or(o.Workers, max(1, runtime.GOMAXPROCS(0)*3/4))
 	e := &Engine{
 		pools:      map[string][]*worker{},
+		hardware:   o.Hardware,
 		maxStreams: int64(cmp.Or(o.MaxStreams, 1<<12)),
 		fill:       4,
 		readers:    make(chan struct{}, (workers+1)/2),

@@ -71,6 +71,17 @@ func Named(name string) *Model {
 // Name returns the name by which requests ask for the model.
 func (m *Model) Name() string { return m.name }
 
+// tokenOperations returns how many multiply-adds a token takes: the cell, the mixer and two heads.
+func (m *Model) tokenOperations() uint64 {
+	return uint64(len(m.cell) + len(m.mixer) + 2*Choices*m.width)
+}
+
+// promptOperations returns how many multiply-adds it takes to read a prompt: the cell's, once for each block.
+func (m *Model) promptOperations(tokens uint32) uint64 {
+	const blockTokens = promptBlock / 4
+	return uint64((tokens+blockTokens-1)/blockTokens) * uint64(len(m.cell))
+}
+
 // blank returns a model whose weights are all zero, and whose digest is not set.
 func blank(name string, width int) *Model {
 	m := &Model{name: name, width: width}

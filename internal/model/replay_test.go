@@ -216,7 +216,7 @@ func serveAtRandom(t *testing.T, e *Engine, x *link.Exchange, seed uint64) {
 		s.cancelled.Store(step == cancelAt)
 		w.step(append(slices.Repeat([]*stream{other}, []int{0, 1, 8}[random.IntN(3)]), s))
 		if whole.Finish == audit.Open && random.IntN(3) == 0 {
-			emitRuns([]*stream{s})
+			w.emitRuns([]*stream{s})
 		}
 	}
 	for i := range extents {

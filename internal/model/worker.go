@@ -51,17 +51,13 @@ func (s *stream) cut(reason audit.FinishReason) {
 	s.piece.Finish = reason
 }
 
-func (s *stream) flush() {
-	s.emit(&s.piece)
-	s.piece = link.Piece{Exchange: s.piece.Exchange, Text: s.piece.Text[:0], Metadata: s.piece.Metadata[:0]}
-}
-
-// A worker imitates one accelerator. It is a goroutine that steps the batches of one model.
+// A worker is a goroutine that steps the batches of one model.
 type worker struct {
 	engine  *Engine
 	model   *Model
 	profile audit.Hash   // the digest of the model's profile
 	load    atomic.Int64 // streams assigned to it and not yet ended
+	unpaid  uint64       // operations that the CPU has done, and the hardware has not
 
 	mu    sync.Mutex
 	inbox []*stream
@@ -76,6 +72,19 @@ func (w *worker) enqueue(s *stream) {
 	case w.wake <- struct{}{}:
 	default:
 	}
+}
+
+// flush emits what a stream has generated, once the hardware has had the time to generate it.
+func (w *worker) flush(s *stream) {
+	w.pay()
+	s.emit(&s.piece)
+	s.piece = link.Piece{Exchange: s.piece.Exchange, Text: s.piece.Text[:0], Metadata: s.piece.Metadata[:0]}
+}
+
+// pay waits for the hardware to catch up with the CPU.
+func (w *worker) pay() {
+	w.engine.hardware.Run(w.unpaid)
+	w.unpaid = 0
 }
 
 // sleep waits for a stream, and reports false if the engine has stopped instead.
@@ -100,6 +109,7 @@ func (w *worker) join(rows []*stream, run int) []*stream {
 		if s.sequence == nil {
 			s.begin(w.model)
 		}
+		w.unpaid += w.model.promptOperations(s.sequence.promptTokens)
 		run := min(run, int(s.sequence.maxTokens))
 		metadata := audit.MaxMetadata(uint32(run), 1)
 		buffer := make([]byte, metadata+5*run)
@@ -121,13 +131,14 @@ func (w *worker) step(rows []*stream) []*stream {
 				s.cut(audit.Aborted)
 			default:
 				s.sequence.step(&s.piece, class)
+				w.unpaid += w.model.tokenOperations()
 			}
 			if s.piece.Finish != audit.Open {
 				w.end(s)
 				continue
 			}
 			if s.streamed && s.sequence.steps == 1 && len(s.piece.Text) > 0 {
-				s.flush()
+				w.flush(s)
 			}
 			kept = append(kept, s)
 		}
@@ -136,20 +147,31 @@ func (w *worker) step(rows []*stream) []*stream {
 	return kept
 }
 
+// stepFirst is like step, but on limited hardware it leaves all rows but the first few waiting.
+func (w *worker) stepFirst(rows []*stream) []*stream {
+	if w.engine.hardware == nil || len(rows) <= limitedBatch {
+		return w.step(rows)
+	}
+	kept := w.step(rows[:limitedBatch])
+	return slices.Delete(rows, len(kept), limitedBatch)
+}
+
 // end emits a stream's last piece. It frees the stream's capacity first, so that a caller who sees that
 // piece can start another exchange at once without being refused.
 func (w *worker) end(s *stream) {
+	w.pay()
 	w.load.Add(-1)
 	w.engine.streams.Add(-1)
-	s.flush()
+	w.flush(s)
 	w.engine.open.Done()
 }
 
 // emitRuns emits the new tokens of each streamed answer. An unstreamed answer waits until it ends.
-func emitRuns(rows []*stream) {
+func (w *worker) emitRuns(rows []*stream) {
+	w.pay()
 	for _, s := range rows {
 		if s.streamed && len(s.piece.Text) > 0 {
-			s.flush()
+			w.flush(s)
 		}
 	}
 }
@@ -167,12 +189,12 @@ func (w *worker) run() {
 				}
 				rows = w.join(rows, 256)
 			}
-			rows = w.step(rows)
+			rows = w.stepFirst(rows)
 			if len(rows) == 0 {
 				break
 			}
-			if steps%shortestRun == 0 && time.Since(emitted) >= emitEvery/2 {
-				emitRuns(rows)
+			if steps%shortestRun == 0 && (time.Since(emitted) >= emitEvery/2 || w.engine.hardware.Takes(w.unpaid) >= emitEvery) {
+				w.emitRuns(rows)
 				runtime.Gosched() // a goroutine that emit woke may be waiting for this processor
 				emitted = time.Now()
 			}
@@ -218,7 +240,7 @@ func (w *worker) runPaced(r schedule) {
 			for range r.run {
 				rows = w.step(rows)
 			}
-			emitRuns(rows)
+			w.emitRuns(rows)
 			cohorts[turn%r.cohorts] = rows
 		}
 	}

@@ -19,7 +19,7 @@ func TestOnlyAReplicasSealThatTheLedgerLacksStopsIt(t *testing.T) {
 	must(t, c.office.Remind(c.ctx, &published.Seal))
 
 	rival := published.Seal
-	rival.UnixTime++
+	rival.UnixMilli++
 	if err := c.office.Remind(c.ctx, &rival); !errors.Is(err, ledger.ErrRejected) {
 		t.Fatalf("a seal that no replica signed: %v", err)
 	}

@@ -109,7 +109,7 @@ func (e *epoch) copyOpening(t *testing.T, suits func(*link.JointOpening, link.Pr
 			return j, &j.Prefixes[i]
 		}
 	}
-	t.Fatal("the example's draw opens no complete answer: give its seal another UnixTime")
+	t.Fatal("the example's draw opens no complete answer: give its seal another UnixMilli")
 	return nil, nil
 }
 

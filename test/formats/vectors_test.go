@@ -126,7 +126,7 @@ func (e *epoch) seal(records []audit.Record) {
 	head := audit.Head{Lane: e.receipts[0].Release.Lane, Size: uint64(len(records)), Root: laneTree(records).Root(), Counters: counters}
 	e.sign(&head, "tap-0")
 	p := &e.bundle.Published
-	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixTime: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
+	p.Seal = audit.Seal{Epoch: 1, Previous: e.accord.ID(), Length: time.Hour, UnixMilli: 1_800_000_000, Cut: []audit.Entry{{Head: head}}}
 	nodetest.Justify(e.accord, &p.Seal, nil, e.sign)
 	e.sign(&p.Seal, "replica-0")
 	for _, name := range []string{"replica-0", "replica-2"} {

@@ -112,7 +112,7 @@ func (c *Cluster) Justify(seal, prev *audit.Seal) { Justify(c.Accord, seal, prev
 
 // Justify is [Cluster.Justify] for a test that has its own accord and keys.
 func Justify(a *audit.Accord, seal, prev *audit.Seal, sign func(s audit.Statement, name string)) {
-	report := audit.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: seal.Length, UnixTime: seal.UnixTime}
+	report := audit.HeadReport{Epoch: seal.Epoch, Previous: seal.Previous, Length: seal.Length, UnixMilli: seal.UnixMilli}
 	for _, e := range seal.Cut {
 		report.Lanes = append(report.Lanes, audit.HeldLane{Lane: e.Head.Lane, Size: e.Head.Size, Fenced: e.Closed})
 	}

@@ -111,7 +111,7 @@ func HeadIn(seal *audit.Seal, id audit.LaneID) audit.Head {
 func (s State) BeginReport(age, previousAge time.Duration) *audit.HeadReport {
 	epoch, previous := s.LastSealed()+1, s.Seal(s.LastSealed())
 	report := &audit.HeadReport{
-		Epoch: epoch, Previous: s.Accord.ID(), UnixTime: uint64(s.Wall.Unix()),
+		Epoch: epoch, Previous: s.Accord.ID(), UnixMilli: uint64(s.Wall.UnixMilli()),
 		Length: min(age, ServiceLimit(s.policy(epoch))), // nothing was served beyond the limit
 	}
 	if previous != nil {

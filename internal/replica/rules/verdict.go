@@ -78,7 +78,7 @@ func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
 	p := s.CosignedSeal(epoch)
 	return &audit.Summary{
 		Epoch: epoch, Root: p.Seal.Root(), Previous: p.Seal.Previous, Earlier: p.Seal.Earlier, Cosignatures: p.Cosignatures,
-		Time: time.Unix(int64(p.Seal.UnixTime), 0), Length: p.Seal.Length, Totals: p.Seal.Totals(),
+		Time: time.UnixMilli(int64(p.Seal.UnixMilli)), Length: p.Seal.Length, Totals: p.Seal.Totals(),
 		Unfinished: p.Seal.Unfinished(), Service: p.Seal.Service(s.Seal(epoch - 1)),
 		Drawn: samplesKey(epoch).exists(s), Reveals: c.Reveals, Participation: c.Participation,
 		ByRequest: c.Verdicts[audit.ByRequest], ByByte: c.Verdicts[audit.ByByte],

@@ -1,0 +1,146 @@
+// Package hardware imitates the accelerators on which the stand-in model runs. They do a fixed number of operations in a
+// second, and serving, idle work and any cheat's training all draw on that. The arithmetic itself is done by the CPU,
+// which is many times faster. A [Pool] only makes its callers wait for as long as accelerators would have taken.
+//
+// A pool is a timetable. [Pool.Run] books the next free stretch of it, and waits until that stretch is over. Time that
+// passes with nothing booked is spare, and only idle work may use it. Idle work claims spare time shortly after it has
+// passed, and not as it passes. That saves waking for each step, and means that a pause of the whole machine loses
+// nothing. Requests still feel idle work as they would on a real accelerator: one that arrives during a step of it waits
+// for that step to end.
+package hardware
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/sleep"
+)
+
+// Rate is how many multiply-adds one of the stand-in's accelerators does in a second. That is about 180 reference
+// requests to the model nano, and a twentieth of what one processor core can do.
+const Rate = 50_000_000
+
+// IdleShape is the unit of idle work for such an accelerator. A unit takes it 5.2 ms, in steps of 0.33 ms.
+var IdleShape = audit.IdleShape{Rows: 4, Width: 64, Steps: 16}
+
+const (
+	// CatchUp is how long spare time can still be claimed. So in any period, a pool grants at most the work of that
+	// period and of CatchUp, give or take a step.
+	CatchUp = 500 * time.Millisecond
+
+	// followOn is how soon after one stretch of work the next must be asked for, to follow it without a gap. A real
+	// engine queues its next step while the last is running, whereas the stand-in must wake up first.
+	followOn = 250 * time.Microsecond
+
+	// idlePoll is the least time for which idle work sleeps when it finds too little spare time.
+	idlePoll = 10 * time.Millisecond
+)
+
+// A Pool is some accelerators that work as one. It is safe for concurrent use, and so are several processes' pools that
+// were opened from one file. A nil Pool has no limit, and its Run returns at once.
+type Pool struct {
+	rate  float64 // operations in a nanosecond
+	now   func() time.Duration
+	table *timetable
+}
+
+// A timetable is the state that a pool's users share. Its times are in nanoseconds. It has no lock, so a process that is
+// paused or killed holds up no other. One that dies between two of its writes loses some spare time, and never adds any.
+type timetable struct {
+	bookedUntil atomic.Int64 // all earlier time has been given to Run, or added to spare
+	spare       atomic.Int64 // at most CatchUp
+	idleStep    atomic.Int64 // how long a step of the latest idle work takes
+	idleUntil   atomic.Int64 // until when that work is taken to be running in spare time
+}
+
+// New returns a pool that does rate operations in a second, and that no other process shares.
+func New(rate float64) *Pool {
+	origin := time.Now()
+	return &Pool{rate / float64(time.Second), func() time.Duration { return time.Since(origin) }, new(timetable)}
+}
+
+// Rate returns how many operations the pool does in a second.
+func (p *Pool) Rate() float64 { return p.rate * float64(time.Second) }
+
+// duration returns how long the pool takes over some operations, rounded up.
+func (p *Pool) duration(operations uint64) int64 { return int64(float64(operations)/p.rate) + 1 }
+
+// Takes returns how long some operations keep the pool busy.
+func (p *Pool) Takes(operations uint64) time.Duration {
+	if p == nil {
+		return 0
+	}
+	return time.Duration(p.duration(operations))
+}
+
+// Run waits until the pool has done some operations. They come after those of earlier calls, and before any idle work
+// that has not begun its step.
+func (p *Pool) Run(operations uint64) {
+	if p == nil || operations == 0 {
+		return
+	}
+	sleep.Precisely(p.book(p.duration(operations)) - p.now())
+}
+
+// book reserves the next free stretch of the given length, and returns when that ends.
+func (p *Pool) book(length int64) time.Duration {
+	t := p.table
+	for {
+		booked, now := t.bookedUntil.Load(), int64(p.now())
+		spare, step := now-booked, t.idleStep.Load()
+		if spare < int64(followOn) {
+			spare = 0
+		} else if length > 0 && step > 0 && now < t.idleUntil.Load() {
+			spare = (spare + step - 1) / step * step // idle work finishes its step first
+		}
+		end := booked + spare + length
+		if t.bookedUntil.CompareAndSwap(booked, end) {
+			t.addSpare(spare)
+			return time.Duration(end)
+		}
+	}
+}
+
+// addSpare changes the spare time by n, which may be negative. If there is too little for that, it changes nothing, and
+// returns how much is missing.
+func (t *timetable) addSpare(n int64) (missing time.Duration) {
+	for {
+		had := t.spare.Load()
+		if had+n < 0 {
+			return time.Duration(-(had + n))
+		}
+		if t.spare.CompareAndSwap(had, min(had+n, max(had, int64(CatchUp)))) {
+			return 0
+		}
+	}
+}
+
+// Work implements [idle.Worker]. It computes the unit once the pool has had enough spare time for it.
+func (p *Pool) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+	err := shape.Validate()
+	if err != nil {
+		return audit.Hash{}, err
+	}
+	for owed := p.duration(shape.Operations()); owed > 0; {
+		part := min(owed, int64(CatchUp/2)) // a long unit is paid for in parts
+		missing := p.claimSpare(part, p.duration(shape.StepOperations()))
+		if missing == 0 {
+			owed -= part
+		} else if !sleep.For(ctx, max(missing, idlePoll)) {
+			return audit.Hash{}, ctx.Err()
+		}
+	}
+	return idle.CPU{}.Work(ctx, shape, seed)
+}
+
+// claimSpare takes spare time for idle work whose steps have the given length. If there is too little, it takes none, and
+// returns how much is missing.
+func (p *Pool) claimSpare(length, step int64) (missing time.Duration) {
+	p.table.idleStep.Store(step)
+	p.table.idleUntil.Store(int64(p.now() + CatchUp))
+	p.book(0)
+	return p.table.addSpare(-length)
+}
