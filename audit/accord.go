@@ -104,6 +104,9 @@ type Policy struct {
 	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
 	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output
 	AbortBudget      uint64   `toml:"abort_budget"`      // number of answers that were cut short
+
+	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.
+	Compute Compute `toml:"compute,omitempty"`
 }
 
 // Terms are the contents of an accord, as the parties wrote them. [NewAccord] validates them.
@@ -157,6 +160,7 @@ func (p *Policy) code(c *canon.Coder) {
 	c.U64(&p.VolumeRequests)
 	c.U64(&p.VolumeBytes)
 	c.U32(&p.MaxSamples)
+	p.Compute.code(c)
 }
 
 // codeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
@@ -188,6 +192,7 @@ func (t *Terms) check() error {
 	want(!p.DeclaresVolume() || p.Samples <= p.MaxSamples && p.MaxSamples <= 1<<20, "with a volume, max_samples must be from samples to %d", 1<<20)
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
+	errs = append(errs, p.Compute.check(p))
 	want(len(t.Models) > 0, "the accord declares no model")
 	for i, m := range t.Models {
 		errs = append(errs, m.Check())

@@ -9,20 +9,16 @@ import (
 // This file has the statistics. From the verdicts on a few thousand samples, it computes how much of the
 // output that was not sampled could be bad. Start at [Bound].
 
-// Sampled gives the statistics for one half of an epoch's draw: the samples by request, or those by
-// byte.
+// Sampled gives the statistics for one part of an epoch's draw: the samples by request, by byte or by credit.
 type Sampled struct {
-	Population uint64 // exchanges with output, or padded bytes of output
+	Population uint64 // exchanges with output, padded bytes of output, or credit
 	Samples    uint64 // challenges drawn from them
 	Failures   uint64 // challenges whose verdict is not match, pending ones included
 }
 
 // Sampled returns the statistics for the epoch's samples that were drawn on the given basis.
 func (s *Summary) Sampled(by Basis) Sampled {
-	v := s.ByRequest
-	if by == ByByte {
-		v = s.ByByte
-	}
+	v := s.by(by)
 	return Sampled{by.population(s.Totals), uint64(v.Challenges), uint64(v.Challenges - v.Match)}
 }
 

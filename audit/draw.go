@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -78,32 +79,28 @@ func (d *Draw) Verify(a *Accord) error {
 	return a.checkSigned(d, d.Epoch, Replica)
 }
 
-// A Basis is the population from which a sample is drawn uniformly. Drawing by both means that a cheat
+// A Basis is the population from which a sample is drawn uniformly. Drawing answers by both of the first two means that a cheat
 // can hide neither in a few huge answers nor in many tiny ones.
 type Basis uint8
 
 const (
 	ByRequest Basis = iota // exchange records with output
 	ByByte                 // bytes of output
+	ByCredit               // accelerator-microseconds of credit, which exchange records hold
 )
 
-func (b Basis) String() string { return [...]string{"request", "byte"}[b] }
+func (b Basis) String() string { return [...]string{"request", "byte", "credit"}[b] }
 
-// population returns how many exchanges or bytes there are to draw from.
-func (b Basis) population(t Totals) uint64 {
-	if b == ByRequest {
-		return t.Exchanges
-	}
-	return t.Bytes
-}
+// population returns how many exchanges, bytes or microseconds of credit there are to draw from.
+func (b Basis) population(t Totals) uint64 { return [...]uint64{t.Exchanges, t.Bytes, t.Credit}[b] }
 
-// A Sample is one drawn exchange or byte.
+// A Sample is one drawn exchange, byte or microsecond of credit.
 type Sample struct {
 	Epoch    uint64
 	Index    uint32 // the sample's number in its epoch, from 0
 	By       Basis
 	Lane     LaneID
-	Position uint64 // which exchange or byte, counted from 0 at the start of the lane
+	Position uint64 // which one, counted from 0 at the start of the lane
 }
 
 // Samples checks that d is the office's draw for the sealed epoch s, and returns its samples.
@@ -115,26 +112,33 @@ func (d *Draw) Samples(a *Accord, s *Seal) ([]Sample, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.Pick(seed, s.SampleCount(a)), nil
+	return s.Pick(seed, s.Bases(a)), nil
 }
 
-// Pick expands a seed into n independent samples, drawn with replacement. Samples with an even index
-// are by request and the others by byte, unless the epoch has only one kind to draw from. If n is not
-// 0, the epoch must have output.
-func (s *Seal) Pick(seed []byte, n int) []Sample {
+// Bases returns the basis of each of the epoch's samples. Those of its answers come first. They are by request at an
+// even index and by byte at an odd one, unless the epoch has only one kind to draw from. The rest are by credit.
+func (s *Seal) Bases(a *Accord) []Basis {
+	bases, total := make([]Basis, s.answerSamples(a)), s.Totals()
+	for i := range bases {
+		bases[i] = Basis(i % 2)
+		if bases[i].population(total) == 0 {
+			bases[i] = 1 - bases[i]
+		}
+	}
+	return append(bases, slices.Repeat([]Basis{ByCredit}, s.creditSamples(a))...)
+}
+
+// Pick expands a seed into one independent sample for each of the bases, drawn with replacement. The epoch must have
+// something to draw on each.
+func (s *Seal) Pick(seed []byte, bases []Basis) []Sample {
 	// before[i] is the sum of what lanes 0 to i-1 add to the epoch.
 	before := make([]Totals, len(s.Cut)+1)
 	for i := range s.Cut {
-		added := s.Cut[i].Added()
-		before[i+1] = Totals{before[i].Exchanges + added.Exchanges, before[i].Bytes + added.Bytes}
+		before[i+1] = before[i].plus(s.Cut[i].Added())
 	}
 	total := before[len(s.Cut)]
-	samples := make([]Sample, n)
-	for i := range samples {
-		by := Basis(i % 2)
-		if by.population(total) == 0 {
-			by = 1 - by
-		}
+	samples := make([]Sample, len(bases))
+	for i, by := range bases {
 		k := uniform(seed, uint32(i), by.population(total))
 		lane := sort.Search(len(s.Cut), func(j int) bool { return by.population(before[j+1]) > k })
 		e := &s.Cut[lane]
@@ -155,8 +159,11 @@ func uniform(seed []byte, index uint32, n uint64) uint64 {
 	}
 }
 
-// Holds reports whether r, a record of the sample's lane, contains the sampled exchange or byte.
+// Holds reports whether r, a record of the sample's lane, contains the sample.
 func (s Sample) Holds(r *Record) bool {
+	if s.By == ByCredit {
+		return r.Kind == ExchangeRecord && s.Position < r.Totals.Credit && r.Totals.Credit-s.Position <= r.Credit
+	}
 	if s.By == ByRequest {
 		return r.Kind == ExchangeRecord && r.Size > 0 && r.Totals.Exchanges == s.Position+1
 	}

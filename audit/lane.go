@@ -82,14 +82,17 @@ const (
 	SlowReader   // the client did not read the answer fast enough
 	Uncommitted  // no majority of replicas took a piece in time
 	OverAge      // the exchange ran for longer than Policy.MaxAge
+
+	// Worked ends a seed of idle work whose results the gateway has returned.
+	Worked
 )
 
-// LastPieceReason is the highest finish reason that a gateway may give.
+// LastPieceReason is the highest finish reason that a gateway may give to a client's request.
 const LastPieceReason = Rejected
 
 var finishReasonNames = [...]string{
 	"open", "stop", "length", "cancelled", "aborted", "overloaded", "unavailable", "unauthorized", "context-too-long", "rejected",
-	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age",
+	"disconnected", "client-gone", "slow-reader", "uncommitted", "over-age", "worked",
 }
 
 func (e FinishReason) String() string { return finishReasonNames[e] }
@@ -171,16 +174,25 @@ const (
 )
 
 // Totals are the running counts of what a draw can pick from a lane. Every record carries them, so a
-// single record shows which exchange or which bytes of the lane it holds.
+// single record shows which exchange, which bytes or which credit of the lane it holds.
 type Totals struct {
 	Exchanges uint64 // exchange records with output
 	Bytes     uint64 // the padded sizes of frame records
+	Credit    uint64 // of exchange records, in accelerator-microseconds; see [Compute]
 }
 
 func (t *Totals) code(c *canon.Coder) {
 	c.U64(&t.Exchanges)
 	c.U64(&t.Bytes)
+	c.U64(&t.Credit)
 }
+
+func (t Totals) plus(u Totals) Totals {
+	return Totals{t.Exchanges + u.Exchanges, t.Bytes + u.Bytes, t.Credit + u.Credit}
+}
+
+// HasOutput reports whether there is any traffic to draw from. Idle work is not traffic.
+func (t Totals) HasOutput() bool { return t.Exchanges > 0 || t.Bytes > 0 }
 
 // After returns the lane's totals after appending r, given that t were the totals before.
 func (t Totals) After(r *Record) Totals {
@@ -190,6 +202,7 @@ func (t Totals) After(r *Record) Totals {
 	case r.Kind == ExchangeRecord && r.Size > 0:
 		t.Exchanges++
 	}
+	t.Credit += r.Credit
 	return t
 }
 
@@ -212,17 +225,18 @@ type Record struct {
 	Frame  uint64       // a frame's number, or the frame of an exchange's last piece
 	Number uint64       // an exchange's number, or how many pieces a frame has
 	Size   uint32       // bytes of output, padded
+	Credit uint64       // what an exchange's work earned; see [Compute]
 	Nonce  Nonce        // what the tap added to Digest
 	Digest Hash         // an exchange's last digest, or the root over a frame's leaves
 	Totals Totals       // of the lane, this record included
 }
 
 // RecordSize is the length of every encoded record.
-const RecordSize = 99
+const RecordSize = 115
 
 func (r *Record) code(c *canon.Coder) {
 	canon.Enum(c, &r.Kind, DisconnectRecord)
-	canon.Enum(c, &r.Finish, OverAge)
+	canon.Enum(c, &r.Finish, Worked)
 	by := r.Finish.By()
 	canon.Enum(c, &by, ByInput)
 	c.Require(by == r.Finish.By(), "wrong party for the finish reason")
@@ -231,6 +245,8 @@ func (r *Record) code(c *canon.Coder) {
 	c.U64(&r.Frame)
 	c.U64(&r.Number)
 	c.U32(&r.Size)
+	c.U64(&r.Credit)
+	c.Require(r.Credit == 0 || r.Kind == ExchangeRecord && r.Credit <= MaxCredit, "impossible credit")
 	c.Fixed(r.Nonce[:])
 	r.Digest.code(c)
 	r.Totals.code(c)
@@ -249,7 +265,7 @@ func ParseRecord(data []byte) (r Record, err error) {
 type Counters struct {
 	Totals               // those of the last record
 	Oldest        uint64 // an exchange's number; every exchange below it has ended and has its record
-	Admitted      uint64 // requests passed to the operator
+	Admitted      uint64 // requests and seeds passed to the operator
 	AdmittedBytes uint64 // the sum of those requests' padded sizes
 
 	// Begun counts the exchanges that have had output. Those beyond Totals.Exchanges are still open, and

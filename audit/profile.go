@@ -45,6 +45,11 @@ type Profile struct {
 	// SteeringBits is how many bits of each token's metadata the operator is free to choose, with an answer
 	// that still matches. It is 0 for a batch-invariant engine.
 	SteeringBits uint8 `toml:"steering_bits"`
+	// TokenWork and PromptWork are the fewest multiply-adds that any implementation needs for each token that it
+	// generates, and for each token of the prompt. They are what an answer earns under the accord's [Compute]. They must be 0
+	// unless the tap's nonce enters all of that arithmetic, since the work could otherwise come from a cache.
+	TokenWork  uint64 `toml:"token_work,omitempty"`
+	PromptWork uint64 `toml:"prompt_work,omitempty"`
 
 	KnownAnswers []KnownAnswer `toml:"known_answer,omitempty"`
 }
@@ -76,6 +81,7 @@ type KnownAnswer struct {
 	MaxTokens   uint32  `toml:"max_tokens"`
 	Temperature float32 `toml:"temperature"`
 	Seed        uint32  `toml:"seed"`
+	Salted      bool    `toml:"salted,omitempty"`   // the request has no seed of its own; Seed goes into the tap's salt, and so into its nonce
 	Metadata    Hex     `toml:"metadata,omitempty"` // for an engine that cannot replay without it
 	Answer      Hash    `toml:"answer"`
 }
@@ -106,6 +112,8 @@ func (p *Profile) code(c *canon.Coder) {
 	canon.List(c, &p.Accepts, func(f *Feature, c *canon.Coder) { c.Name((*string)(f)) })
 	c.U8(&p.MetadataPerToken)
 	c.U8(&p.SteeringBits)
+	c.U64(&p.TokenWork)
+	c.U64(&p.PromptWork)
 	canon.List(c, &p.KnownAnswers, (*KnownAnswer).code)
 }
 
@@ -115,6 +123,7 @@ func (k *KnownAnswer) code(c *canon.Coder) {
 	c.U32(&k.MaxTokens)
 	c.U32(&temperature)
 	c.U32(&k.Seed)
+	c.Bool(&k.Salted)
 	c.Bytes((*[]byte)(&k.Metadata))
 	k.Answer.code(c)
 	if c.Reading() {
@@ -142,6 +151,9 @@ func (m *Model) Check() error {
 		want(slices.Contains(Features, f) && !slices.Contains(m.Accepts[:i], f), "accepts has %q, but may have each of %q once", f, Features)
 	}
 	want(m.MetadataPerToken <= MaxMetadataPerToken, "metadata_per_token must be at most %d", MaxMetadataPerToken)
+	want(m.PromptWork <= m.TokenWork, "prompt_work must be at most token_work")
+	testsNonce := slices.ContainsFunc(m.KnownAnswers, func(k KnownAnswer) bool { return k.Salted && k.Temperature >= 0.1 })
+	want(m.TokenWork == 0 || testsNonce, "with token_work, a known answer must be salted and have a temperature of at least 0.1, to test how the engine takes the nonce")
 	want(len(m.KnownAnswers) > 0, "the profile needs known answers, by which a checker can tell that it has the right engine")
 	for _, k := range m.KnownAnswers {
 		want(k.MaxTokens > 0 && 0 <= k.Temperature && k.Temperature <= 2, "a known answer needs max_tokens, and a temperature from 0 to 2")

@@ -34,9 +34,10 @@ func (e *Entry) code(c *canon.Coder) {
 	c.Bool(&e.Closed)
 }
 
-// Added returns how many exchanges and bytes the lane adds to the epoch.
+// Added returns how many exchanges and bytes, and how much credit, the lane adds to the epoch.
 func (e *Entry) Added() Totals {
-	return Totals{e.Head.Counters.Exchanges - e.From.Exchanges, e.Head.Counters.Bytes - e.From.Bytes}
+	to := e.Head.Counters.Totals
+	return Totals{to.Exchanges - e.From.Exchanges, to.Bytes - e.From.Bytes, to.Credit - e.From.Credit}
 }
 
 // A Seal ends an epoch by fixing its cut: the head of every lane that was open in it. The replica that
@@ -85,12 +86,10 @@ func (s *Seal) Root() Hash {
 	return NewTree(leaves).Root()
 }
 
-// Totals returns how many exchanges and bytes the epoch holds.
+// Totals returns how many exchanges and bytes, and how much credit, the epoch holds.
 func (s *Seal) Totals() (t Totals) {
 	for i := range s.Cut {
-		added := s.Cut[i].Added()
-		t.Exchanges += added.Exchanges
-		t.Bytes += added.Bytes
+		t = t.plus(s.Cut[i].Added())
 	}
 	return t
 }
@@ -120,10 +119,10 @@ func (s *Seal) Verify(a *Accord) error {
 			return fmt.Errorf("lane %s is out of order in the cut", e.Head.Lane)
 		}
 		to := e.Head.Counters
-		if e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
+		if e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes || e.From.Credit > to.Credit {
 			return fmt.Errorf("the cut lowers lane %s", e.Head.Lane)
 		}
-		if added := e.Added(); max(added.Exchanges, added.Bytes) > limit {
+		if added := e.Added(); max(added.Exchanges, added.Bytes, added.Credit) > limit {
 			return fmt.Errorf("lane %s claims impossible totals", e.Head.Lane)
 		}
 		if err := e.Head.Verify(a); err != nil {

@@ -102,6 +102,7 @@ type Summary struct {
 	Reveals       uint32 // challenges that have been revealed or have missed their deadline
 	ByRequest     Verdicts
 	ByByte        Verdicts
+	ByCredit      Verdicts
 	Participation []Participation // in the accord's order of checkers
 
 	Bundle Hash // the SHA-256 of the evidence bundle, or zero until the epoch is archived
@@ -139,6 +140,7 @@ func (s *Summary) body(c *canon.Coder) {
 	c.U32(&s.Reveals)
 	s.ByRequest.code(c)
 	s.ByByte.code(c)
+	s.ByCredit.code(c)
 	canon.List(c, &s.Participation, func(t *Participation, c *canon.Coder) {
 		c.Name(&t.Checker)
 		c.U32(&t.Votes)
@@ -177,20 +179,18 @@ func (b *Bundle) Count(a *Accord) *Summary {
 	for _, name := range a.At(s.Epoch).Names(Checker) {
 		s.Participation = append(s.Participation, Participation{Checker: name})
 	}
+	bases := b.Published.Seal.Bases(a)
 	for i := range b.Challenges {
-		ch, half := &b.Challenges[i], &s.ByRequest
-		if ch.By() == ByByte {
-			half = &s.ByByte
-		}
-		half.Challenges++
+		ch, counts := &b.Challenges[i], s.by(bases[i])
+		counts.Challenges++
 		verdict := ch.Verdict()
 		switch verdict.Outcome() {
 		case Match:
-			half.Match++
+			counts.Match++
 		case Mismatch:
-			half.Mismatch++
+			counts.Mismatch++
 		case RevealMissed:
-			half.Missed++
+			counts.Missed++
 		}
 		if ch.Reveal != nil {
 			s.Reveals++
@@ -209,10 +209,17 @@ func (b *Bundle) Count(a *Accord) *Summary {
 	return s
 }
 
-// Verdicts adds up the challenges that were drawn by request and those that were drawn by byte.
-func (s *Summary) Verdicts() Verdicts {
-	r, b := s.ByRequest, s.ByByte
-	return Verdicts{r.Challenges + b.Challenges, r.Match + b.Match, r.Mismatch + b.Mismatch, r.Missed + b.Missed}
+// by returns the verdicts of the challenges that were drawn on one basis.
+func (s *Summary) by(b Basis) *Verdicts {
+	return [...]*Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit}[b]
+}
+
+// Verdicts adds up the challenges that were drawn on every basis.
+func (s *Summary) Verdicts() (sum Verdicts) {
+	for _, v := range []Verdicts{s.ByRequest, s.ByByte, s.ByCredit} {
+		sum = Verdicts{sum.Challenges + v.Challenges, sum.Match + v.Match, sum.Mismatch + v.Mismatch, sum.Missed + v.Missed}
+	}
+	return sum
 }
 
 // Closed reports whether every challenge has a verdict.

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	vrf "filippo.io/mostly-harmless/vrf-r255"
@@ -56,7 +57,7 @@ func drawMany(t *testing.T, s *audit.Seal, count func(audit.Sample)) {
 		t.Fatal(err)
 	}
 	for epoch := range 100 {
-		for _, sample := range s.Pick(key.Prove(fmt.Append(nil, epoch)).Hash(), 3000) {
+		for _, sample := range s.Pick(key.Prove(fmt.Append(nil, epoch)).Hash(), slices.Repeat([]audit.Basis{audit.ByRequest, audit.ByByte}, 1500)) {
 			count(sample)
 		}
 	}

@@ -97,6 +97,7 @@ const (
 	ImpossibleMetadata               // no run of the model could have had the committed metadata
 	DeadlinePassed                   // the operator posted no opening in time
 	BadOpening                       // a tap posted something that does not match the committed hash, which only a tap that was tampered with does
+	WorkDiffers                      // the drawn unit of idle work has another result than the committed one
 )
 
 var reasons = [...]struct {
@@ -111,6 +112,7 @@ var reasons = [...]struct {
 	ImpossibleMetadata: {"impossible-metadata", Mismatch},
 	DeadlinePassed:     {"deadline-passed", RevealMissed},
 	BadOpening:         {"bad-opening", RevealMissed},
+	WorkDiffers:        {"work-differs", Mismatch},
 }
 
 func (r Reason) String() string { return reasons[r].name }
@@ -139,7 +141,7 @@ func (v *Vote) body(c *canon.Coder) {
 	c.U64(&v.Epoch)
 	c.U32(&v.Index)
 	v.Blob.code(c)
-	canon.Enum(c, &v.Reason, BadOpening)
+	canon.Enum(c, &v.Reason, WorkDiffers)
 	c.Require(v.Reason != Undecided, "a vote needs a reason")
 	v.Tags.code(c)
 }
@@ -163,14 +165,6 @@ type Challenge struct {
 	Proof  Proof
 	Reveal *Reveal // nil until the operator answers or the deadline passes
 	Votes  []Vote  // in the order of their signers' names
-}
-
-// By returns whether the challenge was drawn by request or by byte.
-func (ch *Challenge) By() Basis {
-	if ch.Proof.Record.Kind == FrameRecord {
-		return ByByte
-	}
-	return ByRequest
 }
 
 func (ch *Challenge) code(c *canon.Coder) {

@@ -19,11 +19,30 @@ func (p Policy) DeclaresVolume() bool { return p.VolumeRequests > 0 }
 // stops for an overdue seal well before an epoch gets that long.
 const maxSampleMultiple = 64
 
-// SampleCount returns how many samples the epoch gets: none if it has no output, and otherwise the policy's number. It gets
-// more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
-func (s *Seal) SampleCount(a *Accord) int {
+// SampleCount returns how many samples the epoch gets: those of its answers, and then those of its credit.
+func (s *Seal) SampleCount(a *Accord) int { return s.answerSamples(a) + s.creditSamples(a) }
+
+// answerSamples returns how many samples the epoch's answers get: none if it has no output, and otherwise the policy's
+// number. They get more in proportion if it ran long, or if its requests or its padded bytes exceed the declared volume.
+func (s *Seal) answerSamples(a *Accord) int {
 	n, _ := a.At(s.Epoch).Policy.sampleCount(s.Length, s.Totals())
 	return int(n)
+}
+
+// creditSamples returns how many samples the epoch's credit gets: none if it has none, and otherwise the policy's number,
+// or more if it ran long. Credit needs no volume, since whatever is claimed beyond the capacity must be faked.
+func (s *Seal) creditSamples(a *Accord) int {
+	p := a.At(s.Epoch).Policy
+	if s.Totals().Credit == 0 {
+		return 0
+	}
+	return int(p.forLength(p.Samples, s.Length))
+}
+
+// forLength scales a number of samples up for an epoch that ran long.
+func (p Policy) forLength(samples uint32, length time.Duration) uint64 {
+	n := scale(samples, uint64(max(length, p.Epoch.Duration)), uint64(p.Epoch.Duration))
+	return min(n, maxSampleMultiple*uint64(samples))
 }
 
 // Diluted reports whether the epoch had more traffic than the ceiling on its samples covers. Each of its answers was then
@@ -35,19 +54,15 @@ func (s *Summary) Diluted(a *Accord) bool {
 
 // sampleCount returns the samples of an epoch with the given length and traffic, and whether the ceiling held them down.
 func (p Policy) sampleCount(length time.Duration, t Totals) (n uint64, capped bool) {
-	if t == (Totals{}) {
+	if !t.HasOutput() {
 		return 0, false
 	}
-	forLength := func(samples uint32) uint64 {
-		n := scale(samples, uint64(max(length, p.Epoch.Duration)), uint64(p.Epoch.Duration))
-		return min(n, maxSampleMultiple*uint64(samples))
-	}
-	n = forLength(p.Samples)
+	n = p.forLength(p.Samples, length)
 	if !p.DeclaresVolume() {
 		return n, false
 	}
 	n = max(n, scale(p.Samples, t.Exchanges, p.VolumeRequests), scale(p.Samples, t.Bytes, p.VolumeBytes))
-	ceiling := forLength(p.MaxSamples)
+	ceiling := p.forLength(p.MaxSamples, length)
 	return min(n, ceiling), n > ceiling
 }
 
@@ -68,7 +83,7 @@ func scale(samples uint32, amount, per uint64) uint64 {
 // proportion to the links' recent traffic, so that a busy link is not starved. last is the latest published seal, or nil.
 func (a *Accord) LinkQuota(tap string, by Basis, last *Seal) float64 {
 	p, taps := &a.Policy, a.Names(Tap)
-	covered := float64(by.population(Totals{p.VolumeRequests, p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
+	covered := float64(by.population(Totals{Exchanges: p.VolumeRequests, Bytes: p.VolumeBytes})) * float64(p.MaxSamples) / float64(p.Samples)
 	var own, all float64
 	if last != nil {
 		for i := range last.Cut {

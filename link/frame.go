@@ -55,7 +55,8 @@ func (p *Piece) Code(c *canon.Coder) {
 	}
 	c.Bytes(&p.Text)
 	c.Bytes(&p.Metadata)
-	canon.Enum(c, &p.Finish, audit.LastPieceReason)
+	canon.Enum(c, &p.Finish, audit.Worked)
+	c.Require(p.Finish <= audit.LastPieceReason || p.Finish == audit.Worked, "a finish reason that only a tap may give")
 	if p.Finish.Complete() {
 		p.Usage.Code(c)
 	}

@@ -7,7 +7,7 @@ import "github.com/tapseal/tapseal/audit"
 //
 // A sample falls in one record of a tap's log, and there are two kinds:
 //
-//   - A sample by request falls in an exchange record, which holds the digest of a whole exchange.
+//   - A sample by request or by credit falls in an exchange record, which holds the digest of a whole exchange.
 //   - A sample by byte falls in a frame record, which holds the Merkle root over the frame's leaves. Each
 //     leaf stands for one piece, and holds the digest of that piece's exchange up to the piece's end.
 type Opening struct {
@@ -34,11 +34,11 @@ func (o *Opening) Opens(a *audit.Accord, sample audit.Sample, r *audit.Record) b
 
 // Committed returns the digest that the tap committed for a sample, given the record that holds it.
 //
-// For a sample by request, the digest is in the record, and leaves must be empty. For a sample by byte,
+// For a sample by request or by credit, the digest is in the record, and leaves must be empty. For a sample by byte,
 // the record has only the root over its frame, and leaves must be that frame's leaves. If leaves breaks
 // either rule, ok is false.
 func Committed(sample audit.Sample, r *audit.Record, leaves []audit.Leaf) (digest audit.Hash, ok bool) {
-	if sample.By == audit.ByRequest {
+	if sample.By != audit.ByByte {
 		return r.Digest, len(leaves) == 0
 	}
 	i := sample.Piece(r, leaves)

@@ -184,7 +184,7 @@ type Validator struct {
 	output         Encoder
 	text, metadata int // how many more bytes the request's max_tokens allows
 	maxTokens      uint32
-	stream         bool
+	stream, idle   bool
 	begun, ended   bool
 }
 
@@ -192,7 +192,7 @@ type Validator struct {
 func NewValidator(r *Request, metadataPerToken uint8) Validator {
 	return Validator{
 		text: audit.MaxOutput(r.MaxTokens), metadata: audit.MaxMetadata(r.MaxTokens, metadataPerToken),
-		maxTokens: r.MaxTokens, stream: r.Stream,
+		maxTokens: r.MaxTokens, stream: r.Stream, idle: r.Idle(),
 	}
 }
 
@@ -202,6 +202,8 @@ func (v *Validator) Check(p *Piece) error {
 	v.begun, v.ended = true, late || p.Finish != audit.Open
 	v.text, v.metadata = v.text-len(p.Text), v.metadata-len(p.Metadata)
 	switch {
+	case v.idle && !late && (p.Finish <= audit.LastPieceReason || p.Finish == audit.Worked):
+		return p.checkSeedAnswer()
 	case late || p.Finish > audit.LastPieceReason:
 		return errors.New("a piece comes after the last, or has a finish reason that only a tap may give")
 	case !hasOutput && (p.Finish == audit.Open || len(p.Metadata) > 0):
@@ -229,6 +231,9 @@ func (v *Validator) Check(p *Piece) error {
 // Whoever verifies an opening must call it. A transcript marks the end of the text with a byte that no valid
 // text has. Malformed text could include that byte, and so hash the same as an answer that has finished.
 func (p *Piece) checkWhole() error {
+	if p.Finish == audit.Worked {
+		return p.checkSeedAnswer()
+	}
 	if p.Size() == 0 || !new(Encoder).check(p.Text) {
 		return ErrBadOutput
 	}

@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,6 +47,7 @@ type Job struct {
 	Metadata []byte
 	Finish   audit.FinishReason
 	Extents  []Extent // how far into the answer each of the wanted hashes reaches; each is within the next
+	Units    []uint32 // only for a seed, and in place of the extents: the units of idle work whose hashes are wanted
 }
 
 // Job returns the job that checks a verified opening.
@@ -60,7 +62,8 @@ func (j *Job) Code(c *canon.Coder) {
 	c.Bytes(&j.Metadata)
 	canon.Enum(c, &j.Finish, audit.LastPieceReason)
 	canon.List(c, &j.Extents, (*Extent).Code)
-	c.Require(len(j.Extents) > 0, "a job has no extents")
+	canon.ListUpTo(c, SeedUnits, &j.Units, func(unit *uint32, c *canon.Coder) { c.U32(unit) })
+	c.Require((len(j.Extents) > 0) != (len(j.Units) > 0) && (len(j.Units) > 0) == j.Exchange.Idle(), "a job needs extents, or units if it is for a seed")
 	for i := 1; i < len(j.Extents); i++ {
 		c.Require(j.Extents[i-1].Within(j.Extents[i]), "a job's extents are out of order")
 	}
@@ -121,6 +124,9 @@ func HashKnownAnswer(ctx context.Context, r Replayer, model string, k *audit.Kno
 	x := &Exchange{Request: Request{
 		Model: model, MaxTokens: k.MaxTokens, Temperature: k.Temperature, TopP: 1, Seed: new(uint64(k.Seed)), Stream: true, Prompt: []byte(k.Prompt),
 	}}
+	if k.Salted {
+		x.Seed, x.TextSalt = nil, sha256.Sum256(binary.BigEndian.AppendUint32(nil, k.Seed))
+	}
 	var answer Piece
 	trace, err := r.Replay(ctx, x, k.Metadata, func(p *Piece) bool { answer.Extend(p); return true })
 	if err != nil {

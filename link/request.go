@@ -135,6 +135,21 @@ func (x *Exchange) SamplingSeed() uint64 {
 	return binary.BigEndian.Uint64(x.TextSalt[:])
 }
 
+// Nonce returns a random value from the tap, which an engine must work into all of its arithmetic for the request if its
+// profile has a [audit.Profile.TokenWork]. Nothing of the answer can then come from a cache, so it earns credit.
+//
+// ok is false if the client gave a seed or a temperature of 0. Such a client expects the same answer each time, so no nonce
+// may change it, and it earns nothing.
+func (x *Exchange) Nonce() (nonce audit.Salt, ok bool) {
+	if x.Seed != nil || x.Temperature < MinTemperature {
+		return nonce, false
+	}
+	return x.TextSalt, true
+}
+
+// MinTemperature is the temperature below which a request is taken to ask for the likeliest tokens.
+const MinTemperature = 1e-4
+
 // A ConnID names one connection from a tap to a gateway. It is never reused.
 type ConnID struct {
 	Lane audit.LaneID

@@ -23,17 +23,18 @@ type challengesCmd struct {
 type challengeRow struct {
 	Epoch   uint64            `json:"epoch"`
 	Index   int               `json:"index"`
-	By      string            `json:"by"` // whether it was drawn by request or by byte
+	By      string            `json:"by"` // whether it was drawn by request, by byte or by credit
 	Verdict string            `json:"verdict"`
 	Reason  string            `json:"reason"`
 	Votes   map[string]string `json:"votes"` // by checker
 }
 
 func (c challengesCmd) Run(ctx context.Context) error {
-	client, err := c.ledger()
+	self, err := c.self()
 	if err != nil {
 		return err
 	}
+	client := ledger.New(self)
 	bundle, err := client.Bundle(ctx, c.Epoch)
 	if errors.Is(err, ledger.ErrNotYet) { // an epoch that is published but not drawn has no challenges yet
 		bundle = new(audit.Bundle)
@@ -43,9 +44,10 @@ func (c challengesCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("epoch %d: %w", c.Epoch, err)
 	}
 	var rows []challengeRow
+	bases := bundle.Published.Seal.Bases(self.Accord())
 	for i, challenge := range bundle.Challenges {
 		verdict := challenge.Verdict()
-		row := challengeRow{c.Epoch, i, challenge.By().String(), verdict.Outcome().String(), verdict.String(), map[string]string{}}
+		row := challengeRow{c.Epoch, i, bases[i].String(), verdict.Outcome().String(), verdict.String(), map[string]string{}}
 		for _, vote := range challenge.Votes {
 			row.Votes[vote.Signer] = vote.Reason.Outcome().String()
 		}

@@ -107,7 +107,7 @@ func (p *pool) replay(ctx context.Context, j *link.Job, confirm bool) (result, e
 	}
 	select {
 	case report := <-o.answer:
-		return parseReport(report, len(j.Extents))
+		return parseReport(report, len(j.Extents)+len(j.Units))
 	case <-ctx.Done():
 		return result{}, ctx.Err()
 	}
@@ -165,7 +165,7 @@ func (p *pool) Replay(stream checkerpb.Checker_ReplayServer) error {
 	}
 	var profile audit.Hash
 	copy(profile[:], hello.Profile)
-	if profile != noProfile && p.self.Accord().Profile(profile) == nil {
+	if profile != noProfile && profile != link.IdleProfile && p.self.Accord().Profile(profile) == nil {
 		return status.Error(codes.NotFound, "this checker does not know that profile yet")
 	}
 	// The header tells the replayer that its slot was accepted, without its having to wait for a job.

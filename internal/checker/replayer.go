@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/canon"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/sleep"
@@ -43,9 +44,9 @@ const (
 // and accepts no RPCs, so any number may be started or killed at any time. The checker's limit on the
 // openings in progress also bounds the size of the jobs that its replayers hold.
 //
-// engines returns the engine that replays a declared model, or nil if this replayer has none.
-func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) link.Replayer) error {
-	r := &replayer{self: self, engines: engines, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
+// engines returns the engine that replays a declared model, or nil if this replayer has none. worker replays idle work.
+func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model) link.Replayer, worker idle.Worker) error {
+	r := &replayer{self: self, engines: engines, worker: worker, slots: slotsPerCore * runtime.GOMAXPROCS(0), replay: replay}
 	r.run(ctx)
 	return nil
 }
@@ -54,6 +55,7 @@ func RunReplayer(ctx context.Context, self *node.Self, engines func(*audit.Model
 type replayer struct {
 	self    *node.Self
 	engines func(*audit.Model) link.Replayer
+	worker  idle.Worker
 	slots   int // for each profile
 
 	// replay is a field so that tests can replace it.
@@ -77,8 +79,14 @@ func (r *replayer) run(ctx context.Context) {
 			}
 			started[profile] = true
 			if engine := r.engines(model); engine != nil {
-				wg.Go(func() { r.serveProfile(ctx, profile, model, engine) })
+				check := func(ctx context.Context) error { return link.CheckKnownAnswers(ctx, engine, model) }
+				wg.Go(func() { r.serveProfile(ctx, profile, model.Name, engine, check) })
 			}
+		}
+		if !started[link.IdleProfile] && r.self.Accord().AccountsForCompute() {
+			started[link.IdleProfile] = true
+			check := func(ctx context.Context) error { return idle.Check(ctx, r.worker) }
+			wg.Go(func() { r.serveProfile(ctx, link.IdleProfile, "idle work", nil, check) })
 		}
 	}
 }
@@ -92,42 +100,46 @@ func (r *replayer) ready() error {
 			return err.(error)
 		}
 	}
+	if err, failing := r.failures.Load(link.IdleProfile); failing {
+		return err.(error)
+	}
 	if r.connected.Load() == 0 {
 		return fmt.Errorf("not connected to %s, or has no engine for any declared model; if an amendment changed that checker's key or address, bring this replayer's key and accord up to date", r.self.Name)
 	}
 	return nil
 }
 
-// serveProfile offers slots for one profile whenever its engine gives the known answers, until ctx ends.
-func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, model *audit.Model, engine link.Replayer) {
-	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile, model)) {
-		err := link.CheckKnownAnswers(ctx, engine, model)
+// serveProfile offers slots for one profile whenever its engine gives the known answers, until ctx ends. check asks
+// for them. Idle work has no engine, since r.worker replays it.
+func (r *replayer) serveProfile(ctx context.Context, profile audit.Hash, name string, engine link.Replayer, check func(context.Context) error) {
+	for ; ctx.Err() == nil; sleep.For(ctx, r.recheckAfter(profile, name)) {
+		err := check(ctx)
 		if err == nil {
 			r.failures.Delete(profile)
-			r.self.Log.Info("replaying", "model", model.Name)
-			err = r.offerSlots(ctx, profile, model, engine)
+			r.self.Log.Info("replaying", "model", name)
+			err = r.offerSlots(ctx, profile, engine, check)
 		}
 		_, knownToFail := r.failures.Swap(profile, err)
 		if !knownToFail && ctx.Err() == nil {
-			r.self.Log.Error("abstaining until the engine gives the known answers", "model", model.Name, "error", err)
+			r.self.Log.Error("abstaining until the engine gives the known answers", "model", name, "error", err)
 		}
 	}
 }
 
 // recheckAfter returns how long to wait before trying a profile's known answers again.
-func (r *replayer) recheckAfter(profile audit.Hash, model *audit.Model) time.Duration {
-	if _, declared := r.self.Accord().Model(model.Name); declared != profile {
+func (r *replayer) recheckAfter(profile audit.Hash, name string) time.Duration {
+	if _, declared := r.self.Accord().Model(name); declared != profile && profile != link.IdleProfile {
 		return recheckRetiredEvery
 	}
 	return recheckEvery
 }
 
 // offerSlots runs one profile's jobs until its engine fails the known answers, and returns that error.
-func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, model *audit.Model, engine link.Replayer) error {
+func (r *replayer) offerSlots(ctx context.Context, profile audit.Hash, engine link.Replayer, check func(context.Context) error) error {
 	ctx, withdraw := context.WithCancelCause(ctx)
 	defer withdraw(nil)
 	e := &trustedEngine{Replayer: engine, check: func() error {
-		err := link.CheckKnownAnswers(ctx, engine, model)
+		err := check(ctx)
 		if err != nil {
 			withdraw(err)
 		}
@@ -250,7 +262,13 @@ func (r *replayer) runJob(ctx context.Context, engine *trustedEngine, job *check
 			return result{}, err
 		}
 	}
-	res, err := r.replay(ctx, r.self.Accord(), engine.Replayer, &j)
+	var res result
+	var err error
+	if j.Exchange.Idle() {
+		res, err = replayIdle(ctx, r.worker, &j)
+	} else {
+		res, err = r.replay(ctx, r.self.Accord(), engine.Replayer, &j)
+	}
 	if job.Confirm || err != nil && ctx.Err() == nil {
 		err = cmp.Or(engine.recheck(), err)
 	}

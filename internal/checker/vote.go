@@ -22,8 +22,8 @@ type result struct {
 }
 
 // A ruling is the vote for all the samples that have the same committed digest. For samples by byte,
-// those are the samples in one piece of an answer. For samples by request, they are those that drew one
-// exchange. Positions count bytes or exchanges from the start of the lane, as in [audit.Sample].
+// those are the samples in one piece of an answer. For samples by request or by credit, they are those that drew one
+// exchange. Positions count from the start of the lane, as in [audit.Sample].
 type ruling struct {
 	lane     audit.LaneID
 	by       audit.Basis
@@ -52,18 +52,21 @@ func (rs rulings) on(s audit.Sample) decision {
 	return decision{reason: audit.BadOpening}
 }
 
-// newRuling returns a ruling that covers s and every other sample with the same committed digest. The
+// newRulings returns rulings that cover s and every other sample with the same committed digest. The
 // record is the one that holds s. For a sample by byte, leaves are those of the record's frame, and must
 // have been verified.
-func newRuling(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d decision) ruling {
-	if s.By == audit.ByRequest {
-		return ruling{s.Lane, s.By, s.Position, s.Position + 1, d}
+func newRulings(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d decision) rulings {
+	if to := record.Totals; s.By != audit.ByByte {
+		return rulings{
+			{s.Lane, audit.ByRequest, to.Exchanges - 1, to.Exchanges, d},
+			{s.Lane, audit.ByCredit, to.Credit - record.Credit, to.Credit, d},
+		}
 	}
 	piece, from := s.Piece(record, leaves), record.Totals.Bytes-uint64(record.Size)
 	for _, leaf := range leaves[:piece] {
 		from += uint64(leaf.Size)
 	}
-	return ruling{s.Lane, s.By, from, from + uint64(leaves[piece].Size), d}
+	return rulings{{s.Lane, s.By, from, from + uint64(leaves[piece].Size), d}}
 }
 
 // judge decides every challenge for which the blob is an opening, with one replay if they all match.
@@ -87,10 +90,13 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 	if !sound {
 		return nil, nil
 	}
+	if opening.Answer.Finish == audit.Worked {
+		return judgeIdle(drawn, opening, replay)
+	}
 	declared := a.At(epoch).Declares(opening.Exchange.Model, opening.Answer.Profile)
 	var replayed result
 	if declared {
-		replayed, err = replayTwiceIfDifferent(opening.Job(), claimed, replay)
+		replayed, err = replayTwiceUnless(opening.Job(), replay, func(r result) bool { return slices.Equal(r.hashes, claimed) })
 		if err != nil {
 			return nil, &replayError{err, opening.Answer.Profile}
 		}
@@ -109,7 +115,7 @@ func judge(a *audit.Accord, secret audit.Key, drawn *ledger.Challenges, blob []b
 		case replayed.hashes[i].Metadata != claimed[i].Metadata:
 			reason = audit.MetadataDiffers
 		}
-		rs = append(rs, newRuling(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, decision{reason, trace}))
+		rs = append(rs, newRulings(drawn.Samples[p.Index], &drawn.Proofs[p.Index].Record, p.Leaves, decision{reason, trace})...)
 	}
 	return rs, nil
 }
@@ -136,16 +142,16 @@ type replayFunc func(j *link.Job, confirm bool) (result, error)
 
 var errUnsteady = errors.New("two replays of one exchange differ from each other, so the replay engine is not deterministic: run \"tapseal engine check\" on it")
 
-// replayTwiceIfDifferent returns a result that may be believed. One that agrees with what the operator claimed is
+// replayTwiceUnless returns a result that may be believed. One that agrees with what the operator claimed is
 // believed at once, since a broken engine would not hit on the right hashes. A difference could also mean that the replay
 // engine has been restarted with other weights, or is not deterministic. So it must show again in a confirmed replay.
-func replayTwiceIfDifferent(j *link.Job, claimed []link.Hashes, replay replayFunc) (result, error) {
+func replayTwiceUnless(j *link.Job, replay replayFunc, agrees func(result) bool) (result, error) {
 	first, err := replay(j, false)
-	if err != nil || slices.Equal(first.hashes, claimed) {
+	if err != nil || agrees(first) {
 		return first, err
 	}
 	second, err := replay(j, true)
-	if err == nil && !slices.Equal(second.hashes, claimed) && !slices.Equal(second.hashes, first.hashes) {
+	if err == nil && !agrees(second) && !slices.Equal(second.hashes, first.hashes) {
 		err = errUnsteady
 	}
 	return second, err

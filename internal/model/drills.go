@@ -89,7 +89,7 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 func Gradient(m *Model, prompt []byte, wanted []Token) []float32 {
 	gradient := make([]float32, len(m.weights))
 	heads := gradient[len(gradient)-len(m.heads):]
-	s := m.read(prompt)
+	s := m.read(prompt, audit.Salt{})
 	for _, t := range wanted {
 		s.consume(classOf(1).depth())
 		class, word := int(t)/Choices, int(t)%Choices

@@ -160,7 +160,7 @@ func BenchmarkPrompt(b *testing.B) {
 		b.Run(m.name, func(b *testing.B) {
 			b.SetBytes(int64(len(prompt)))
 			for b.Loop() {
-				m.read(prompt)
+				m.read(prompt, audit.Salt{})
 			}
 		})
 	}

@@ -55,13 +55,15 @@ func (m *Model) computeProfile() audit.Profile {
 		Weights:   m.digest,
 		Tokenizer: sha256.Sum256([]byte(strings.Join(vocabulary[:], "\x00"))),
 		Template:  sha256.Sum256(nil), // the model reads the canonical prompt as it is
-		Build:     "tapseal stand-in 2",
+		Build:     "tapseal stand-in 3",
 		Hardware:  "any",
 		Context:   contextTokens,
 
 		Accepts:          audit.Features,
 		MetadataPerToken: 1,
 		SteeringBits:     steeringBits,
+		TokenWork:        uint64(len(m.cell) + len(m.mixer) + 2*Choices*m.width),
+		PromptWork:       uint64(len(m.cell) * promptTokenBytes / promptBlock),
 		KnownAnswers:     knownRequests(),
 	}
 	for i := range p.KnownAnswers {
@@ -87,5 +89,6 @@ func knownRequests() []audit.KnownAnswer {
 		{Prompt: prompt, MaxTokens: tokens, Metadata: metadata, Temperature: 1, Seed: 1},
 		{Prompt: `{"stop":[" a"],` + prompt[1:], MaxTokens: tokens, Metadata: metadata, Temperature: 2, Seed: 2},
 		{Prompt: `{"tools":[` + tool + `],"reasoning_effort":"low",` + prompt[1:], MaxTokens: tokens, Metadata: metadata, Temperature: 0.7, Seed: 3},
+		{Prompt: prompt, MaxTokens: tokens, Metadata: metadata, Temperature: 1, Seed: 4, Salted: true},
 	}
 }

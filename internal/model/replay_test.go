@@ -21,8 +21,8 @@ import (
 // a prompt of several blocks, top_p, penalties and a schema with fractions.
 func TestGoldenVectors(t *testing.T) {
 	for name, want := range map[string]struct{ profile, answers string }{
-		"nano":  {"f31bb442031e9ec747fa7f02208a9e666c6d97202fb3c418959cffced8aa1e09", "d9e30799437b0586dcd17df0310c84d1398756274663f745277bb644a79247e8"},
-		"small": {"e49bf389d62002290ab7f508a89b10d9e95d08c6f6b127bc891844caafe319b3", "1272b806091ef61725d0e1736050cb4bd4775760ae4e12d25ef35d980fb4ac0c"},
+		"nano":  {"42785cb3f0d81ffa056316298b47a6fc8003f1257007c071bfff3970bbff1952", "588412d3bf82490e146715031637ac9cc683fa9712cd39820e3f35e2afb84dd3"},
+		"small": {"c35849ea2d3adad2181af81072d90f4ff962ac9f7ece044ac9cc7093b1d0a3ea", "1e4b77dab156c9c08940a4798c9cd94e2d779f9dd6c90464c1495d6e01499be9"},
 	} {
 		m, answers := Named(name), sha256.New()
 		for _, batch := range []int{1, 4, 32} {

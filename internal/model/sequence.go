@@ -20,8 +20,8 @@ const (
 	// promptBlock is how many bytes of a prompt the cell reads in one step.
 	promptBlock = 1024
 
-	// greedyBelow is the temperature under which the likeliest word is taken.
-	greedyBelow = 1e-4
+	// promptTokenBytes is how many bytes of a prompt count as one token, as in an answer.
+	promptTokenBytes = 4
 
 	// shortestAnswer is how many tokens come before endOfText can end an answer.
 	shortestAnswer = 8
@@ -54,8 +54,8 @@ type Sequence struct {
 	script    *script    // nil for plain text without stop strings
 }
 
-// countTokens returns how many tokens a prompt counts as: one for every four bytes, as in an answer.
-func countTokens(prompt []byte) int { return (len(prompt) + 3) / 4 }
+// countTokens returns how many tokens a prompt counts as.
+func countTokens(prompt []byte) int { return (len(prompt) + promptTokenBytes - 1) / promptTokenBytes }
 
 // fits reports whether the context has room for a prompt and at least one more token.
 func fits(prompt []byte) bool { return countTokens(prompt) < contextTokens }
@@ -67,10 +67,11 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 		return &Sequence{finish: audit.ContextTooLong}
 	}
 	request, prompt := parseRequest(x.Prompt)
-	s := m.read(prompt)
+	nonce, _ := x.Nonce()
+	s := m.read(prompt, nonce)
 	s.promptTokens = uint32(countTokens(prompt))
 	s.maxTokens, s.ignoreEOS, s.topP = min(x.MaxTokens, contextTokens-s.promptTokens), x.IgnoreEOS, x.TopP
-	if x.Temperature >= greedyBelow {
+	if x.Temperature >= link.MinTemperature {
 		s.inverseTemperature = 1 / x.Temperature
 		s.random.Seed(x.SamplingSeed(), 0)
 	}
@@ -90,14 +91,17 @@ func (m *Model) Begin(x *link.Exchange) *Sequence {
 }
 
 // read returns m's state after a prompt. Each block of the prompt is embedded
-// by a chained hash, so that the last input depends on every byte.
-func (m *Model) read(prompt []byte) *Sequence {
+// by a chained hash, so that the last input depends on every byte. The chain starts from the
+// tap's nonce, or from zeros if the request has none. That last input is added to every later one, so all
+// of the arithmetic depends on the nonce.
+func (m *Model) read(prompt []byte, nonce audit.Salt) *Sequence {
 	s := &Sequence{model: m, last: endOfText}
 	s.allocate()
 	var (
 		chain [2 * sha256.Size]byte // the chain so far, then the next block's hash
 		input [2 * maxWidth]float32
 	)
+	copy(chain[:], nonce[:])
 	for more := true; more; more = len(prompt) > 0 {
 		n := min(len(prompt), promptBlock)
 		*(*[32]byte)(chain[32:]) = sha256.Sum256(prompt[:n])

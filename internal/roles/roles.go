@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/model"
@@ -60,7 +61,7 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		if err != nil {
 			return err
 		}
-		return checker.RunReplayer(ctx, self, engines)
+		return checker.RunReplayer(ctx, self, engines, idle.CPU{})
 	case audit.Tap:
 		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate}
 		if hooks.Tap != nil {

@@ -93,11 +93,14 @@ func (c *conn) commit(data []byte) (*commit, error) {
 	s, records := c.session, []audit.Record{frame}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	worked := false
 	for i, x := range m.exchanges {
 		p := &f.Pieces[i]
 		if x.first == 0 {
 			x.first = f.Number
-			s.answered(x.admitted)
+			if !x.isSeed() {
+				s.answered(x.admitted)
+			}
 			s.counters.Begun += uint64(min(p.Size(), 1))
 		}
 		x.size, x.last = x.size+p.Size(), f.Number
@@ -106,10 +109,14 @@ func (c *conn) commit(data []byte) (*commit, error) {
 		}
 		if p.Finish != audit.Open {
 			r := c.end(x, p.Finish, endNonce, m.pieces[i].ending)
+			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == audit.Worked
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
 	}
 	m.index, m.end = s.append(records)
+	if worked { // A seed that the gateway gave up is replaced later, by maintain, so that refusals cannot make the tap spin.
+		c.sow()
+	}
 	return m, nil
 }
 
@@ -206,7 +213,9 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 		reason = x.cancelled
 	}
 	// Count what did not run to its end, under the party that ended it. The accord has budgets for that.
-	if counters := &c.session.counters; x.size == 0 {
+	if counters := &c.session.counters; x.isSeed() {
+		c.forgetSeed(x)
+	} else if x.size == 0 {
 		counters.Unanswered[reason.By()] += uint64(x.input)
 		counters.Refused[reason.By()]++
 	} else if !reason.Complete() {
@@ -224,7 +233,7 @@ func (c *conn) end(x *exchange, reason audit.FinishReason, nonce audit.Nonce, di
 	}
 }
 
-// append stamps each record with the lane's running totals of exchanges and bytes, and adds the records
+// append stamps each record with the lane's running totals, and adds the records
 // to the lane together, so that they fall in the same epoch. It returns the range of indexes that they
 // occupy. The caller holds s.mu.
 func (s *session) append(records []audit.Record) (first, end uint64) {

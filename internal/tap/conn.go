@@ -42,6 +42,7 @@ type conn struct {
 
 	// Guarded by session.mu.
 	open   map[uint64]*exchange // by exchange number
+	seeds  []*exchange          // those of the open exchanges that are idle work
 	batch  link.RequestBatch    // what send has yet to send
 	queued int                  // bytes in batch
 

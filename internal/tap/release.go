@@ -32,7 +32,7 @@ func (c *conn) release(ctx context.Context, m *commit) {
 	for _, first := range []bool{true, false} {
 		for i := range m.frame.Pieces {
 			p, x := &m.frame.Pieces[i], m.exchanges[i]
-			if first != (p.Profile != audit.Hash{}) || x.failed {
+			if first != (p.Profile != audit.Hash{}) || x.failed || x.isSeed() {
 				continue
 			}
 			var receipt []byte
@@ -67,7 +67,7 @@ func (r *receipts) of(s *session, m *commit, i int) []byte {
 
 // fail sends the client an error in place of the rest of its answer, and cancels the exchange.
 func (x *exchange) fail() {
-	if !x.failed {
+	if !x.failed && !x.isSeed() {
 		x.failed = true
 		x.cancel(audit.Uncommitted)
 		x.call.Fail(openai.ErrUnavailable)

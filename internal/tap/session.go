@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
@@ -41,6 +42,7 @@ type session struct {
 	writer      *lanewriter.Writer
 	started     time.Time
 	connections sync.WaitGroup
+	halted      atomic.Bool // the tap was refusing requests when maintain last looked, so it hands out no seeds
 
 	// mu serializes admissions and appends. The tap signs the counters together with the lane's size,
 	// in a head, and the lock ensures that they describe exactly the records up to that size.
@@ -64,6 +66,8 @@ type exchange struct {
 	profile  audit.Hash // the digest of the model's profile, when the request was admitted
 	input    uint32     // bytes in the prompt, padded
 	admitted time.Time
+	earns    *audit.Profile // what its tokens are worth; nil if the answer could come from a cache
+	unitWork uint64         // only for a seed: the multiply-adds in each of its units
 
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
@@ -93,7 +97,7 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	return s
 }
 
-// admit numbers an exchange and queues its request for a gateway.
+// admit begins a client's exchange on a gateway that has room for it.
 func (s *session) admit(x *exchange, request *link.Exchange) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -101,9 +105,16 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 	if c == nil {
 		return openai.ErrUnavailable
 	}
-	if len(c.open) >= int(c.capacity.Load()) || c.queued > maxQueued {
+	if len(c.open) >= min(int(c.capacity.Load())+len(c.seeds), maxOpen) || c.queued > maxQueued {
 		return openai.ErrOverloaded
 	}
+	c.begin(x, request)
+	return nil
+}
+
+// begin numbers an exchange, and queues its request on the connection. The caller holds session.mu.
+func (c *conn) begin(x *exchange, request *link.Exchange) {
+	s := c.session
 	s.counters.Admitted++
 	s.counters.AdmittedBytes += uint64(x.input)
 	x.number, x.conn, x.inOpen = s.counters.Admitted, c, s.open.PushBack(x)
@@ -112,7 +123,6 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 	c.batch.Start = append(c.batch.Start, request)
 	c.queued += len(request.Prompt) + len(request.Authorization)
 	c.wake()
-	return nil
 }
 
 // pick returns the connection for a new exchange, or nil. The caller holds s.mu.
@@ -167,7 +177,7 @@ func (s *session) ready() error {
 	return nil
 }
 
-// maintain appends heartbeats, cancels exchanges that are too old, and logs when the tap starts or
+// maintain appends heartbeats, cancels exchanges that are too old, renews seeds, and logs when the tap starts or
 // stops refusing requests. It returns when the lane is fenced or ctx ends.
 func (s *session) maintain(ctx context.Context) error {
 	tick := time.NewTicker(heartbeatInterval)
@@ -194,6 +204,10 @@ func (s *session) maintain(ctx context.Context) error {
 		}
 		s.appended = false
 		s.expire()
+		s.halted.Store(refusing != nil)
+		for _, c := range s.conns {
+			c.sow()
+		}
 		s.mu.Unlock()
 		select {
 		case <-tick.C:

@@ -17,7 +17,7 @@
 //   - release.go waits for the replicas, and hands the text to the client.
 //
 // seals.go then checks that the replicas seal what was released, and quota.go keeps the traffic within what
-// the samples can cover.
+// the samples can cover. seeds.go hands out idle work, and says what credit an exchange earns.
 //
 // The tap is also the only way between the operator's nodes and the audit. That part is package [relay].
 package tap
@@ -63,6 +63,8 @@ type tap struct {
 	attestations atomic.Pointer[audit.Attestations] // nil until the ledger has answered
 	catalogue    atomic.Pointer[catalogue]          // a cache; see models.go
 
+	idleCredit, servedCredit atomic.Uint64 // since the tap started, for its metrics
+
 	// Each of these adds one measurement to a latency histogram.
 	answered, committed, released func(since time.Time)
 }
@@ -84,6 +86,8 @@ func Run(ctx context.Context, self *node.Self, opts Options) error {
 	t.quota.set(self.Accord(), self.Name, nil)
 	self.SetReady(t.ready)
 	self.Gauge("tap_quota_fullness", "How full the link's quota of traffic is. Above 0.5, requests are refused with 429.", func() float64 { return t.quota.add(time.Now(), audit.Totals{}) })
+	self.Gauge("tap_idle_credit_seconds", "Accelerator time that idle work has earned since the tap started.", func() float64 { return float64(t.idleCredit.Load()) / 1e6 })
+	self.Gauge("tap_served_credit_seconds", "Accelerator time that answers have earned since the tap started.", func() float64 { return float64(t.servedCredit.Load()) / 1e6 })
 	t.answered = self.Stage("tap_first_piece", "From admitting an exchange to receiving its first piece.")
 	t.committed = self.Stage("tap_commit", "From receiving a frame to its commit by a majority of replicas.")
 	t.released = self.Stage("tap_release", "From a frame's commit to handing its last piece to a client.")
@@ -191,6 +195,9 @@ func (t *tap) Start(call *openai.Call) (cancel func(audit.FinishReason), err err
 	x := &exchange{
 		call: call, salt: request.TextSalt, profile: profile, input: audit.Padded(uint32(len(request.Prompt))), admitted: now,
 		transcript: link.NewTranscript(a, request), validator: link.NewValidator(&request.Request, model.MetadataPerToken),
+	}
+	if _, fresh := request.Nonce(); fresh {
+		x.earns = &model.Profile
 	}
 	if err := s.admit(x, request); err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func (l *lyingReplica) lie(statement audit.Statement) {
 		l.cutShort(s)
 	case *audit.Summary:
 		if l.cheats[MiscountingReplica] > 0 {
-			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte} {
+			for _, v := range []*audit.Verdicts{&s.ByRequest, &s.ByByte, &s.ByCredit} {
 				v.Match, v.Mismatch = v.Match+v.Mismatch, 0
 			}
 		}

@@ -72,7 +72,7 @@ func (r *Result) addBound(epoch *audit.Summary, bad Amount) {
 	r.epochs = append(r.epochs, epoch)
 	r.Bad = Amount{r.Bad.Requests + bad.Requests, r.Bad.Bytes + bad.Bytes}
 	r.Bound = audit.Bound(audit.StandingConfidence, r.epochs...)
-	if epoch.Totals == (audit.Totals{}) {
+	if !epoch.Totals.HasOutput() {
 		return
 	}
 	r.Bounded++
@@ -82,13 +82,13 @@ func (r *Result) addBound(epoch *audit.Summary, bad Amount) {
 }
 
 // add counts a finished epoch that has challenges, and held the given bad output.
-func (r *Result) add(b *audit.Bundle, bad Amount) {
-	var samples, failed [2]uint64 // indexed by audit.ByRequest and audit.ByByte
-	for _, ch := range b.Challenges {
+func (r *Result) add(b *audit.Bundle, bases []audit.Basis, bad Amount) {
+	var samples, failed [3]uint64 // indexed by audit.Basis
+	for i, ch := range b.Challenges {
 		if r.Kind == cheat.LazyChecker && ch.Verdict() == audit.Replayed && !couldShowLaziness(ch.Votes) {
 			continue
 		}
-		by := ch.By()
+		by := bases[i]
 		samples[by]++
 		if verdict := ch.Verdict(); verdict != audit.Replayed {
 			r.Reasons[verdict.String()]++
@@ -126,7 +126,7 @@ func couldShowLaziness(votes []audit.Vote) bool {
 
 // predict adds what theory expects of an epoch with the given numbers of exchanges, and of samples by
 // request and by byte, if the given share is bad.
-func (r *Result) predict(exchanges, share float64, samples [2]uint64) {
+func (r *Result) predict(exchanges, share float64, samples [3]uint64) {
 	// expect adds one possible case, which has the given chance, and in which the given shares of the
 	// requests and of the bytes are bad. It returns the expected failures in that case.
 	expect := func(chance, ofRequests, ofBytes float64) (failures float64) {

@@ -138,6 +138,7 @@ const (
 	Prove_INDEX    Prove_By = 0
 	Prove_EXCHANGE Prove_By = 1
 	Prove_BYTE     Prove_By = 2
+	Prove_CREDIT   Prove_By = 3
 )
 
 // Enum value maps for Prove_By.
@@ -146,11 +147,13 @@ var (
 		0: "INDEX",
 		1: "EXCHANGE",
 		2: "BYTE",
+		3: "CREDIT",
 	}
 	Prove_By_value = map[string]int32{
 		"INDEX":    0,
 		"EXCHANGE": 1,
 		"BYTE":     2,
+		"CREDIT":   3,
 	}
 )
 
@@ -1758,15 +1761,17 @@ const file_proto_lanepb_lane_proto_rawDesc = "" +
 	"\x03own\x18\x03 \x01(\fR\x03own\"H\n" +
 	"\x04Tile\x12(\n" +
 	"\x04lane\x18\x01 \x01(\v2\x14.tapseal.lane.LaneIDR\x04lane\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x04R\x06number\"z\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\x86\x01\n" +
 	"\x05Prove\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12&\n" +
 	"\x02by\x18\x02 \x01(\x0e2\x16.tapseal.lane.Prove.ByR\x02by\x12\f\n" +
-	"\x01k\x18\x03 \x01(\x04R\x01k\"'\n" +
+	"\x01k\x18\x03 \x01(\x04R\x01k\"3\n" +
 	"\x02By\x12\t\n" +
 	"\x05INDEX\x10\x00\x12\f\n" +
 	"\bEXCHANGE\x10\x01\x12\b\n" +
-	"\x04BYTE\x10\x02\"6\n" +
+	"\x04BYTE\x10\x02\x12\n" +
+	"\n" +
+	"\x06CREDIT\x10\x03\"6\n" +
 	"\bPutBlobs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\"8\n" +

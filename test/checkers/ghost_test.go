@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/model"
 	"github.com/tapseal/tapseal/link"
@@ -41,7 +42,7 @@ func (c *testCluster) replaceReplayer(n int, fails func(*link.Exchange) bool) {
 	var running sync.WaitGroup
 	c.t.Cleanup(running.Wait)
 	running.Go(func() {
-		_ = checker.RunReplayer(c.t.Context(), self, func(m *audit.Model) link.Replayer { return faultyEngine{model.Replayer(m), fails} })
+		_ = checker.RunReplayer(c.t.Context(), self, func(m *audit.Model) link.Replayer { return faultyEngine{model.Replayer(m), fails} }, idle.CPU{})
 	})
 }
 

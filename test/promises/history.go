@@ -251,7 +251,7 @@ func (h *history) sawBundle(asked time.Time, b *verify.Bundle) {
 		for checker, reason := range c.Votes {
 			votes[checker] = reason.Outcome()
 		}
-		rows = append(rows, challengeRow{map[bool]string{false: "request", true: "byte"}[c.ByByte], c.Verdict.Outcome(), votes})
+		rows = append(rows, challengeRow{c.By(), c.Verdict.Outcome(), votes})
 		*map[string]*int{"match": &row.Match, "mismatch": &row.Mismatch, "reveal-missed": &row.Missed}[c.Verdict.Outcome()]++
 	}
 	h.summary("the bundle", asked, row)

@@ -179,7 +179,7 @@ func (r *run) checkOpenings(b *verify.Bundle) {
 		if c.ByByte {
 			r.history.sawLeaves(name, c, o.Sizes)
 		}
-		if !o.Declared && c.Verdict.Outcome() == "match" {
+		if !o.Declared && o.Results == nil && c.Verdict.Outcome() == "match" {
 			r.violate("openings", "%s is of an undeclared model", name)
 		}
 		if got, ok := r.answers.get(o.Salt); ok {

@@ -44,7 +44,7 @@ func NewSource(o *link.Opening) *Source { return &Source{opening: o} }
 func (op *Opener) OpenFrom(ctx context.Context, self *node.Self, source *Source, sample audit.Sample, record *audit.Record) (_ *link.Opening, err error) {
 	r := &reader{op, ctx, self, link.ConnID{Lane: sample.Lane, Conn: record.Conn}}
 	defer func() { r.clearCachesAfter(err) }()
-	if sample.By == audit.ByRequest {
+	if sample.By != audit.ByByte {
 		if source.hashes == nil {
 			source.hashes = new(source.opening.Hashes(self.Accord()))
 		}

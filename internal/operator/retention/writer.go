@@ -256,10 +256,10 @@ func (w *Writer) admitArrived() {
 	w.arrived = slices.Delete(w.arrived, 0, len(w.arrived))
 }
 
-// hasOutput reports whether p's exchange has had output, or may still have some. Only such an exchange can be
-// drawn.
+// hasOutput reports whether p's exchange has had output, may still have some, or has results of idle work. Only such
+// an exchange can be drawn.
 func (w *Writer) hasOutput(p link.Piece) bool {
-	if p.Size() > 0 || p.Finish == audit.Open {
+	if p.Size() > 0 || p.Finish == audit.Open || p.Finish == audit.Worked {
 		return true
 	}
 	x := w.open[p.Exchange]

@@ -25,7 +25,7 @@ type task struct {
 func newTask(ctx context.Context, c Challenge) *task {
 	t := &task{Challenge: c}
 	t.unsettled, t.settle = context.WithCancel(ctx)
-	if c.By == audit.ByRequest {
+	if c.By != audit.ByByte {
 		t.exchange.Store(c.Record.Number)
 		t.firstFrame.Store(c.Record.First)
 	}

@@ -15,18 +15,21 @@ import (
 // Each record carries its lane's running totals of exchanges and of bytes, up to and including itself. So the record
 // that holds a given exchange or byte is found by binary search, and can be recognised without its neighbours.
 
-// A query names one record under a head: the k-th record, or the one that holds the k-th exchange or byte.
-// All three are counted from 0.
+// A query names one record under a head: the k-th record, or the one that holds the k-th exchange, byte or
+// microsecond of credit. All are counted from 0.
 type query struct {
 	head *audit.Head
 	by   pb.Prove_By
 	k    uint64
 }
 
-// counted returns the running total that a query by exchange or by byte refers to.
+// counted returns the running total that a query by exchange, byte or credit refers to.
 func (q query) counted(t audit.Totals) uint64 {
-	if q.by == pb.Prove_BYTE {
+	switch q.by {
+	case pb.Prove_BYTE:
 		return t.Bytes
+	case pb.Prove_CREDIT:
+		return t.Credit
 	}
 	return t.Exchanges
 }

@@ -207,12 +207,10 @@ func (s *Store) Record(ctx context.Context, head audit.Head, index uint64) (audi
 }
 
 // Find is like Record, but looks for the record in which a sample falls. Depending on by, that is the record of the
-// lane's k-th exchange that had output, or of its k-th byte of output. Both are counted from 0.
+// lane's k-th exchange that had output, of its k-th byte of output, or of its k-th microsecond of credit, counted from 0.
 func (s *Store) Find(ctx context.Context, head audit.Head, by audit.Basis, k uint64) (audit.Proof, error) {
-	if by == audit.ByByte {
-		return s.prove(ctx, query{&head, pb.Prove_BYTE, k})
-	}
-	return s.prove(ctx, query{&head, pb.Prove_EXCHANGE, k})
+	queries := [...]pb.Prove_By{audit.ByRequest: pb.Prove_EXCHANGE, audit.ByByte: pb.Prove_BYTE, audit.ByCredit: pb.Prove_CREDIT}
+	return s.prove(ctx, query{&head, queries[by], k})
 }
 
 func (s *Store) prove(ctx context.Context, q query) (audit.Proof, error) {

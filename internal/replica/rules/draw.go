@@ -19,20 +19,28 @@ type Chunks []audit.Hash
 
 func (ch *Chunks) code(c *canon.Coder) { canon.List(c, (*[]audit.Hash)(ch), codeHash) }
 
-// samples records what a draw picked, so that no rule need compute the samples again. A sample is picked either by
-// request or by byte of output, which is its basis. The bases alternate with the sample's index, so two describe them
-// all.
+// samples records what a draw picked, so that no rule need compute the samples again. The samples of the answers come
+// first, and their bases alternate with the index, so two describe them all. The rest are by credit.
 type samples struct {
-	count  uint32
-	by     [2]audit.Basis // how the samples with even and with odd indexes were picked
-	proofs Chunks         // the samples' proofs of inclusion
+	count   uint32
+	answers uint32         // how many of them are samples of the answers
+	by      [2]audit.Basis // how those with even and with odd indexes were picked
+	proofs  Chunks         // the samples' proofs of inclusion
 }
 
 func (s *samples) code(c *canon.Coder) {
 	c.U32(&s.count)
+	c.U32(&s.answers)
 	canon.Enum(c, &s.by[0], audit.ByByte)
 	canon.Enum(c, &s.by[1], audit.ByByte)
 	s.proofs.code(c)
+}
+
+func (s *samples) basis(index int) audit.Basis {
+	if index >= int(s.answers) {
+		return audit.ByCredit
+	}
+	return s.by[index%2]
 }
 
 // Draw returns an epoch's draw, or nil if the epoch is not drawn or is archived.
@@ -85,8 +93,11 @@ func (s State) RecordDraw(d audit.Draw, picked []audit.Sample, proofs Chunks) kv
 	d.At = s.Now()
 	d.Due = d.At + s.policy(d.Epoch).Window(len(picked))
 	drawn := samples{count: uint32(len(picked)), proofs: proofs}
-	for i := range min(len(picked), 2) {
-		drawn.by[i] = picked[i].By
+	for i, sample := range picked {
+		if sample.By != audit.ByCredit {
+			drawn.answers++
+			drawn.by[i%2] = sample.By
+		}
 	}
 	return s.duringThisTick(unlessFrozen(d.Epoch, create(s.signed(&d), samplesKey(d.Epoch).entry(drawn))))
 }

@@ -17,7 +17,7 @@ import (
 type VoteCount struct {
 	Challenges    uint32
 	Reveals       uint32
-	Verdicts      [2]audit.Verdicts     // indexed by audit.Basis
+	Verdicts      [3]audit.Verdicts     // indexed by audit.Basis
 	Participation []audit.Participation // one for each checker
 
 	dissents map[string][]audit.Vote // for each checker, the votes on the first challenge where it was outvoted
@@ -25,7 +25,12 @@ type VoteCount struct {
 }
 
 // Pending returns how many challenges have no verdict yet.
-func (c *VoteCount) Pending() uint32 { return c.Verdicts[0].Pending() + c.Verdicts[1].Pending() }
+func (c *VoteCount) Pending() (n uint32) {
+	for _, v := range c.Verdicts {
+		n += v.Pending()
+	}
+	return n
+}
 
 // CountVotes reads every vote of an epoch that is not archived. [VoteCountCache] avoids repeating that.
 func (s State) CountVotes(epoch uint64) *VoteCount {
@@ -35,7 +40,7 @@ func (s State) CountVotes(epoch uint64) *VoteCount {
 		c.Participation = append(c.Participation, audit.Participation{Checker: name})
 	}
 	for index, votes := range s.votesByChallenge(epoch) {
-		verdict, totals := audit.Verdict(votes), &c.Verdicts[drawn.by[index%2]]
+		verdict, totals := audit.Verdict(votes), &c.Verdicts[drawn.basis(index)]
 		totals.Challenges++
 		switch verdict.Outcome() {
 		case audit.Match:
@@ -81,7 +86,7 @@ func (s State) Summary(epoch uint64, c *VoteCount) *audit.Summary {
 		Time: time.Unix(int64(p.Seal.UnixTime), 0), Length: p.Seal.Length, Totals: p.Seal.Totals(),
 		Unfinished: p.Seal.Unfinished(), Service: p.Seal.Service(s.Seal(epoch - 1)),
 		Drawn: samplesKey(epoch).exists(s), Reveals: c.Reveals, Participation: c.Participation,
-		ByRequest: c.Verdicts[audit.ByRequest], ByByte: c.Verdicts[audit.ByByte],
+		ByRequest: c.Verdicts[audit.ByRequest], ByByte: c.Verdicts[audit.ByByte], ByCredit: c.Verdicts[audit.ByCredit],
 	}
 }
 

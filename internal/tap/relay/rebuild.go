@@ -64,7 +64,7 @@ func (d *draw) answeredBy(p *link.Prefix) (indexes []uint32) {
 	named, record := d.Samples[p.Index], &d.Proofs[p.Index].Record
 	piece := named.Piece(record, p.Leaves)
 	for _, index := range d.byRecord[d.recordOf(p.Index)] {
-		if named.By == audit.ByRequest || d.Samples[index].Piece(record, p.Leaves) == piece {
+		if named.By != audit.ByByte || d.Samples[index].Piece(record, p.Leaves) == piece {
 			indexes = append(indexes, index)
 		}
 	}

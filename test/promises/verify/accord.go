@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,13 +52,21 @@ func ParseAccord(text []byte) (*Accord, error) {
 		err = errors.Join(err, bad)
 		return append(b, make([]byte, 32)...)[:32]
 	}
+	value := func(path string) (v any) {
+		v = file.Policy
+		for field := range strings.SplitSeq(path, ".") {
+			table, _ := v.(map[string]any)
+			v = table[field]
+		}
+		return v
+	}
 	number := func(field string) uint64 {
-		if s, ok := file.Policy[field].(string); ok {
+		if s, ok := value(field).(string); ok {
 			d, bad := time.ParseDuration(s)
 			err = errors.Join(err, bad)
 			return uint64(d)
 		}
-		n, _ := file.Policy[field].(int64)
+		n, _ := value(field).(int64)
 		return uint64(n)
 	}
 	terms := slices.Concat(name(file.Name), key(file.Nonce), key(file.Operator), key(file.OpeningKey), key(file.DrawKey))
@@ -70,7 +79,16 @@ func ParseAccord(text []byte) (*Accord, error) {
 	for _, field := range strings.Fields("unanswered_budget refusal_budget abort_budget volume_requests volume_bytes") {
 		terms = append(terms, u64(number(field))...)
 	}
-	terms = slices.Concat(terms, u32(uint32(number("max_samples"))), u32(uint32(len(file.Model))))
+	terms = slices.Concat(terms, u32(uint32(number("max_samples"))), u32(uint32(number("compute.accelerators"))), u64(number("compute.rate")))
+	for _, field := range strings.Fields("rows width steps") {
+		terms = append(terms, u32(uint32(number("compute.idle."+field)))...)
+	}
+	budget, isFloat := value("compute.budget").(float64)
+	if !isFloat {
+		budget = float64(number("compute.budget"))
+	}
+	terms = slices.Concat(terms, u64(number("compute.expiry")), u64(math.Float64bits(budget)))
+	terms = append(terms, u32(uint32(len(file.Model)))...)
 	for _, m := range file.Model {
 		model, bad := m.encode()
 		terms, err = append(terms, model...), errors.Join(err, bad)

@@ -99,7 +99,7 @@ func (e Ending) Size(text int) uint32 {
 
 func (r *reader) ending() Ending {
 	e := Ending{Finish: r.u8()}
-	r.require(e.Finish <= rejected, "unknown code: the finish reason is not a piece's")
+	r.require(e.Finish <= rejected || e.Finish == worked, "unknown code: the finish reason is not a piece's")
 	if e.Complete() {
 		e.Usage = Usage{r.u32(), r.u32(), r.u32()}
 	}

@@ -13,8 +13,8 @@ import (
 	vrf "filippo.io/mostly-harmless/vrf-r255"
 )
 
-// Totals count exchanges with output, and bytes of output.
-type Totals struct{ Exchanges, Bytes uint64 }
+// Totals count exchanges with output, bytes of output, and credit.
+type Totals struct{ Exchanges, Bytes, Credit uint64 }
 
 // An Entry is a lane's part of an epoch: the records from FromSize up to Size.
 type Entry struct {
@@ -43,6 +43,7 @@ type Record struct {
 	Kind, Ending uint8
 	Number       uint64
 	Size         uint32
+	Credit       uint64
 	Nonce        [16]byte
 	Digest       Hash
 	Totals       Totals
@@ -50,13 +51,24 @@ type Record struct {
 
 // A Challenge is a sample and how it ended.
 type Challenge struct {
-	Lane            Lane
-	ByByte          bool
-	Position, Index uint64
-	Record          Record
-	Blob            Hash
-	Votes           map[string]Reason
-	Verdict         Reason
+	Lane             Lane
+	ByByte, ByCredit bool // neither, if it is by request
+	Position, Index  uint64
+	Record           Record
+	Blob             Hash
+	Votes            map[string]Reason
+	Verdict          Reason
+}
+
+// By returns the name of the challenge's basis.
+func (c Challenge) By() string {
+	switch {
+	case c.ByByte:
+		return "byte"
+	case c.ByCredit:
+		return "credit"
+	}
+	return "request"
 }
 
 // A Reason is the code in a vote.
@@ -64,7 +76,7 @@ type Reason uint8
 
 // Outcome is match, mismatch or reveal-missed.
 func (r Reason) Outcome() string {
-	return []string{"pending", "match", "mismatch", "mismatch", "mismatch", "mismatch", "reveal-missed", "reveal-missed"}[r]
+	return []string{"pending", "match", "mismatch", "mismatch", "mismatch", "mismatch", "reveal-missed", "reveal-missed", "mismatch"}[r]
 }
 
 // A Bundle is the evidence of a closed epoch.
@@ -102,9 +114,11 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 		return nil, fmt.Errorf("%w: %v", ErrSeal, r.err)
 	}
 	a.draw(r, b)
-	r.require(uint64(r.u32()) == a.sampleCount(b.Seal), "the number of challenges is wrong")
-	for i := uint32(0); r.err == nil && uint64(i) < a.sampleCount(b.Seal); i++ {
-		c := b.prove(r, i)
+	answers := a.answerSamples(b.Seal)
+	count := answers + a.creditSamples(b.Seal)
+	r.require(uint64(r.u32()) == count, "the number of challenges is wrong")
+	for i := uint32(0); r.err == nil && uint64(i) < count; i++ {
+		c := b.prove(r, i, uint64(i) >= answers)
 		if r.err != nil {
 			break
 		}
@@ -121,7 +135,7 @@ func (a *Accord) Bundle(data []byte) (*Bundle, error) {
 	return b, nil
 }
 
-func (r *reader) totals() Totals { return Totals{r.u64(), r.u64()} }
+func (r *reader) totals() Totals { return Totals{r.u64(), r.u64(), r.u64()} }
 
 func (a *Accord) published(r *reader) (s Seal) {
 	body := r.at
@@ -214,7 +228,7 @@ func (s Seal) Follows(previous Seal) error {
 		if last := s.Entries[max(i-1, 0)].Lane; i > 0 && cmp.Or(cmp.Compare(last.Tap, e.Lane.Tap), cmp.Compare(last.Number, e.Lane.Number)) >= 0 {
 			return fmt.Errorf("lane %s is out of order", e.Lane)
 		}
-		if was.Closed || e.FromSize != was.Size || e.From != was.To || e.Size < e.FromSize || e.To.Bytes < e.From.Bytes || e.To.Exchanges < e.From.Exchanges {
+		if was.Closed || e.FromSize != was.Size || e.From != was.To || e.Size < e.FromSize || e.To.Bytes < e.From.Bytes || e.To.Exchanges < e.From.Exchanges || e.To.Credit < e.From.Credit {
 			return fmt.Errorf("lane %s does not go on from where it was", e.Lane)
 		}
 	}
@@ -234,6 +248,7 @@ func (s Seal) Totals() (t Totals) {
 	for _, e := range s.Entries {
 		t.Exchanges += e.To.Exchanges - e.From.Exchanges
 		t.Bytes += e.To.Bytes - e.From.Bytes
+		t.Credit += e.To.Credit - e.From.Credit
 	}
 	return t
 }
@@ -251,19 +266,28 @@ func (a *Accord) draw(r *reader, b *Bundle) {
 	a.signed(r, body, b.Epoch, "draw", "replica")
 }
 
-func (a *Accord) sampleCount(s Seal) uint64 {
-	if s.Totals() == (Totals{}) {
+func scaled(samples uint32, amount, per uint64) uint64 {
+	n := new(big.Int).SetUint64(amount)
+	n.Div(n.Mul(n, big.NewInt(int64(samples))), new(big.Int).SetUint64(per))
+	if !n.IsUint64() {
+		return 1<<64 - 1
+	}
+	return n.Uint64()
+}
+
+func (a *Accord) creditSamples(s Seal) uint64 {
+	if s.Totals().Credit == 0 {
 		return 0
 	}
 	t := a.at(s.Epoch)
-	scaled := func(samples uint32, amount, per uint64) uint64 {
-		n := new(big.Int).SetUint64(amount)
-		n.Div(n.Mul(n, big.NewInt(int64(samples))), new(big.Int).SetUint64(per))
-		if !n.IsUint64() {
-			return 1<<64 - 1
-		}
-		return n.Uint64()
+	return scaled(t.samples, min(max(s.Length, t.epoch), 64*t.epoch), t.epoch)
+}
+
+func (a *Accord) answerSamples(s Seal) uint64 {
+	if s.Totals().Exchanges == 0 && s.Totals().Bytes == 0 {
+		return 0
 	}
+	t := a.at(s.Epoch)
 	length, all := min(max(s.Length, t.epoch), 64*t.epoch), s.Totals()
 	n := scaled(t.samples, length, t.epoch)
 	if t.volume == (Totals{}) {
@@ -274,10 +298,13 @@ func (a *Accord) sampleCount(s Seal) uint64 {
 }
 
 // prove works out sample i, and reads the proof of the record that holds it.
-func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
+func (b *Bundle) prove(r *reader, i uint32, byCredit bool) (c Challenge) {
 	all := b.Totals()
-	c.ByByte = all.Exchanges == 0 || i%2 == 1 && all.Bytes > 0
+	c.ByCredit, c.ByByte = byCredit, !byCredit && (all.Exchanges == 0 || i%2 == 1 && all.Bytes > 0)
 	count := func(t Totals) uint64 {
+		if c.ByCredit {
+			return t.Credit
+		}
 		if c.ByByte {
 			return t.Bytes
 		}
@@ -303,14 +330,17 @@ func (b *Bundle) prove(r *reader, i uint32) (c Challenge) {
 
 	leaf, x := r.at, &c.Record
 	x.Kind, x.Ending = r.u8(), r.u8()
-	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 0, 1, 1, 2, 2} // by finish reason
+	parties := []byte{0, 0, 0, 0, 0, 3, 0, 3, 3, 3, 0, 1, 1, 2, 2, 0} // by finish reason
 	by := r.u8()
 	r.require(int(x.Ending) < len(parties) && by == parties[x.Ending], "a record has an unknown ending, or the wrong party for it")
 	r.take(4 + 8 + 8) // conn, first and frame
-	x.Number, x.Size, x.Nonce, x.Digest, x.Totals = r.u64(), r.u32(), [16]byte(r.take(16)), r.hash(), r.totals()
+	x.Number, x.Size, x.Credit, x.Nonce, x.Digest, x.Totals = r.u64(), r.u32(), r.u64(), [16]byte(r.take(16)), r.hash(), r.totals()
 	record := r.since(leaf)
 	r.require(includes(e.Root, e.Size, c.Index, sum([]byte{0}, record), r.path()), "a record is not under its lane's root")
-	if c.ByByte {
+	r.require(x.Credit == 0 || x.Kind == 2 && x.Credit <= 1<<36, "a record has impossible credit")
+	if c.ByCredit {
+		r.require(x.Kind == 2 && c.Position < x.Totals.Credit && x.Totals.Credit-c.Position <= x.Credit, "a record does not hold the drawn credit")
+	} else if c.ByByte {
 		r.require(x.Kind == 1 && x.Totals.Bytes-uint64(x.Size) <= c.Position && c.Position < x.Totals.Bytes, "a record does not hold the drawn byte")
 	} else {
 		r.require(x.Kind == 2 && x.Size > 0 && x.Totals.Exchanges == c.Position+1, "a record is not the drawn exchange")
@@ -338,7 +368,7 @@ func (a *Accord) judge(r *reader, epoch uint64, index uint32, c *Challenge) {
 	a.signed(r, body, epoch, "reveal", revealer)
 	c.Votes = map[string]Reason{}
 	var last string
-	var given [8]int
+	var given [9]int
 	r.each(func() {
 		v := a.vote(r)
 		r.require(v.on == subject{epoch, index, c.Blob}, "a vote is for another reveal")
@@ -371,7 +401,7 @@ type vote struct {
 func (a *Accord) vote(r *reader) vote {
 	body := r.at
 	v := vote{on: subject{r.u64(), r.u32(), r.hash()}, reason: Reason(r.u8())}
-	r.require(1 <= v.reason && v.reason <= 7, "a vote has an unknown reason")
+	r.require(1 <= v.reason && v.reason <= 8, "a vote has an unknown reason")
 	for i := range v.tags {
 		v.tags[i] = string(r.take(12))
 	}

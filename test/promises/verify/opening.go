@@ -7,6 +7,9 @@ import (
 	"slices"
 )
 
+// worked is the finish reason of a seed that has results.
+const worked = 15
+
 // An Opening is an exchange, as a tap showed it to the checkers.
 type Opening struct {
 	Salt          Hash
@@ -14,6 +17,7 @@ type Opening struct {
 	Ending        Ending   // zero unless the challenge reaches it
 	Declared      bool     // whether it names the profile that its epoch's terms give the model
 	Sizes         []uint32 // of the frame's leaves, for a sample by byte
+	Results       []byte   // of idle work, if the exchange is a seed
 
 	Number uint64 // the exchange's, which a tap sets to 0 before it posts the opening
 
@@ -54,7 +58,13 @@ func (a *Accord) opens(b *Bundle, index int, data []byte) (o Opening, _ error) {
 	declared, known := a.at(b.Epoch).models[model]
 	o.Declared = known && profile == declared
 	text, metadata, ending := r.bytes(), r.bytes(), r.ending()
-	r.require(ending.Size(len(text)) > 0 && wellFormed(text), "text: it is malformed, or there is no output")
+	if ending.Finish == worked {
+		n := len(metadata)
+		r.require(len(text) == 0 && profile == Hash{} && 0 < n && n <= 1024*16 && n%16 == 0 && slices.Max(metadata[n-16:]) > 0, "results: they are malformed")
+		o.Results = metadata
+	} else {
+		r.require(ending.Size(len(text)) > 0 && wellFormed(text), "text: it is malformed, or there is no output")
+	}
 
 	wanted, covered := b.Challenges[index], false
 	for _, p := range r.prefixes(len(text), len(metadata), ending) {

@@ -33,7 +33,8 @@ func (r *reader) terms() terms {
 	_, _, t.operator, _, t.drawKey = r.name(), r.hash(), r.take(32), r.take(32), r.take(32)
 	t.epoch, _ = r.u64(), r.take(8*8)
 	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.take(3*8)
-	t.volume, t.maxSamples = Totals{r.u64(), r.u64()}, r.u32()
+	t.volume, t.maxSamples = Totals{Exchanges: r.u64(), Bytes: r.u64()}, r.u32()
+	r.take(4 + 8 + 3*4 + 8 + 8) // compute
 	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")
 	r.require(t.epoch > 0, "the epoch has no length")
 	r.each(func() {

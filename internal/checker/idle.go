@@ -1,0 +1,79 @@
+package checker
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/link"
+)
+
+// This file checks idle work. An opening of a seed has the results of up to a thousand units, but each sample falls in
+// just one of them, and only that one is computed again. So a checker's cost follows the samples, and not the capacity.
+
+// judgeIdle decides every sample that falls in a seed. The opening must have been verified.
+func judgeIdle(drawn *ledger.Challenges, opening *link.JointOpening, replay replayFunc) (rulings, error) {
+	named := opening.Prefixes[0].Index
+	lane, record := drawn.Samples[named].Lane, &drawn.Proofs[named].Record
+	results := link.IdleResults(opening.Answer.Metadata)
+	done := results.Done()
+
+	job := &link.Job{Exchange: opening.Exchange, Profile: link.IdleProfile}
+	unitAt := map[uint64]uint32{} // by a sample's position
+	for _, s := range drawn.Samples {
+		if s.By == audit.ByCredit && s.Lane == lane && s.Holds(record) {
+			unitAt[s.Position] = uint32(link.DrawnUnit(s, record, done))
+			job.Units = append(job.Units, unitAt[s.Position])
+		}
+	}
+	_, err := link.IdleWorkOf(&opening.Exchange)
+	if err != nil || len(job.Units) == 0 { // only a tap that was tampered with commits such a seed
+		return nil, nil
+	}
+	slices.Sort(job.Units)
+	job.Units = slices.Compact(job.Units)
+
+	matches := func(r result, i int) bool {
+		return [link.ResultSize]byte(r.hashes[i].Text[:]) == results.Result(int(job.Units[i]))
+	}
+	replayed, err := replayTwiceUnless(job, replay, func(r result) bool {
+		for i := range job.Units {
+			if !matches(r, i) {
+				return false
+			}
+		}
+		return true
+	})
+	if err != nil {
+		return nil, &replayError{err, link.IdleProfile}
+	}
+	var rs rulings
+	for position, unit := range unitAt {
+		i, _ := slices.BinarySearch(job.Units, unit)
+		d := decision{reason: audit.WorkDiffers}
+		if matches(replayed, i) {
+			d = decision{audit.Replayed, &audit.Trace{Salt: opening.Exchange.MetaSalt, State: replayed.hashes[i].Text}}
+		}
+		rs = append(rs, ruling{lane, audit.ByCredit, position, position + 1, d})
+	}
+	return rs, nil
+}
+
+// replayIdle computes the units of a job. The result has each unit's hash in the place of a text's.
+func replayIdle(ctx context.Context, worker idle.Worker, j *link.Job) (result, error) {
+	work, err := link.IdleWorkOf(&j.Exchange)
+	if err != nil {
+		return result{}, err
+	}
+	var r result
+	for _, unit := range j.Units {
+		hash, err := worker.Work(ctx, work.Shape, work.Seed(int(unit)))
+		if err != nil {
+			return result{}, err
+		}
+		r.hashes = append(r.hashes, link.Hashes{Text: hash})
+	}
+	return r, nil
+}
