@@ -99,7 +99,7 @@ type Policy struct {
 
 	// The budgets apply to each link in each epoch. Exceeding one is a finding. The last three count only
 	// exchanges that the operator ended ([ByOperator]), so that no client can use them up.
-	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording
+	GapBudget        Duration `toml:"gap_budget"`        // total time for which the tap was not recording, and also for which no gateway served it
 	RestartBudget    uint32   `toml:"restart_budget"`    // number of lanes that ended
 	UnansweredBudget uint64   `toml:"unanswered_budget"` // padded bytes of refused requests, and also of answers cut short
 	RefusalBudget    uint64   `toml:"refusal_budget"`    // number of requests that got no output
@@ -244,6 +244,7 @@ func (t *Terms) check() error {
 type Accord struct {
 	Terms
 	id        Hash
+	version   Hash // see Version
 	byName    map[string]Node
 	byKey     map[Key]Node
 	digests   []Hash     // of each model's profile
@@ -259,6 +260,7 @@ func NewAccord(t Terms) (*Accord, error) {
 	}
 	a := &Accord{Terms: t, byName: map[string]Node{}, byKey: map[Key]Node{}}
 	a.id = sha256.Sum256(canon.Append([]byte(tagPrefix+"accord\n"), t.code))
+	a.version = a.id
 	for _, n := range t.Nodes {
 		a.byName[n.Name], a.byKey[n.Key] = n, n
 	}

@@ -37,6 +37,9 @@ const (
 	fromMask   = fromRequest | fromBulk | fromEarlier
 )
 
+// workedFlags stands for [audit.Worked] in the four bits, which are too few for its own number. No other piece can have it.
+const workedFlags = 15
+
 // An origin says where the earlier part of an exchange is. It is stored with the exchange's first piece in each
 // segment. A reader follows these back-pointers from a drawn frame to the request, so the vaults need no index of
 // exchanges.
@@ -70,6 +73,9 @@ func (e *frameEncoder) reset() {
 // add adds a piece, with its origin unless from is nil.
 func (e *frameEncoder) add(p *link.Piece, from *origin) {
 	flags, hashes := byte(p.Finish), e.columns[hashesColumn]
+	if p.Finish == audit.Worked {
+		flags = workedFlags
+	}
 	if p.Profile != (audit.Hash{}) {
 		flags, hashes = flags|hasProfile, append(hashes, p.Profile[:]...)
 	}
@@ -178,6 +184,9 @@ func (f *columns) each(wanted func(exchange uint64) bool, visit func(*link.Piece
 		}
 
 		p = link.Piece{Exchange: exchange, Text: text, Metadata: metadata, Finish: audit.FinishReason(flags & 15)}
+		if flags&15 == workedFlags {
+			p.Finish = audit.Worked
+		}
 		if flags&hasProfile != 0 {
 			copy(p.Profile[:], hashes.Take(32))
 		}
