@@ -34,22 +34,23 @@ func (e *Entry) code(c *canon.Coder) {
 	c.Bool(&e.Closed)
 }
 
-// Added returns how many exchanges and bytes the lane adds to the epoch.
+// Added returns how many exchanges and bytes, and how much credit, the lane adds to the epoch.
 func (e *Entry) Added() Totals {
-	return Totals{e.Head.Counters.Exchanges - e.From.Exchanges, e.Head.Counters.Bytes - e.From.Bytes}
+	to := e.Head.Counters.Totals
+	return Totals{to.Exchanges - e.From.Exchanges, to.Bytes - e.From.Bytes, to.Credit - e.From.Credit}
 }
 
 // A Seal ends an epoch by fixing its cut: the head of every lane that was open in it. The replica that
 // made the seal signs it, but everything in it follows from its Reports: see reasons.go.
 type Seal struct {
-	Epoch    uint64        // from 1
-	Previous Hash          // the root of the epoch before; for the first, the accord's identity
-	Version  Hash          // of the accord, with the amendments that the ledger held when the epoch ended
-	Earlier  CompactRange  // of the epoch log, up to the epoch before
-	Length   time.Duration // how long the epoch lasted: the median of the reports
-	UnixTime uint64        // in seconds, likewise; no verdict depends on it
-	Latest   []LaneID      // each tap's highest lane in this seal or an earlier one, in order
-	Cut      []Entry       // in the order of LaneID.Compare
+	Epoch     uint64        // from 1
+	Previous  Hash          // the root of the epoch before; for the first, the accord's identity
+	Version   Hash          // of the accord, with the amendments that the ledger held when the epoch ended
+	Earlier   CompactRange  // of the epoch log, up to the epoch before
+	Length    time.Duration // how long the epoch lasted: the median of the reports
+	UnixMilli uint64        // when it ended, likewise; no verdict depends on it
+	Latest    []LaneID      // each tap's highest lane in this seal or an earlier one, in order
+	Cut       []Entry       // in the order of LaneID.Compare
 
 	// The seal's reasons, which are not part of its root.
 	Reports []HeadReport // of a majority of the replicas
@@ -66,7 +67,7 @@ func (s *Seal) header(c *canon.Coder) {
 	s.Version.code(c)
 	s.Earlier.code(c)
 	codeDuration(c, &s.Length)
-	c.U64(&s.UnixTime)
+	c.U64(&s.UnixMilli)
 	canon.List(c, &s.Latest, (*LaneID).code)
 }
 
@@ -87,12 +88,10 @@ func (s *Seal) Root() Hash {
 	return NewTree(leaves).Root()
 }
 
-// Totals returns how many exchanges and bytes the epoch holds.
+// Totals returns how many exchanges and bytes, and how much credit, the epoch holds.
 func (s *Seal) Totals() (t Totals) {
 	for i := range s.Cut {
-		added := s.Cut[i].Added()
-		t.Exchanges += added.Exchanges
-		t.Bytes += added.Bytes
+		t = t.plus(s.Cut[i].Added())
 	}
 	return t
 }
@@ -126,10 +125,10 @@ func (s *Seal) Verify(a *Accord) error {
 			return fmt.Errorf("lane %s is out of order in the cut", e.Head.Lane)
 		}
 		to := e.Head.Counters
-		if e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes {
+		if e.FromSize > e.Head.Size || e.From.Exchanges > to.Exchanges || e.From.Bytes > to.Bytes || e.From.Credit > to.Credit {
 			return fmt.Errorf("the cut lowers lane %s", e.Head.Lane)
 		}
-		if added := e.Added(); max(added.Exchanges, added.Bytes) > limit {
+		if added := e.Added(); max(added.Exchanges, added.Bytes, added.Credit) > limit {
 			return fmt.Errorf("lane %s claims impossible totals", e.Head.Lane)
 		}
 		if err := e.Head.Verify(a); err != nil {

@@ -119,6 +119,9 @@ var wordings = map[string]Wording{
 	"aborts-over-budget": {Warning, "Too many answers through %s were cut short",
 		"Answers that the operator aborts serve no user, so they could be filler that is meant to crowd bad answers out of the draw.",
 		"Ask the operator why it ended them. Answers that clients ended are not counted here."},
+	"signalling-over-budget": {Warning, "Streams through %s stalled or broke off more than the accord allows",
+		"When a stream pauses, and where it is cut, can spell out a secret to an accomplice, even though every answer matches. A crash or a slow machine looks the same, so this is no verdict.",
+		"Ask the operator why its streams fell behind the agreed pace. Delays that clients could have caused are not counted here."},
 }
 
 func newFinding(cause, subject string, number uint64) *Finding {

@@ -13,6 +13,7 @@ const (
 	dissented, unproven    = 5, 14
 	historyLost            = 15
 	skippedReplay          = 20
+	signalling             = 21
 )
 
 // Finding checks an exported finding and its evidence. It accepts none of concealment, a bypass or a
@@ -22,7 +23,7 @@ func (a *Accord) Finding(data []byte) error {
 	r.require(r.name() == "finding", "not a finding")
 	body := r.at
 	cause, lane, epoch := r.u8(), r.lane(), r.u64()
-	r.require(cause <= historyLost || cause == skippedReplay, "the cause is unknown, or is an unproven receipt or a lying replica")
+	r.require(cause <= historyLost || cause == skippedReplay || cause == signalling, "the cause is unknown, or is an unproven receipt or a lying replica")
 	r.require((cause < bypassed || cause > laneForked) && cause != unproven, "it is of concealment, or of a bypass")
 	r.take(7 * 8) // the time, length, count and unanswered bytes, which are the replica's word
 
@@ -31,9 +32,7 @@ func (a *Accord) Finding(data []byte) error {
 		head = a.head(r).Lane
 	}
 	if r.bool() {
-		opening := r.at
-		next, _ = r.lane(), r.hash()
-		r.require(a.signed(r, opening, anyEpoch, "lane", "tap") == next.Tap, "a lane is opened by another tap")
+		next, _ = a.claim(r)
 	}
 	r.each(func() {
 		probe := r.at

@@ -23,6 +23,7 @@ type terms struct {
 	samples, maxTokens uint32
 	volume             Totals
 	maxSamples         uint32
+	schedule           *schedule // nil if there is none
 	models             map[string]Hash
 	keys               map[node][]byte
 	taps               []string // in order
@@ -35,7 +36,9 @@ func (r *reader) terms() terms {
 	_, _, t.operator, _, t.drawKey = r.name(), r.hash(), r.take(32), r.take(32), r.take(32)
 	t.epoch, _ = r.u64(), r.take(8*8)
 	t.samples, _, t.maxTokens, _, _ = r.u32(), r.u32(), r.u32(), r.u32(), r.take(3*8)
-	t.volume, t.maxSamples = Totals{r.u64(), r.u64()}, r.u32()
+	t.volume, t.maxSamples = Totals{Exchanges: r.u64(), Bytes: r.u64()}, r.u32()
+	r.take(4 + 8 + 3*4 + 8 + 8) // compute
+	t.schedule = r.schedule()
 	r.require((t.volume.Exchanges == 0) == (t.volume.Bytes == 0), "only half of a volume is declared")
 	r.require(t.epoch > 0, "the epoch has no length")
 	r.each(func() {

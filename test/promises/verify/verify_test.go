@@ -24,7 +24,8 @@ type vectors struct {
 	}
 	Invalid []struct{ Bundle, Why string }
 	answerVectors
-	Samples []sample
+	Samples  []sample
+	Schedule scheduleVector
 }
 
 type sample struct {

@@ -1,0 +1,100 @@
+package verify
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"unicode/utf8"
+)
+
+// schedule is what a verifier needs of a release schedule.
+type schedule struct {
+	bytes              uint32
+	wait, stall, error uint8
+}
+
+// encodeSchedule returns the encoding of the policy's optional schedule, given the reader of the policy's numbers.
+func encodeSchedule(number func(field string) uint64) []byte {
+	n := func(field string) uint64 { return number("schedule." + field) }
+	b := slices.Concat(u64(n("tick")), u32(uint32(n("bytes"))), u64(n("lead")), []byte{byte(n("wait_bits")), byte(n("stall_bits")), byte(n("error_bits"))},
+		u32(uint32(n("pace"))), u32(uint32(n("streams"))), u64(n("budget")), u64(n("limit")))
+	if slices.Max(b) == 0 {
+		return []byte{0}
+	}
+	return append([]byte{1}, b...)
+}
+
+func (r *reader) schedule() *schedule {
+	if !r.bool() {
+		return nil
+	}
+	from, s := r.at, new(schedule)
+	_, s.bytes, _, s.wait, s.stall, s.error, _ = r.u64(), r.u32(), r.u64(), r.u8(), r.u8(), r.u8(), r.take(2*4+2*8)
+	r.require(r.err != nil || slices.Max(r.since(from)) > 0, "an empty schedule is not left out")
+	return s
+}
+
+// Choices are a lane's counts under a release schedule.
+type Choices struct{ Begins, Waits, OnTime, Stalls, Errors, SteeringBits, OwnBits uint64 }
+
+func (r *reader) choices() (c Choices) {
+	if r.bool() {
+		c = Choices{r.u64(), r.u64(), r.u64(), r.u64(), r.u64(), r.u64(), r.u64()}
+		r.require(c != Choices{}, "empty choices are not left out")
+	}
+	return c
+}
+
+// Scheduled reports whether the accord sets a release schedule.
+func (a *Accord) Scheduled() bool { return a.at(0).schedule != nil }
+
+// Price returns the bits that the choices cost under the accord's schedule.
+func (a *Accord) Price(c Choices) float64 {
+	s := a.at(0).schedule
+	wait, stall, failure := float64(s.wait), float64(s.stall), float64(s.error)
+	return float64(c.Begins)*-math.Log2(1-math.Exp2(-wait)-math.Exp2(-failure)) + float64(c.Waits)*wait +
+		float64(c.OnTime)*-math.Log2(1-math.Exp2(-stall)-math.Exp2(-failure)) + float64(c.Stalls)*stall + float64(c.Errors)*(failure+4)
+}
+
+// NextRelease returns the length of the release that takes the start of a stream's remaining text.
+func (a *Accord) NextRelease(text []byte) int {
+	n := 0
+	for n < len(text) && n < int(a.at(0).schedule.bytes) {
+		if text[n] == 0xfa {
+			n += slices.Index(text[n:], 0xfb) + 1
+			continue
+		}
+		if text[n] >= 0xf8 {
+			n++
+		}
+		_, size := utf8.DecodeRune(text[n:])
+		n += size
+	}
+	return n
+}
+
+// claim reads a signed lane claim.
+func (a *Accord) claim(r *reader) (lane Lane, mask Hash) {
+	body := r.at
+	lane, _, mask = r.lane(), r.hash(), r.hash()
+	r.require(a.signed(r, body, anyEpoch, "lane", "tap") == lane.Tap, "a lane is opened by another tap")
+	return lane, mask
+}
+
+// Mask returns the mask that a tap with the given key makes for one of its lanes.
+func (a *Accord) Mask(seed []byte, lane Lane) Hash {
+	mac := hmac.New(sha256.New, seed)
+	mac.Write(append(a.domain("lane-mask"), lane.String()...))
+	return Hash(mac.Sum(nil))
+}
+
+// Masked reports whether the release's index is masked.
+func (r Release) Masked() bool { return r.Index >= 1<<63 }
+
+// Unmasked returns the index of a masked release's record.
+func (r Release) Unmasked(mask Hash) uint64 {
+	pad := sum(tag("mask"), mask[:], r.Root[:])
+	return (r.Index ^ binary.BigEndian.Uint64(pad[:])) % (1 << 63)
+}
