@@ -72,8 +72,8 @@ func (s Schedule) check(models []Model) error {
 	switch {
 	case !s.On():
 		return nil
-	case s.Tick.Duration < time.Millisecond || s.Tick.Duration > time.Minute || s.Lead.Duration <= 0 || s.Lead.Duration > min(s.Tick.Duration/2, time.Second):
-		return errors.New("a schedule needs a tick from 1ms to 1m, and a lead of up to half of that, and at most 1s")
+	case s.Tick.Duration < time.Millisecond || s.Tick.Duration > 2*time.Second || s.Lead.Duration <= 0 || s.Lead.Duration > s.Tick.Duration/2:
+		return errors.New("a schedule needs a tick from 1ms to 2s, and a lead of up to half of that")
 	case s.Bytes == 0 || s.Pace == 0 || s.Streams == 0:
 		return errors.New("a schedule needs bytes, a pace and a number of streams")
 	case s.WaitBits < 1 || s.StallBits < 1 || s.ErrorBits < 2 || max(s.WaitBits, s.StallBits, s.ErrorBits) > 32:

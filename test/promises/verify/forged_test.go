@@ -77,7 +77,7 @@ func TestAnAmendmentNeedsBothPartiesAndRetiresAKey(t *testing.T) {
 	v, a := load(t)
 	public := func(of string) []byte { return key(of)[32:] }
 	amendment := func(number, from uint64, operator, office string) []byte {
-		body := slices.Concat(u64(number), u64(from), name(""), make([]byte, 4*32), u64(1), make([]byte, 8*8+4*4+5*8+4+40), u32(0),
+		body := slices.Concat(u64(number), u64(from), name(""), make([]byte, 4*32), u64(1), make([]byte, 8*8+4*4+5*8+4+40+1), u32(0),
 			u32(1), name("checker-0"), name("checker"), public("a new key"), name(""), name(""), u32(0))
 		signed := a.sign("amendment", office, body, ed25519.Sign(key(operator), append(a.domain("agreement"), body...)))
 		return fmt.Appendf(nil, "[[amendment]]\nsigned = '%s'", base64.StdEncoding.EncodeToString(append(name("amendment"), signed...)))
@@ -119,10 +119,10 @@ func (a *Accord) finding(cause byte, subject string, head, next []byte, reasons 
 func TestAFindingNeedsItsEvidence(t *testing.T) {
 	_, a := load(t)
 	head := func(lane uint64) []byte {
-		return append([]byte{1}, a.sign("head", "tap-0", name("tap-0"), u64(lane), u64(1), make([]byte, 32+27*8))...)
+		return append([]byte{1}, a.sign("head", "tap-0", name("tap-0"), u64(lane), u64(1), make([]byte, 32+27*8+1))...)
 	}
 	next := func(lane uint64, signer string) []byte {
-		return append([]byte{1}, a.sign("lane", signer, name("tap-0"), u64(lane), make([]byte, 32))...)
+		return append([]byte{1}, a.sign("lane", signer, name("tap-0"), u64(lane), make([]byte, 2*32))...)
 	}
 	for _, sound := range [][]byte{a.finding(tapReturned, "tap-0", head(1), next(2, "tap-0"), nil), a.finding(dissented, "checker-1", none, none, []byte{1, 2, 1})} {
 		if err := a.Finding(sound); err != nil {

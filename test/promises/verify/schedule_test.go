@@ -33,11 +33,13 @@ func TestTheDocumentIsEnoughToCheckASchedule(t *testing.T) {
 		return r
 	}
 	r := statement(v.Head)
-	if bits := a.Price(a.head(r).Choices); r.end() != nil || math.Abs(bits-v.Bits) > 0.001 {
+	bits := a.Price(a.head(r).Choices)
+	if r.end() != nil || math.Abs(bits-v.Bits) > 0.001 {
 		t.Errorf("the head's choices cost %v bits, and not %v: %v", bits, v.Bits, r.err)
 	}
 	r = statement(v.InvalidHead)
-	if a.head(r); fmt.Sprint(r.err) != "empty choices are not left out" {
+	a.head(r)
+	if fmt.Sprint(r.err) != "empty choices are not left out" {
 		t.Errorf("a head with empty choices: %v", r.err)
 	}
 

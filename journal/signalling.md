@@ -1,0 +1,1 @@
+# Signalling through honest answers
