@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"time"
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
@@ -94,6 +95,11 @@ func describe(a *audit.Accord) {
 	} else {
 		fmt.Println("volume    none is declared, so filler can dilute the samples; see --volume-requests")
 	}
+	if c := a.Policy.Compute; c.Declared() {
+		fmt.Printf("compute   %d accelerators of %.4g multiply-adds a second, of which %.4g%% may stay unexplained\n", c.Accelerators, float64(c.Rate), 100*c.Budget)
+		fmt.Printf("idle work units of %v on one accelerator (%d rows, %d wide, %d steps), from seeds that expire after %v\n",
+			time.Duration(c.Credit(1, c.Idle.Operations()))*time.Microsecond, c.Idle.Rows, c.Idle.Width, c.Idle.Steps, c.Expiry)
+	}
 	fmt.Print("nodes    ")
 	for _, role := range audit.Roles {
 		fmt.Printf(" %s:%d", role, len(a.Names(role)))
@@ -124,10 +130,19 @@ func describeModel(m *audit.Model) {
 		{"context", fmt.Sprint(m.Context, " tokens")},
 		{"accepts", strings.Trim(fmt.Sprint(m.Accepts), "[]")},
 		{"metadata", fmt.Sprintf("up to %d bits a token, of which the operator may choose %d", 8*int(m.MetadataPerToken), m.SteeringBits)},
+		{"earns", earnings(m)},
 		{"tested by", fmt.Sprint(len(m.KnownAnswers), " known answers")},
 	} {
 		fmt.Printf("            %-10s %s\n", row[0], cmp.Or(row[1], "(none)"))
 	}
+}
+
+// earnings says what a model's answers are worth if the accord accounts for compute, or nothing if they earn no credit.
+func earnings(m *audit.Model) string {
+	if m.TokenWork == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d multiply-adds for each generated token, and %d for each of the prompt", m.TokenWork, m.PromptWork)
 }
 
 // genesisCmd writes a replica's first state, which a replica never creates by itself.

@@ -52,7 +52,10 @@ func clauses(t audit.Terms) []string {
 	for _, n := range t.Nodes {
 		add(n.Name+": ", n)
 	}
-	t.Models, t.Nodes = nil, nil
+	if c := t.Policy.Compute; c.Declared() {
+		add("compute: ", c)
+	}
+	t.Models, t.Nodes, t.Policy.Compute = nil, nil, audit.Compute{}
 	add("", t)
 	return lines
 }

@@ -57,8 +57,12 @@ func (rs rulings) on(s audit.Sample) decision {
 // have been verified.
 func newRulings(s audit.Sample, record *audit.Record, leaves []audit.Leaf, d decision) rulings {
 	if to := record.Totals; s.By != audit.ByByte {
+		request := s.Position
+		if s.By == audit.ByCredit {
+			request = to.Exchanges - 1
+		}
 		return rulings{
-			{s.Lane, audit.ByRequest, to.Exchanges - 1, to.Exchanges, d},
+			{s.Lane, audit.ByRequest, request, request + 1, d},
 			{s.Lane, audit.ByCredit, to.Credit - record.Credit, to.Credit, d},
 		}
 	}

@@ -193,7 +193,7 @@ func TestAParseErrorCannotCarryThePrompt(t *testing.T) {
 	for end := range plain {
 		b.want(audit.BadOpening, byRequest, b.committed(honest), encrypt(append(plain[:end:end], marker...)))
 	}
-	wire := audit.Marshal(&audit.Vote{Reason: audit.BadOpening + 1})
+	wire := audit.Marshal(&audit.Vote{Reason: audit.WorkDiffers + 1})
 	if audit.Unmarshal(wire, new(audit.Vote)) == nil {
 		t.Error("a vote can hold a reason that is not on the list")
 	}

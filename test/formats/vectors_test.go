@@ -255,6 +255,8 @@ func TestVectorsAreCurrent(t *testing.T) {
 	e.vectors["invalid_receipts"], e.vectors["invalid_openings"] = e.invalidReceipts(t), e.invalidOpenings(t)
 	e.vectors["invalid_texts"], e.vectors["padding"] = invalidTexts(t), padding()
 
+	e.vectors["compute"] = computeExample(t)
+
 	got := append(must(json.MarshalIndent(e.vectors, "", "  ")), '\n')
 	if *update {
 		must(0, os.WriteFile(vectorsFile, got, 0o644))

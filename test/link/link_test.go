@@ -48,6 +48,7 @@ type rig struct {
 	stopReplicas []func()
 	stopTap      func()
 	started      chan exchange
+	seeds        chan exchange // those of the started exchanges that are idle work
 	cancelled    chan uint64
 	capacity     atomic.Uint32 // what the gateway tells the tap
 }
@@ -110,7 +111,11 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 		}
 		for _, x := range batch.Start {
 			_, profile := r.Accord.Model(x.Model)
-			r.started <- exchange{x, c, &profile}
+			if x.Idle() {
+				r.seeds <- exchange{x, c, &profile}
+			} else {
+				r.started <- exchange{x, c, &profile}
+			}
 		}
 		for _, number := range batch.Cancel {
 			r.cancelled <- number
@@ -121,6 +126,7 @@ func (r *rig) Connect(stream linkpb.Link_ConnectServer) error {
 func newRig(t *testing.T, edits ...func(*audit.Terms)) *rig {
 	t.Parallel()
 	r := &rig{Cluster: nodetest.New(t, nil, edits...), t: t, nodes: map[string]*node.Self{}, started: make(chan exchange, 16), cancelled: make(chan uint64, 16)}
+	r.seeds = make(chan exchange, 1024)
 	r.capacity.Store(100)
 	for _, name := range r.Accord.Names(audit.Replica) {
 		if err := replica.Create(r.Self(name)); err != nil {

@@ -132,3 +132,10 @@ func Model(name string) audit.Model {
 		KnownAnswers: []audit.KnownAnswer{{MaxTokens: 1}},
 	}}
 }
+
+// Compute returns a small declaration of compute, under which a unit of idle work earns exactly a millisecond, and
+// no seed expires while a test runs.
+func Compute() audit.Compute {
+	shape := audit.IdleShape{Rows: 1, Width: 64, Steps: 2}
+	return audit.Compute{Accelerators: 2, Rate: 1000 * shape.Operations(), Idle: shape, Expiry: audit.Duration{Duration: time.Minute}, Budget: 0.05}
+}

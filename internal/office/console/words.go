@@ -80,6 +80,7 @@ var reasons = map[string]string{
 	"impossible-metadata": "The operator's account of how it made the answer is impossible.",
 	"deadline-passed":     "Before the deadline, the operator showed nothing that matched what it had served.",
 	"bad-opening":         "A tap passed on something that is not what was served, so it may have been tampered with.",
+	"work-differs":        "The operator claimed idle work that it had not done: the drawn unit has another result.",
 }
 
 type integer interface{ int | uint32 | uint64 }

@@ -59,7 +59,7 @@ func TestTheDocumentIsEnoughToCheckAnEpoch(t *testing.T) {
 	}
 	var samples []sample
 	for _, c := range b.Challenges {
-		samples = append(samples, sample{map[bool]string{false: "request", true: "byte"}[c.ByByte], c.Lane.String(), c.Position, c.Index})
+		samples = append(samples, sample{c.By(), c.Lane.String(), c.Position, c.Index})
 	}
 	if fmt.Sprintf("%x %x", b.Root, b.Seed) != v.EpochRoot+" "+v.Seed || !slices.Equal(samples, v.Samples) {
 		t.Errorf("root %x, seed %x, samples %v", b.Root, b.Seed, samples)

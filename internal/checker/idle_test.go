@@ -1,0 +1,95 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/link"
+)
+
+// judgeByCredit commits o with ten microseconds of credit for each wanted vote, draws the middle of each ten, and returns
+// the decisions.
+func (b bench) judgeByCredit(o *link.Opening, samples int, replay replayFunc) (reasons []audit.Reason, traces []*audit.Trace) {
+	const earlier = 500
+	record := b.committed(o)
+	record.Credit, record.Totals = 10*uint64(samples), audit.Totals{Exchanges: 1, Credit: earlier + 10*uint64(samples)}
+	drawn := &ledger.Challenges{Draw: &audit.Draw{Epoch: 1}}
+	for i := range samples {
+		drawn.Samples = append(drawn.Samples, audit.Sample{Epoch: 1, Index: uint32(i), By: audit.ByCredit, Position: earlier + 10*uint64(i) + 5})
+		drawn.Proofs = append(drawn.Proofs, audit.Proof{Record: *record})
+	}
+	rs, err := judge(b.Accord, b.Secrets["checker-0"].Opening, drawn, b.blob(drawn.Samples[0], o), replay)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	for _, s := range drawn.Samples {
+		reasons, traces = append(reasons, rs.on(s).reason), append(traces, rs.on(s).trace)
+	}
+	return reasons, traces
+}
+
+func TestEachSampleOfASeedIsJudgedByItsOwnUnit(t *testing.T) {
+	b := newBench(t)
+	seed := func(salt byte) (*link.Opening, link.IdleWork) {
+		o := &link.Opening{Exchange: link.Exchange{TextSalt: audit.Salt{salt}, Request: link.SeedRequest(nodetest.Compute().Idle)}}
+		work, _ := link.IdleWorkOf(&o.Exchange)
+		return o, work
+	}
+	o, work := seed(1)
+	_, old := seed(2)
+	var results link.IdleResults
+	results.Set(0, idle.Compute(work.Shape, work.Seed(0)))
+	results.Set(1, audit.Hash{1})                          // made up
+	results.Set(4, idle.Compute(work.Shape, work.Seed(0))) // claimed twice
+	results.Set(5, idle.Compute(work.Shape, old.Seed(5)))  // from an old seed
+	results.Set(900, idle.Compute(work.Shape, work.Seed(900)))
+	o.Answer = *results.Piece(0)
+
+	confirmed := 0
+	reasons, traces := b.judgeByCredit(o, 5, func(j *link.Job, confirm bool) (result, error) {
+		if len(j.Metadata) > 0 {
+			t.Error("the replayer was told the results")
+		}
+		if confirm {
+			confirmed++
+		}
+		return replayIdle(t.Context(), idle.CPU{}, j)
+	})
+	want := []audit.Reason{audit.Replayed, audit.WorkDiffers, audit.WorkDiffers, audit.WorkDiffers, audit.Replayed}
+	if !slices.Equal(reasons, want) || confirmed != 1 {
+		t.Fatalf("the votes are %v, after %d confirmed replays", reasons, confirmed)
+	}
+	if traces[0].State != idle.Compute(work.Shape, work.Seed(0)) || traces[1] != nil {
+		t.Error("a match must have the unit's whole hash as its trace, and a mismatch none")
+	}
+
+	reasons, _ = b.judgeByCredit(o, 1, func(j *link.Job, confirm bool) (result, error) {
+		if len(j.Units) != 1 {
+			t.Errorf("one sample cost %d units", len(j.Units))
+		}
+		return replayIdle(t.Context(), idle.CPU{}, j)
+	})
+	if reasons[0] != audit.WorkDiffers { // the middle one
+		t.Errorf("the vote is %q", reasons[0])
+	}
+}
+
+// Two salts with the same first eight bytes give the same sampling seed. So only the nonce in the arithmetic can tell an
+// answer that was cached under one from a fresh one under the other.
+func TestACachedAnswerDoesNotVerifyItsCredit(t *testing.T) {
+	b, o := newBench(t), served(model.Named("nano"))
+	reasons, _ := b.judgeByCredit(o, 2, b.replay)
+	if !slices.Equal(reasons, []audit.Reason{audit.Replayed, audit.Replayed}) {
+		t.Errorf("a fresh answer gets %v", reasons)
+	}
+	o.Exchange.TextSalt[31]++
+	reasons, _ = b.judgeByCredit(o, 2, b.replay)
+	if !slices.Equal(reasons, []audit.Reason{audit.TextDiffers, audit.TextDiffers}) {
+		t.Errorf("a cached answer gets %v", reasons)
+	}
+}

@@ -1,0 +1,79 @@
+package formats
+
+import (
+	"encoding/hex"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/canon"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/link"
+)
+
+// computeExample returns the vectors of the worked example under an accord that accounts for compute. One of its answers
+// earns credit, and a third frame has the results of one seed.
+func computeExample(t *testing.T) object {
+	terms := fixedAccord().Terms
+	terms.Policy.Compute = nodetest.Compute()
+	profile := &terms.Models[0].Profile
+	profile.TokenWork, profile.PromptWork = 1000, 500
+	profile.KnownAnswers = append(profile.KnownAnswers, audit.KnownAnswer{MaxTokens: 1, Temperature: 1, Seed: 1, Salted: true})
+	a, c := must(audit.NewAccord(terms)), terms.Policy.Compute
+	e := &epoch{accord: a, vectors: object{}}
+	records := e.serve()
+	for i := range records {
+		r := &records[i]
+		if r.Kind == audit.ExchangeRecord && r.Finish.Complete() {
+			o := &e.served[r.Number-1]
+			if _, fresh := o.Exchange.Nonce(); fresh {
+				r.Credit = c.ServedCredit(profile, o.Answer.Usage)
+			}
+		}
+	}
+
+	seed := &link.Opening{Exchange: link.Exchange{TextSalt: fixed("seed"), MetaSalt: fixed("seed's second salt"), Request: link.SeedRequest(c.Idle)}}
+	work := must(link.IdleWorkOf(&seed.Exchange))
+	var results link.IdleResults
+	for _, unit := range []int{0, 1, 3} {
+		results.Set(unit, idle.Compute(work.Shape, work.Seed(unit)))
+	}
+	seed.Answer = *results.Piece(0)
+	frameNonce, endNonce := audit.Nonce{3}, audit.Nonce{4}
+	leaves := []audit.Leaf{{Digest: seed.Hashes(a).Digest(frameNonce)}}
+	records = append(records,
+		audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: audit.FrameTree(frameNonce, leaves, audit.Tree{}).Root()},
+		audit.Record{
+			Kind: audit.ExchangeRecord, Finish: audit.Worked, Conn: 1, First: 3, Frame: 3, Number: uint64(len(e.served) + 1),
+			Credit: c.Credit(3, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Hashes(a).Digest(endNonce),
+		})
+	var totals audit.Totals
+	for i := range records {
+		totals = totals.After(&records[i])
+		records[i].Totals = totals
+	}
+	e.seal(records)
+	e.judge(records)
+	if err := verify(a, audit.Marshal(&e.bundle)); err != nil {
+		t.Fatal(err)
+	}
+
+	var drawn []object
+	last := &records[len(records)-1]
+	for _, s := range must(e.bundle.Draw.Samples(a, &e.bundle.Published.Seal)) {
+		if s.Holds(last) {
+			unit := link.DrawnUnit(s, last, results.Done())
+			drawn = append(drawn, object{"index": s.Index, "unit": unit, "seed": work.Seed(unit)})
+		}
+	}
+	if len(drawn) == 0 {
+		t.Fatal("no sample falls in the seed: give it more units")
+	}
+	opening := link.Join(map[uint32]*link.Opening{drawn[0]["index"].(uint32): seed})
+	return object{
+		"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "bundle": e.vectors["bundle"],
+		"samples": e.vectors["samples"], "seed_opening": hex.EncodeToString(canon.Encode(opening.Code)), "drawn_units": drawn,
+	}
+}
