@@ -74,9 +74,18 @@ func (p *puppet) await(from *host, meanwhile func(), types ...raftpb.MessageType
 }
 
 // wins asks a store for its vote. It marks the request as a transfer of leadership, so that a store that has a leader still considers it.
+//
+// A store that is already in a later term ignores the request, so it is also asked for a pre-vote, which it refuses
+// aloud. Its messages arrive in order, so a vote that it gave before that is heard first.
 func (p *puppet) wins(voter *host, term uint64, last position) bool {
 	msg := &raftpb.Message{Type: raftpb.MsgVote.Enum(), Term: &term, LogTerm: &last.term, Index: &last.index, Context: []byte("CampaignTransfer")}
-	return !p.await(voter, func() { p.send(voter, msg) }, raftpb.MsgVoteResp).GetReject()
+	ask := func() {
+		p.send(voter, msg)
+		if voter.store.Load().state.Load().term > term {
+			p.send(voter, &raftpb.Message{Type: raftpb.MsgPreVote.Enum(), Term: &term, LogTerm: &last.term, Index: &last.index})
+		}
+	}
+	return !p.await(voter, ask, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp).GetReject()
 }
 
 // replicates asks a store to append an empty entry after last, and returns whether it acknowledged that.
