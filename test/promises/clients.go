@@ -244,6 +244,7 @@ func (r *run) gotReceipt(x *exchange, text string) {
 	r.count("receipts", 1)
 	x.receipt, x.receipted, x.release, x.salt, x.ending = text, len(x.got.Bytes), receipt.Release, receipt.Salt, receipt.Ending
 	r.history.released(receipt, size)
+	r.history.delivered(delivery{receipt.Lane, receipt.Index, x.sent, time.Now()})
 }
 
 // checkWhole checks the ending of an answer that came without an error, and counts the kinds of event in it.

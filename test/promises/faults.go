@@ -228,6 +228,9 @@ func (f *fault) clock() {
 // mayDamage reports whether the promises cover this node losing its disk now.
 // Call started once it has been started on that disk.
 func (f *fault) mayDamage(n *rig.Node) (started func(), ok bool) {
+	if f.Liar != "" && n.Role == "replica" && n.Name != lyingReplica {
+		return nil, false // with the liar, that would be two faults
+	}
 	limit := map[string]int{"replica": f.Replicas / 2, "vault": 1}[n.Role]
 	if limit == 0 {
 		return func() {}, true

@@ -21,7 +21,7 @@ import (
 // was requested after that time must include the item. One that was requested earlier need not.
 type history struct {
 	*recorder
-	cheat, withhold bool // as in Config
+	cheat, withhold, checkerLies bool // as in Config
 
 	mu       sync.Mutex
 	epochs   map[uint64]*epoch
@@ -30,6 +30,10 @@ type history struct {
 	lanes    map[verify.Lane]*lane
 	findings map[findingRow]time.Time
 	kept     []*exchange // some whole exchanges, to be asked about later
+
+	lyingReplica string     // once it has started to lie
+	unsealed     []delivery // those that are in no audited epoch
+	cutAfter     time.Time  // the last audited epoch was cut later than this
 }
 
 type epoch struct {
@@ -269,6 +273,7 @@ func (h *history) sawBundle(asked time.Time, b *verify.Bundle) {
 	for _, e := range b.Entries {
 		h.extend(b.Epoch, e)
 	}
+	h.checkNoneHidden(b.Epoch)
 	for i, c := range b.Challenges {
 		h.judge(fmt.Sprintf("challenge %d/%d, of record %d of lane %v,", b.Epoch, i, c.Index, c.Lane), c)
 	}
@@ -304,7 +309,7 @@ func (h *history) judge(name string, c verify.Challenge) {
 		h.violate("cheats", "%s is a match, though another model served it", name)
 	}
 	for checker, reason := range c.Votes {
-		if reason != c.Verdict && !(h.cheat && checker == lyingChecker) {
+		if reason != c.Verdict && !(h.checkerLies && checker == lyingChecker) {
 			h.violate("agreement", "%s has the votes %v", name, c.Votes)
 		}
 	}
@@ -414,10 +419,11 @@ func (h *history) sawFindings(asked time.Time, rows []findingRow) {
 		if f.Kind == "concealment" || f.Cause == "bypass-unproven" {
 			h.violate("P7", "a finding of concealment, or of a bypass: %+v", f)
 		}
-		if f.Kind == "lying-replica" || f.Cause == "receipt-unproven" || f.Cause == "history-lost" {
-			h.violate("P9", "a finding that only a lying replica or a lost majority can cause: %+v", f)
+		namesTheLiar := h.lyingReplica != "" && f.Subject == h.lyingReplica
+		if f.Kind == "lying-replica" && !namesTheLiar || f.Cause == "receipt-unproven" || f.Cause == "history-lost" {
+			h.violate("P9", "a finding that calls an honest replica a liar, or that only a lost majority can cause: %+v", f)
 		}
-		if f.Kind == "lazy" || f.Kind == "dissent" && !(h.cheat && f.Subject == lyingChecker) {
+		if f.Kind == "lazy" || f.Kind == "dissent" && !(h.checkerLies && f.Subject == lyingChecker) {
 			h.violate("agreement", "a finding against an honest checker: %+v", f)
 		}
 	}

@@ -80,10 +80,18 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		"a false concealment":     {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "concealment"}}) }},
 		"a false bypass":          {"P7", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "bypass-unproven"}}) }},
 		"a replica called a liar": {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lying-replica"}}) }},
-		"a receipt in doubt":      {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "receipt-unproven"}}) }},
-		"a checker called lazy":   {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
-		"an honest dissent":       {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
-		"a finding is deleted":    {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
+		"the liar is named": {"", func(h *history) {
+			h.suspect("replica-0")
+			h.sawFindings(before, []findingRow{{Kind: "lying-replica", Subject: "replica-0"}})
+		}},
+		"another than the liar is named": {"P9", func(h *history) {
+			h.suspect("replica-0")
+			h.sawFindings(before, []findingRow{{Kind: "lying-replica", Subject: "replica-1"}})
+		}},
+		"a receipt in doubt":    {"P9", func(h *history) { h.sawFindings(before, []findingRow{{Cause: "receipt-unproven"}}) }},
+		"a checker called lazy": {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "lazy", Subject: "checker-0"}}) }},
+		"an honest dissent":     {"agreement", func(h *history) { h.sawFindings(before, []findingRow{{Kind: "dissent", Subject: "checker-0"}}) }},
+		"a finding is deleted":  {"findings", func(h *history) { h.sawFindings(time.Now(), nil) }},
 		"a cheat passes": {"cheats", func(h *history) {
 			second(h, verify.Challenge{Lane: lane, Record: verify.Record{Ending: 1}, Votes: agreed, Verdict: 1})
 		}},
@@ -94,7 +102,7 @@ func TestEachCheckOfTheHistoryCanFail(t *testing.T) {
 		}
 		defer r.close()
 		h := newHistory(r, verify.Hash{})
-		h.cheat = true
+		h.cheat, h.checkerLies = true, true
 		h.released(receipt(4, 10))
 		h.sawBundle(time.Now(), bundle(1, verify.Entry{Size: 5, To: padded}, verify.Challenge{Votes: agreed, Verdict: 1}))
 		h.sawFindings(time.Now(), []findingRow{{Kind: "outage"}})
@@ -198,6 +206,8 @@ func TestEachCheckOfTheStandingCanFail(t *testing.T) {
 		"outages look shorter":      {truth: truth{outages: []time.Duration{3 * time.Second, 4 * time.Second}}},
 		"better than a claim":       {truth{}, `"holds"`, `"unconfirmed"`},
 		"an unchecked claim passes": {truth{}, `"not-checked"`, `"holds"`},
+		"a claim is left out":       {truth{channels: true}, `"compliant"`, `"unconfirmed"`},
+		"better than compute":       {truth{compute: true}, `"not-checked"`, `"unconfirmed"`},
 	} {
 		var s standing
 		if err := json.Unmarshal([]byte(strings.Replace(green, test.old, test.new, 1)), &s); err != nil {

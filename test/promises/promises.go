@@ -14,7 +14,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,7 +37,7 @@ type Config struct {
 	Deadline time.Duration // for reveals: longer than any vault can be kept out of reach
 	Replicas int
 	Rate     float64  // mean requests a second
-	Cheat    bool     // the last link's gateways serve another model, and the last checker lies
+	Cheat    bool     // the last link's gateways serve another model, and the last checker lies unless a replica does
 	Withhold bool     // the vaults withhold some openings, so that deadlines pass among the faults
 	Amend    bool     // some rounds begin with an amendment, which takes effect among their faults
 	Faults   []string // the kinds to draw from, one at a time; all kinds, overlapping, if empty
@@ -53,7 +52,13 @@ type Config struct {
 	Volume      int  // requests an epoch that the accord declares, if not 0
 	Samples     int  // an epoch
 	SpareVaults bool // vaults are only ever slowed, so no deadline is too short to be promised
+
+	Liar string   // how replica-0 lies, if it does: one of [Liars]
+	Up   []string // more flags for "tapseal up". None may make anybody cheat
 }
+
+// checkerLies is false in a run with a lying replica, because P9 is about one liar.
+func (c Config) checkerLies() bool { return c.Cheat && c.Liar == "" }
 
 const (
 	taps          = 3
@@ -78,6 +83,7 @@ type run struct {
 	evidence     map[string]verify.Hash // of each finding that was checked, by its file's name
 	opening      []byte                 // the secret key that the checkers share
 	locks        locks
+	liar         liar
 	served       [taps]latest    // when the last request that each link answered whole was sent
 	failed       latest          // when the last request was sent that failed through no fault of its client
 	quiet        atomic.Bool     // a scenario has suspended the ordinary load
@@ -98,11 +104,11 @@ func Run(c Config) (violations int, _ error) {
 	stopLoad := r.startLoad(ctx)
 
 	alive, scenarios := r.calm(ctx, true), r.chosenScenarios()
-	for round, began := 1, time.Now(); alive && (time.Since(began) < c.Duration || round <= len(scenarios)); round++ {
+	for round, began := 1, time.Now(); alive && (time.Since(began) < c.Duration || round <= len(scenarios) || r.awaitsLie(round)); round++ {
 		if c.Amend && round%4 == 2 {
 			r.amend(ctx, round/4)
 		}
-		alive = r.disturb(ctx, func() { r.storm(ctx, round, rand.New(rand.NewPCG(c.Seed, uint64(round)))) })
+		alive = r.disturb(ctx, r.stormOf(ctx, round))
 		if alive && len(scenarios) > 0 {
 			alive = r.disturb(ctx, func() { r.play(ctx, round, scenarios[(round-1)%len(scenarios)]) })
 		}
@@ -120,7 +126,7 @@ func Run(c Config) (violations int, _ error) {
 		r.await(ctx, "every watcher has had an answer", r.unheard)
 	}
 	stopLoad()
-	if alive && r.calm(ctx, false) {
+	if alive && !r.liar.halted.Load() && r.calm(ctx, false) {
 		r.checkEnding(ctx)
 		if slices.Contains(c.Scenarios, lostMajority) {
 			each(r.rig.Role("replica", "vault"), (*rig.Node).Start) // which the last check stopped
@@ -131,8 +137,12 @@ func Run(c Config) (violations int, _ error) {
 			stopLoad()
 		}
 	}
+	if r.liar.halted.Load() {
+		r.checkHalt(ctx)
+	}
 	stop()
 	watching.Wait()
+	r.countWhileLying()
 	for _, n := range r.rig.Nodes {
 		n.End(syscall.SIGKILL)
 	}
@@ -163,6 +173,10 @@ func (r *run) disturb(ctx context.Context, faults func()) bool {
 }
 
 func start(c Config, stop func()) (*run, error) {
+	lie, err := lieOf(c)
+	if err != nil {
+		return nil, err
+	}
 	var names []string
 	for _, role := range []struct {
 		name  string
@@ -180,18 +194,21 @@ func start(c Config, stop func()) (*run, error) {
 		flags = append(flags, fmt.Sprint("--volume-requests=", c.Volume), fmt.Sprint("--volume-bytes=", c.Volume<<12), fmt.Sprint("--max-samples=", 3*c.Samples))
 	}
 	if c.Cheat {
-		flags = append(flags, "--cheat=lying-checker=0.3", "--node-flag=gateway-4=--cheat=other-model=1", "--node-flag=gateway-5=--cheat=other-model=1")
+		flags = append(flags, "--node-flag=gateway-4=--cheat=other-model=1", "--node-flag=gateway-5=--cheat=other-model=1")
+	}
+	if c.checkerLies() {
+		flags = append(flags, "--cheat=lying-checker=0.3")
 	}
 	if c.Withhold {
 		flags = append(flags, "--cheat=withhold=0.03")
 	}
+	flags = append(flags, c.Up...)
 	violated := func(promise string) {
 		if slices.Contains(c.Until, promise) {
 			stop()
 		}
 	}
-	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}}
-	var err error
+	r := &run{Config: c, secrets: newSecrets(), evidence: map[string]verify.Hash{}, liar: liar{lie: lie, before: map[string]int{}}}
 	if r.recorder, err = newRecorder(c.Dir, c.Out, violated); err != nil {
 		return nil, err
 	}
@@ -209,7 +226,7 @@ func start(c Config, stop func()) (*run, error) {
 		return nil, err
 	}
 	r.history, r.absences = newHistory(r.recorder, r.accord.ID), &absences{replicas: c.Replicas}
-	r.history.cheat, r.history.withhold = c.Cheat, c.Withhold
+	r.history.cheat, r.history.withhold, r.history.checkerLies = c.Cheat, c.Withhold, c.checkerLies()
 	r.note("seed %d, %d replicas, flags %v", c.Seed, c.Replicas, flags)
 	if !rig.RealDisks() {
 		fmt.Fprintln(c.Out, "without root, a loss of power is only a kill: unsynced writes survive it")
@@ -247,13 +264,16 @@ func (r *run) calm(ctx context.Context, loaded bool) bool {
 	return ok
 }
 
-// await reports a lack of progress unless done returns nil within the run's timeout.
+// await reports a lack of progress unless done returns nil within the run's timeout, or a liar has halted the audit.
 func (r *run) await(ctx context.Context, what string, done func() error) bool {
 	for began := time.Now(); ctx.Err() == nil; sleep(ctx, 100*time.Millisecond) {
 		r.restartCrashed()
 		err := done()
 		if err == nil {
 			return true
+		}
+		if r.haltsNow() {
+			return false
 		}
 		if time.Since(began) > r.Timeout {
 			r.violate("progress", "%v after the last fault, it is not so that %s: %v", r.Timeout, what, err)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -32,6 +34,8 @@ type truth struct {
 	honest  bool
 	caught  bool            // the history holds a mismatch or a missed reveal
 	outages []time.Duration // times in which some link certainly recorded nothing
+
+	compute, channels bool // the accord asks for that claim
 }
 
 // contradiction returns an error if the standing is better than the truth allows, or accuses an honest operator.
@@ -41,8 +45,9 @@ func (t truth) contradiction(s standing) error {
 		down, longest = down+outage, max(longest, outage)
 	}
 	answers, coverage := s.Claims.Answers, s.Claims.Coverage
+	compute, channels := s.Claims.Compute.State, s.Claims.Channels.State
 	switch {
-	case t.honest && (s.Standing == "not-compliant" || answers.State == "violated") || coverage.State == "violated":
+	case t.honest && (s.Standing == "not-compliant" || answers.State == "violated" || compute == "violated" || channels == "violated") || coverage.State == "violated":
 		return errors.New("it accuses the operator of what it did not do")
 	case t.caught && (s.Standing == "compliant" || answers.State == "holds"):
 		return errors.New("a cheat was caught")
@@ -50,10 +55,10 @@ func (t truth) contradiction(s standing) error {
 		return fmt.Errorf("there was an outage of %v", longest)
 	case coverage.Unrecorded < down.Seconds():
 		return fmt.Errorf("the outages lasted %v in all", down)
-	case s.Standing == "compliant" && (answers.State != "holds" || coverage.State != "holds"):
+	case s.Standing == "compliant" && (answers.State != "holds" || coverage.State != "holds" || t.compute && compute != "holds" || t.channels && channels != "holds"):
 		return errors.New("it is better than its worst claim")
-	case s.Claims.Compute.State != "not-checked" || s.Claims.Channels.State != "not-checked":
-		return errors.New("nothing checks compute or channels")
+	case t.compute == (compute == "not-checked") || t.channels == (channels == "not-checked"):
+		return fmt.Errorf("the accord asks for compute (%t) and channels (%t)", t.compute, t.channels)
 	}
 	return nil
 }
@@ -68,17 +73,34 @@ func (r *run) askStanding(ctx context.Context) (standing, bool) {
 }
 
 func (r *run) checkStanding(ctx context.Context, t truth, flags ...string) (standing, bool) {
-	t.honest = !r.Cheat && !r.Withhold
 	rows, ok := ask[standing](ctx, r, nil, append([]string{"standing"}, flags...)...)
 	if !ok || len(rows) != 1 {
 		return standing{}, false
 	}
-	r.count("standings that were checked", 1)
-	r.count("standings that were checked: "+rows[0].Standing, 1)
-	if err := t.contradiction(rows[0]); err != nil {
-		r.violate("standing", "tapseal standing %v says %+v, but %v", flags, rows[0], err)
-	}
+	r.judgeStanding(fmt.Sprint("tapseal standing ", flags), t, rows[0])
 	return rows[0], true
+}
+
+// judgeStanding checks a standing against the truth, to which it adds what holds for the whole run.
+func (r *run) judgeStanding(who string, t truth, s standing) {
+	t.honest = !r.Cheat && !r.Withhold
+	t.compute, t.channels = r.upHas("--accelerators"), r.upHas("--release-tick")
+	r.count("standings that were checked", 1)
+	r.count("standings that were checked: "+s.Standing, 1)
+	if t.compute {
+		r.count("claims about compute: "+s.Claims.Compute.State, 1)
+	}
+	if t.channels {
+		r.count("claims about channels: "+s.Claims.Channels.State, 1)
+	}
+	if err := t.contradiction(s); err != nil {
+		r.violate("standing", "%s says %+v, but %v", who, s, err)
+	}
+}
+
+// upHas reports whether the run gives this extra flag to "tapseal up".
+func (c Config) upHas(flag string) bool {
+	return slices.ContainsFunc(c.Up, func(given string) bool { return strings.HasPrefix(given, flag) })
 }
 
 // noteOutages remembers the outages since a time. Call it only if no clock was changed since
@@ -158,9 +180,7 @@ func (f *fault) measureOutage(least time.Duration, inject func()) {
 			return errors.New("tapseal standing fails, or is slow")
 		}
 		f.note("an outage of %v shows as %.1f s", f.hold, s.Claims.Coverage.Unrecorded)
-		if err := (truth{outages: []time.Duration{least}}).contradiction(s); err != nil {
-			f.violate("standing", "over the last %v it is %+v, but %v", last, s, err)
-		}
+		f.judgeStanding(fmt.Sprint("the standing over the last ", last), truth{outages: []time.Duration{least}}, s)
 		return nil
 	})
 }

@@ -49,6 +49,9 @@ func (r *run) watch(ctx context.Context, watching *sync.WaitGroup) {
 	every(4*time.Second, func(ctx context.Context) { r.askStanding(ctx) })
 	every(500*time.Millisecond, r.complain)
 	every(30*time.Millisecond, r.gatherBlobs)
+	if r.Liar != "" {
+		every(2*time.Second, r.watchAsNewReader)
+	}
 	every(100*time.Millisecond, func(ctx context.Context) {
 		for next := r.history.audited() + 1; r.history.isClosed(next) && r.audit(ctx, next); next++ {
 		}
@@ -70,9 +73,14 @@ func (r *run) unheard() (err error) {
 
 // ask runs a command that prints an object a line, and says whether it succeeded.
 func ask[Row any](ctx context.Context, r *run, stdin []byte, args ...string) (rows []Row, ok bool) {
+	return askFrom[Row](ctx, r, r.Dir, stdin, args...)
+}
+
+// askFrom is like ask, for a reader whose accord, keys and cache are in dir.
+func askFrom[Row any](ctx context.Context, r *run, dir string, stdin []byte, args ...string) (rows []Row, ok bool) {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
-	stdout, stderr, exit := r.rig.Ask(ctx, stdin, append(args, "--json", "--dir", r.Dir)...)
+	stdout, stderr, exit := r.rig.Ask(ctx, stdin, append(args, "--json", "--dir", dir)...)
 	r.checkText("the output of tapseal "+args[0], append(stderr, stdout...))
 	for line := range bytes.Lines(stdout) {
 		var row Row
@@ -229,7 +237,7 @@ func (r *run) checkFindings(ctx context.Context) {
 		r.evidence[file.Name()] = sha256.Sum256(data)
 		if known && was != r.evidence[file.Name()] {
 			r.violate("findings", "the evidence of %s was rewritten", file.Name())
-		} else if !known {
+		} else if !known && !r.namesLiar(file.Name()) {
 			r.count("findings whose evidence was checked", 1)
 			r.checkText(file.Name(), data)
 			if err := r.accord.Finding(data); err != nil {
@@ -313,7 +321,10 @@ func (r *run) checkEnding(ctx context.Context) {
 	}
 	for n, last := uint64(1), r.history.audited(); n <= last && r.auditAgain(ctx, n); n++ {
 	}
-	if r.Cheat && ctx.Err() == nil && (r.total("challenges: mismatch") == 0 || r.total("findings: dissented") == 0) {
+	if r.Liar != "" {
+		r.checkAllIsKept(ctx)
+	}
+	if r.Cheat && ctx.Err() == nil && (r.total("challenges: mismatch") == 0 || r.checkerLies() && r.total("findings: dissented") == 0) {
 		r.violate("cheats", "the cheating link or the lying checker was never caught")
 	}
 	if r.Withhold && ctx.Err() == nil && r.total("challenges: reveal-missed") == 0 {

@@ -6,6 +6,7 @@
 // Without root no disk can lose power. Run it inside the repository, or give it a binary that it built there:
 //
 //	go run ./test/promises/soak --seed 1 --duration 1h --replicas 5 --cheat
+//	go run ./test/promises/soak --seed 1 --duration 15m --replicas 4 --liar hiding-replica
 package main
 
 import (
@@ -27,7 +28,9 @@ var flags struct {
 	Duration    time.Duration `default:"1h" help:"No round starts after this long."`
 	Replicas    int           `default:"3" enum:"3,4,5,6" help:"From 3 to 6."`
 	Rate        float64       `default:"100" help:"Mean requests a second."`
-	Cheat       bool          `help:"One link serves another model, and one checker lies."`
+	Cheat       bool          `help:"One link serves another model, and one checker lies unless a replica does."`
+	Liar        string        `placeholder:"CHEAT" help:"From the second storm on, replica-0 lies: ${liars}. If that halts the audit, the run goes on with a new cluster and the next seed."`
+	Up          []string      `sep:"none" placeholder:"FLAG" help:"Give tapseal up another flag, as in --up=--https. Repeat it for more."`
 	Withhold    bool          `help:"The vaults withhold 3% of openings. Give a short --deadline too."`
 	Amend       bool          `help:"Amend the accord in every fourth round: the number of samples, and one node's key."`
 	Faults      []string      `enum:"${kinds}" help:"Inject only these, one at a time: ${kinds}."`
@@ -44,10 +47,11 @@ var flags struct {
 	Dir         string        `type:"path" help:"A new folder for the run (default: one under /tmp)."`
 	Binary      string        `type:"existingfile" help:"The tapseal that an earlier run built (default: build the working tree)."`
 	Bug         string        `type:"existingfile" help:"A patch to build with."`
+	OneCluster  bool          `hidden:"" help:"This process runs one of a liar's clusters."`
 }
 
 func main() {
-	kong.Parse(&flags, kong.Vars{"kinds": strings.Join(promises.Kinds(), ", "), "scenarios": strings.Join(promises.Scenarios(), ", ")})
+	kong.Parse(&flags, kong.Vars{"kinds": strings.Join(promises.Kinds(), ", "), "scenarios": strings.Join(promises.Scenarios(), ", "), "liars": strings.Join(promises.Liars(), ", ")})
 	if slices.Contains(flags.Scenarios, "all") {
 		flags.Scenarios = promises.Scenarios()
 	}
@@ -60,6 +64,9 @@ func main() {
 }
 
 func soak() (violations int, err error) {
+	if flags.Liar != "" && !flags.OneCluster {
+		return soakClusters()
+	}
 	if flags.Binary == "" {
 		// Build before entering the rig, from which no module can be downloaded.
 		return 0, build()
@@ -76,6 +83,7 @@ func soak() (violations int, err error) {
 		Dir: dir, Binary: flags.Binary, Seed: flags.Seed, Duration: flags.Duration, Storm: flags.Storm, Timeout: flags.Timeout, Deadline: flags.Deadline,
 		Replicas: flags.Replicas, Rate: flags.Rate, Cheat: flags.Cheat, Withhold: flags.Withhold, Amend: flags.Amend, Faults: flags.Faults, Until: flags.Until, Out: os.Stdout,
 		Samples: flags.Samples, SpareVaults: flags.SpareVaults, Scenarios: flags.Scenarios, Heavy: flags.Heavy, Relays: flags.Relays, Volume: flags.Volume,
+		Liar: flags.Liar, Up: flags.Up,
 	})
 	return violations, err
 }
