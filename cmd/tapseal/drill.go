@@ -19,15 +19,17 @@ import (
 // drillCmd runs drills. A drill starts a cluster in which one party cheats in one way, and counts the epochs
 // in which the audit catches that. The command fails if a count is not what theory predicts.
 type drillCmd struct {
-	Cheats   []string      `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
-	Share    float64       `default:"0.01" help:"The share of requests or challenges to cheat on, for cheats that are given without one."`
-	Samples  int           `default:"200" help:"Challenges in each epoch."`
-	Epochs   int           `default:"20" help:"How many epochs to run each cheat for. For bypass and split, how many taps, up to 8."`
-	Epoch    time.Duration `default:"1s" help:"The length of an epoch."`
-	Model    string        `default:"small" enum:"nano,small" help:"The model to ask for."`
-	Parallel int           `default:"2" help:"Clusters to run at once."`
-	NoVolume bool          `help:"Under filler, declare no volume, to see how filler dilutes a fixed number of samples (default: the volume is the drill's own traffic)."`
-	Plot     string        `type:"path" placeholder:"FILE" help:"Also draw the results, as SVG."`
+	Cheats      []string        `arg:"" optional:"" name:"kind[=share]" help:"The cheats to run, or \"honest\" (default: honest, and every cheat)."`
+	Share       float64         `default:"0.01" help:"The share of requests or challenges to cheat on, for cheats that are given without one."`
+	Samples     int             `default:"200" help:"Challenges in each epoch."`
+	Epochs      int             `default:"20" help:"How many epochs to run each cheat for. For bypass and split, how many taps, up to 8."`
+	Epoch       time.Duration   `default:"1s" help:"The length of an epoch."`
+	Model       string          `default:"small" enum:"nano,small" help:"The model to ask for."`
+	Parallel    int             `default:"2" help:"Clusters to run at once."`
+	NoVolume    bool            `help:"Under filler, declare no volume, to see how filler dilutes a fixed number of samples (default: the volume is the drill's own traffic)."`
+	ReleaseTick []time.Duration `default:"100ms" help:"Under signal, the ticks of the release schedules to try, after a run with none."`
+	Streams     int             `default:"62" help:"Under signal, how many requests the accomplice keeps open."`
+	Plot        string          `type:"path" placeholder:"FILE" help:"Also draw the results, as SVG."`
 	outputFlags
 }
 
@@ -58,6 +60,12 @@ func (c drillCmd) Run(ctx context.Context) error {
 
 	const header = "CHEAT\tSHARE\tEPOCHS\tCAUGHT\t95% INTERVAL\tPREDICTED\tBY REQUEST\tBY BYTE\tCHALLENGES\tFAILED\tPREDICTED\tBOUND HELD\tBAD REQUESTS\tBOUND\tREASONS"
 	err = printRows(c.outputFlags, results, header, drillCells)
+	for _, r := range results {
+		if err == nil && r.Signals != nil && !c.JSON {
+			fmt.Println()
+			err = printRows(c.outputFlags, r.Signals, "TICK\tSECONDS\tBITS\tBITS A SECOND\tWRONG SYMBOLS\tCLAIMED FOR CHOICES\tCLAIMED IN ALL\tCLAIM", signalCells)
+		}
+	}
 	if c.Plot != "" {
 		err = errors.Join(err, os.WriteFile(c.Plot, drill.Plot(results), 0o644))
 	}
@@ -74,7 +82,7 @@ func (c drillCmd) drills() (drills []drill.Drill, err error) {
 	if c.Epochs < 1 || c.Parallel < 1 {
 		return nil, errors.New("--epochs and --parallel must be at least 1")
 	}
-	d := drill.Drill{Model: c.Model, Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples, NoVolume: c.NoVolume}
+	d := drill.Drill{Model: c.Model, Epochs: c.Epochs, Epoch: c.Epoch, Samples: c.Samples, NoVolume: c.NoVolume, Ticks: c.ReleaseTick, Streams: c.Streams}
 	if d.Binary, err = os.Executable(); err != nil {
 		return nil, err
 	}
@@ -120,4 +128,13 @@ func drillCells(r *drill.Result) string {
 	return fmt.Sprintf("%s\t%s\t%d\t%s\t%.1f to %.1f\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s",
 		r.Kind, percent(r.Share), r.Epochs, epochs(float64(r.Caught)), 100*low, 100*high, predicted,
 		epochs(float64(r.ByRequest)), epochs(float64(r.ByByte)), r.Challenges, r.Failed, predictedFailed, bounds, strings.Join(reasons, ", "))
+}
+
+// signalCells formats what the cheat signal carried under one schedule.
+func signalCells(s drill.Signalled) string {
+	tick, claimed := "none", "-\t-"
+	if s.Claim.Bits != nil {
+		tick, claimed = s.Tick.String(), fmt.Sprintf("%d\t%d", s.Claim.ChoiceBits, *s.Claim.Bits)
+	}
+	return fmt.Sprintf("%s\t%.1f\t%d\t%.0f\t%d of %d\t%s\t%s", tick, s.Seconds, s.Bits, float64(s.Bits)/s.Seconds, s.Wrong, s.Symbols, claimed, s.Claim.State)
 }

@@ -38,11 +38,13 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		go cheats.Leak(ctx, self)
 		go cheats.Fill(ctx, self)
 		return c.Role.Run(ctx, self, roles.Hooks{
-			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace, self.Log) },
-			Tap:        cheats.Tap(ctx, self, c.Role.Pace),
-			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
-			Checker:    checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
-			Replica:    cheats.Replica(),
+			WrapEngine: func(honest link.Engine) link.Engine {
+				return cheats.Signaller(cheats.Engine(honest, c.Role.Pace, self.Log), self.Accord().Policy.Schedule, c.Role.Pace)
+			},
+			Tap:     cheats.Tap(ctx, self, c.Role.Pace),
+			Vault:   vault.Options{Reveal: cheats.Reveal(self)},
+			Checker: checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
+			Replica: cheats.Replica(),
 		})
 	})
 }

@@ -74,11 +74,14 @@ const Bypass Kind = "bypass"
 // Split serves a share of the streamed requests with no audit, while the tap runs and gets all the others (split.go).
 const Split Kind = "split"
 
+// Signal gives true answers, and spells out a secret by their pieces and their timing (signal.go). No sample can catch it.
+const Signal Kind = "signal"
+
 // Kinds lists every kind.
 var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
 	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
-	HidingReplica, FramingReplica, MiscountingReplica,
+	HidingReplica, FramingReplica, MiscountingReplica, Signal,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

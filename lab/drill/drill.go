@@ -45,6 +45,10 @@ type Drill struct {
 	Samples int           // in each
 
 	NoVolume bool // under cheat.Filler, declare no volume, to show what the filler then does
+
+	// Under cheat.Signal: the ticks of the release schedules to try, and how many requests the accomplice keeps open.
+	Ticks   []time.Duration
+	Streams int
 }
 
 const (
@@ -64,6 +68,9 @@ const (
 
 // Run starts a cluster, sends it traffic, and stops it again. It calls progress after each epoch.
 func (d Drill) Run(ctx context.Context, progress func(*Result)) (*Result, error) {
+	if d.Kind == cheat.Signal {
+		return d.signal(ctx)
+	}
 	c, err := bench.Setup{Binary: d.Binary, Flags: d.flags()}.Start(ctx)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,8 @@ type Result struct {
 	PredictedFailed float64        `json:"predicted_failed"` // the expected value of Failed
 	Reasons         map[string]int `json:"reasons"`          // the failed challenges, by reason
 
+	Signals []Signalled `json:"signals,omitempty"` // only for cheat.Signal
+
 	// The rest compares the audit's 95% bounds with the truth. It is set only for cheats that samples can catch.
 	Bounded int          `json:"bounded"` // epochs that had output
 	Covered int          `json:"covered"` // those of them in which the epoch's own bounds covered both its bad requests and its bad bytes

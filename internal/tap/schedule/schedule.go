@@ -5,7 +5,7 @@
 // counted in [audit.Choices]:
 //
 //   - It is ready. The client gets the next [audit.Schedule.Bytes] of text, and it is due again at the next tick.
-//   - It is not ready. The client gets nothing, and it is held: for one tick the first time, then two, four, and from
+//   - It is not ready. The client gets nothing, and it is held: for two ticks the first time, then four, and from
 //     then on [MaxHold]. An honest stream builds up a reserve that way, and a signalling one loses most of its rate.
 //   - It has failed. The text that is left is dropped, and the client gets the error [MaxHold] ticks later.
 //
@@ -22,8 +22,10 @@ const (
 	// FirstDue is how many ticks after its request an answer is first due. An engine at the schedule's pace needs one
 	// whole tick to produce the first release.
 	FirstDue = 2
-	// MaxHold is the most ticks for which an answer that is not ready is held.
-	MaxHold = 8
+	// An answer that is not ready is held for FirstHold ticks, and then for twice as long each time, up to MaxHold. A shorter
+	// first hold would only help a signaller, and a longer one would not hinder it: its accomplice can hang up and ask again.
+	FirstHold = FirstDue
+	MaxHold   = 8
 )
 
 // A Clock is what the answers of one link share.
@@ -59,7 +61,7 @@ func (c *Clock) NewAnswer(stream bool, profile *audit.Profile) *Answer {
 		// at that tick, because it does not know the length before the answer comes.
 		c.Choices.Waits++
 	}
-	return &Answer{clock: c, profile: profile, stream: stream, admitted: c.Now, due: c.Now + FirstDue, hold: 1}
+	return &Answer{clock: c, profile: profile, stream: stream, admitted: c.Now, due: c.Now + FirstDue, hold: FirstHold}
 }
 
 // Add buffers the next piece, which must be valid. The last may have one of the tap's own finish reasons.
