@@ -219,3 +219,23 @@ func TestAValidatorRefusesWhatNoHonestEngineEmits(t *testing.T) {
 		t.Error("half of an unstreamed answer was accepted")
 	}
 }
+
+// A tap divides an answer at boundaries under a release schedule. Each part must be a valid piece, and no earlier end may be one.
+func FuzzABoundaryIsTheFirstPlaceWhereAPieceMayEnd(f *testing.F) {
+	for n := range uint8(8) {
+		f.Add([]byte("é\xf9a🙂\xf8b\xfaname\xfb{}\xfag\xfb\xfah\xfb\xf8c"), n)
+	}
+	f.Fuzz(func(t *testing.T, text []byte, n uint8) {
+		if !new(Encoder).check(text) {
+			return
+		}
+		want := min(int(n)+1, len(text))
+		for !new(Encoder).check(text[:want]) {
+			want++
+		}
+		var e Encoder
+		if got := Boundary(text, int(n)+1); got != want || !e.check(text[:got]) || !e.check(text[got:]) {
+			t.Fatalf("%q is divided at %d, and not %d", text, got, want)
+		}
+	})
+}

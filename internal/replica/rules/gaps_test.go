@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/replica/rules"
 	"github.com/tapseal/tapseal/internal/replica/rules/rulestest"
 )
 
 // crashed returns a world whose one tap has just died.
-func crashed(t *testing.T) (*rulestest.World, audit.LaneID) {
-	w := rulestest.New(t, 1)
+func crashed(t *testing.T, edits ...func(*audit.Terms)) (*rulestest.World, audit.LaneID) {
+	w := rulestest.New(t, 1, edits...)
 	id := w.Open("tap-0")
 	w.Lanes[id].Add(2)
 	w.Pass(10 * time.Second)
@@ -201,5 +202,18 @@ func TestOnlyWhatTheOperatorEndsCountsAgainstItsBudgets(t *testing.T) {
 		w.Pass(20 * time.Second)
 		w.Publish()
 		w.WantFindings(append([]audit.Cause{audit.TapSilent}, c.want...)...)
+	}
+}
+
+// Clients can cause any number of waits, stalls and errors, so only the operator's own bits count against the budget (P7).
+func TestOnlyTheOperatorsOwnBitsCountAgainstTheSchedulesBudget(t *testing.T) {
+	for own, want := range map[uint64][]audit.Cause{1000: nil, 1001: {audit.SignallingOverBudget}} {
+		w, id := crashed(t, func(terms *audit.Terms) {
+			terms.Policy.Schedule = accord.DefaultSchedule(100*time.Millisecond, 50, 10*time.Second)
+		})
+		w.Lanes[id].Counters.Choices = audit.Choices{Begins: 1 << 40, Waits: 1 << 40, OnTime: 1 << 40, Stalls: 1 << 40, Errors: 1 << 40, SteeringBits: 1 << 40, OwnBits: own}
+		w.Pass(20 * time.Second)
+		w.Publish()
+		w.WantFindings(append([]audit.Cause{audit.TapSilent}, want...)...)
 	}
 }

@@ -80,6 +80,9 @@ func (a *Answer) Add(p *link.Piece) {
 	}
 	a.clock.Choices.SteeringBits += (tokens - a.steered) * uint64(a.profile.SteeringBits)
 	a.steered = tokens
+	if end := a.endTick(); !a.stream && end > a.clock.Now {
+		a.due = min(a.due, end) // it need not wait for the end of its hold
+	}
 }
 
 // tokens returns how many tokens have come. A tap has no tokenizer, but a token's metadata never comes after its text.
@@ -113,14 +116,20 @@ func (a *Answer) Tick() (p link.Piece, ok bool) {
 	}
 	a.begun, a.due = true, c.Now+1
 	switch {
-	case !a.stream: // it goes out whole, at the tick at which a stream of its length would have ended
-		a.decided, a.due = true, a.admitted+FirstDue+uint64(max(0, len(a.rest.Text)-1))/uint64(c.Bytes)
+	case !a.stream:
+		a.decided, a.due = true, a.endTick()
 		return a.Tick()
 	case n == len(a.rest.Text):
 		return a.rest, true
 	}
 	p.Text, a.rest.Text = a.rest.Text[:n:n], a.rest.Text[n:]
 	return p, true
+}
+
+// endTick returns the earliest tick for an unstreamed answer that has come, which is that at which a stream of its length
+// would end.
+func (a *Answer) endTick() uint64 {
+	return a.admitted + FirstDue + uint64(max(0, len(a.rest.Text)-1))/uint64(a.clock.Bytes)
 }
 
 // fail counts an error. Errors come in several kinds, so one that was shown at once would carry more bits in a tick than

@@ -1,0 +1,132 @@
+package audit_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+)
+
+func scheduledAccord(t *testing.T) *audit.Accord {
+	return nodetest.New(t, nil, func(terms *audit.Terms) {
+		terms.Policy = accord.DefaultPolicy(time.Hour, 200, 10*time.Minute)
+		terms.Policy.Schedule = accord.DefaultSchedule(100*time.Millisecond, 50, time.Hour)
+		terms.Policy.Schedule.Budget, terms.Policy.Schedule.Limit = 1000, 1e6
+	}).Accord
+}
+
+func TestTheChannelsClaimAddsUpEveryChoice(t *testing.T) {
+	a, e := scheduledAccord(t), cleanEvidence()
+	for _, epoch := range e.Epochs {
+		epoch.Service.Choices = audit.Choices{Begins: 1000, Waits: 100, OnTime: 10000, Stalls: 10, Errors: 1, SteeringBits: 500, OwnBits: 6}
+	}
+	e.Epochs[9].Drawn, e.From = false, e.Epochs[3].Time // which leaves epochs 5 to 9
+	got := audit.Assess(a, e).Claims.Channels
+	// In each epoch: 1,000 × 0.42257 + 200 + 10,000 × 0.028456 + 60 + 12 = 979.14 for the choices. An opening has one of 45,601
+	// moments, 2 bits for the one tap, and one of 200 challenges, which is 25.121 bits.
+	if got.State != audit.Holds || got.Through != 9 || got.ChoiceBits != 4896 || got.SteeringBits != 2500 || got.OpeningBits != 25121 ||
+		got.OwnBits != 30 || *got.Bits != 4896+2500+25121 || got.Seconds != 5*3600 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTheChannelsClaimIsUnconfirmedOverItsBudgets(t *testing.T) {
+	a := scheduledAccord(t)
+	for name, c := range map[string]struct {
+		want string
+		edit func(*audit.Evidence)
+	}{
+		"at the budget":         {"compliant holds", func(e *audit.Evidence) { e.Epochs[2].Service.MostOwnBits = 1000 }},
+		"over the budget":       {"unconfirmed unconfirmed", func(e *audit.Evidence) { e.Epochs[2].Service.MostOwnBits = 1001 }},
+		"before the period":     {"compliant holds", func(e *audit.Evidence) { e.Epochs[2].Service.MostOwnBits, e.From = 1001, e.Epochs[2].Time }},
+		"over the limit":        {"unconfirmed unconfirmed", func(e *audit.Evidence) { e.Epochs[2].Service.Choices.Errors = 1e5 }},
+		"counters at their end": {"unconfirmed unconfirmed", func(e *audit.Evidence) { e.Epochs[2].Service.Choices.Stalls = 1<<64 - 1 }},
+		"no epochs":             {"unconfirmed unconfirmed", func(e *audit.Evidence) { e.Epochs = nil }},
+		"an overdue seal":       {"unconfirmed unconfirmed", func(e *audit.Evidence) { e.Epochs = e.Epochs[:5] }},
+	} {
+		e := cleanEvidence()
+		c.edit(&e)
+		s := audit.Assess(a, e)
+		if got := fmt.Sprint(s.Overall, " ", s.Claims.Channels.State); got != c.want || (s.Claims.Channels.Bits == nil) != (e.Epochs == nil) {
+			t.Errorf("%s: got %s, want %s: %+v", name, got, c.want, s.Claims.Channels)
+		}
+	}
+}
+
+// A tap that restarts must not get a new budget, and the end of its lane is itself a choice.
+func TestALinksLanesShareItsBudget(t *testing.T) {
+	lane := func(tap string, number, own uint64, closed bool) audit.Entry {
+		return audit.Entry{Closed: closed, Head: audit.Head{Lane: audit.LaneID{Tap: tap, Number: number}, Counters: audit.Counters{Choices: audit.Choices{OwnBits: own}}}}
+	}
+	prev := &audit.Seal{Cut: []audit.Entry{lane("tap-0", 1, 100, false)}}
+	next := &audit.Seal{Cut: []audit.Entry{lane("tap-0", 1, 130, true), lane("tap-0", 2, 30, false), lane("tap-1", 1, 50, false)}}
+	if got := next.Service(prev); got.MostOwnBits != 60 || got.Choices != (audit.Choices{Errors: 1, OwnBits: 110}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAnAmendmentMayChangeOnlyASchedulesBudgets(t *testing.T) {
+	a := scheduledAccord(t)
+	for want, edit := range map[string]func(*audit.Schedule){
+		"<nil>":             func(s *audit.Schedule) { s.Budget, s.Limit = 5, 0 },
+		"otherwise change":  func(s *audit.Schedule) { s.StallBits++ },
+		"not set, remove":   func(s *audit.Schedule) { *s = audit.Schedule{} },
+		"a lead of up to":   func(s *audit.Schedule) { s.Lead = s.Tick },
+		"needs bytes":       func(s *audit.Schedule) { s.Bytes = 0 },
+		"has a probability": func(s *audit.Schedule) { s.WaitBits, s.ErrorBits = 1, 1 },
+	} {
+		terms := a.Terms
+		edit(&terms.Policy.Schedule)
+		if err := a.CheckChange(terms); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// A masked release must convict a tap that lied, and a replica must not be able to frame an honest one by unmasking wrongly (P9).
+func TestAMaskedReleaseIsJudgedByItsOwnLanesClaim(t *testing.T) {
+	p := newParties(t)
+	published := p.publish()
+	head := published.Seal.Cut[0].Head
+	claim := func(number uint64, mask audit.Hash, signer string) *audit.LaneClaim {
+		c := &audit.LaneClaim{Lane: audit.LaneID{Tap: "tap-0", Number: number}, Mask: mask}
+		p.Sign(c, signer)
+		return c
+	}
+	release := audit.Release{Lane: head.Lane, Index: 2, Root: audit.Hash{7}}
+	release.MaskIndex(audit.Hash{1})
+	p.Sign(&release, "tap-0")
+	held := func(size uint64) (reports []audit.HeadReport) {
+		for _, name := range p.Accord.Names(audit.Replica) {
+			r := audit.HeadReport{Epoch: 1, Lanes: []audit.HeldLane{{Lane: head.Lane, Size: size, Fenced: true}}}
+			p.Sign(&r, name)
+			reports = append(reports, r)
+		}
+		return reports
+	}
+	other := func(c *audit.LaneClaim) audit.NonInclusionProof {
+		return audit.NonInclusionProof{Claim: c, Head: &head, Record: p.records[2], Path: p.laneTree().AppendPath(nil, 2)}
+	}
+	for name, c := range map[string]struct {
+		proof audit.NonInclusionProof
+		want  string
+	}{
+		"another record":         {other(claim(1, audit.Hash{1}, "tap-0")), "<nil>"},
+		"a lane that ends short": {audit.NonInclusionProof{Claim: claim(1, audit.Hash{1}, "tap-0"), Fences: held(2)}, "<nil>"},
+		"an empty lane":          {audit.NonInclusionProof{Fences: held(0)}, "<nil>"},
+		"a lane that has it":     {audit.NonInclusionProof{Claim: claim(1, audit.Hash{1}, "tap-0"), Fences: held(3)}, "did not fence the lane short"},
+		"no claim":               {other(nil), "needs its lane's claim"},
+		"no claim, and fences":   {audit.NonInclusionProof{Fences: held(3)}, "did not fence the lane short"},
+		"another lane's claim":   {audit.NonInclusionProof{Claim: claim(2, audit.Hash{2}, "tap-0"), Fences: held(3)}, "does not unmask"},
+		"a replica's claim":      {audit.NonInclusionProof{Claim: claim(1, audit.Hash{2}, "replica-0"), Fences: held(3)}, "does not unmask"},
+	} {
+		c.proof.Release = release
+		if err := c.proof.Verify(p.Accord); !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: got %v, want %q", name, err, c.want)
+		}
+	}
+}

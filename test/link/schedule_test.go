@@ -1,0 +1,248 @@
+package link
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/internal/ledger"
+	"github.com/tapseal/tapseal/internal/node/nodetest"
+	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/tap/schedule"
+	"github.com/tapseal/tapseal/link"
+)
+
+const tick = 20 * time.Millisecond
+
+// withSchedule sets a release schedule of four bytes a tick.
+func withSchedule(terms *audit.Terms) {
+	terms.Policy.Schedule = accord.DefaultSchedule(tick, 50, time.Second)
+}
+
+// A served is what a client got for one request.
+type served struct {
+	status   int
+	body     string
+	took     time.Duration
+	receipts []*audit.Receipt // each of which has been checked
+	texts    []string         // that came with each receipt
+}
+
+// serve sends a request that asks for every receipt, and has the gateway answer it. On a slow machine the tap may not be
+// ready, or may give up on its replicas for a moment. serve then starts again.
+func (r *rig) serve(path, body string, gateway func(exchange)) (got served) {
+	r.t.Helper()
+	var resp *http.Response
+	nodetest.Eventually(r.t, "the tap to serve a request", func() bool {
+		c, asked := &client{response: make(chan *http.Response, 1)}, time.Now()
+		go func() {
+			req, _ := http.NewRequestWithContext(r.t.Context(), "POST", strings.TrimSuffix(r.url, "chat/completions")+path, strings.NewReader(body))
+			req.Header.Set(openai.ReceiptsHeader, openai.EveryRelease)
+			resp, _ := http.DefaultClient.Do(req)
+			c.response <- resp
+		}()
+		select {
+		case x := <-r.started:
+			gateway(x)
+		case early := <-c.response:
+			c.response <- early
+		}
+		resp = <-c.response
+		if resp == nil {
+			return false
+		}
+		c.response <- resp
+		_, got.body = c.rest()
+		got.status, got.took = resp.StatusCode, time.Since(asked)
+		return !strings.Contains(got.body, `"code":"unavailable"`)
+	})
+	var received []byte
+	var before int
+	add := func(line string) {
+		receipt, err := openai.NewVerifier(r.Accord).CheckBodies([]byte(body), received, line)
+		if err != nil {
+			r.t.Fatalf("%s: %v", received, err)
+		}
+		answer, _ := openai.ReadAnswer(received)
+		got.receipts, got.texts, before = append(got.receipts, receipt), append(got.texts, string(answer.Text[before:])), len(answer.Text)
+	}
+	if line := resp.Header.Get(openai.ReceiptHeader); line != "" {
+		received = []byte(got.body)
+		add(line)
+	}
+	for rest := got.body; strings.Contains(rest, openai.ReceiptComment); {
+		var events, line string
+		events, rest, _ = strings.Cut(rest, openai.ReceiptComment)
+		line, rest, _ = strings.Cut(rest, "\n\n")
+		received = append(received, events...)
+		add(line)
+	}
+	return got
+}
+
+// chat is serve for an unstreamed chat completion.
+func (r *rig) chat(gateway func(exchange)) served {
+	r.t.Helper()
+	return r.serve("chat/completions", `{"model":"nano","messages":[{"role":"user","content":"hi"}]}`, gateway)
+}
+
+// lookUp asks the replicas about a release, or complains of it.
+func (r *rig) lookUp(release audit.Release, complain bool) (status ledger.ReleaseStatus) {
+	client := ledger.New(r.Self("office-0"))
+	nodetest.Eventually(r.t, "the replicas to look a release up", func() bool {
+		var err error
+		if complain {
+			status, err = client.Complain(r.t.Context(), release)
+			return err == nil
+		}
+		statuses, err := client.Releases(r.t.Context(), []audit.Release{release})
+		if err == nil {
+			status = statuses[0]
+		}
+		return err == nil
+	})
+	return status
+}
+
+func TestUnderAScheduleClientsSeeNeitherPiecesNorFrames(t *testing.T) {
+	const text = "Thé, then two words"
+	r := newRig(t, withSchedule)
+	for path, prompt := range map[string]string{"chat/completions": `"messages":[{"role":"user","content":"hi"}]`, "responses": `"input":"hi"`} {
+		for _, pieces := range [][]string{nil, {text, ""}, {"T", "hé,", " ", "then two wor", "d", "s"}} {
+			stream, want := pieces != nil, []string{"Thé", ", th", "en t", "wo w", "ords"}
+			if !stream {
+				pieces, want = []string{text}, []string{text}
+			}
+			got := r.serve(path, fmt.Sprintf(`{"model":"nano","stream":%t,%s}`, stream, prompt), func(x exchange) {
+				for _, piece := range pieces[:len(pieces)-1] {
+					x.answer(piece, audit.Open)
+				}
+				x.answer(pieces[len(pieces)-1], audit.Stop)
+			})
+			// The first of the five ticks is at least one whole tick away.
+			if !slices.Equal(got.texts, want) || got.took < 5*tick {
+				t.Errorf("%s, from the pieces %q: got %q after %v", path, pieces, got.texts, got.took)
+			}
+			for _, receipt := range got.receipts {
+				state := r.lookUp(receipt.Release, false).State
+				if !receipt.Release.Masked() || state != ledger.Committed && state != ledger.Sealed {
+					t.Errorf("%s: the receipt %+v is %v", path, receipt, state)
+				}
+			}
+		}
+	}
+	// The choices are signed, and the text is in the draw (P6).
+	r.sealedHead(func(c audit.Counters) bool {
+		return c.Choices.Begins >= 6 && c.Choices.OnTime >= 4*4 && c.Bytes >= 6*32
+	})
+}
+
+// A frame's receipts show how many pieces it had, and which answers shared it. A tick's must not.
+func TestUnderAScheduleAReceiptDoesNotShowWhatSharedItsFrame(t *testing.T) {
+	r := newRig(t, withSchedule)
+	got := r.chat(func(x exchange) {
+		_, y := r.ask(true)
+		_ = x.conn.send(x.conn.frame(x.piece("Hello", audit.Stop), y.piece("a", audit.Open)))
+	}).receipts[0]
+	if got.Release.Pieces != 1 || got.Leaf != 0 || len(got.Path) != 1 {
+		t.Errorf("the receipt is %+v", got)
+	}
+}
+
+// The operator can make a tap refuse requests, so the tap's own refusals must keep to the schedule too.
+func TestUnderAScheduleErrorsAreHeldAndCounted(t *testing.T) {
+	r := newRig(t, withSchedule)
+	wantHeld := func(got served, status int) {
+		t.Helper()
+		if got.status != status || got.took < (schedule.MaxHold+1)*tick {
+			t.Errorf("status %d after %v", got.status, got.took)
+		}
+	}
+	wantHeld(r.chat(func(x exchange) { x.answer("", audit.Unauthorized) }), http.StatusUnauthorized)
+	before := r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors > 0 }).Counters.Choices.Errors
+	r.reconnect(0)
+	for range 3 {
+		wantHeld(r.chat(nil), http.StatusTooManyRequests)
+	}
+	r.sealedHead(func(c audit.Counters) bool { return c.Choices.Errors >= before+3 })
+}
+
+// P1 holds under a schedule.
+func TestUnderAScheduleNothingIsReleasedWithoutAMajority(t *testing.T) {
+	r := newRig(t, withSchedule)
+	c, x := r.ask(true)
+	r.stopReplicas[0]()
+	r.stopReplicas[1]()
+	x.answer("#########", audit.Stop)
+	if _, body := c.rest(); strings.Contains(body, "#") || !strings.Contains(body, `"code":"unavailable"`) {
+		t.Errorf("the client got %q", body)
+	}
+}
+
+func TestAMaskedReceiptThatItsLaneLacksIsConcealment(t *testing.T) {
+	r := newRig(t, withSchedule)
+	honest := r.chat(func(x exchange) { x.answer("Hello", audit.Stop) }).receipts[0].Release
+	if state := r.lookUp(honest, true).State; state == ledger.Missing {
+		t.Fatal("a true receipt is called missing")
+	}
+	forged := audit.Release{Lane: honest.Lane, Pieces: 1, Root: audit.Hash{1}}
+	forged.MaskIndex(ledger.New(r.nodes["tap-0"]).LaneMask(honest.Lane))
+	r.Sign(&forged, "tap-0")
+	if state := r.lookUp(forged, true).State; state != ledger.Missing {
+		t.Fatalf("a forged receipt is %v", state)
+	}
+	nodetest.Eventually(t, "the finding", func() bool {
+		findings, _, _ := ledger.New(r.Self("office-0")).Findings(t.Context(), 0)
+		return slices.ContainsFunc(findings, func(f audit.Finding) bool { return f.Cause == audit.ReceiptMissing && f.NonInclusion.Index() == 0 })
+	})
+}
+
+// grind returns a whole answer whose receipt would start with the secret byte, in its metadata or else in its root, if the
+// tap drew no nonce. An operator can search for one, because it knows the salts and has some choice of metadata.
+func (x exchange) grind(a *audit.Accord, secret byte, inRoot bool) link.Piece {
+	p := x.piece("Word", audit.Stop)
+	for try := uint32(0); ; try++ {
+		binary.BigEndian.PutUint32(p.Metadata, try)
+		transcript := link.NewTranscript(a, x.Exchange)
+		transcript.Add(&p)
+		predicted := audit.Blind(audit.Nonce{}, transcript.Hashes().Metadata)
+		if inRoot {
+			leaf := audit.Leaf{Digest: transcript.Hashes().Digest(audit.Nonce{}), Size: audit.Padded(p.Size())}
+			predicted = audit.FrameTree(audit.Nonce{}, []audit.Leaf{leaf}, audit.Tree{}).Root()
+		}
+		if predicted[0] == secret {
+			return p
+		}
+	}
+}
+
+// Chance gets more than 5 of the 24 bytes through less than once in a billion runs, and gives two masked indexes that close
+// less than once in a hundred billion.
+func TestGrindingBitsIntoReceiptsFails(t *testing.T) {
+	for name, edits := range map[string][]func(*audit.Terms){"without a schedule": nil, "with a schedule": {withSchedule}} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, edits...)
+			through, last := 0, audit.Release{}
+			for secret := range byte(24) {
+				inRoot := secret%2 == 0
+				got := r.chat(func(x exchange) { _ = x.conn.send(x.conn.frame(x.grind(r.Accord, secret, inRoot))) }).receipts[0]
+				if inRoot && got.Release.Root[0] == secret || !inRoot && got.Metadata[0] == secret {
+					through++
+				}
+				if edits != nil && got.Release.Index-last.Index < 1<<20 {
+					t.Errorf("two receipts show that %d records came between them", got.Release.Index-last.Index)
+				}
+				last = got.Release
+			}
+			if through > 5 {
+				t.Errorf("%d of 24 receipts had the byte that the operator chose", through)
+			}
+		})
+	}
+}
