@@ -45,6 +45,9 @@ type engineProfileCmd struct {
 	Flags     string         `help:"Those of the server's flags that change its arithmetic, as in --flags='-fa off -no-kvu'."`
 	Hardware  string         `help:"The class of processors that give the same bits, such as \"x86-64 with AVX2\"."`
 	Timeout   time.Duration  `default:"1m" help:"How long the server may take over a token."`
+
+	TokenWork  uint64 `placeholder:"N" help:"For an accord that accounts for compute: the fewest multiply-adds that a generated token needs. The tap's nonce then goes into the system message (default: answers earn no credit)."`
+	PromptWork uint64 `placeholder:"N" help:"The same for a token of the prompt. Give it only if the chat template puts the system message before the tools."`
 }
 
 func (c engineProfileCmd) Run(ctx context.Context) error {
@@ -55,6 +58,12 @@ func (c engineProfileCmd) Run(ctx context.Context) error {
 	m, err := server.Describe(ctx, c.Engine.Model)
 	if err != nil {
 		return err
+	}
+	if c.TokenWork > 0 || c.PromptWork > 0 {
+		err = server.DeclareWork(ctx, m, c.TokenWork, c.PromptWork)
+		if err != nil {
+			return err
+		}
 	}
 	if err := link.CheckKnownAnswers(ctx, server.Replayer(m), m); errors.Is(err, link.ErrWrongAnswer) {
 		return verificationError{fmt.Errorf("the engine at %s does not even repeat its own answers; see docs/engines.md for its flags", server)}

@@ -58,7 +58,7 @@ func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error
 		return nil, err
 	}
 	for _, prompt := range plainPrompts {
-		if err := s.addKnownAnswer(ctx, m, prompt); err != nil {
+		if err := s.addKnownAnswer(ctx, m, audit.KnownAnswer{Prompt: prompt}); err != nil {
 			return nil, fmt.Errorf("the engine at %s cannot answer a plain request (if its chat template calls strftime_now, see docs/engines.md): %w", s, Explain(err))
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Server) Describe(ctx context.Context, name string) (*audit.Model, error
 		if featurePrompts[f] == "" {
 			continue
 		}
-		err := s.addKnownAnswer(ctx, m, featurePrompts[f])
+		err := s.addKnownAnswer(ctx, m, audit.KnownAnswer{Prompt: featurePrompts[f]})
 		if IsRejection(err) {
 			m.Accepts = slices.DeleteFunc(m.Accepts, func(other audit.Feature) bool { return other == f })
 		} else if err != nil {
@@ -116,10 +116,10 @@ func HashFile(path string) (audit.Hash, error) {
 	return audit.Hash(h.Sum(nil)), nil
 }
 
-// addKnownAnswer has the server answer a prompt, and adds that to the model's known answers. It tries a few
+// addKnownAnswer has the server answer the prompt of k, and adds that to the model's known answers. It tries a few
 // seeds, because an engine may reject what its own model happens to sample.
-func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, prompt string) (err error) {
-	k := audit.KnownAnswer{Prompt: prompt, MaxTokens: knownAnswerTokens, Temperature: 0.8}
+func (s *Server) addKnownAnswer(ctx context.Context, m *audit.Model, k audit.KnownAnswer) (err error) {
+	k.MaxTokens, k.Temperature = knownAnswerTokens, 0.8
 	var counter metadataCounter
 	for k.Seed = range uint32(4) {
 		counter = metadataCounter{Replayer: s.Replayer(m)}

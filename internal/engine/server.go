@@ -206,6 +206,10 @@ func (t *target) generate(ctx context.Context, x *link.Exchange, authorization s
 	if d == nil || t.model.MetadataPerToken == 0 {
 		return fmt.Errorf(`the profile of %s is not one that "tapseal engine profile" made`, t.model.Name)
 	}
+	x, err := withNonce(x, &t.model.Profile)
+	if err != nil {
+		return err
+	}
 	body, err := d.request(x, t.modelID)
 	if err != nil {
 		return err

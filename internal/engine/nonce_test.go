@@ -1,0 +1,72 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/engine/enginetest"
+	"github.com/tapseal/tapseal/link"
+)
+
+func TestTheNonceLeadsThePromptOnlyIfTheAnswerEarns(t *testing.T) {
+	const (
+		user   = `{"role":"user","content":"hi"}]}`
+		tools  = `{"tools":[{"parameters":{"messages":[{"role":"system","content":"x"}]}}],`
+		system = `"messages":[{"role":"system","content":"Request ab00000000000000`
+	)
+	earning := &audit.Profile{TokenWork: 1}
+	for prompt, want := range map[string]string{
+		`{"messages":[` + user: `{` + system + `"},` + user,
+		`{"messages":[{"role":"system","content":"Be brief."},` + user: `{` + system + `\nBe brief."},` + user,
+		tools + `"messages":[` + user:                                  tools + system + `"},` + user,
+	} {
+		x := exchange(true)
+		x.Prompt, x.TextSalt[8] = []byte(prompt), 0xab
+		got, err := withNonce(x, earning)
+		if err != nil || string(got.Prompt) != want || string(x.Prompt) != prompt {
+			t.Errorf("%s became %s, %v", prompt, got.Prompt, err)
+		}
+		undeclared, _ := withNonce(x, new(audit.Profile))
+		x.Seed = new(uint64(1))
+		seeded, _ := withNonce(x, earning)
+		if undeclared != x || seeded != x {
+			t.Error("a request that earns nothing was changed")
+		}
+	}
+}
+
+func FuzzNonce(f *testing.F) {
+	f.Add(link.UserPrompt("a"))
+	f.Add([]byte(`{"messages":[{"role":"system","content":[{"type":"text","text":"a"}]}]}`))
+	f.Fuzz(func(t *testing.T, prompt []byte) {
+		x := exchange(true)
+		x.Prompt = prompt
+		got, err := withNonce(x, &audit.Profile{TokenWork: 1})
+		if err == nil && json.Valid(prompt) && (!json.Valid(got.Prompt) || !bytes.Contains(got.Prompt, []byte("Request 0000"))) {
+			t.Errorf("%s became %s", prompt, got.Prompt)
+		}
+	})
+}
+
+func TestTheNonceEntersARealEnginesArithmetic(t *testing.T) {
+	s := startLlama(t, enginetest.Config{})
+	m := describe(t, s)
+	err := s.DeclareWork(t.Context(), m, 1000, 1000)
+	if err != nil || m.Check() != nil || link.CheckKnownAnswers(t.Context(), s.Replayer(m), m) != nil {
+		t.Fatal("the profile with its work is not usable: ", err)
+	}
+	// The two salts have the same sampling seed. With one token asked for, the states can differ only through the nonce.
+	x := exchange(true)
+	x.MaxTokens = 1
+	first := replay(t, s, m, x)
+	x.TextSalt[8]++
+	if bytes.Equal(first.Metadata, replay(t, s, m, x).Metadata) {
+		t.Error("the nonce did not change the engine's state")
+	}
+	m.TokenWork = 0
+	if link.CheckKnownAnswers(t.Context(), s.Replayer(m), m) == nil {
+		t.Error("a replayer that leaves the nonce out gives the known answers")
+	}
+}
