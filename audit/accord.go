@@ -107,6 +107,8 @@ type Policy struct {
 
 	// Compute declares the operator's accelerators, if the parties account for their time: see capacity.go.
 	Compute Compute `toml:"compute,omitempty"`
+	// Schedule, if it is set, limits what the operator can signal through answers that all match.
+	Schedule Schedule `toml:"schedule,omitempty"`
 }
 
 // Terms are the contents of an accord, as the parties wrote them. [NewAccord] validates them.
@@ -161,6 +163,7 @@ func (p *Policy) code(c *canon.Coder) {
 	c.U64(&p.VolumeBytes)
 	c.U32(&p.MaxSamples)
 	p.Compute.code(c)
+	p.Schedule.code(c)
 }
 
 // codeDuration encodes or decodes a duration as nanoseconds. It rejects a negative one.
@@ -193,6 +196,7 @@ func (t *Terms) check() error {
 	want(p.MaxBody > 0 && p.MaxBody <= 8<<20, "max_body must be from 1 to %d", 8<<20)
 	want(p.MaxTokens > 0 && p.MaxTokens <= 32768, "max_tokens must be from 1 to 32768")
 	errs = append(errs, p.Compute.check(p))
+	errs = append(errs, p.Schedule.check(t.Models))
 	want(len(t.Models) > 0, "the accord declares no model")
 	for i, m := range t.Models {
 		errs = append(errs, m.Check())

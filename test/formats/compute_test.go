@@ -37,7 +37,7 @@ func computeExample(t *testing.T) object {
 	seed := &link.Opening{Exchange: link.Exchange{TextSalt: fixed("seed"), MetaSalt: fixed("seed's second salt"), Request: link.SeedRequest(c.Idle)}}
 	work := must(link.IdleWorkOf(&seed.Exchange))
 	var results link.IdleResults
-	for _, unit := range []int{0, 1, 3} {
+	for _, unit := range []int{0, 1, 3, 4, 5, 6, 7, 8} {
 		results.Set(unit, idle.Compute(work.Shape, work.Seed(unit)))
 	}
 	seed.Answer = *results.Piece(0)
@@ -47,7 +47,7 @@ func computeExample(t *testing.T) object {
 		audit.Record{Kind: audit.FrameRecord, Conn: 1, Frame: 3, Number: 1, Nonce: frameNonce, Digest: audit.FrameTree(frameNonce, leaves, audit.Tree{}).Root()},
 		audit.Record{
 			Kind: audit.ExchangeRecord, Finish: audit.Worked, Conn: 1, First: 3, Frame: 3, Number: uint64(len(e.served) + 1),
-			Credit: c.Credit(3, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Hashes(a).Digest(endNonce),
+			Credit: c.Credit(8, c.Idle.Operations()), Nonce: endNonce, Digest: seed.Hashes(a).Digest(endNonce),
 		})
 	var totals audit.Totals
 	for i := range records {

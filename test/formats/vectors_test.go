@@ -98,6 +98,7 @@ func workedExample() *epoch {
 	e.observe()
 	e.open()
 	e.lose()
+	e.schedule()
 	return e
 }
 

@@ -1,0 +1,61 @@
+package formats
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"math"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/accord"
+	"github.com/tapseal/tapseal/link"
+)
+
+// schedule adds the vectors of a second accord, which has a release schedule. They follow the first release of the
+// example's stream with tool calls.
+func (e *epoch) schedule() {
+	const exchange, index = 2, 1000
+	terms := e.accord.Terms
+	terms.Policy.Schedule = accord.DefaultSchedule(100*time.Millisecond, 20, time.Hour)
+	terms.Policy.Schedule.Limit = 1 << 30
+	a, lane := must(audit.NewAccord(terms)), audit.LaneID{Tap: "tap-0", Number: 1}
+	signed := func(s audit.Statement) []byte {
+		audit.Sign(a, s, "tap-0", secrets("tap-0").SigningKey())
+		return audit.Marshal(s)
+	}
+	seed := fixed("tap-0")
+	mac := hmac.New(sha256.New, seed[:])
+	mac.Write(append(a.Domain("lane-mask"), lane.String()...))
+	claim := &audit.LaneClaim{Lane: lane, Nonce: fixed("claim"), Mask: audit.Hash(mac.Sum(nil))}
+
+	served := &e.served[exchange]
+	var releases []int
+	for rest := served.Answer.Text; len(rest) > 0; rest = rest[releases[len(releases)-1]:] {
+		releases = append(releases, link.Boundary(rest, int(terms.Policy.Schedule.Bytes)))
+	}
+	transcript, nonce := link.NewTranscript(a, &served.Exchange), fixedNonce("tick")
+	transcript.Add(&link.Piece{Text: served.Answer.Text[:releases[0]]})
+	tree := audit.FrameTree(nonce, []audit.Leaf{{Digest: transcript.Hashes().Digest(nonce)}}, audit.Tree{})
+	record := audit.Record{Kind: audit.TickRecord, Number: 1, Nonce: nonce, Digest: tree.Root()}
+	receipt := audit.Receipt{
+		Release: audit.Release{Lane: lane, Index: index, Pieces: 1, Root: tree.Root()},
+		Path:    tree.AppendPath(nil, 0), Salt: served.Exchange.TextSalt, Metadata: audit.Blind(nonce, transcript.Hashes().Metadata),
+	}
+	receipt.Release.MaskIndex(claim.Mask)
+	signed(&receipt.Release)
+
+	choices := audit.Choices{Begins: 100, Waits: 30, OnTime: 5000, Stalls: 20, Errors: 3, SteeringBits: 21100, OwnBits: 18}
+	head := signed(&audit.Head{Lane: lane, Size: index + 1, Root: fixed("root"), Counters: audit.Counters{Choices: choices}})
+	// The choices are the last of a head's body, before the signer and the signature.
+	invalid, end := bytes.Clone(head), len(head)-len("\x05tap-0")-64
+	clear(invalid[end-7*8 : end])
+	e.vectors["schedule"] = object{
+		"accord_toml": "version = 2\n" + string(must(toml.Marshal(a.Terms))), "accord_id": a.ID(), "claim": hex.EncodeToString(signed(claim)),
+		"exchange": exchange, "releases": releases, "record": hex.EncodeToString(record.Append(nil)), "index": index, "receipt": string(receipt.Append(nil)),
+		"head": hex.EncodeToString(head), "bits": math.Round(1000*terms.Policy.Schedule.Bits(choices)) / 1000, "invalid_head": hex.EncodeToString(invalid),
+	}
+}
