@@ -22,7 +22,7 @@ func TestAServerThatTellsItsStatusButHasHungLeavesService(t *testing.T) {
 		}
 	})
 	m := declared(VLLM)
-	if err := s.addKnownAnswer(t.Context(), m, plainPrompts[0]); err != nil {
+	if err := s.addKnownAnswer(t.Context(), m, audit.KnownAnswer{Prompt: plainPrompts[0]}); err != nil {
 		t.Fatal(err)
 	}
 	pool := NewPool(t.Context(), PoolConfig{

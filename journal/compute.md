@@ -1,0 +1,93 @@
+# Accounting for compute
+
+**The problem.** A reviewer's operator trained a model in the background, served only honest answers, and stayed green. A tap cannot see a job that sends nothing out.
+But it can see that the accelerators had no time for one, if all their time is filled with work that can be checked. This entry is about the protocol: what earns credit, and how credit is
+recorded, drawn and verified. [formats.md](../docs/formats.md#credit-and-idle-work) has the bytes.
+
+## How idle work is committed
+
+We weighed three designs on paper, and built the last.
+
+| Design | What it needs | Why not |
+|---|---|---|
+| Messages and records of its own | A second path through retention, the relay, the deadlines and the checkers | Everything that keeps an honest operator from being accused would be written twice, and part of it in the tap |
+| One exchange for each unit | Almost nothing | A record for each unit: 170,000 a second for 12,000 accelerators, which is four times the reference load's answers. Longer units would cost the checkers as much more |
+| **One exchange, a seed, for up to 1,024 units** | A way to draw one unit of an exchange | |
+
+The results of a seed travel as its piece's *metadata*, and its text is empty. That one choice did most of the work. A piece without text has size 0, so a seed adds nothing to the totals of
+requests and bytes. It therefore cannot dilute the samples of answers, use up the volume, or count as traffic, and no code had to be told so. The vaults needed to learn that such a piece is worth keeping, and a code for its finish reason.
+The relay needed one comparison changed. The tap gained one file of 80 lines.
+
+Each unit has a fixed place in the results, with zeros if it was not done. A list of numbered results would have needed a rule against claiming a number twice. A count of units done in order would have let one
+busy accelerator hold up everybody else's results.
+
+Credit is in exchange records, and not in frames' leaves, so a sample by credit is opened just as a sample by request is. The price is that work earns only when its exchange ends.
+An answer that is cut short earns nothing, and work can be held back over a seal: for the seed's expiry if it is idle, and for `max_age` if it is served.
+
+Credit is counted in accelerator-microseconds. Multiply-adds would be the natural unit, but 12,000 accelerators do 2⁶⁴ of them in under two seconds.
+Every record grew from 99 to 115 bytes, under every accord, because the lanes' files rely on records of one size.
+
+### 12,000 accelerators
+
+`go test ./test/link -run TwelveThousand -v` plays a gateway with 12,000 idle accelerators of 10¹⁵ multiply-adds a second, all behind one link, against a real tap and three real replicas in one process.
+A unit takes 70 ms. The results are made up, and there are no vaults or checkers, so the last three rows are arithmetic. The machine had 32 cores, and was busy.
+
+| | Idle work of 12,000 accelerators | The reference load's answers |
+|---|---|---|
+| Units, or answers | 170,000 a second | 40,000 a second |
+| Records | 188 a second; the tap took ten seconds' worth in 0.6 s | 40,000 a second, and the frames |
+| Results for the vaults to keep | 9.8 GB an hour, before the erasure code | |
+| Openings for 3,000 samples | at most 49 MB | |
+| Replays for each checker | 211 s of one accelerator at its peak, whatever the number of accelerators | |
+
+A frame ends at most eight seeds, so it costs at most nine records for idle work. A gateway that returns seeds early, as one with few accelerators must, makes more frames and no more records in each.
+Units of that size need an accelerator at each checker, as the models do. A processor would take hours over one.
+
+## How served work is credited
+
+An operator is free to be its own client. If an answer could come from a cache, it could fill its record with answers that cost nothing, and train. We built two rules against that.
+
+- **A nonce in the arithmetic.** The engine works a random value from the tap into its state before it reads the prompt. No state ever recurs, so every token earns, the prompt's too.
+  The tap computes the credit from the token counts, which were already replayed.
+- **Credit after surprisal.** The engine is left alone, and only its sampling depends on the tap. A token earns once the tokens before it have had so many bits of surprisal.
+  A tap cannot know that, so the engine claims a number and the replay checks it. The prompt never earns.
+
+The second is in [experiments/surprisal](../experiments/surprisal). It was built as far as the claim and its verification, in one process, and never put into a tap.
+`go run ./surprisal` there prints these tables. They are seeded, and do not depend on the machine.
+
+The share of its arithmetic for which an honest operator gets credit, on 2,000 reference requests. The transformer's row has the same answers, priced so that a token of the prompt costs as much as a generated one.
+
+| | Nonce | After 0 bits | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|
+| `nano`, temperature 1 | **99.06%** | 98.43% | 97.60% | 97.05% | 95.96% | 93.71% |
+| `nano`, temperature 0.7 | **99.06%** | 98.43% | 97.52% | 96.89% | 95.64% | 93.02% |
+| `nano`, temperature 0.2 | **99.06%** | 98.43% | 96.01% | 93.93% | 89.63% | 80.75% |
+| A transformer, temperature 1 | **99.89%** | 15.12% | 14.99% | 14.91% | 14.74% | 14.40% |
+
+The share of its credit that a cheat gets for nothing, if it sends itself one prompt and has cached the states of 2,000 answers:
+
+| Temperature | Nonce | After 0 bits | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|
+| 0.001 | 0 | 99.96% | 60.26% | 0.00% | earns nothing | earns nothing |
+| 0.02 | 0 | 32.16% | 12.47% | 0.19% | 0.00% | 0.00% |
+| 0.2 | 0 | 3.00% | 1.08% | 0.01% | 0.00% | 0.00% |
+| 1 | 0 | 1.01% | 0.21% | 0.00% | 0.00% | 0.00% |
+
+Under either rule, none of 2,000 tries earned by giving one answer to two requests, or by sending an old seed as the client's own. Nor did idle work from an old seed, or one unit handed in as two.
+
+**We kept the nonce.** Sixteen bits are enough against this small cache, but a cache of a billion answers needs more than 30. At 32 bits an honest operator at full load already has 4% unexplained, and with a real model 85%,
+since most of its arithmetic is in reading prompts. Our adapter also folds seeds to 31 bits, so more surprisal than that would be an illusion.
+
+We had expected the choice to turn on which engines each rule suits, since the nonce seemed to need an engine of our own. It does not: the adapter puts it at the start of the system message.
+What the nonce does cost:
+
+- **Prefix caches.** An operator must read every prompt whole. In the reference load, shared system prompts are at most a tenth of the prompts' tokens. Long conversations would lose far more, and we have not measured that.
+- **It changes the answer.** So a request with a seed, or with a temperature of 0, gets no nonce and earns nothing. An operator with much such traffic has a larger shortfall, and any client can cause that.
+- **An outside model sees it**, as one line. Whatever the chat template puts before the system message can still be cached, so `prompt_work` is safe only if the tools come after it.
+
+The 0.94% that the nonce loses on `nano` is rounding. An exact credit in a public record would give away both token counts, so it is rounded down to four tokens.
+Rounding at random to a coarser step would have hidden more and lost nothing on average, but could then state more work than was done.
+
+## What we got wrong
+
+At first the known answers all had seeds, so none had a nonce. A replayer that ignored the nonce would have passed them, and then accused an honest operator of every answer. A profile that earns must now have a *salted* known answer.
