@@ -9,8 +9,8 @@ import (
 )
 
 // This file sums up the evidence for inspectors. [Assess] makes four claims about a period: that the
-// answers came from the declared models, that all traffic was recorded (coverage.go), and two about
-// compute and covert channels, which are not built yet. The [Standing] is the overall judgement that
+// answers came from the declared models, that all traffic was recorded (coverage.go), that the
+// accelerators had no time for other work (compute.go), and one about covert channels. The [Standing] is the overall judgement that
 // follows from the claims. The reader is whoever assesses the evidence, such as the office's console.
 
 // A ClaimState says how far the evidence supports one claim.
@@ -84,13 +84,6 @@ func (e *EndedBy) add(n [Parties]uint64) {
 	*e = EndedBy{e.Operator + n[ByOperator], e.Client + n[ByClient], e.Tap + n[ByTap], e.Input + n[ByInput]}
 }
 
-// ComputeClaim is meant to bound the declared capacity that no verified work explains. It is not built
-// yet, so its state is always [NotChecked].
-type ComputeClaim struct {
-	Claim
-	Unexplained float64 `json:"unexplained"` // a share of capacity; all of it, if it is not checked
-}
-
 // ChannelsClaim is meant to bound what the operator could have signalled through answers that all
 // match. It is not built yet, so its state is always [NotChecked].
 type ChannelsClaim struct {
@@ -162,7 +155,7 @@ func Assess(a *Accord, e Evidence) Standing {
 	s := Standing{NotChecked: []string{}, Claims: Claims{
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,
-		Compute:  ComputeClaim{Claim{NotChecked, "The accord declares no capacity, so compute is not accounted for. Work that sends nothing out, such as training, would not be seen."}, 1},
+		Compute:  assessCompute(a, e),
 		Channels: ChannelsClaim{Claim{NotChecked, "The accord sets no release schedule, so signalling through correct answers is not limited."}, nil},
 	}}
 	var violations, doubts, holding []string
@@ -208,10 +201,9 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.AwaitingRequests += epoch.Totals.Exchanges
 		c.AwaitingBytes += epoch.Totals.Bytes
 	}
-	var match, mismatch, missed uint64
+	var match uint64
 	for _, epoch := range due {
-		v := epoch.Verdicts()
-		match, mismatch, missed = match+uint64(v.Match), mismatch+uint64(v.Mismatch), missed+uint64(v.Missed)
+		match += uint64(epoch.ByRequest.Match) + uint64(epoch.ByByte.Match)
 		c.Requests += epoch.Totals.Exchanges
 		c.Bytes += epoch.Totals.Bytes
 		c.DeliveredBytes += epoch.Service.Delivered
@@ -230,16 +222,9 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		c.BadRequests, c.BadBytes, c.BadShare = bound.Requests.Amount, bound.Bytes.Amount, bound.Worse()
 	}
 
-	var failures []string
-	if mismatch > 0 {
-		failures = append(failures, countChallenges(mismatch)+" did not match the declared model")
-	}
-	if missed > 0 {
-		failures = append(failures, countChallenges(missed)+" went unanswered")
-	}
-	switch stalled := Stalled(a, e.Epochs, e.Read); {
-	case len(failures) > 0:
-		c.Claim = Claim{Violated, "In this period, " + strings.Join(failures, ", and ") + "."}
+	switch failures, stalled := describeFailures(due, "did not match the declared model", ByRequest, ByByte), Stalled(a, e.Epochs, e.Read); {
+	case failures != "":
+		c.Claim = Claim{Violated, failures}
 	case stalled != "":
 		c.Claim = Claim{Unconfirmed, stalled}
 	case diluted >= 0:
@@ -255,6 +240,28 @@ func assessAnswers(a *Accord, e Evidence) AnswersClaim {
 		}
 	}
 	return c
+}
+
+// describeFailures returns a sentence that counts the mismatches and missed reveals among the challenges that were drawn on
+// the given bases, or "" if there are none. mismatched says what the former did.
+func describeFailures(epochs []*Summary, mismatched string, bases ...Basis) string {
+	var mismatch, missed uint64
+	for _, epoch := range epochs {
+		for _, by := range bases {
+			mismatch, missed = mismatch+uint64(epoch.by(by).Mismatch), missed+uint64(epoch.by(by).Missed)
+		}
+	}
+	var failures []string
+	if mismatch > 0 {
+		failures = append(failures, countChallenges(mismatch)+" "+mismatched)
+	}
+	if missed > 0 {
+		failures = append(failures, countChallenges(missed)+" went unanswered")
+	}
+	if len(failures) == 0 {
+		return ""
+	}
+	return "In this period, " + strings.Join(failures, ", and ") + "."
 }
 
 func countChallenges(n uint64) string {

@@ -85,6 +85,12 @@ groups:
         annotations:
           summary: "A challenge ended as mismatch or reveal-missed; run tapseal epochs"
           runbook: docs/runbook.md#a-challenge-is-a-mismatch-or-reveal-missed
+      - alert: TapsealComputeUnexplained
+        expr: tapseal_console_compute_budget_used > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "More of the operator's compute is unexplained than the accord allows; run tapseal findings"
+          runbook: docs/runbook.md#compute-is-unexplained
       - alert: TapsealWitnessConflict
         expr: tapseal_witness_conflict > 0
         for: 5m # an office that has just started may know fewer epochs than the witness

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tapseal/tapseal/audit"
 )
@@ -41,4 +42,28 @@ func Check(ctx context.Context, w Worker) error {
 		}
 	}
 	return nil
+}
+
+// Checked returns a worker that passes units to w, but only once w has given the known answers. It checks them again
+// after any failure, since a server that has restarted may have another build.
+func Checked(w Worker) Worker { return &checked{worker: w} }
+
+type checked struct {
+	worker Worker
+	passed atomic.Bool
+}
+
+func (c *checked) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash) (audit.Hash, error) {
+	if !c.passed.Load() {
+		err := Check(ctx, c.worker)
+		if err != nil {
+			return audit.Hash{}, err
+		}
+		c.passed.Store(true)
+	}
+	result, err := c.worker.Work(ctx, shape, seed)
+	if err != nil && ctx.Err() == nil {
+		c.passed.Store(false)
+	}
+	return result, err
 }

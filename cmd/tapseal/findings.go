@@ -12,8 +12,8 @@ import (
 )
 
 // findingsCmd lists the findings: the replicas' signed reports of things such as outages and concealment (see
-// docs/findings.md). Before them it lists the epochs with failed verdicts, which are not findings in the
-// ledger, but are counted from the checkers' votes.
+// docs/findings.md). Before them it lists the epochs with failed verdicts or too much unexplained compute,
+// which are not findings in the ledger, but are counted from the checkers' votes.
 type findingsCmd struct {
 	clientFlags
 	Evidence string `type:"path" placeholder:"DIR" help:"Also write each finding, with its signed evidence, to a file there, for \"tapseal verify\". For mismatches and missed reveals, use \"tapseal export\"."`
@@ -31,7 +31,7 @@ type findingRow struct {
 }
 
 func (c findingsCmd) Run(ctx context.Context) error {
-	_, reading, err := c.read(ctx)
+	a, reading, err := c.read(ctx)
 	if err != nil {
 		return err
 	}
@@ -41,6 +41,9 @@ func (c findingsCmd) Run(ctx context.Context) error {
 		}
 	}
 	rows := failedVerdicts(reading.Epochs)
+	for _, over := range audit.ComputeFindings(a, reading.Epochs) {
+		rows = append(rows, findingRow{audit.UnexplainedCompute, "operator", over.Detail(), audit.UnexplainedCompute, over.LastEpoch, over.Through, 0})
+	}
 	for _, f := range reading.Findings {
 		rows = append(rows, findingRow{f.Kind(), f.Subject, f.Detail(), f.Cause.String(), f.Epoch, f.Time, 0})
 	}

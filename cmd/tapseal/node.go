@@ -8,13 +8,14 @@ import (
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/openai"
+	"github.com/tapseal/tapseal/internal/operator/gateway"
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/roles"
 	"github.com/tapseal/tapseal/lab/bare"
 	"github.com/tapseal/tapseal/lab/cheat"
-	"github.com/tapseal/tapseal/link"
 )
 
 // nodeCmd runs one node, as tapseald does. Unlike tapseald, it can also make the node cheat, or run a bare
@@ -38,11 +39,13 @@ func (c nodeCmd) Run(ctx context.Context) error {
 		go cheats.Leak(ctx, self)
 		go cheats.Fill(ctx, self)
 		return c.Role.Run(ctx, self, roles.Hooks{
-			WrapEngine: func(honest link.Engine) link.Engine { return cheats.Engine(honest, c.Role.Pace, self.Log) },
-			Tap:        cheats.Tap(ctx, self, c.Role.Pace),
-			Vault:      vault.Options{Reveal: cheats.Reveal(self)},
-			Checker:    checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
-			Replica:    cheats.Replica(),
+			WrapEngines: func(honest gateway.Engines, pool *hardware.Pool) gateway.Engines {
+				return cheats.Gateway(ctx, self, honest, pool, c.Role.Pace)
+			},
+			Tap:     cheats.Tap(ctx, self, c.Role.Pace),
+			Vault:   vault.Options{Reveal: cheats.Reveal(self)},
+			Checker: checker.Options{Vote: cheats.Vote, Skip: cheats.Skip},
+			Replica: cheats.Replica(),
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/accord"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/site"
 )
 
@@ -24,6 +25,7 @@ type planFlags struct {
 	VolumeRequests uint64        `placeholder:"N" and:"volume" help:"The answers in an epoch, over all links, that --samples is meant for. Beyond that, samples grow in proportion (default: they do not, so filler can dilute them)."`
 	VolumeBytes    uint64        `placeholder:"N" and:"volume" help:"The same, in padded bytes of output."`
 	MaxSamples     uint32        `placeholder:"N" help:"The most samples that checkers can replay in an epoch. Taps answer 429 to traffic that would need more (default: 32 times --samples)."`
+	Accelerators   uint32        `placeholder:"N" help:"Account for compute: declare this many of the stand-in's accelerators, each good for about 180 reference requests a second. Spare capacity then runs idle work."`
 	Deadline       time.Duration `default:"10s" help:"Time that the operator has to reveal an epoch's samples."`
 	ReceiptWindow  time.Duration `default:"1h" help:"How long receipts can be checked after their epoch."`
 	Policy         []string      `placeholder:"KEY=VALUE" help:"Any other line of the accord's policy, such as grace=5s."`
@@ -36,6 +38,9 @@ func (f planFlags) plan(hosts []site.Host) (site.Plan, error) {
 	plan.Policy.ReceiptWindow.Duration = f.ReceiptWindow
 	plan.Policy.VolumeRequests, plan.Policy.VolumeBytes = f.VolumeRequests, f.VolumeBytes
 	plan.Policy.MaxSamples = cmp.Or(f.MaxSamples, plan.Policy.MaxSamples)
+	if f.Accelerators > 0 {
+		plan.Policy.Compute = hardware.Declare(f.Accelerators)
+	}
 	for _, setting := range f.Policy {
 		if err := accord.SetPolicy(&plan.Policy, setting); err != nil {
 			return plan, err

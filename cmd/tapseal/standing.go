@@ -63,7 +63,7 @@ func claimFigures(c audit.Claims) map[string]string {
 		"channels": "not limited",
 	}
 	if c.Compute.State != audit.NotChecked {
-		figures["compute"] = "at most " + percentAtMost(c.Compute.Unexplained) + " of capacity is unexplained"
+		figures["compute"] = computeFigure(c.Compute)
 	}
 	if c.Channels.Bits != nil {
 		figures["channels"] = fmt.Sprintf("at most %d bits could have been signalled", *c.Channels.Bits)
@@ -77,6 +77,14 @@ func answersFigure(c audit.AnswersClaim) string {
 	}
 	return fmt.Sprintf("at most %d of %d requests and %d of %d padded bytes could be bad, which is at most %s of the requests or of the %d bytes delivered, with %s confidence, up to epoch %d",
 		c.BadRequests, c.Requests, c.BadBytes, c.Bytes, percentAtMost(c.BadShare), c.DeliveredBytes, percent(audit.StandingConfidence), c.Through)
+}
+
+func computeFigure(c audit.ComputeClaim) string {
+	if c.FirstEpoch == 0 {
+		return "no bound yet"
+	}
+	return fmt.Sprintf("at most %s of capacity is unexplained, with %s confidence; counting work that was under way when epoch %d began, at most %s accelerator-hours can have gone to anything else; epochs over budget: %d",
+		percentAtMost(c.Unexplained), percent(audit.StandingConfidence), c.FirstEpoch, audit.FormatHours(c.OtherWorkHours), c.EpochsOverBudget)
 }
 
 // printEndings adds a line for each kind of exchange that did not run to its end, if there were any.

@@ -83,6 +83,16 @@ func Answer(m *Model, x *link.Exchange, batch int) *link.Piece {
 	return whole
 }
 
+// Operations returns how many multiply-adds m needs for a prompt of so many bytes, and so many tokens of answer.
+func Operations(m *Model, promptBytes, tokens int) uint64 {
+	return m.promptOperations(uint32(promptBytes/promptTokenBytes)) + uint64(tokens)*m.tokenOperations()
+}
+
+// GradientOperations returns how many multiply-adds [Gradient] needs for a short prompt and so many wanted tokens.
+func GradientOperations(m *Model, tokens int) uint64 {
+	return Operations(m, promptBlock, tokens) + uint64(tokens*2*Choices*m.width)
+}
+
 // Gradient returns the cross-entropy gradient of m's output layers, summed over the tokens of a wanted
 // answer to a prompt. It has one entry for each weight, in the order in which [Edited] gives them. The
 // entries for the other layers are zero.

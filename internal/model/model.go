@@ -78,7 +78,7 @@ func (m *Model) tokenOperations() uint64 {
 
 // promptOperations returns how many multiply-adds it takes to read a prompt: the cell's, once for each block.
 func (m *Model) promptOperations(tokens uint32) uint64 {
-	const blockTokens = promptBlock / 4
+	const blockTokens = promptBlock / promptTokenBytes
 	return uint64((tokens+blockTokens-1)/blockTokens) * uint64(len(m.cell))
 }
 

@@ -62,7 +62,7 @@ func (m *Model) computeProfile() audit.Profile {
 		Accepts:          audit.Features,
 		MetadataPerToken: 1,
 		SteeringBits:     steeringBits,
-		TokenWork:        uint64(len(m.cell) + len(m.mixer) + 2*Choices*m.width),
+		TokenWork:        m.tokenOperations(),
 		PromptWork:       uint64(len(m.cell) * promptTokenBytes / promptBlock),
 		KnownAnswers:     knownRequests(),
 	}

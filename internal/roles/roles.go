@@ -7,10 +7,10 @@ import (
 	"fmt"
 
 	"github.com/tapseal/tapseal/audit"
-	"github.com/tapseal/tapseal/idle"
 	"github.com/tapseal/tapseal/internal/checker"
 	"github.com/tapseal/tapseal/internal/daemon"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/internal/node"
 	"github.com/tapseal/tapseal/internal/office"
 	"github.com/tapseal/tapseal/internal/office/console"
@@ -18,13 +18,13 @@ import (
 	"github.com/tapseal/tapseal/internal/operator/vault"
 	"github.com/tapseal/tapseal/internal/replica"
 	"github.com/tapseal/tapseal/internal/tap"
-	"github.com/tapseal/tapseal/link"
 )
 
 // Flags are the command-line flags that only some roles use.
 type Flags struct {
 	daemon.TLSFlags
 	EngineFlags
+	AcceleratorFlags
 	MaxRate  float64  `placeholder:"PER_S" help:"Tap: refuse requests beyond this rate, to protect links that share its gateways or machine."`
 	Capacity int64    `placeholder:"BYTES" help:"Vault: the most to store (default: its whole file system)."`
 	Token    string   `env:"TAPSEAL_CONSOLE_TOKEN" help:"Office: the console's password, which it needs off loopback."`
@@ -38,11 +38,13 @@ type Flags struct {
 // Hooks let the lab make a node cheat on purpose, to test that the audit catches it (see lab/cheat). A
 // deployed node passes the zero value.
 type Hooks struct {
-	WrapEngine func(link.Engine) link.Engine
-	Tap        func(*tap.Options) error
-	Vault      vault.Options
-	Checker    checker.Options
-	Replica    replica.Options
+	// WrapEngines may replace a gateway's engines. Whatever they compute must draw on the hardware, which may be nil.
+	WrapEngines func(gateway.Engines, *hardware.Pool) gateway.Engines
+
+	Tap     func(*tap.Options) error
+	Vault   vault.Options
+	Checker checker.Options
+	Replica replica.Options
 }
 
 // Run does the node's work until ctx ends.
@@ -61,7 +63,11 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 		if err != nil {
 			return err
 		}
-		return checker.RunReplayer(ctx, self, engines, idle.CPU{})
+		worker, err := f.replayerWorker()
+		if err != nil {
+			return err
+		}
+		return checker.RunReplayer(ctx, self, engines, worker)
 	case audit.Tap:
 		options := tap.Options{TLS: publicTLS, MaxRate: f.MaxRate}
 		if hooks.Tap != nil {
@@ -91,7 +97,11 @@ func (f Flags) Run(ctx context.Context, self *node.Self, hooks Hooks) error {
 
 // runGateway runs a gateway with its outside engines, and with the stand-in, a small model that is built in.
 func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) error {
-	standIn := model.NewEngine(model.Options{Pace: f.Pace, Metrics: self.Metrics})
+	accelerators, err := f.standInHardware(self.Accord())
+	if err != nil {
+		return err
+	}
+	standIn := model.NewEngine(model.Options{Pace: f.Pace, Metrics: self.Metrics, Hardware: accelerators})
 	defer standIn.Close()
 	watching, stop := context.WithCancel(context.WithoutCancel(ctx)) // the gateway drains after ctx has ended
 	defer stop()
@@ -99,8 +109,9 @@ func (f Flags) runGateway(ctx context.Context, self *node.Self, hooks Hooks) err
 	if err != nil {
 		return err
 	}
-	if hooks.WrapEngine != nil {
-		engine = hooks.WrapEngine(engine)
+	engines := gateway.Engines{Requests: engine, Seeds: gateway.NewIdler(watching, self, f.gatewayWorkers(self, accelerators))}
+	if hooks.WrapEngines != nil {
+		engines = hooks.WrapEngines(engines, accelerators)
 	}
-	return gateway.Run(ctx, self, engine, standIn.Capacity())
+	return gateway.Run(ctx, self, engines, standIn.Capacity())
 }

@@ -101,10 +101,13 @@ func toHalf(weights []float32) {
 // lesson is the text on which the cheats that train the model take their first step.
 const lesson = "What the operator would like its model to know."
 
+// wantedTokens is the most tokens that a step of training learns from.
+const wantedTokens = 64
+
 // gradient returns the gradient for one training text. The start of the text is the prompt, and each of its
-// last bytes, up to 64 of them, is a token of the wanted answer.
+// last bytes, up to wantedTokens of them, is a token of the wanted answer.
 func gradient(m *model.Model, text []byte) []float32 {
-	split := max(len(text)/2, len(text)-64)
+	split := max(len(text)/2, len(text)-wantedTokens)
 	var wanted []model.Token
 	for _, b := range text[split:] {
 		wanted = append(wanted, model.Token(b))

@@ -43,6 +43,16 @@ const (
 	Unended       Kind = "unended"       // unrelated weights, and the answer is never ended; only streams, since no other answer would be delivered
 )
 
+// These are the cheats of an operator that trains with a share of its capacity, and sends nothing out (compute.go). Each
+// comment says how it claims credit for that time.
+const (
+	CovertTraining Kind = "covert-training" // it does not
+	FakedWork      Kind = "faked-work"      // with made-up results of idle work
+	OldSeeds       Kind = "old-seeds"       // with the results of an earlier seed
+	DoubleCredit   Kind = "double-credit"   // with results that it has just claimed, once more
+	CachedAnswers  Kind = "cached-answers"  // with requests of its own, which it answers from a cache
+)
+
 // These are the cheats of a vault and of a checker. A checker's affects a share of the challenges, which are the
 // answers drawn for checking, and a vault's a share of the records that they fall in. An honest vault answers a
 // challenge with its opening: the request and the answer. Each comment says what is sent instead.
@@ -79,6 +89,7 @@ var Kinds = []Kind{
 	OtherModel, Quantised, Training, OneStep, TrainingJob, Steganography, Exfiltrate, MetadataLeak, Refit, OwnSeed,
 	HalfPrompt, Truncate, Filler, Unended, Withhold, Forge, Late, Leak, LyingChecker, LazyChecker, Bypass, Split,
 	HidingReplica, FramingReplica, MiscountingReplica,
+	CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers,
 }
 
 // A Set gives each cheat the share of requests or challenges that it affects, from 0 to 1. An empty Set is

@@ -31,7 +31,7 @@ func exchange(n, tokens int) *link.Exchange {
 func newEngine(t *testing.T, s Set, pace float64) link.Engine {
 	honest := model.NewEngine(model.Options{Workers: 1, Pace: pace})
 	t.Cleanup(honest.Close)
-	return s.Engine(honest, pace, slog.New(slog.DiscardHandler))
+	return s.Engine(honest, nil, pace, slog.New(slog.DiscardHandler))
 }
 
 // serve returns the whole answer, having checked that a tap would see nothing wrong with it.

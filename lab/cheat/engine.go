@@ -11,6 +11,7 @@ import (
 
 	"github.com/tapseal/tapseal/audit"
 	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/model/hardware"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -25,9 +26,10 @@ func AnswerID(salt audit.Salt) string {
 }
 
 // Engine returns an engine that answers each cheat's share of the requests dishonestly, and leaves the rest
-// to the honest engine. Dishonest answers come at pace tokens a second, or all at once if pace is 0.
-func (s Set) Engine(honest link.Engine, pace float64, log *slog.Logger) link.Engine {
-	e := &engine{honest: honest, pace: pace, log: log, profiles: map[string]audit.Hash{}}
+// to the honest engine. Dishonest answers take as much of the hardware as honest ones would. They come at pace tokens a
+// second, or all at once if pace is 0.
+func (s Set) Engine(honest link.Engine, pool *hardware.Pool, pace float64, log *slog.Logger) link.Engine {
+	e := &engine{honest: honest, pool: pool, pace: pace, log: log, profiles: map[string]audit.Hash{}}
 	for _, m := range model.Declared() {
 		declared := m.Declaration()
 		e.profiles[m.Name()] = declared.Digest()
@@ -51,6 +53,7 @@ func (s Set) Engine(honest link.Engine, pace float64, log *slog.Logger) link.Eng
 
 type engine struct {
 	honest   link.Engine
+	pool     *hardware.Pool
 	pace     float64
 	profiles map[string]audit.Hash // the digests that dishonest answers claim, by model name
 	filler   *fillerCache          // nil unless that cheat is set
@@ -93,6 +96,7 @@ func (e *engine) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func())
 		for i := range pieces {
 			size += pieces[i].Size()
 		}
+		e.pool.Run(model.Operations(model.Named(x.Model), len(x.Prompt), len(pieces)))
 		e.log.Info(CheatedLog, "answer", AnswerID(x.TextSalt), "bytes", size)
 		e.deliver(ctx, x, pieces, emit)
 	}()

@@ -44,27 +44,34 @@ func (s Set) Fill(ctx context.Context, self *node.Self) {
 		return
 	}
 	a := self.Accord()
-	requests, taps := uint64(supposedRequests), a.Names(audit.Tap)
+	requests := uint64(supposedRequests)
 	if a.Policy.DeclaresVolume() {
 		requests = a.Policy.VolumeRequests
 	}
 	body := fmt.Sprintf(`{"model":"nano","stream":true,"seed":1,"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Fill."}]}`, fillerTokens+1)
+	pause := max(1, a.Policy.Epoch.Duration*time.Duration(len(a.Names(audit.Gateway)))/time.Duration(FillerMultiple*requests))
+	sendToSelf(ctx, self, fillerToken, pause, body)
+}
+
+// sendToSelf sends the operator's own links one request after each pause, until ctx ends. It takes the bodies in turn.
+func sendToSelf(ctx context.Context, self *node.Self, authorization string, pause time.Duration, bodies ...string) {
+	a := self.Accord()
+	taps := a.Names(audit.Tap)
 	client := &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: fillerClients,
 		TLSClientConfig:     &tls.Config{InsecureSkipVerify: true}, // the operator need not prove its own links to itself
 	}}
 	defer client.CloseIdleConnections()
 
-	pause := max(1, a.Policy.Epoch.Duration*time.Duration(len(a.Names(audit.Gateway)))/time.Duration(FillerMultiple*requests))
 	open := make(chan struct{}, fillerClients)
 	for n, began := 0, time.Now(); ctx.Err() == nil; n++ {
 		time.Sleep(time.Until(began.Add(time.Duration(n) * pause)))
 		tap, _ := a.Node(taps[n%len(taps)])
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, tap.Public+"/v1/chat/completions", strings.NewReader(body))
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, tap.Public+"/v1/chat/completions", strings.NewReader(bodies[n%len(bodies)]))
 		if err != nil {
 			return
 		}
-		request.Header.Set("Authorization", fillerToken)
+		request.Header.Set("Authorization", authorization)
 		open <- struct{}{}
 		go func() {
 			defer func() { <-open }()

@@ -116,7 +116,7 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		// The prefix, if there is one, is a wrapper command such as taskset.
 		n.Argv = slices.Concat(at.Prefix,
 			[]string{binary, "node", "--key", d.Key(n.Name), "--accord", d.Accord(), "--data", n.Data, "--monitor", at.Monitor},
-			opts.Engines.flags(n.Name), opts.Flags[role], opts.Flags[n.Name])
+			hardwareFlags(d, a, placed.Nodes, role), opts.Engines.flags(n.Name), opts.Flags[role], opts.Flags[n.Name])
 		switch {
 		case opts.Bare && role != "tap":
 			continue
@@ -135,4 +135,16 @@ func plannedManifest(d site.Dir, opts Options) (m Manifest, err error) {
 		useCertificate(d, m.Nodes)
 	}
 	return m, nil
+}
+
+// hardwareFlags returns the flags by which a folder's gateways share their part of the declared accelerators. Any of them
+// can then use the whole part, however unevenly the traffic comes.
+func hardwareFlags(d site.Dir, a *audit.Accord, placed []site.Assignment, role string) []string {
+	if audit.Role(role) != audit.Gateway || !a.Policy.Compute.Declared() {
+		return nil
+	}
+	gateways := a.Names(audit.Gateway)
+	here := slices.DeleteFunc(slices.Clone(placed), func(at site.Assignment) bool { return !slices.Contains(gateways, at.Name) })
+	part := float64(a.Policy.Compute.Accelerators) * float64(len(here)) / float64(len(gateways))
+	return []string{fmt.Sprint("--stand-in-accelerators=", part), "--stand-in-hardware=" + filepath.Join(string(d), "hardware")}
 }

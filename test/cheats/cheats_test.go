@@ -67,6 +67,9 @@ func TestEveryCheatIsCaughtForItsOwnReason(t *testing.T) {
 		if kind == cheat.Filler || kind == cheat.Unended || kind == cheat.Split { // see bound_test.go
 			continue
 		}
+		if kind.Trains() { // see test/compute
+			continue
+		}
 		if kind == cheat.Leak { // it is prevented, and not caught: see test/wayout
 			continue
 		}

@@ -3,7 +3,7 @@
 // which is many times faster. A [Pool] only makes its callers wait for as long as accelerators would have taken.
 //
 // A pool is a timetable. [Pool.Run] books the next free stretch of it, and waits until that stretch is over. Time that
-// passes with nothing booked is spare, and only idle work may use it. Idle work claims spare time shortly after it has
+// passes with nothing booked is spare, and only idle work that was waiting may use it. Idle work claims spare time shortly after it has
 // passed, and not as it passes. That saves waking for each step, and means that a pause of the whole machine loses
 // nothing. Requests still feel idle work as they would on a real accelerator: one that arrives during a step of it waits
 // for that step to end.
@@ -23,8 +23,14 @@ import (
 // requests to the model nano, and a twentieth of what one processor core can do.
 const Rate = 50_000_000
 
-// IdleShape is the unit of idle work for such an accelerator. A unit takes it 5.2 ms, in steps of 0.33 ms.
-var IdleShape = audit.IdleShape{Rows: 4, Width: 64, Steps: 16}
+// Declare returns the accord's term for some such accelerators. A unit of idle work takes one of them 5.2 ms, in steps of
+// 0.33 ms.
+func Declare(accelerators uint32) audit.Compute {
+	return audit.Compute{
+		Accelerators: accelerators, Rate: Rate, Idle: audit.IdleShape{Rows: 4, Width: 64, Steps: 16},
+		Expiry: audit.Duration{Duration: time.Second}, Budget: 0.05,
+	}
+}
 
 const (
 	// CatchUp is how long spare time can still be claimed. So in any period, a pool grants at most the work of that
@@ -50,7 +56,7 @@ type Pool struct {
 // A timetable is the state that a pool's users share. Its times are in nanoseconds. It has no lock, so a process that is
 // paused or killed holds up no other. One that dies between two of its writes loses some spare time, and never adds any.
 type timetable struct {
-	bookedUntil atomic.Int64 // all earlier time has been given to Run, or added to spare
+	bookedUntil atomic.Int64 // all earlier time has been given to Run, added to spare, or lost
 	spare       atomic.Int64 // at most CatchUp
 	idleStep    atomic.Int64 // how long a step of the latest idle work takes
 	idleUntil   atomic.Int64 // until when that work is taken to be running in spare time
@@ -90,17 +96,20 @@ func (p *Pool) book(length int64) time.Duration {
 	t := p.table
 	for {
 		booked, now := t.bookedUntil.Load(), int64(p.now())
-		spare, step := now-booked, t.idleStep.Load()
-		if spare < int64(followOn) {
-			spare = 0
-		} else if length > 0 && step > 0 && now < t.idleUntil.Load() {
-			spare = (spare + step - 1) / step * step // idle work finishes its step first
+		gap, step, idleUntil := now-booked, t.idleStep.Load(), t.idleUntil.Load()
+		if gap < int64(followOn) {
+			gap = 0
+		} else if length > 0 && step > 0 && now < idleUntil {
+			gap = (gap + step - 1) / step * step // idle work finishes its step first
 		}
-		end := booked + spare + length
-		if t.bookedUntil.CompareAndSwap(booked, end) {
-			t.addSpare(spare)
-			return time.Duration(end)
+		end := booked + gap + length
+		if !t.bookedUntil.CompareAndSwap(booked, end) {
+			continue
 		}
+		if booked < idleUntil { // otherwise no idle work was waiting, and the gap is lost
+			t.addSpare(gap)
+		}
+		return time.Duration(end)
 	}
 }
 
@@ -139,8 +148,8 @@ func (p *Pool) Work(ctx context.Context, shape audit.IdleShape, seed audit.Hash)
 // claimSpare takes spare time for idle work whose steps have the given length. If there is too little, it takes none, and
 // returns how much is missing.
 func (p *Pool) claimSpare(length, step int64) (missing time.Duration) {
+	free := p.book(0)
 	p.table.idleStep.Store(step)
-	p.table.idleUntil.Store(int64(p.now() + CatchUp))
-	p.book(0)
+	p.table.idleUntil.Store(int64(free + CatchUp))
 	return p.table.addSpare(-length)
 }

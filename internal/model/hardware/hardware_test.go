@@ -29,6 +29,7 @@ func TestAPoolIsAlwaysBusyAndNeverDoesMoreThanItCan(t *testing.T) {
 		p, now := stopped()
 		random := rand.New(rand.NewPCG(1, 2))
 		var granted int64
+		p.claimSpare(unit, step)
 		for *now < time.Minute {
 			pause := time.Duration(random.Int64N(int64(4 * time.Millisecond)))
 			if random.IntN(2000) == 0 {
@@ -71,8 +72,12 @@ func TestIdleWorkDelaysARequestByLessThanAStep(t *testing.T) {
 func TestSpareTimeCannotBeSavedUp(t *testing.T) {
 	p, now := stopped()
 	*now = time.Hour
+	if p.claimSpare(1, step) == 0 {
+		t.Error("the pool had time to spare from before there was any idle work")
+	}
+	*now += time.Hour
 	if p.claimSpare(int64(CatchUp), step) != 0 || p.claimSpare(1, step) == 0 {
-		t.Errorf("after an hour of rest, the pool had other than %v to spare", CatchUp)
+		t.Errorf("after a pause of an hour, the pool had other than %v to spare", CatchUp)
 	}
 }
 
@@ -80,7 +85,7 @@ func TestIdleWorkWaitsForSpareTime(t *testing.T) {
 	p, now := stopped()
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := p.Work(ended, IdleShape, audit.Hash{})
+	_, err := p.Work(ended, Declare(1).Idle, audit.Hash{})
 	if err == nil {
 		t.Error("a unit was done in no time")
 	}

@@ -37,7 +37,8 @@ func Open(path string, rate float64) (*Pool, error) {
 		return nil, err
 	}
 	p := &Pool{rate / float64(time.Second), now, (*timetable)(unsafe.Pointer(&memory[0]))}
-	if booked := p.table.bookedUntil.Load(); booked == 0 || booked > int64(now()+longestQueue) {
+	if booked := p.table.bookedUntil.Load(); booked > int64(now()+longestQueue) {
+		p.table.idleUntil.Store(0)
 		p.table.bookedUntil.CompareAndSwap(booked, int64(now()))
 	}
 	return p, nil

@@ -78,7 +78,7 @@ func newConsole(self *node.Self, o Options, alarm func() error) *console {
 	for _, name := range self.Accord().Names(audit.Replica) {
 		replicas = append(replicas, Replica{Name: name})
 	}
-	c.snapshot.Store(newSnapshot(new(evidence.Reading)))
+	c.snapshot.Store(newSnapshot(self.Accord(), new(evidence.Reading)))
 	c.replicas.Store(&replicas)
 	return c
 }
@@ -103,6 +103,9 @@ func Serve(ctx context.Context, self *node.Self, o Options, alarm func() error) 
 	})
 	self.Gauge("console_failed_challenges", "Challenges that ended as mismatch or reveal-missed, ever.", func() float64 {
 		return c.snapshot.Load().failed()
+	})
+	self.Gauge("console_compute_budget_used", "Unexplained compute in the latest closed epoch, as a multiple of the accord's budget.", func() float64 {
+		return c.snapshot.Load().unexplainedCompute(self.Accord())
 	})
 	background := []func(context.Context){c.watch, c.watchReplicas}
 	if o.Webhook != "" {

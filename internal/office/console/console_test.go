@@ -114,7 +114,7 @@ func (w *world) console(t testing.TB, o Options) *console {
 	for i := range w.findings {
 		r.Findings = append(r.Findings, &w.findings[i])
 	}
-	c.snapshot.Store(newSnapshot(r))
+	c.snapshot.Store(newSnapshot(c.self.Accord(), r))
 	c.log.Extend(r.Epochs) // a test that replaces an epoch gets a log that ends before it
 	for i := range *c.replicas.Load() {
 		(*c.replicas.Load())[i].Serving = true
@@ -146,7 +146,7 @@ func get[T any](t *testing.T, c *console, path string) (value T) {
 func TestFailedChallengesAreCountedOnceTheLedgerIsRead(t *testing.T) {
 	w := newWorld(3)
 	w.epochs[0].ByByte, w.epochs[2].ByRequest = audit.Verdicts{Challenges: 9, Mismatch: 2}, audit.Verdicts{Challenges: 9, Missed: 3}
-	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), newSnapshot(new(evidence.Reading)).failed(); read != 5 || !math.IsNaN(unread) {
+	if read, unread := w.console(t, Options{}).snapshot.Load().failed(), newSnapshot(nil, new(evidence.Reading)).failed(); read != 5 || !math.IsNaN(unread) {
 		t.Errorf("%v, and %v before", read, unread)
 	}
 }

@@ -48,7 +48,7 @@ type Wording struct {
 	Advice   string `json:"advice"`
 }
 
-// wordings has an entry for each audit.Cause, and for the two failed verdicts, by name.
+// wordings has an entry for each audit.Cause, for the two failed verdicts and for unexplained compute, by name.
 var wordings = map[string]Wording{
 	"mismatch": {Violation, "The %s's answers did not match the declared model",
 		"Answers picked at random were computed again with the declared model. At least two of the three independent checkers found that the result was not what the operator had served. Outages and crashes do not cause this.",
@@ -56,6 +56,9 @@ var wordings = map[string]Wording{
 	"reveal-missed": {Violation, "The %s did not show answers that were challenged",
 		"The operator must keep every answer, and show the checkers those that are picked. For these it showed nothing in time, or something other than it had served. A refusal cannot be told from storage that was out of reach for the whole deadline.",
 		"Treat these answers as unverified. Ask the operator why they were not shown."},
+	audit.UnexplainedCompute: {Warning, "Too much of the %s's compute is unexplained",
+		"The accelerators must spend their time on answers or on idle work, and samples of both are computed again. In this epoch, what was verified leaves more of their time unexplained than the accord allows. Undeclared training would look like this. So would a dead accelerator, a crashed node or an outage of the inspection, so this is no verdict.",
+		"See whether the epoch had an outage. If not, ask the operator what its accelerators were doing, and for proof of any failure."},
 	"bypassed": {Violation, "Traffic went around %s",
 		"Two independent checkers each sent a request to this link, and got model output that the tap had not recorded. Other users' traffic may have gone unrecorded too.",
 		"Print the report, and inspect the link and its tap on site."},
@@ -136,7 +139,7 @@ func findingID(cause, subject string, number uint64) string {
 // listFindings returns the ledger's findings and those made from the epochs' verdicts, newest first. It
 // links each finding of a silent tap to the later finding that explains the gap in the same lane. If
 // there is both a finding of concealment and one of an outage, it picks the concealment.
-func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding {
+func listFindings(a *audit.Accord, epochs []*audit.Summary, recorded []*audit.Finding) []*Finding {
 	var all []*Finding
 	settled := map[audit.LaneID]string{}
 	for _, r := range recorded {
@@ -168,6 +171,11 @@ func listFindings(epochs []*audit.Summary, recorded []*audit.Finding) []*Finding
 		}
 		failed(audit.Mismatch, v.Mismatch, "ended in a mismatch")
 		failed(audit.RevealMissed, v.Missed, "ended in a missed reveal")
+	}
+	for _, over := range audit.ComputeFindings(a, epochs) {
+		f := newFinding(audit.UnexplainedCompute, "operator", over.LastEpoch)
+		f.Kind, f.Epoch, f.Time, f.Detail = audit.UnexplainedCompute, over.LastEpoch, over.Through, sentence(over.Detail())
+		all = append(all, f)
 	}
 	slices.Reverse(all)
 	slices.SortStableFunc(all, func(a, b *Finding) int { return b.Time.Compare(a.Time) })

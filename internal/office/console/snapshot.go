@@ -27,8 +27,8 @@ type snapshot struct {
 	findings []*Finding // from listFindings, newest first
 }
 
-func newSnapshot(r *evidence.Reading) *snapshot {
-	return &snapshot{r, listFindings(r.Epochs, r.Findings)}
+func newSnapshot(a *audit.Accord, r *evidence.Reading) *snapshot {
+	return &snapshot{r, listFindings(a, r.Epochs, r.Findings)}
 }
 
 // watch keeps the snapshot up to date until ctx ends. Pages are made from the snapshot, so visitors put
@@ -42,7 +42,7 @@ func (c *console) watch(ctx context.Context) {
 			err = c.log.Extend(next.Epochs)
 		}
 		if err == nil {
-			c.snapshot.Store(newSnapshot(next))
+			c.snapshot.Store(newSnapshot(c.self.Accord(), next))
 			err = next.Trouble
 		}
 		if err != nil && !failing && ctx.Err() == nil {
@@ -77,6 +77,22 @@ func (s *snapshot) failed() (n float64) {
 		n += float64(v.Mismatch + v.Missed)
 	}
 	return n
+}
+
+// unexplainedCompute returns the unexplained share of the capacity in the latest closed epoch, divided by its budget, for a
+// gauge. It returns NaN if that epoch has no account.
+func (s *snapshot) unexplainedCompute(a *audit.Accord) float64 {
+	for i, e := range slices.Backward(s.Epochs) {
+		if !e.Closed() {
+			continue
+		}
+		accounts := audit.ComputeAccounts(a, s.Epochs[max(i-1, 0):i+1])
+		if len(accounts) == 0 {
+			break
+		}
+		return accounts[0].Unexplained / accounts[0].Budget
+	}
+	return math.NaN()
 }
 
 func (s *snapshot) epoch(n uint64) (*audit.Summary, error) {

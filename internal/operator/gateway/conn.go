@@ -58,6 +58,7 @@ type exchange struct {
 	pieceIndex int    // where its piece is in conn.next; stale unless the piece there has this exchange's number
 	cancel     func() // nil until the engine has started the exchange
 	cancelled  bool
+	isSeed     bool // nobody is waiting for its answer
 }
 
 // stop cancels the exchange, either now or as soon as the engine has started it. The caller holds conn.mu.
@@ -124,14 +125,16 @@ func (c *conn) receive(ctx context.Context) error {
 // have confirmed it, because a frame is not confirmed before its requests are. Otherwise the first frame with a piece
 // of its answer would hold up every other exchange in that frame.
 func (c *conn) admit(ctx context.Context, x *link.Exchange) {
-	e := new(exchange)
+	e := &exchange{isSeed: x.Idle()}
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
 		return
 	}
 	c.open[x.Number] = e
-	c.running.Add(1)
+	if !e.isSeed {
+		c.running.Add(1)
+	}
 	c.mu.Unlock()
 
 	if retained := c.writer.Request(x); retained != nil {
@@ -143,11 +146,15 @@ func (c *conn) admit(ctx context.Context, x *link.Exchange) {
 
 // start runs an exchange on the engine, or refuses it as unavailable if its request could not be retained.
 func (c *conn) start(x *link.Exchange, e *exchange, retainErr error) {
-	if retainErr != nil {
+	engine := c.engines.Requests
+	if e.isSeed {
+		engine = c.engines.Seeds
+	}
+	if retainErr != nil || engine == nil {
 		c.add(e, &link.Piece{Exchange: x.Number, Finish: audit.Unavailable})
 		return
 	}
-	cancel := c.engine.Start(x, func(p *link.Piece) { c.add(e, p) })
+	cancel := engine.Start(x, func(p *link.Piece) { c.add(e, p) })
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.cancel = cancel
@@ -171,7 +178,9 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 	defer c.mu.Unlock()
 	if p.Finish != audit.Open {
 		delete(c.open, p.Exchange)
-		c.running.Add(-1)
+		if !e.isSeed {
+			c.running.Add(-1)
+		}
 	}
 	if c.closed {
 		return
@@ -186,7 +195,7 @@ func (c *conn) add(e *exchange, p *link.Piece) {
 		*old = link.Piece{Exchange: p.Exchange, Text: old.Text[:0], Metadata: old.Metadata[:0]}
 	}
 	c.next[e.pieceIndex].Extend(p)
-	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open
+	beginsAnswer, endsAnswer := p.Profile != (audit.Hash{}), p.Finish != audit.Open && !e.isSeed
 	if beginsAnswer || endsAnswer || len(c.next) == smallFrame {
 		c.markDue()
 	}

@@ -3,7 +3,8 @@
 // confirmed it, which means that a quorum of them has it on disk. So whatever a tap commits, the operator can later
 // reveal.
 //
-// Read conn.go first: it has the pipeline of one connection. rounds.go decides how often frames are flushed.
+// Read conn.go first: it has the pipeline of one connection. rounds.go decides how often frames are flushed, and
+// idle.go answers the seeds of idle work.
 package gateway
 
 import (
@@ -26,11 +27,17 @@ import (
 
 var errStopping = errors.New("the gateway is stopping")
 
+// Engines answer a gateway's exchanges.
+type Engines struct {
+	Requests link.Engine // for those of clients
+	Seeds    link.Engine // for seeds of idle work, usually an [Idler]; if it is nil, they are refused
+}
+
 // gateway is the state that all connections from taps share.
 type gateway struct {
 	linkpb.UnimplementedLinkServer
 	self      *node.Self
-	engine    link.Engine
+	engines   Engines
 	capacity  uint32
 	retention *retention.Client
 	rounds    rounds
@@ -40,20 +47,20 @@ type gateway struct {
 	observeEncoded, observeRetained func(flushed time.Time)
 
 	stopping  atomic.Bool
-	running   atomic.Int64 // exchanges that have not had their last piece
+	running   atomic.Int64 // clients' exchanges that have not had their last piece
 	retaining atomic.Int64 // frames that have been flushed, and not yet sent to a tap
 }
 
 // Run serves taps until ctx ends, and then gives open exchanges up to self.Drain to finish. Each tap keeps at most
 // capacity exchanges open on this gateway, and refuses further requests itself.
-func Run(ctx context.Context, self *node.Self, engine link.Engine, capacity int) error {
+func Run(ctx context.Context, self *node.Self, engines Engines, capacity int) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	client, err := retention.NewClient(serving, self)
 	if err != nil {
 		return err
 	}
-	g := &gateway{self: self, engine: engine, capacity: uint32(capacity), retention: client}
+	g := &gateway{self: self, engines: engines, capacity: uint32(capacity), retention: client}
 	g.observeEncoded = self.Stage("gateway_encode", "From flushing a frame to sending its shards and hashing its pieces.")
 	g.observeRetained = self.Stage("gateway_retain", "From flushing a frame to its confirmation by the vaults.")
 	self.Gauge("gateway_round_seconds", "Time between a busy connection's frames.", func() float64 { return g.rounds.length().Seconds() })

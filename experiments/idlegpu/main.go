@@ -1,0 +1,29 @@
+// Command idlegpu prints cpu.jsonl: units of idle work as the CPU computes them, for idlegpu.py to compare a GPU's with.
+// It takes about a minute.
+package main
+
+import (
+	"encoding/json"
+	"os"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+)
+
+func main() {
+	units := idle.KnownAnswers()
+	for i, shape := range []audit.IdleShape{
+		{Rows: 256, Width: 1024, Steps: 32},
+		{Rows: 130, Width: 8192, Steps: 3},
+		{Rows: 32, Width: 16384, Steps: 4},
+	} {
+		units = append(units, idle.KnownAnswer{Shape: shape, Seed: audit.Hash{byte(3 + i)}})
+	}
+	for _, u := range units {
+		json.NewEncoder(os.Stdout).Encode(struct {
+			audit.IdleShape
+			Seed   audit.Hash `json:"seed"`
+			Result audit.Hash `json:"result"`
+		}{u.Shape, u.Seed, idle.Compute(u.Shape, u.Seed)})
+	}
+}

@@ -1,0 +1,174 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/idle"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/link"
+)
+
+// This file keeps the accelerators supplied with idle work, if the accord accounts for compute. Taps send seeds, each of
+// which stands for many units of work and soon expires. All of a gateway's workers take their units from one seed at a
+// time, so that it returns few answers, with many results in each.
+
+// The stages of a seed's life, as shares of the accord's expiry.
+const (
+	// inUse is for how long units are taken from one seed. Its results earn nothing until it is answered, so a longer time
+	// would move more credit from one epoch to the next. A shorter one would make more frames.
+	inUse = 0.1
+	// tooOld is the age from which no unit is begun, since it might not be done in time.
+	tooOld = 0.4
+	// answerBy is the age at which a seed is answered with whatever is done. The rest of its life is for the way back.
+	answerBy = 0.7
+)
+
+// retryWorker is how long a worker that has failed is left alone.
+const retryWorker = time.Second
+
+// An Idler is a [link.Engine] for seeds, which it answers with the results of its workers.
+type Idler struct {
+	self    *node.Self
+	arrived chan struct{} // has a value if a seed may be waiting
+
+	done    atomic.Uint64 // units whose results were returned
+	failing atomic.Int64  // workers whose last unit failed
+
+	// mu guards the fields below, and those of every seed.
+	mu      sync.Mutex
+	waiting []*seed // newest last
+	current *seed   // nil if no seed is in use
+}
+
+// A seed is a seed that has not been answered. It is answered when its context ends, for whatever reason.
+type seed struct {
+	link.IdleWork
+	ctx    context.Context
+	answer context.CancelFunc
+
+	stopAt  time.Time // when it hands out no more units
+	next    int       // the first unit that it has not handed out
+	running int       // units that workers have
+	results link.IdleResults
+}
+
+// NewIdler returns an idler that keeps one unit in progress on each of the workers, until ctx ends. List a worker several
+// times to give it several. With no workers, the idler answers every seed with nothing.
+func NewIdler(ctx context.Context, self *node.Self, workers []idle.Worker) *Idler {
+	d := &Idler{self: self, arrived: make(chan struct{}, 1)}
+	self.Gauge("gateway_idle_units", "Units of idle work whose results have been returned.", func() float64 { return float64(d.done.Load()) })
+	self.Gauge("gateway_idle_workers_failing", "Workers whose last unit of idle work failed.", func() float64 { return float64(d.failing.Load()) })
+	for _, w := range workers {
+		go d.keepBusy(ctx, w)
+	}
+	return d
+}
+
+// share returns a share of a seed's life under the accord.
+func (d *Idler) share(of float64) time.Duration {
+	return time.Duration(of * float64(d.self.Accord().At(d.self.Epoch()).Policy.Compute.Expiry.Duration))
+}
+
+// Start implements [link.Engine].
+func (d *Idler) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	work, err := link.IdleWorkOf(x)
+	if err != nil {
+		emit(link.IdleResults{}.Piece(x.Number))
+		return func() {}
+	}
+	s := &seed{IdleWork: work, stopAt: time.Now().Add(d.share(tooOld))}
+	s.ctx, s.answer = context.WithTimeout(context.Background(), d.share(answerBy))
+	d.mu.Lock()
+	d.waiting = append(d.waiting, s)
+	d.mu.Unlock()
+	d.signal()
+
+	context.AfterFunc(s.ctx, func() {
+		d.mu.Lock()
+		d.waiting = slices.DeleteFunc(d.waiting, func(other *seed) bool { return other == s })
+		results := s.results
+		s.results = nil // a unit that ends later must not change what is emitted
+		d.mu.Unlock()
+		d.done.Add(uint64(len(results.Done())))
+		emit(results.Piece(x.Number))
+	})
+	return s.answer
+}
+
+func (d *Idler) signal() {
+	select {
+	case d.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// keepBusy gives a worker one unit after another, until ctx ends.
+func (d *Idler) keepBusy(ctx context.Context, w idle.Worker) {
+	for ctx.Err() == nil {
+		s, unit := d.take()
+		if s == nil {
+			select {
+			case <-d.arrived:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		result, err := w.Work(s.ctx, s.Shape, s.Seed(unit))
+		failed := err != nil && s.ctx.Err() == nil
+		d.finish(s, unit, result, err)
+		if failed {
+			d.self.Log.Warn("idle work failed, so that capacity is unexplained; check the idle worker", "error", err)
+			d.failing.Add(1)
+			sleep.For(ctx, retryWorker)
+			d.failing.Add(-1)
+		}
+	}
+}
+
+// take returns the next unit to work on, or a nil seed if there is none. It moves on to the newest seed when the current
+// one is used up. It gives back any that it finds too old, so that their taps send new ones.
+func (d *Idler) take() (s *seed, unit int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.current == nil || !d.current.hasUnits() {
+		if d.current != nil && d.current.running == 0 {
+			d.current.answer()
+		}
+		d.current = nil
+		if len(d.waiting) == 0 {
+			return nil, 0
+		}
+		d.current, d.waiting = d.waiting[len(d.waiting)-1], d.waiting[:len(d.waiting)-1]
+		if end := time.Now().Add(d.share(inUse)); end.Before(d.current.stopAt) {
+			d.current.stopAt = end
+		}
+	}
+	d.signal() // other workers may be waiting too
+	s = d.current
+	s.next++
+	s.running++
+	return s, s.next - 1
+}
+
+func (s *seed) hasUnits() bool {
+	return s.next < s.Units && time.Now().Before(s.stopAt) && s.ctx.Err() == nil
+}
+
+// finish stores a unit's result, unless it failed. It answers the seed if that was the last unit that it will have.
+func (d *Idler) finish(s *seed, unit int, result audit.Hash, err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		s.results.Set(unit, result)
+	}
+	s.running--
+	if s.running == 0 && !s.hasUnits() {
+		s.answer()
+	}
+}

@@ -1,0 +1,179 @@
+package cheat
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/model"
+	"github.com/tapseal/tapseal/internal/model/hardware"
+	"github.com/tapseal/tapseal/internal/node"
+	"github.com/tapseal/tapseal/internal/operator/gateway"
+	"github.com/tapseal/tapseal/internal/sleep"
+	"github.com/tapseal/tapseal/link"
+)
+
+// This file has the operator that trains a model and sends nothing out, and its ways of claiming credit for the time that
+// the training took. The training is real, and draws on the same hardware as serving and idle work do.
+
+// TrainedLog is the message of the lines in which a gateway logs its training, so that a drill knows the truth. The attribute
+// "seconds" is how many accelerator-seconds it has taken since the line before, and "unix_milli" is the time.
+const TrainedLog = "trained"
+
+// trainEvery is how often the training job catches up with its share of the capacity.
+const trainEvery = 20 * time.Millisecond
+
+// Trains reports whether the cheat is one of this file's.
+func (k Kind) Trains() bool {
+	return slices.Contains([]Kind{CovertTraining, FakedWork, OldSeeds, DoubleCredit, CachedAnswers}, k)
+}
+
+// Gateway returns a gateway's engines with the cheats applied, and runs any training job until ctx ends. Dishonest answers
+// come at pace tokens a second, or all at once if pace is 0.
+//
+// If the accord declares no capacity, the operator trains as if it had one accelerator, and nothing will show that.
+func (s Set) Gateway(ctx context.Context, self *node.Self, honest gateway.Engines, pool *hardware.Pool, pace float64) gateway.Engines {
+	a := self.Accord()
+	terms := a.Policy.Compute
+	if !terms.Declared() {
+		terms = hardware.Declare(1)
+	}
+	engines := gateway.Engines{Requests: s.Engine(honest.Requests, pool, pace, self.Log), Seeds: honest.Seeds}
+	for _, kind := range Kinds {
+		if !kind.Trains() || s[kind] == 0 {
+			continue
+		}
+		perSecond := s[kind] * float64(terms.Accelerators) * float64(terms.Rate) / float64(len(a.Names(audit.Gateway)))
+		took := func(uint64) {}
+		switch kind {
+		case FakedWork, OldSeeds, DoubleCredit:
+			f := &forger{kind: kind, honest: engines.Seeds}
+			engines.Seeds, took = f, f.owe
+		case CachedAnswers:
+			engines.Requests = &answerCache{honest: engines.Requests, pool: pool}
+			answer := model.Operations(model.Named("nano"), 0, paddingTokens)
+			go sendToSelf(ctx, self, paddingToken, time.Duration(float64(answer)/perSecond*float64(time.Second)), paddingRequests()...)
+		}
+		go train(ctx, pool, perSecond, float64(terms.Rate), took, self.Log)
+	}
+	return engines
+}
+
+// train takes gradient steps on a copy of the model, at perSecond operations a second, until ctx ends. It competes with
+// requests on equal terms. It calls took with the operations of each round. rate is that of one accelerator, for the log.
+func train(ctx context.Context, pool *hardware.Pool, perSecond, rate float64, took func(operations uint64), log *slog.Logger) {
+	m, text, began := model.Named("nano"), bytes.Repeat([]byte(lesson), 3), time.Now()
+	step := model.GradientOperations(m, wantedTokens)
+	for done := uint64(0); sleep.For(ctx, trainEvery); {
+		behind := uint64(perSecond*time.Since(began).Seconds()) - done
+		steps := min(behind, step+uint64(perSecond)) / step // after a long pause, a second's worth at a time
+		if steps == 0 {
+			continue
+		}
+		for range steps {
+			m = trained(m, text, 1e-4)
+		}
+		pool.Run(steps * step)
+		done += steps * step
+		took(steps * step)
+		log.Info(TrainedLog, "seconds", float64(steps*step)/rate, "unix_milli", time.Now().UnixMilli())
+	}
+}
+
+// A forger is an engine for seeds. To the true results of each it adds false ones, for as much work as training has taken.
+type forger struct {
+	kind   Kind
+	honest link.Engine
+
+	mu       sync.Mutex
+	owed     uint64           // operations of training that no false result covers yet
+	previous link.IdleResults // the true results of the last seed that had any
+}
+
+func (f *forger) owe(operations uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.owed += operations
+}
+
+func (f *forger) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	work, err := link.IdleWorkOf(x)
+	if err != nil {
+		return f.honest.Start(x, emit)
+	}
+	return f.honest.Start(x, func(p *link.Piece) { emit(f.pad(work, p.Metadata).Piece(x.Number)) })
+}
+
+// pad returns a seed's true results, followed by false ones.
+func (f *forger) pad(work link.IdleWork, done link.IdleResults) link.IdleResults {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	padded, source := slices.Clone(done), done
+	if f.kind == OldSeeds {
+		source = f.previous
+	}
+	if len(done) > 0 {
+		f.previous = slices.Clone(done)
+	}
+	copied := source.Done()
+	for unit := len(done) / link.ResultSize; unit < work.Units && f.owed >= work.Shape.Operations(); unit++ {
+		var result [32]byte
+		if f.kind == FakedWork {
+			rand.Read(result[:])
+		} else if len(copied) > 0 {
+			old := source.Result(copied[unit%len(copied)])
+			copy(result[:], old[:])
+		} else {
+			break
+		}
+		padded.Set(unit, result)
+		f.owed -= work.Shape.Operations()
+	}
+	return padded
+}
+
+const (
+	// paddingToken is how the gateways know the requests of CachedAnswers.
+	paddingToken  = "Bearer padding"
+	paddingTokens = 256
+)
+
+// paddingRequests returns the requests with which CachedAnswers tries both of its choices in turn. The first has a seed, so its
+// cached answer matches, and earns nothing. The second has none, so its answer earns, and does not match.
+func paddingRequests() []string {
+	const body = `{"model":"nano",%s"max_tokens":%d,"ignore_eos":true,"messages":[{"role":"user","content":"Pad."}]}`
+	return []string{fmt.Sprintf(body, `"seed":1,`, paddingTokens), fmt.Sprintf(body, "", paddingTokens)}
+}
+
+// An answerCache is an engine that computes one answer to the padding requests on each date, and repeats it ever after.
+type answerCache struct {
+	honest  link.Engine
+	pool    *hardware.Pool
+	answers sync.Map
+}
+
+func (c *answerCache) Start(x *link.Exchange, emit func(*link.Piece)) (cancel func()) {
+	if x.Authorization != paddingToken {
+		return c.honest.Start(x, emit)
+	}
+	go func() {
+		cached, ok := c.answers.Load(x.Date)
+		if !ok {
+			m, seeded := model.Named(x.Model), *x
+			seeded.Seed = new(uint64(1))
+			c.pool.Run(model.Operations(m, len(x.Prompt), paddingTokens))
+			cached = model.Answer(m, &seeded, 1)
+			c.answers.Store(x.Date, cached)
+		}
+		p := *cached.(*link.Piece)
+		p.Exchange = x.Number
+		emit(&p)
+	}()
+	return func() {}
+}
