@@ -10,7 +10,8 @@ import (
 
 // This file sums up the evidence for inspectors. [Assess] makes four claims about a period: that the
 // answers came from the declared models, that all traffic was recorded (coverage.go), that the
-// accelerators had no time for other work (compute.go), and one about covert channels. The [Standing] is the overall judgement that
+// accelerators had no time for other work (compute.go), and that little could be signalled through
+// correct answers (channels.go). The [Standing] is the overall judgement that
 // follows from the claims. The reader is whoever assesses the evidence, such as the office's console.
 
 // A ClaimState says how far the evidence supports one claim.
@@ -84,13 +85,6 @@ func (e *EndedBy) add(n [Parties]uint64) {
 	*e = EndedBy{e.Operator + n[ByOperator], e.Client + n[ByClient], e.Tap + n[ByTap], e.Input + n[ByInput]}
 }
 
-// ChannelsClaim is meant to bound what the operator could have signalled through answers that all
-// match. It is not built yet, so its state is always [NotChecked].
-type ChannelsClaim struct {
-	Claim
-	Bits *uint64 `json:"bits"` // nil if there is no bound
-}
-
 // Claims are the four things that an inspection can say about an operator.
 type Claims struct {
 	Answers  AnswersClaim  `json:"answers"`
@@ -156,7 +150,7 @@ func Assess(a *Accord, e Evidence) Standing {
 		Answers:  assessAnswers(a, e),
 		Coverage: e.Coverage,
 		Compute:  assessCompute(a, e),
-		Channels: ChannelsClaim{Claim{NotChecked, "The accord sets no release schedule, so signalling through correct answers is not limited."}, nil},
+		Channels: assessChannels(a, e),
 	}}
 	var violations, doubts, holding []string
 	for _, c := range s.Claims.All() {

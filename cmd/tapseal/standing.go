@@ -65,8 +65,11 @@ func claimFigures(c audit.Claims) map[string]string {
 	if c.Compute.State != audit.NotChecked {
 		figures["compute"] = computeFigure(c.Compute)
 	}
-	if c.Channels.Bits != nil {
-		figures["channels"] = fmt.Sprintf("at most %d bits could have been signalled", *c.Channels.Bits)
+	if n := c.Channels; n.Bits != nil {
+		figures["channels"] = fmt.Sprintf("at most %d bits could have been signalled in %.0f s, up to epoch %d: %d by delays, cuts and refusals (%d of them the operator's own doing), %d by batching, and %d by the timing of openings",
+			*n.Bits, n.Seconds, n.Through, n.ChoiceBits, n.OwnBits, n.SteeringBits, n.OpeningBits)
+	} else if n.State != audit.NotChecked {
+		figures["channels"] = "no bound yet"
 	}
 	return figures
 }

@@ -30,7 +30,7 @@ import (
 // such an error, and could use it to get plaintext into the tap's log.
 var errGone = errors.New("the gateway is gone")
 
-// A commit is a frame, or a connection's end, whose records are on their way to the replicas.
+// A commit is a frame, a connection's end or a tick, whose records are on their way to the replicas.
 type commit struct {
 	received   time.Time
 	index, end uint64      // its records are [index, end) in the lane; a frame record comes first
@@ -113,6 +113,9 @@ func (c *conn) commit(data []byte) (*commit, error) {
 			r.Credit, worked = s.credit(x, p, m.received), worked || p.Finish == audit.Worked
 			records, p.Finish = append(records, r), r.Finish // the client, too, is told why the tap cancelled
 		}
+		if x.scheduled != nil {
+			x.scheduled.answer.Add(p)
+		}
 	}
 	m.index, m.end = s.append(records)
 	if worked { // A seed that the gateway gave up is replaced later, by maintain, so that refusals cannot make the tap spin.
@@ -194,7 +197,11 @@ func (c *conn) disconnect() *commit {
 	for _, number := range slices.Sorted(maps.Keys(c.open)) {
 		x := c.open[number]
 		m.exchanges = append(m.exchanges, x)
-		records = append(records, c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce)))
+		r := c.end(x, audit.Disconnected, nonce, x.transcript.Hashes().Digest(nonce))
+		records = append(records, r)
+		if x.scheduled != nil {
+			x.scheduled.answer.Add(&link.Piece{Finish: r.Finish})
+		}
 	}
 	if c.frames > 0 || len(records) > 0 { // a connection that carried nothing is not worth a record
 		m.index, m.end = s.append(append(records, audit.Record{Kind: audit.DisconnectRecord, Conn: c.number, Frame: c.frames}))

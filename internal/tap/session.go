@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/tapseal/tapseal/audit"
+	"github.com/tapseal/tapseal/internal/ledger"
 	"github.com/tapseal/tapseal/internal/openai"
 	"github.com/tapseal/tapseal/internal/tap/lanewriter"
+	"github.com/tapseal/tapseal/internal/tap/schedule"
 	"github.com/tapseal/tapseal/link"
 )
 
@@ -55,6 +57,8 @@ type session struct {
 	lastConn  uint32            // the number of the newest connection
 	closed    []link.ClosedConn // recently closed connections; see announce
 	appended  bool              // whether any record was appended since the last heartbeat
+
+	ticker *ticker // nil unless the accord sets a release schedule
 }
 
 // An exchange is one request and its answer. It is open from its admission until its record is
@@ -62,6 +66,7 @@ type session struct {
 type exchange struct {
 	call     *openai.Call
 	number   uint64 // unique in the lane, counting from 1
+	session  *session
 	conn     *conn
 	salt     audit.Salt // of the text's hash; the client gets it in its receipts
 	profile  audit.Hash // the digest of the model's profile, when the request was admitted
@@ -69,6 +74,8 @@ type exchange struct {
 	admitted time.Time
 	earns    *audit.Profile // what its tokens are worth; nil if the answer could come from a cache
 	unitWork uint64         // only for a seed: the multiply-adds in each of its units
+
+	scheduled *scheduled // nil unless the accord sets a release schedule
 
 	// Guarded by session.mu.
 	inOpen    *list.Element      // its element of session.open; nil once it has its record
@@ -82,13 +89,17 @@ type exchange struct {
 	first, last uint64 // the numbers of the frames that hold its first and its latest piece
 	checked     uint64 // the latest frame in which conn.check saw it, to catch two pieces in one frame
 
-	// Owned by the goroutine that runs conn.release.
+	// Owned by the goroutine that runs session.handOver.
 	failed bool // the client got an error in place of a piece, so no later piece may be released
 }
 
 // newSession starts the lane's writer, and keeps a connection to each of the tap's gateways until ctx ends.
 func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 	s := &session{tap: t, id: id, writer: lanewriter.New(ctx, t.self, id), started: time.Now()}
+	if terms := t.self.Accord().Policy.Schedule; terms.On() {
+		s.ticker = &ticker{Clock: schedule.Clock{Schedule: terms, Choices: &s.counters.Choices}, mask: ledger.New(t.self).LaneMask(id)}
+		s.connections.Go(func() { s.runTicks(ctx) })
+	}
 	for rank, gateway := range t.self.Node().Gateways {
 		s.connections.Go(func() {
 			for ctx.Err() == nil {
@@ -100,9 +111,12 @@ func (t *tap) newSession(ctx context.Context, id audit.LaneID) *session {
 }
 
 // admit begins a client's exchange on a gateway that has room for it.
-func (s *session) admit(x *exchange, request *link.Exchange) error {
+func (s *session) admit(x *exchange, request *link.Exchange, profile *audit.Profile) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.ticker != nil && s.ticker.stopped {
+		return s.turnAway(audit.ByTap, openai.ErrUnavailable)
+	}
 	c := s.pick()
 	if c == nil {
 		return s.turnAway(audit.ByOperator, openai.ErrUnavailable)
@@ -114,6 +128,9 @@ func (s *session) admit(x *exchange, request *link.Exchange) error {
 		return s.turnAway(audit.ByInput, openai.ErrOverloaded)
 	}
 	c.begin(x, request)
+	if x.scheduled != nil {
+		s.enqueue(x, profile)
+	}
 	return nil
 }
 
@@ -154,8 +171,11 @@ func (s *session) pick() *conn {
 // cancel asks the gateway to end the exchange, and notes the reason for the exchange's record. The
 // exchange stays open until the gateway sends its last piece, or the connection ends.
 func (x *exchange) cancel(why audit.FinishReason) {
-	x.conn.session.mu.Lock()
-	defer x.conn.session.mu.Unlock()
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if x.scheduled != nil {
+		x.scheduled.gone = true
+	}
 	x.cancelLocked(why)
 }
 

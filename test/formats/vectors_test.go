@@ -98,6 +98,7 @@ func workedExample() *epoch {
 	e.observe()
 	e.open()
 	e.lose()
+	e.schedule()
 	return e
 }
 
@@ -254,6 +255,8 @@ func TestVectorsAreCurrent(t *testing.T) {
 	e.vectors["invalid"] = append(invalid, e.oldBundle(t))
 	e.vectors["invalid_receipts"], e.vectors["invalid_openings"] = e.invalidReceipts(t), e.invalidOpenings(t)
 	e.vectors["invalid_texts"], e.vectors["padding"] = invalidTexts(t), padding()
+
+	e.vectors["compute"] = computeExample(t)
 
 	got := append(must(json.MarshalIndent(e.vectors, "", "  ")), '\n')
 	if *update {

@@ -122,6 +122,9 @@ var wordings = map[string]Wording{
 	"aborts-over-budget": {Warning, "Too many answers through %s were cut short",
 		"Answers that the operator aborts serve no user, so they could be filler that is meant to crowd bad answers out of the draw.",
 		"Ask the operator why it ended them. Answers that clients ended are not counted here."},
+	"signalling-over-budget": {Warning, "Streams through %s stalled or broke off more than the accord allows",
+		"When a stream pauses, and where it is cut, can spell out a secret to an accomplice, even though every answer matches. A crash or a slow machine looks the same, so this is no verdict.",
+		"Ask the operator why its streams fell behind the agreed pace. Delays that clients could have caused are not counted here."},
 }
 
 func newFinding(cause, subject string, number uint64) *Finding {
@@ -303,7 +306,7 @@ func statements(f *audit.Finding) (all []Statement) {
 		says(p.Signed, "A request to the link of %s got model output without a valid receipt. The request's hash is %s, and the response's %s.", p.Lane.Tap, p.Request, p.Response)
 	}
 	if l := f.NonInclusion; l != nil {
-		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Release.Index, l.Release.Lane, l.Release.Root)
+		says(l.Release.Signed, "Record %d of lane %s is stored, and has the digest %s.", l.Index(), l.Release.Lane, l.Release.Root)
 		if l.Head != nil {
 			says(l.Head.Signed, "Lane %s has the root %s, under which that record is another one, with the digest %s.", l.Head.Lane, l.Head.Root, l.Record.Digest)
 		} else if l.Closing != nil { // with neither, the lane was never opened

@@ -87,7 +87,7 @@ func ParseAccord(text []byte) (*Accord, error) {
 	if !isFloat {
 		budget = float64(number("compute.budget"))
 	}
-	terms = slices.Concat(terms, u64(number("compute.expiry")), u64(math.Float64bits(budget)))
+	terms = slices.Concat(terms, u64(number("compute.expiry")), u64(math.Float64bits(budget)), encodeSchedule(number))
 	terms = append(terms, u32(uint32(len(file.Model)))...)
 	for _, m := range file.Model {
 		model, bad := m.encode()

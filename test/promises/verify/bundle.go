@@ -24,6 +24,7 @@ type Entry struct {
 	Oldest         uint64 // every exchange with a lower number has ended by Size
 	Root           Hash
 	Closed         bool
+	Choices        Choices
 }
 
 // A Seal is a published cut.
@@ -175,6 +176,7 @@ func (a *Accord) head(r *reader) Entry {
 	e.Size, e.Root, e.To = r.u64(), r.hash(), r.totals()
 	e.Oldest = r.u64()
 	r.take((4 + 3*4 + 2 + 4 + 1) * 8) // the rest of the counters
+	e.Choices = r.choices()
 	if e.Size == 0 {
 		r.take(1 + 64)
 		r.require(!slices.ContainsFunc(r.since(afterLane), func(b byte) bool { return b != 0 }), "an empty head is not all zeros")
